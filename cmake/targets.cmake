@@ -1,0 +1,33 @@
+# Defines twinblock_<name> from the .cpp files below the current directory. ARGN: its dependencies.
+function(twinblock_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(twinblock_${name} STATIC ${sources})
+  target_include_directories(twinblock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(twinblock_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program <name>_test from the .cpp files below the current directory.
+function(twinblock_add_test name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+endfunction()
+
+# Defines the libFuzzer program <name>_fuzzer from <name>_fuzzer.cpp, and adds it to the target "fuzzers".
+# Other builds compile the file without linking it, so that the linter covers it.
+add_custom_target(fuzzers)
+function(twinblock_add_fuzzer name)
+  if(TWINBLOCK_FUZZERS)
+    add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name}_fuzzer)
+  else()
+    add_library(${name}_fuzzer OBJECT ${name}_fuzzer.cpp)
+  endif()
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+endfunction()
+
+include(GoogleTest)
