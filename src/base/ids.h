@@ -1,0 +1,61 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <type_traits>
+
+namespace twinblock {
+
+// Distinct integer types. Zero means "none". Volume and attachment ids are never reused.
+enum class VolumeId : uint64_t {};
+enum class AttachmentId : uint64_t {};
+enum class GroupId : uint32_t {};
+enum class Epoch : uint32_t {};
+enum class LockId : uint64_t {};  // Unique and increasing within one attachment and process.
+
+template <typename Enum>
+constexpr auto to_integer(Enum value) {
+  return static_cast<std::underlying_type_t<Enum>>(value);
+}
+
+constexpr uint32_t kSectorSize = 512;
+constexpr uint32_t kBlockSize = 4096;
+constexpr uint32_t kStripeUnitBlockCount = 32;
+constexpr uint32_t kMaxSegmentBlockCount = 1U << 19;
+
+// T5: a token is epoch << kTokenCounterBits | counter, so it exceeds every exclusive write sequence.
+constexpr int kTokenCounterBits = 40;
+constexpr uint32_t kMaxEpoch = (1U << (64 - kTokenCounterBits)) - 1;
+constexpr uint64_t make_token(Epoch epoch, uint64_t counter) {
+  return uint64_t{to_integer(epoch)} << kTokenCounterBits | counter;
+}
+constexpr Epoch get_token_epoch(uint64_t token) { return static_cast<Epoch>(token >> kTokenCounterBits); }
+
+// T2. The zero version means "never written".
+struct Version {
+  uint64_t major = 0;
+  uint64_t minor = 0;
+  auto operator<=>(const Version&) const = default;
+};
+
+// A segment belongs to one group for life. The index is unique within the volume.
+struct SegmentId {
+  GroupId group_id{};
+  uint32_t index = 0;
+  VolumeId volume_id{};
+  auto operator<=>(const SegmentId&) const = default;
+};
+
+inline uint64_t hash_value(const SegmentId& segment) {
+  return to_integer(segment.volume_id) * 0x9e3779b97f4a7c15 + segment.index;
+}
+
+struct BlockRange {
+  SegmentId segment;
+  uint32_t first_block = 0;  // Relative to the segment.
+  uint32_t block_count = 0;
+  uint32_t get_end_block() const { return first_block + block_count; }
+  auto operator<=>(const BlockRange&) const = default;
+};
+
+}  // namespace twinblock

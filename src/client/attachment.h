@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "io/task.h"
+#include "protocol/node_control.pb.h"
+
+namespace twinblock {
+
+constexpr size_t kMaxIoSizeBytes = 32 << 20;
+
+// Offsets and sizes are multiples of 512 bytes. Each 4 KiB block of an IO is atomic and linearizable (G2).
+// Input bytes are copied before the first suspension (C2). IO fails with kInvalidArgument, kOutOfRange,
+// kReadOnly, kReservationConflict, kNoSpace, kDataLoss, kTimeout or kFenced; a failed write is indeterminate.
+//
+// Any operation may be cancelled, which counts as a failure. Complete or cancel all operations before
+// destroying the attachment. Destroying it without detach() leaves it attached, as a crash does.
+class Attachment {
+ public:
+  virtual ~Attachment() = default;
+
+  virtual AttachmentId get_id() const = 0;
+  virtual pb::AttachmentMode get_mode() const = 0;
+  virtual const pb::VolumeState& get_volume_state() const = 0;
+  virtual bool is_fenced() const = 0;
+  // Called after a resize, a reservation change or the fence. It must not destroy the attachment.
+  virtual void set_change_callback(std::function<void()> callback) = 0;
+
+  virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
+  // Durable on every replica when it succeeds (G1).
+  virtual Task<Status> write(uint64_t offset_bytes, ByteSpan data) = 0;
+  // Discard and write-zeroes, of any size: the range reads as zeros and its whole blocks are deallocated.
+  virtual Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) = 0;
+  // Atomic, within one block. Fails with kMiscompare, and writes nothing, if the bytes differ from
+  // `expected`.
+  virtual Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) = 0;
+  // Completed writes are already durable, so this only reports whether the attachment is usable.
+  virtual Task<Status> flush() = 0;
+
+  // Fills in the ids and the idempotency key of `request`.
+  virtual Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) = 0;
+  // Refuses new IO, waits for started IO, and returns once the targets reject the attachment.
+  virtual Task<Status> detach() = 0;
+};
+
+}  // namespace twinblock

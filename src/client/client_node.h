@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics_sink.h"
+#include "client/attachment.h"
+#include "io/environment.h"
+#include "io/network.h"
+
+namespace twinblock {
+
+struct ClientNodeOptions {
+  std::string node_name;
+  std::vector<std::string> manager_addresses;
+};
+
+struct AttachOptions {
+  std::string volume_name;
+  pb::AttachmentMode mode = pb::ATTACHMENT_MODE_EXCLUSIVE;
+  bool preempt = false;
+  Duration io_timeout = 10s;  // G5. Time in which this process was paused does not count.
+  Duration attach_timeout = 30s;
+  // F3: an attachment of an earlier process, to be fenced and replaced atomically. Attaching fails with
+  // kFenced if someone else has fenced it.
+  AttachmentId resumed_attachment_id{};
+};
+
+struct ClientStatistics {
+  uint64_t manager_message_count = 0;  // Sent and received, without pings.
+  // By target name.
+  std::map<std::string, uint64_t> connection_attempt_counts;
+};
+
+// One client node: its manager session, and one connection per target shard for all of its attachments. Many
+// nodes can share an Environment. Single-threaded. The node must outlive its attachments.
+class ClientNode {
+ public:
+  virtual ~ClientNode() = default;
+
+  virtual Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) = 0;
+  virtual ClientStatistics get_statistics() const = 0;
+  virtual void collect_metrics(MetricsSink& sink) const = 0;
+};
+
+std::unique_ptr<ClientNode> create_client_node(Environment& environment, ClusterNetworks networks,
+                                               ClientNodeOptions options);
+
+}  // namespace twinblock

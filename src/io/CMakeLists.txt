@@ -1,0 +1,1 @@
+twinblock_add_library(io twinblock_base)

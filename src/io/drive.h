@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "io/task.h"
+
+namespace twinblock {
+
+struct DriveWrite {
+  uint64_t offset_bytes = 0;
+  ByteSpan data;
+};
+
+// A file or block device. Offsets, sizes and buffer addresses are multiples of get_alignment_bytes().
+// Concurrent operations are unordered. A power loss keeps any subset of the 512-byte sectors that are not yet
+// durable. Buffers stay valid until completion; cancelling an operation blocks until the kernel releases
+// them.
+class Drive {
+ public:
+  virtual ~Drive() = default;
+
+  virtual const std::string& get_path() const = 0;
+  virtual uint64_t get_size_bytes() const = 0;
+  // 512 or 4,096.
+  virtual uint32_t get_alignment_bytes() const = 0;
+
+  virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
+  // These bytes, and no others, are durable on completion.
+  virtual Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) = 0;
+  // Readable on completion, and durable after a later sync(). The writes must not overlap.
+  virtual Task<Status> write(std::span<const DriveWrite> writes) = 0;
+  // Makes every completed write durable. After a failure those writes may be lost, whatever later calls
+  // return.
+  virtual Task<Status> sync() = 0;
+  // Backs the range of a sparse file with space, so that writes to it cannot fail with kNoSpace.
+  virtual Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes) = 0;
+  // Returns the space of the range to the file system or device. Its content becomes undefined.
+  virtual Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes) = 0;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,77 @@
+// Ordered byte streams. All calls and callbacks run on the thread of the owning Environment, and no callback
+// runs inside a call to the stream.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "base/time.h"
+#include "io/task.h"
+
+namespace twinblock {
+
+enum class Role : uint8_t { kAnonymous, kAdministrator, kManager, kTarget, kClient };
+
+// What the peer proved during the handshake of an authenticating Network.
+struct PeerIdentity {
+  Role role = Role::kAnonymous;
+  std::string name;
+  uint64_t certificate_serial = 0;
+};
+
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+  // Receives all unconsumed bytes, valid during the call only, and returns how many it consumed. The stream
+  // keeps the rest and presents it again, with more, so the handler must refuse oversized messages.
+  // Any callback may destroy the stream, and the handler with it.
+  virtual size_t on_receive(ByteSpan bytes) = 0;
+  // The peer closed the stream, or it failed. This is the last callback.
+  virtual void on_close(const Status& status) = 0;
+  // get_queued_bytes() has returned to zero.
+  virtual void on_drain() {}
+};
+
+// Destroying a stream closes it. Queued bytes are then sent only if that needs no waiting.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  // Starts delivery. Replacing the handler inside on_receive gives the unconsumed bytes to the new one.
+  virtual void set_handler(StreamHandler& handler) = 0;
+  // Copies `bytes` to the send queue, which is flushed before the shard next waits. The sender bounds the
+  // queue through get_queued_bytes(). Does nothing once the stream has failed.
+  virtual void send(ByteSpan bytes) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  // Backpressure. On resumption the unconsumed bytes are presented again, even if no more arrive.
+  virtual void set_receiving(bool is_receiving) = 0;
+  virtual const PeerIdentity& get_peer() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // The bound address, with the actual port.
+  virtual std::string get_address() const = 0;
+};
+
+// An address is "HOST:PORT" (port 0 selects a free one) or "unix:PATH".
+class Network {
+ public:
+  using AcceptCallback = std::function<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address, AcceptCallback callback) = 0;
+  // Fails with kUnavailable (refused or reset), kTimeout or kPermissionDenied (handshake).
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address, TimePoint deadline) = 0;
+};
+
+// The authenticating networks of a process. Control traffic is always encrypted; data traffic may be.
+struct ClusterNetworks {
+  Network& control;
+  Network& data;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/metrics_sink.h"
+#include "io/environment.h"
+#include "io/network.h"
+#include "manager/metadata_store.h"
+#include "protocol/admin.pb.h"
+
+namespace twinblock {
+
+struct ManagerOptions {
+  std::string manager_name;
+  std::string listen_address;
+  double overcommit_ratio = 1;
+  // Receives each administrative request that changes something, and each refusal of any peer.
+  std::function<void(const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result)>
+      audit_callback;
+};
+
+// Destroying a manager is equivalent to a crash.
+class Manager {
+ public:
+  virtual ~Manager() = default;
+
+  virtual bool is_leader() const = 0;
+  // Authorizes and executes a request as if `peer` had sent it. Fails with kNotLeader on a standby.
+  virtual Task<Result<pb::AdminReply>> execute_admin_request(PeerIdentity peer, pb::AdminRequest request) = 0;
+  virtual void collect_metrics(MetricsSink& sink) const = 0;
+};
+
+Result<std::unique_ptr<Manager>> start_manager(Environment& environment, Network& control_network,
+                                               MetadataStore& store, ManagerOptions options);
+
+}  // namespace twinblock

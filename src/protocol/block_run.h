@@ -1,0 +1,72 @@
+// The one representation of stored blocks: in writes, reads, probes, repair, copy and the store interface.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace twinblock {
+
+enum RunFlag : uint8_t {
+  kRunZero = 1 << 0,       // Reads as zeros.
+  kRunUnsettled = 1 << 1,  // T4. Set by the writer; a copy keeps the flag of its source (R1).
+  kRunLost = 1 << 2,       // R5: reads fail until a higher version overwrites it.
+  kRunSuspect = 1 << 3,    // E5. Reported by a replica, never written. Its version field is meaningless.
+  kRunDamaged = 1 << 4,    // R4: the stored data fails its checksum. Reported by a replica, never written.
+};
+
+// Consecutive blocks in one state. A run with data is exactly one block long. A list of runs is sorted and
+// does not overlap, and a gap in a list that was read means "never written".
+struct BlockRun {
+  uint32_t first_block = 0;
+  uint32_t block_count = 0;
+  Version version;
+  uint32_t checksum = 0;  // CRC32C of the data, or 0 for a run without data.
+  uint32_t flags : 8 = 0;
+  // The epoch in which this replica applied the run (R5). Set by the target; differs between replicas.
+  uint32_t applied_epoch : 24 = 0;
+
+  uint32_t get_end_block() const { return first_block + block_count; }
+  bool has_flag(RunFlag flag) const { return (flags & flag) != 0; }
+  bool has_data() const { return (flags & (kRunZero | kRunLost | kRunSuspect | kRunDamaged)) == 0; }
+};
+static_assert(sizeof(BlockRun) == 32);
+
+using RunList = boost::container::small_vector<BlockRun, 2>;
+using RunSpan = std::span<const BlockRun>;
+
+inline RunSpan to_span(const RunList& runs) { return {runs.data(), runs.size()}; }
+
+// T2: whether `left` orders above `right`. Suspect is below everything, including "never written", which is a
+// zero run of the zero version. Within one version, damaged is below intact, and lost is above both.
+inline bool is_newer(const BlockRun& left, const BlockRun& right) {
+  if (left.has_flag(kRunSuspect) || right.has_flag(kRunSuspect)) return !left.has_flag(kRunSuspect);
+  if (left.version != right.version) return left.version > right.version;
+  const auto get_rank = [](const BlockRun& run) {
+    return run.has_flag(kRunLost) ? 2 : static_cast<int>(!run.has_flag(kRunDamaged));
+  };
+  return get_rank(left) > get_rank(right);
+}
+
+// Runs and, unless only metadata was read, kBlockSize bytes for each run with data, in order.
+struct RunBuffer {
+  RunList runs;
+  Buffer data;
+  // How many blocks of the requested range a read covers. Below the request only if a limit was reached.
+  uint32_t covered_block_count = 0;
+};
+
+enum class ReadMode : uint8_t {
+  kData,       // Exact runs and verified data. At most kMaxDataBlockCount runs with data.
+  kMetadata,   // Exact runs.
+  kUnsettled,  // Only the unsettled runs, from memory: the probe of C1.
+};
+
+// Limits of one message and one store operation.
+constexpr uint32_t kMaxDataBlockCount = 64;
+constexpr uint32_t kMaxRunCount = 2048;
+
+}  // namespace twinblock

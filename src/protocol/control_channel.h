@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "io/network.h"
+#include "protocol/control.pb.h"
+
+namespace twinblock {
+
+constexpr uint32_t kControlProtocolVersion = 1;
+constexpr uint32_t kMaxControlMessageBytes = 64 << 20;
+
+// Returns "<role>:<name>", such as "client:node-1".
+std::string format_principal(const PeerIdentity& identity);
+std::string_view get_role_name(Role role);
+
+pb::ControlError encode_error(const Status& status);
+Status decode_error(const pb::ControlError& error);
+
+// Frames ControlMessages on a stream.
+class ControlChannel final : private StreamHandler {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // Either callback may destroy the channel.
+    virtual void on_message(pb::ControlMessage& message) = 0;
+    // The stream closed, a message was malformed, or the peer left too much unread. The last callback.
+    virtual void on_close(const Status& status) = 0;
+  };
+
+  ControlChannel(std::unique_ptr<Stream> stream, Handler& handler);
+  ~ControlChannel() override;
+
+  void send(const pb::ControlMessage& message);
+  const PeerIdentity& get_peer() const { return peer_; }
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+  uint64_t get_received_bytes() const { return received_bytes_; }
+
+ private:
+  size_t on_receive(ByteSpan bytes) override;
+  void on_close(const Status& status) override;
+
+  std::unique_ptr<Stream> stream_;
+  PeerIdentity peer_;
+  Handler& handler_;
+  bool* is_destroyed_ = nullptr;
+  bool has_overflowed_ = false;
+  uint64_t sent_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
+};
+
+}  // namespace twinblock

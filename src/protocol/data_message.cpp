@@ -1,0 +1,1 @@
+#include "protocol/data_message.h"

@@ -1,0 +1,122 @@
+// The data protocol between a client and a target shard. A message is a little-endian header, `run_count`
+// BlockRuns and `data_size_bytes` bytes. Replies may arrive in any order. A target admits requests in arrival
+// order and checks T1 on each. Every reply carries the grant count of T6.
+//
+// Attachment id 0 is for recovery agents (role target) and, with kRead and kDigest only, administrators.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "io/network.h"
+#include "protocol/block_run.h"
+
+namespace twinblock {
+
+constexpr uint8_t kDataProtocolVersion = 1;
+
+enum class Opcode : uint8_t {
+  // Checks T1 and nothing else: the probe of a token round, and proof of life (F2).
+  kProbe = 1,
+  // T5, on the lock owner. The reply has `token`.
+  kToken,
+  // Returns the runs of `range` in `read_mode`.
+  kRead,
+  // An author's unlocked write or discard. Carries `grant_count`, and may get kRetry (T6).
+  kWrite,
+  // An author's write under `lock_id`. Gets kLockNotHeld unless that lock is held (L3). The lock stays held.
+  kLockedWrite,
+  // Writes runs that exist on another replica. Exempt from T6 and L3, and may use the reserve of a full
+  // drive.
+  kRepairWrite,
+  // T4: every replica holds these versions or higher ones. Has runs but no data, and gets no reply.
+  kSettle,
+  // L1, for one block. The lock owner queues it and returns `token`; another replica answers kLockBusy.
+  // The reply has the result of a read in `read_mode`, executed at the grant.
+  kLock,
+  // Releases `lock_id` on the block, or cancels its queued or future request.
+  kUnlock,
+  // R2. Splits `range` into parts of `digest_block_count` blocks; the reply data is one digest for each.
+  kDigest,
+  // The target's agent reads `range` with repair and returns runs and data as kRead does. For attachments
+  // that
+  // may not write, and so may not send kRepairWrite.
+  kRepairingRead,
+};
+constexpr Opcode kLastOpcode = Opcode::kRepairingRead;
+
+enum RequestFlag : uint8_t {
+  kRequestCountsAsGrant = 1 << 0,  // kRead of one block before an exclusive partial write (T6).
+  kRequestBackground = 1 << 1,     // Copy, scrub or verification traffic (R6).
+};
+
+struct RequestHeader {
+  uint8_t protocol_version = kDataProtocolVersion;
+  Opcode opcode{};
+  uint8_t flags = 0;
+  ReadMode read_mode = ReadMode::kData;
+  uint32_t header_checksum = 0;  // CRC32C of the header, with this field zero, and of the runs.
+  uint32_t run_count = 0;
+  uint32_t data_size_bytes = 0;
+  uint32_t request_id = 0;
+  Epoch epoch{};
+  AttachmentId attachment_id{};
+  BlockRange range;  // Contains all runs. kProbe and kToken use only its group and volume ids.
+  LockId lock_id{};
+  uint64_t grant_count = 0;
+  uint32_t access_generation = 0;  // pb::AttachmentRecord::access_generation when the IO was submitted.
+  uint32_t digest_block_count = 0;
+};
+static_assert(sizeof(RequestHeader) == 80);
+
+enum ReplyFlag : uint8_t {
+  kReplySuperseded = 1 << 0,  // T2: at least one block of the write was not applied. Counts as success.
+};
+
+// With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another
+// error, it may be a message.
+struct ReplyHeader {
+  uint8_t protocol_version = kDataProtocolVersion;
+  ErrorCode code = ErrorCode::kOk;
+  uint8_t flags = 0;
+  uint8_t reserved = 0;
+  uint32_t header_checksum = 0;
+  uint32_t run_count = 0;
+  uint32_t data_size_bytes = 0;
+  uint32_t request_id = 0;
+  uint32_t covered_block_count = 0;
+  uint64_t grant_count = 0;
+  uint64_t token = 0;
+};
+static_assert(sizeof(ReplyHeader) == 40);
+
+template <typename Header>
+struct DataMessage {
+  Header header;
+  RunList runs;
+  ByteSpan data;  // Points into the parsed bytes.
+  size_t size_bytes = 0;
+};
+using DataRequest = DataMessage<RequestHeader>;
+using DataReply = DataMessage<ReplyHeader>;
+
+// Parses the message at the start of `bytes`. Returns false if it is incomplete. An error means that the
+// framing is lost: wrong version, limit exceeded or header checksum mismatch.
+Result<bool> parse_message(ByteSpan bytes, DataRequest& request);
+Result<bool> parse_message(ByteSpan bytes, DataReply& reply);
+
+// Checks the opcode, the range, the runs and, for a write, the size and checksums of the data.
+Status validate_request(const DataRequest& request);
+// Checks that `data` is exactly the blocks of the runs with data, and that their checksums match.
+Status verify_run_data(RunSpan runs, ByteSpan data);
+// Checks that the runs are sorted, disjoint and inside `range`.
+Status validate_runs(const BlockRange& range, RunSpan runs);
+
+// Fills in the sizes and the header checksum.
+void send_message(Stream& stream, RequestHeader header, RunSpan runs = {}, ByteSpan data = {});
+void send_message(Stream& stream, ReplyHeader header, RunSpan runs = {}, ByteSpan data = {});
+
+}  // namespace twinblock

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "io/network.h"
+#include "io/synchronization.h"
+#include "protocol/control_channel.h"
+
+namespace twinblock {
+
+// Keeps a connection to every manager, with pings and jittered reconnects, and presents the one to the
+// leader. Used by client nodes, target shards and administrative commands. See control.proto.
+class ManagerConnection {
+ public:
+  // No callback may destroy the ManagerConnection.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // A new session has begun: register before anything else. Waiting calls are sent afterwards.
+    virtual void on_leader_connected() {}
+    virtual void on_leader_disconnected() {}
+    // A message that is not the reply to a call.
+    virtual void on_leader_message(pb::ControlMessage& /*message*/) {}
+  };
+
+  // `handler` may be null.
+  ManagerConnection(Environment& environment, Network& network, const std::vector<std::string>& addresses,
+                    Handler* handler);
+  ~ManagerConnection();
+
+  bool is_connected() const { return leader_ != nullptr; }
+  // When the leader last sent anything, or the time of construction. Pings are answered every second.
+  TimePoint get_last_contact_time() const { return last_contact_time_; }
+  // Drops the message if there is no leader.
+  void send(const pb::ControlMessage& message);
+  // Sends `request`, again to each new leader, until a reply or the deadline. An error reply becomes the
+  // status.
+  Task<Result<pb::ControlMessage>> call(pb::ControlMessage request, TimePoint deadline);
+  // Sets the idempotency key and unwraps the reply.
+  Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, TimePoint deadline);
+
+ private:
+  class Link;
+  struct PendingCall;
+
+  void handle_message(Link& link, pb::ControlMessage& message);
+  void set_leader(Link* link);
+  std::string describe_links() const;
+
+  Environment& environment_;
+  Network& network_;
+  Handler* handler_;
+  Link* leader_ = nullptr;
+  uint64_t highest_term_ = 0;
+  uint64_t last_request_id_ = 0;
+  TimePoint last_contact_time_;
+  std::map<uint64_t, PendingCall*> pending_calls_;
+  std::vector<std::unique_ptr<Link>> links_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "io/network.h"
+
+namespace twinblock {
+
+// A private key, its certificate and the certificate of the cluster's authority, as one PEM text. The subject
+// of the certificate carries the role and the name. The authority's own credential has the role kAnonymous.
+struct Credential {
+  std::string pem;
+  PeerIdentity identity;
+  std::string cluster_id;  // Derived from the authority's public key.
+};
+
+Result<Credential> create_certificate_authority();
+Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name);
+
+// Refuses a file that group or others can access.
+Result<Credential> load_credential(const std::string& path);
+// Writes atomically, with mode 0600.
+Status save_credential(const Credential& credential, const std::string& path);
+
+}  // namespace twinblock

@@ -1,0 +1,122 @@
+// The versioned block store of one drive.
+//
+// Ordering: operations that overlap take effect in the order in which they start, even if one has to wait for
+// metadata or log space. An operation completes only when every version that it stored, reveals or relies on
+// is durable (T3). The target therefore checks a request and starts its operation without suspending between.
+// Arguments passed as spans are copied before the first suspension.
+//
+// After a failed drive write or sync, every operation fails with kIoError until the store is opened again.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/metrics_sink.h"
+#include "base/status.h"
+#include "io/drive.h"
+#include "io/environment.h"
+#include "protocol/block_run.h"
+
+namespace twinblock {
+
+struct DriveIdentity {
+  std::string drive_uuid;
+  std::string cluster_id;
+};
+
+// Zero selects a size that follows the size of the drive.
+struct StoreOptions {
+  uint64_t log_size_bytes = 0;  // Fixed when the drive is formatted.
+  uint64_t cache_size_bytes = 0;
+};
+
+enum class WriteClass : uint8_t {
+  kForeground,
+  kRepair,      // May use the reserve of a full drive.
+  kBackground,  // Copy traffic: a small share of each commit batch (R6).
+};
+
+enum class WriteOutcome : uint8_t { kApplied, kSuperseded };
+
+struct UnsettledQuery {
+  GroupId group_id{};
+  std::optional<VolumeId> volume_id;
+  TimePoint written_before = kNoDeadline;  // Recovered blocks count as written when the store was opened.
+  size_t max_range_count = SIZE_MAX;
+};
+
+struct StoreStatistics {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t commit_sequence = 0;  // Of the last durable commit.
+  uint64_t commit_count = 0;
+  Duration total_commit_time{};
+  std::optional<TimePoint> oldest_drive_io_start;  // Of the outstanding drive operations.
+  Status failure;
+};
+
+class BlockStore {
+ public:
+  virtual ~BlockStore() = default;
+
+  virtual const DriveIdentity& get_identity() const = 0;
+  virtual StoreStatistics get_statistics() const = 0;
+  virtual void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const = 0;
+
+  // T2: stores each block for which is_newer(run, stored), with the flags and applied_epoch of the run. Needs
+  // no device read for a version above all that the segment holds. Fails with kNoSpace and changes nothing if
+  // the drive is full; runs without data are always accepted. Precondition: the runs and data are validated.
+  virtual Task<Result<WriteOutcome>> write(SegmentId segment, RunSpan runs, ByteSpan data,
+                                           WriteClass write_class) = 0;
+
+  // Fills `result`. Data that fails its checksum is reported as kRunDamaged, and stays so for T2 until it is
+  // rewritten. A long range of zero or never-written blocks costs time in proportion to its runs.
+  virtual Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result) = 0;
+
+  // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Not durable at
+  // once.
+  virtual void settle(SegmentId segment, RunSpan runs) = 0;
+  // From memory, and including writes that have started but are not yet durable.
+  virtual std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const = 0;
+
+  // E5: durably turns the unsettled blocks of the group into suspect ones.
+  virtual Task<Status> mark_unsettled_suspect(GroupId group_id) = 0;
+
+  // The segments of the group that hold anything, and the bytes of data in one.
+  virtual std::vector<SegmentId> list_segments(GroupId group_id) const = 0;
+  virtual uint64_t get_used_bytes(SegmentId segment) const = 0;
+  // Durably forgets the segments of the group, or only those of one volume, and frees their space.
+  virtual Task<Status> delete_segments(GroupId group_id, std::optional<VolumeId> volume_id) = 0;
+
+  // Small durable records: group records and volume descriptors. Each change is atomic and becomes durable no
+  // earlier than the operations started before it. A missing value erases the key. Works on a full drive.
+  virtual Task<Status> put_record(std::string key, std::optional<std::string> value) = 0;
+  virtual const std::map<std::string, std::string>& get_records() const = 0;
+
+  // Completes when all operations started before it have completed.
+  virtual Task<Status> drain() = 0;
+
+  // Called when metadata of the group is found damaged, before any operation that depends on it completes.
+  // The affected blocks are suspect from then on, so the replica must stop serving until it has been
+  // resynchronized.
+  virtual void set_damage_callback(std::function<void(GroupId)> callback) = 0;
+};
+
+// Fails with kAlreadyExists if the drive is not blank, unless `overwrite` is set.
+Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity identity,
+                          StoreOptions options, bool overwrite);
+
+// Reads the identity and writes nothing. Fails with kNotFound (blank), kUnsupportedVersion or kDataLoss.
+Task<Result<DriveIdentity>> read_drive_identity(Drive& drive);
+
+// Recovers from a crash. Fails as read_drive_identity does, and with kDataLoss if acknowledged commits are
+// unreadable. `drive` must outlive the store. Destroying the store is equivalent to a crash.
+Task<Result<std::unique_ptr<BlockStore>>> open_block_store(Environment& environment, Drive& drive,
+                                                           StoreOptions options);
+
+}  // namespace twinblock

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics_sink.h"
+#include "io/drive.h"
+#include "io/environment.h"
+#include "io/network.h"
+#include "store/block_store.h"
+
+namespace twinblock {
+
+struct TargetShardOptions {
+  std::string target_name;
+  std::string cluster_id;
+  std::string rack;
+  uint64_t incarnation = 0;  // Random, and the same for all shards of one process.
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+  std::string listen_address;
+  std::string advertised_host;  // Replaces the host of the bound address, if set.
+  std::vector<std::string> manager_addresses;
+  StoreOptions store;
+  // Formats a blank drive, under a new UUID, instead of reporting it as failed. For local clusters.
+  bool format_blank_drives = false;
+  Duration scrub_period = 168h;
+  // Drives that could not be opened, so that the cluster status names them: path and error message.
+  std::vector<std::pair<std::string, std::string>> missing_drives;
+};
+
+// One event loop's share of a target: its drives, data port, manager session and recovery agent. Shards share
+// nothing. Destroying a shard is equivalent to a crash.
+class TargetShard {
+ public:
+  virtual ~TargetShard() = default;
+
+  // Whether the drives are open and a leader has the registration.
+  virtual bool is_registered() const = 0;
+  virtual void collect_metrics(MetricsSink& sink) const = 0;
+};
+
+// Listens, then opens the drives and registers in the background. A bad drive is reported, not fatal.
+Result<std::unique_ptr<TargetShard>> start_target_shard(Environment& environment, ClusterNetworks networks,
+                                                        std::vector<std::unique_ptr<Drive>> drives,
+                                                        TargetShardOptions options);
+
+}  // namespace twinblock

@@ -1,0 +1,1 @@
+twinblock_add_library(topology twinblock_protocol)

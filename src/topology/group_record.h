@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "protocol/topology.pb.h"
+
+namespace twinblock {
+
+// Three copies, and two more while replicas move or are salvaged.
+constexpr int kMaxReplicaCount = 5;
+
+inline bool is_in_sync(const pb::Replica& replica) { return replica.state() == pb::REPLICA_STATE_IN_SYNC; }
+
+// E3: nothing is acknowledged on one copy.
+inline bool is_writable(const pb::GroupRecord& group) { return group.replicas_size() >= 2; }
+
+inline std::optional<int> find_lock_owner(const pb::GroupRecord& group) {
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    if (is_in_sync(group.replicas(index))) return index;
+  }
+  return std::nullopt;
+}
+
+inline const pb::Replica* find_replica(const pb::GroupRecord& group, std::string_view drive_uuid) {
+  for (const pb::Replica& replica : group.replicas()) {
+    if (replica.drive_uuid() == drive_uuid) return &replica;
+  }
+  return nullptr;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,54 @@
+// Maps volume blocks to segments. An extent deals 128 KiB stripe units round-robin to one column per group,
+// and each column is cut into segments of kMaxSegmentBlockCount blocks. A resize appends an extent, so a
+// block never moves.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/topology.pb.h"
+
+namespace twinblock {
+
+class VolumeLayout {
+ public:
+  explicit VolumeLayout(const pb::VolumeRecord& volume);
+
+  // Of all extents: at least the size of the volume.
+  uint64_t get_block_count() const { return block_count_; }
+  // Sorted and distinct.
+  const std::vector<GroupId>& get_group_ids() const { return group_ids_; }
+
+  // Returns the blocks from `volume_block` to the end of its stripe unit, at most `block_count`.
+  BlockRange locate_blocks(uint64_t volume_block, uint64_t block_count) const;
+  // Covers the volume blocks with one range per segment, for a discard of any size.
+  std::vector<BlockRange> locate_segment_ranges(uint64_t volume_block, uint64_t block_count) const;
+  // The inverse of locate_blocks. Precondition: the segment exists.
+  uint64_t get_volume_block(const SegmentId& segment, uint32_t segment_block) const;
+
+  // Returns the whole range of the segment, if the volume has it in that group.
+  std::optional<BlockRange> find_segment(const SegmentId& segment) const;
+  std::vector<BlockRange> list_segments(GroupId group_id) const;
+
+ private:
+  struct Extent {
+    uint64_t first_block = 0;
+    uint64_t column_block_count = 0;
+    uint32_t first_segment_index = 0;
+    std::vector<GroupId> group_ids;
+  };
+
+  const Extent& find_extent_of_segment(uint32_t segment_index) const;
+  BlockRange make_range(const Extent& extent, size_t column, uint64_t column_block,
+                        uint64_t block_count) const;
+
+  VolumeId volume_id_;
+  uint64_t block_count_ = 0;
+  uint32_t segment_count_ = 0;
+  std::vector<Extent> extents_;
+  std::vector<GroupId> group_ids_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "io/drive.h"
+#include "io/environment.h"
+#include "io/network.h"
+
+namespace twinblock {
+
+struct DriveOpenOptions {
+  // Uses the page cache and fdatasync instead of direct IO.
+  bool is_buffered = false;
+};
+
+// The io_uring event loop of one thread. It polls under load and sleeps when idle. Create, run and destroy it
+// on the same thread, and destroy its streams, drives and tasks first.
+class UringEnvironment : public Environment {
+ public:
+  using Environment::Environment;
+
+  // Plain TCP and Unix sockets. See security/tls_network.h for authentication.
+  virtual Network& get_network() = 0;
+  // Takes an exclusive lock on the file or device; fails with kBusy if another process has it.
+  virtual Result<std::unique_ptr<Drive>> open_drive(const std::string& path, DriveOpenOptions options) = 0;
+
+  // Runs the loop until `task` completes.
+  virtual void run(Task<> task) = 0;
+  // Runs one iteration, waiting for an event until `deadline`.
+  virtual void run_once(TimePoint deadline) = 0;
+
+  // The only thread-safe member: runs `function` on the loop's thread.
+  virtual void post(std::function<void()> function) = 0;
+  // Runs a blocking function on a worker thread. Cancelling waits for it to return.
+  virtual Task<> run_blocking(std::function<void()> function) = 0;
+  virtual Task<> wait_until_readable(int file_descriptor) = 0;
+};
+
+Result<std::unique_ptr<UringEnvironment>> create_uring_environment();
+
+// Runs the loop until `task` completes, and returns its value.
+template <typename Value>
+Value run_task(UringEnvironment& environment, Task<Value> task) {
+  std::optional<Value> result;
+  environment.run([](Task<Value> inner, std::optional<Value>& output) -> Task<> {
+    output.emplace(co_await inner);
+  }(std::move(task), result));
+  return std::move(*result);
+}
+
+}  // namespace twinblock
