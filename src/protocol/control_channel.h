@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "io/environment.h"
 #include "io/network.h"
 #include "protocol/control.pb.h"
 
@@ -20,7 +21,7 @@ pb::ControlError encode_error(const Status& status);
 Status decode_error(const pb::ControlError& error);
 
 // Frames ControlMessages on a stream.
-class ControlChannel final : private StreamHandler {
+class ControlChannel final : private StreamHandler, private Runnable {
  public:
   class Handler {
    public:
@@ -31,7 +32,7 @@ class ControlChannel final : private StreamHandler {
     virtual void on_close(const Status& status) = 0;
   };
 
-  ControlChannel(std::unique_ptr<Stream> stream, Handler& handler);
+  ControlChannel(Environment& environment, std::unique_ptr<Stream> stream, Handler& handler);
   ~ControlChannel() override;
 
   void send(const pb::ControlMessage& message);
@@ -42,12 +43,14 @@ class ControlChannel final : private StreamHandler {
  private:
   size_t on_receive(ByteSpan bytes) override;
   void on_close(const Status& status) override;
+  // Closes the channel after send() found the queue full.
+  void run() override;
 
+  Environment& environment_;
   std::unique_ptr<Stream> stream_;
   PeerIdentity peer_;
   Handler& handler_;
   bool* is_destroyed_ = nullptr;
-  bool has_overflowed_ = false;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
 };

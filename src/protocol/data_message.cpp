@@ -1,1 +1,158 @@
 #include "protocol/data_message.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/checksum.h"
+
+namespace twinblock {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <typename Header>
+uint32_t compute_header_checksum(Header header, RunSpan runs) {
+  header.header_checksum = 0;
+  return compute_crc32c(std::as_bytes(runs), compute_crc32c(get_object_bytes(header)));
+}
+
+template <typename Header>
+Result<bool> parse_data_message(ByteSpan bytes, DataMessage<Header>& message) {
+  if (bytes.empty()) return false;
+  if (const auto version = static_cast<uint8_t>(bytes[0]); version != kDataProtocolVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "data protocol version {} is not supported; expected {}", version,
+                      kDataProtocolVersion);
+  }
+  if (bytes.size() < sizeof(Header)) return false;
+  const Header& header = message.header = load_object<Header>(bytes);
+  if (header.run_count > kMaxRunCount || header.data_size_bytes > kMaxDataBlockCount * kBlockSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "message with {} runs and {} data bytes exceeds the limits {} and {}", header.run_count,
+                      header.data_size_bytes, kMaxRunCount, kMaxDataBlockCount * kBlockSize);
+  }
+  const size_t runs_size_bytes = header.run_count * sizeof(BlockRun);
+  message.size_bytes = sizeof(Header) + runs_size_bytes + header.data_size_bytes;
+  if (bytes.size() < message.size_bytes) return false;
+
+  message.runs.clear();
+  for (size_t offset = 0; offset < runs_size_bytes; offset += sizeof(BlockRun)) {
+    message.runs.push_back(load_object<BlockRun>(bytes.subspan(sizeof(Header) + offset)));
+  }
+  if (compute_header_checksum(header, to_span(message.runs)) != header.header_checksum) {
+    return Status(ErrorCode::kInvalidArgument, "message header checksum mismatch");
+  }
+  message.data = bytes.subspan(sizeof(Header) + runs_size_bytes, header.data_size_bytes);
+  return true;
+}
+
+template <typename Header>
+void send_data_message(Stream& stream, Header& header, RunSpan runs, ByteSpan data) {
+  TWINBLOCK_CHECK(runs.size() <= kMaxRunCount && data.size() <= kMaxDataBlockCount * kBlockSize);
+  header.run_count = runs.size();
+  header.data_size_bytes = data.size();
+  header.header_checksum = compute_header_checksum(header, runs);
+  stream.send(get_object_bytes(header));
+  if (!runs.empty()) stream.send(std::as_bytes(runs));
+  if (!data.empty()) stream.send(data);
+}
+
+Status validate_write(const DataRequest& request) {
+  // Only a repair may carry a state that exists on another replica but that no author creates.
+  const bool is_repair = request.header.opcode == Opcode::kRepairWrite;
+  const uint32_t allowed_flags = kRunZero | kRunUnsettled | (is_repair ? kRunLost : 0);
+  if (request.runs.empty()) return {ErrorCode::kInvalidArgument, "write has no runs"};
+  for (const BlockRun& run : request.runs) {
+    const uint32_t flags = run.flags;
+    if ((flags & ~allowed_flags) != 0)
+      return make_error(ErrorCode::kInvalidArgument, "write has run flags {:#x}", flags);
+  }
+  return verify_run_data(to_span(request.runs), request.data);
+}
+
+}  // namespace
+
+Result<bool> parse_message(ByteSpan bytes, DataRequest& request) {
+  return parse_data_message(bytes, request);
+}
+Result<bool> parse_message(ByteSpan bytes, DataReply& reply) { return parse_data_message(bytes, reply); }
+
+Status validate_runs(const BlockRange& range, RunSpan runs) {
+  uint64_t previous_end = range.first_block;
+  for (const BlockRun& run : runs) {
+    const uint64_t end = uint64_t{run.first_block} + run.block_count;
+    if (run.block_count == 0 || run.first_block < previous_end || end > range.get_end_block() ||
+        (run.has_data() && run.block_count != 1)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "run with first_block={} block_count={} is invalid in range [{}, {})",
+                        run.first_block, run.block_count, range.first_block, range.get_end_block());
+    }
+    previous_end = end;
+  }
+  return {};
+}
+
+Status verify_run_data(RunSpan runs, ByteSpan data) {
+  const size_t expected_size = std::ranges::count_if(runs, &BlockRun::has_data) * size_t{kBlockSize};
+  if (data.size() != expected_size) {
+    return make_error(ErrorCode::kInvalidArgument, "runs require {} data bytes, not {}", expected_size,
+                      data.size());
+  }
+  for (const BlockRun& run : runs) {
+    if (!run.has_data()) continue;
+    if (compute_crc32c(data.first(kBlockSize)) != run.checksum) {
+      return make_error(ErrorCode::kDataLoss, "checksum mismatch in block {} of a message", run.first_block);
+    }
+    data = data.subspan(kBlockSize);
+  }
+  return {};
+}
+
+Status validate_request(const DataRequest& request) {
+  const RequestHeader& header = request.header;
+  const BlockRange& range = header.range;
+  if (header.opcode < Opcode::kProbe || header.opcode > kLastOpcode ||
+      header.read_mode > ReadMode::kUnsettled) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown opcode {} or read_mode {}",
+                      to_integer(header.opcode), to_integer(header.read_mode));
+  }
+  const bool has_range = header.opcode != Opcode::kProbe && header.opcode != Opcode::kToken;
+  if (has_range &&
+      (range.block_count == 0 || uint64_t{range.first_block} + range.block_count > kMaxSegmentBlockCount)) {
+    return make_error(ErrorCode::kOutOfRange, "first_block={} block_count={} is not a range within a segment",
+                      range.first_block, range.block_count);
+  }
+  const bool uses_lock = header.opcode == Opcode::kLock || header.opcode == Opcode::kUnlock ||
+                         header.opcode == Opcode::kLockedWrite;
+  if (uses_lock && header.lock_id == LockId{}) return {ErrorCode::kInvalidArgument, "lock_id is 0"};
+  if ((uses_lock || (header.flags & kRequestCountsAsGrant) != 0) && range.block_count != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "a lock covers 1 block, not {}", range.block_count);
+  }
+  if (header.opcode == Opcode::kDigest &&
+      (header.digest_block_count == 0 ||
+       (range.block_count - 1) / header.digest_block_count >= kMaxRunCount)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "digest_block_count={} must split the range into 1 to {} parts",
+                      header.digest_block_count, kMaxRunCount);
+  }
+  TWINBLOCK_RETURN_IF_ERROR(validate_runs(range, to_span(request.runs)));
+  if (header.opcode == Opcode::kWrite || header.opcode == Opcode::kLockedWrite ||
+      header.opcode == Opcode::kRepairWrite) {
+    return validate_write(request);
+  }
+  if (!request.data.empty() || (!request.runs.empty() && header.opcode != Opcode::kSettle)) {
+    return make_error(ErrorCode::kInvalidArgument, "opcode {} takes no such payload",
+                      to_integer(header.opcode));
+  }
+  return {};
+}
+
+void send_message(Stream& stream, RequestHeader header, RunSpan runs, ByteSpan data) {
+  send_data_message(stream, header, runs, data);
+}
+
+void send_message(Stream& stream, ReplyHeader header, RunSpan runs, ByteSpan data) {
+  send_data_message(stream, header, runs, data);
+}
+
+}  // namespace twinblock

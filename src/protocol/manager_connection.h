@@ -49,6 +49,8 @@ class ManagerConnection {
 
   void handle_message(Link& link, pb::ControlMessage& message);
   void set_leader(Link* link);
+  // Waiting cannot help when every manager refuses this credential or protocol version.
+  void fail_calls_if_refused();
   std::string describe_links() const;
 
   Environment& environment_;

@@ -1,0 +1,99 @@
+#include "protocol/control_channel.h"
+
+#include <array>
+
+#include "base/ids.h"
+
+namespace twinblock {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = size_t{4} * kMaxControlMessageBytes;
+
+}  // namespace
+
+std::string_view get_role_name(Role role) {
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"anonymous", "administrator", "manager", "target", "client"});
+  return kNames.at(to_integer(role));
+}
+
+std::string format_principal(const PeerIdentity& identity) {
+  return fmt::format("{}:{}", get_role_name(identity.role), identity.name);
+}
+
+pb::ControlError encode_error(const Status& status) {
+  pb::ControlError error;
+  error.set_code(to_integer(status.get_code()));
+  error.set_message(std::string(status.get_message()));
+  return error;
+}
+
+Status decode_error(const pb::ControlError& error) {
+  const bool is_valid = error.code() > 0 && error.code() <= UINT8_MAX;
+  return {is_valid ? static_cast<ErrorCode>(error.code()) : ErrorCode::kIoError, error.message()};
+}
+
+ControlChannel::ControlChannel(Environment& environment, std::unique_ptr<Stream> stream, Handler& handler)
+    : environment_(environment), stream_(std::move(stream)), peer_(stream_->get_peer()), handler_(handler) {
+  stream_->set_handler(*this);
+}
+
+ControlChannel::~ControlChannel() {
+  if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+}
+
+void ControlChannel::send(const pb::ControlMessage& message) {
+  if (!stream_ || is_linked()) return;
+  if (stream_->get_queued_bytes() > kMaxQueuedBytes) {
+    environment_.schedule(*this);
+    return;
+  }
+  const auto size_bytes = static_cast<uint32_t>(message.ByteSizeLong());
+  Buffer buffer(size_bytes);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer.data()));
+  stream_->send(get_object_bytes(size_bytes));
+  stream_->send(buffer);
+  sent_bytes_ += sizeof(size_bytes) + size_bytes;
+}
+
+void ControlChannel::run() {
+  on_close(make_error(ErrorCode::kUnavailable, "the peer left more than {} bytes unread", kMaxQueuedBytes));
+}
+
+size_t ControlChannel::on_receive(ByteSpan bytes) {
+  size_t offset = 0;
+  while (bytes.size() - offset >= sizeof(uint32_t)) {
+    const auto size_bytes = load_object<uint32_t>(bytes.subspan(offset));
+    if (size_bytes > kMaxControlMessageBytes) {
+      on_close(make_error(ErrorCode::kInvalidArgument, "control message of {} bytes exceeds the limit of {}",
+                          size_bytes, kMaxControlMessageBytes));
+      break;
+    }
+    const ByteSpan body = bytes.subspan(offset + sizeof(uint32_t));
+    if (body.size() < size_bytes) break;
+    pb::ControlMessage message;
+    if (!message.ParseFromArray(body.data(), static_cast<int>(size_bytes))) {
+      on_close({ErrorCode::kInvalidArgument, "malformed control message"});
+      break;
+    }
+    offset += sizeof(uint32_t) + size_bytes;
+    received_bytes_ += sizeof(uint32_t) + size_bytes;
+
+    bool is_destroyed = false;
+    is_destroyed_ = &is_destroyed;
+    handler_.on_message(message);
+    if (is_destroyed) break;
+    is_destroyed_ = nullptr;
+  }
+  return offset;
+}
+
+void ControlChannel::on_close(const Status& status) {
+  const Status reason =
+      status;  // NOLINT(performance-unnecessary-copy-initialization): the stream may own it.
+  unlink();
+  stream_.reset();
+  handler_.on_close(reason);
+}
+
+}  // namespace twinblock

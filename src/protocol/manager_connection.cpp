@@ -1,0 +1,221 @@
+#include "protocol/manager_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/task_scope.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kPingInterval = 1s;
+// Counted in pings and not in time, so that a pause of this process closes no connection.
+constexpr int kMaxUnansweredPingCount = 10;
+// Long enough for a manager that handshakes with thousands of peers at once.
+constexpr Duration kConnectTimeout = 10s;
+constexpr Duration kMinimumBackoff = 20ms;
+constexpr Duration kMaximumBackoff = 500ms;
+
+}  // namespace
+
+// The connection to one manager.
+class ManagerConnection::Link final : private ControlChannel::Handler {
+ public:
+  Link(ManagerConnection& owner, std::string address)
+      : owner_(owner),
+        address_(std::move(address)),
+        closure_(owner.environment_),
+        tasks_(owner.environment_) {
+    tasks_.spawn(maintain_connection());
+  }
+
+  void send(const pb::ControlMessage& message) {
+    if (channel_) channel_->send(message);
+  }
+  const Status& get_last_error() const { return last_error_; }
+  std::string describe_state() const {
+    return fmt::format("{}: {}", address_, channel_ ? "not the leader" : last_error_.get_message());
+  }
+
+  void send_hello() {
+    pb::ControlMessage message;
+    message.mutable_hello()->set_protocol_version(kControlProtocolVersion);
+    message.mutable_hello()->set_highest_term(owner_.highest_term_);
+    send(message);
+  }
+
+ private:
+  Task<> maintain_connection() {
+    Environment& environment = owner_.environment_;
+    for (;; backoff_ = std::min(2 * backoff_, kMaximumBackoff)) {
+      auto stream = co_await owner_.network_.connect(address_, environment.get_time() + kConnectTimeout);
+      if (!stream.is_ok()) {
+        last_error_ = stream.get_status();
+      } else if (const PeerIdentity& peer = (*stream)->get_peer(); peer.role != Role::kManager) {
+        last_error_ =
+            make_error(ErrorCode::kPermissionDenied, "peer {} is not a manager", format_principal(peer));
+      } else {
+        co_await run_session(std::move(*stream));
+      }
+      owner_.fail_calls_if_refused();
+      co_await sleep_for(environment, environment.get_random().add_jitter(backoff_));
+    }
+  }
+
+  Task<> run_session(std::unique_ptr<Stream> stream) {
+    last_error_ = {};
+    unanswered_ping_count_ = 0;
+    ControlChannel::Handler& handler = *this;
+    channel_ = std::make_unique<ControlChannel>(owner_.environment_, std::move(stream), handler);
+    send_hello();
+    pb::ControlMessage ping;
+    ping.mutable_ping();
+    while (channel_) {
+      if (co_await closure_.wait(owner_.environment_.get_time() + kPingInterval)) continue;
+      if (++unanswered_ping_count_ > kMaxUnansweredPingCount)
+        on_close({ErrorCode::kTimeout, "pings are not answered"});
+      send(ping);
+    }
+  }
+
+  void on_message(pb::ControlMessage& message) override {
+    unanswered_ping_count_ = 0;
+    if (message.has_error() && message.request_id() == 0) {
+      const Status error = decode_error(message.error());
+      if (backoff_ < kMaximumBackoff) spdlog::warn("manager {} closed the connection: {}", address_, error);
+      backoff_ = kMaximumBackoff;
+      on_close(error);
+      return;
+    }
+    if (message.has_ping()) backoff_ = kMinimumBackoff;
+    owner_.handle_message(*this, message);
+  }
+
+  void on_close(const Status& status) override {
+    last_error_ = status;
+    channel_.reset();
+    closure_.notify_all();
+    if (owner_.leader_ == this) owner_.set_leader(nullptr);
+  }
+
+  ManagerConnection& owner_;
+  std::string address_;
+  Status last_error_{ErrorCode::kUnavailable, "no answer"};
+  Duration backoff_ = kMinimumBackoff;
+  int unanswered_ping_count_ = 0;
+  std::unique_ptr<ControlChannel> channel_;
+  WaitQueue closure_;
+  TaskScope tasks_;
+};
+
+struct ManagerConnection::PendingCall {
+  PendingCall(ManagerConnection& connection, pb::ControlMessage message)
+      : owner(connection), request(std::move(message)), completion(connection.environment_) {
+    request.set_request_id(++owner.last_request_id_);
+    owner.pending_calls_[request.request_id()] = this;
+  }
+  ~PendingCall() { owner.pending_calls_.erase(request.request_id()); }
+
+  void complete(pb::ControlMessage message) {
+    reply = std::move(message);
+    completion.notify_one();
+    owner.pending_calls_.erase(request.request_id());
+  }
+
+  ManagerConnection& owner;
+  pb::ControlMessage request;
+  pb::ControlMessage reply;
+  WaitQueue completion;
+};
+
+ManagerConnection::ManagerConnection(Environment& environment, Network& network,
+                                     const std::vector<std::string>& addresses, Handler* handler)
+    : environment_(environment),
+      network_(network),
+      handler_(handler),
+      last_contact_time_(environment.get_time()) {
+  for (const std::string& address : addresses) links_.push_back(std::make_unique<Link>(*this, address));
+}
+
+ManagerConnection::~ManagerConnection() = default;
+
+void ManagerConnection::send(const pb::ControlMessage& message) {
+  if (leader_ != nullptr) leader_->send(message);
+}
+
+void ManagerConnection::set_leader(Link* link) {
+  if (std::exchange(leader_, nullptr) != nullptr && handler_ != nullptr) handler_->on_leader_disconnected();
+  if (link == nullptr) return;
+  leader_ = link;
+  last_contact_time_ = environment_.get_time();
+  const uint64_t last_waiting_id = last_request_id_;
+  if (handler_ != nullptr) handler_->on_leader_connected();
+  for (const auto& [request_id, call] : pending_calls_) {
+    if (request_id <= last_waiting_id) send(call->request);
+  }
+}
+
+void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) {
+  if (message.has_leadership()) {
+    const uint64_t term = message.leadership().term();
+    if (term != 0 && term >= highest_term_) {
+      const bool is_new_session = leader_ != &link || term > highest_term_;
+      highest_term_ = term;
+      if (is_new_session) set_leader(&link);
+    } else if (leader_ == &link) {
+      set_leader(nullptr);
+    }
+    return;
+  }
+  if (leader_ != &link) return;
+  last_contact_time_ = environment_.get_time();
+  if (message.request_id() == 0) {
+    if (!message.has_ping() && handler_ != nullptr) handler_->on_leader_message(message);
+    return;
+  }
+  // After kNotLeader the call stays pending for the next leader.
+  if (message.has_error() && decode_error(message.error()).get_code() == ErrorCode::kNotLeader) return;
+  if (const auto call = pending_calls_.find(message.request_id()); call != pending_calls_.end()) {
+    call->second->complete(std::move(message));
+  }
+}
+
+void ManagerConnection::fail_calls_if_refused() {
+  const auto is_refused = [](const std::unique_ptr<Link>& link) {
+    const ErrorCode code = link->get_last_error().get_code();
+    return code == ErrorCode::kPermissionDenied || code == ErrorCode::kUnsupportedVersion;
+  };
+  if (pending_calls_.empty() || !std::ranges::all_of(links_, is_refused)) return;
+  pb::ControlMessage refusal;
+  *refusal.mutable_error() = encode_error(links_.front()->get_last_error());
+  while (!pending_calls_.empty()) pending_calls_.begin()->second->complete(refusal);
+}
+
+std::string ManagerConnection::describe_links() const {
+  std::vector<std::string> states;
+  states.reserve(links_.size());
+  for (const auto& link : links_) states.push_back(link->describe_state());
+  return fmt::format("{}", fmt::join(states, "; "));
+}
+
+Task<Result<pb::ControlMessage>> ManagerConnection::call(pb::ControlMessage request, TimePoint deadline) {
+  PendingCall pending(*this, std::move(request));
+  send(pending.request);
+  if (!co_await pending.completion.wait(deadline)) {
+    if (is_connected())
+      co_return Status(ErrorCode::kTimeout, "the manager did not complete the request in time");
+    co_return make_error(ErrorCode::kUnavailable, "no leading manager is reachable ({})", describe_links());
+  }
+  if (pending.reply.has_error()) co_return decode_error(pending.reply.error());
+  co_return std::move(pending.reply);
+}
+
+Task<Result<pb::AdminReply>> ManagerConnection::call_admin(pb::AdminRequest request, TimePoint deadline) {
+  pb::ControlMessage message;
+  request.set_idempotency_key(environment_.get_random()());
+  *message.mutable_admin_request() = std::move(request);
+  auto reply = co_await call(std::move(message), deadline);
+  if (!reply.is_ok()) co_return reply.get_status();
+  co_return std::move(*reply->mutable_admin_reply());
+}
+
+}  // namespace twinblock

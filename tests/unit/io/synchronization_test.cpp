@@ -1,0 +1,94 @@
+#include "io/synchronization.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "io/task_scope.h"
+
+namespace twinblock {
+namespace {
+
+class ManualEnvironment final : public Environment {
+ public:
+  ManualEnvironment() : Environment(1) {}
+  TimePoint get_time() const override { return now_; }
+  void advance_time(Duration duration) {
+    now_ += duration;
+    run_ready_work();
+  }
+
+ private:
+  TimePoint now_;
+};
+
+Task<int> return_one() { co_return 1; }
+
+Task<> sum_ones(int count, int& sum) {
+  for (int index = 0; index < count; ++index) sum += co_await return_one();
+}
+
+Task<> record_wait(WaitQueue& queue, TimePoint deadline, std::vector<bool>& results) {
+  results.push_back(co_await queue.wait(deadline));
+}
+
+Task<> hold_permit(Environment& environment, Semaphore& semaphore, int count, std::vector<int>& grants) {
+  const Semaphore::Permit permit = co_await semaphore.acquire(count);
+  grants.push_back(count);
+  co_await sleep_for(environment, 1s);
+}
+
+TEST(TaskTest, SynchronousCompletionDoesNotGrowTheStack) {
+  ManualEnvironment environment;
+  TaskScope scope(environment);
+  int sum = 0;
+  scope.spawn(sum_ones(1'000'000, sum));
+  EXPECT_EQ(sum, 1'000'000);
+  EXPECT_TRUE(scope.is_empty());
+}
+
+TEST(WaitQueueTest, DistinguishesNotificationFromTimeout) {
+  ManualEnvironment environment;
+  WaitQueue queue(environment);
+  std::vector<bool> results;
+  TaskScope scope(environment);
+  scope.spawn(record_wait(queue, environment.get_time() + 1s, results));
+  scope.spawn(record_wait(queue, environment.get_time() + 1s, results));
+  queue.notify_one();
+  EXPECT_TRUE(results.empty());
+  environment.advance_time(2s);
+  EXPECT_EQ(results, (std::vector{true, false}));
+}
+
+TEST(TaskScopeTest, CancelledTaskIsNotResumed) {
+  ManualEnvironment environment;
+  WaitQueue queue(environment);
+  std::vector<bool> results;
+  TaskScope scope(environment);
+  scope.spawn(record_wait(queue, environment.get_time() + 1s, results));
+  queue.notify_all();
+  scope.cancel_all();
+  environment.advance_time(2s);
+  EXPECT_TRUE(results.empty());
+}
+
+TEST(SemaphoreTest, GrantsInOrderAndSurvivesCancellation) {
+  ManualEnvironment environment;
+  Semaphore semaphore(environment, 4);
+  std::vector<int> grants;
+  TaskScope scope(environment);
+  TaskScope cancelled_scope(environment);
+  scope.spawn(hold_permit(environment, semaphore, 3, grants));
+  cancelled_scope.spawn(hold_permit(environment, semaphore, 4, grants));
+  scope.spawn(hold_permit(environment, semaphore, 1, grants));
+  environment.advance_time(0s);
+  EXPECT_EQ(grants, std::vector{3});
+  cancelled_scope.cancel_all();
+  environment.advance_time(0s);
+  EXPECT_EQ(grants, (std::vector{3, 1}));
+  environment.advance_time(1s);
+  EXPECT_EQ(semaphore.get_available_count(), 4);
+}
+
+}  // namespace
+}  // namespace twinblock
