@@ -1,0 +1,1 @@
+twinblock_add_library(history fmt::fmt Boost::headers)

@@ -1,0 +1,157 @@
+#include "history/checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace twinblock::history {
+namespace {
+
+constexpr size_t kContextOperationCount = 16;
+
+using FenceTimes = std::map<uint64_t, int64_t>;  // By attachment id.
+
+int64_t add_tolerance(int64_t time_ns, const CheckOptions& options) {
+  return time_ns == kNever ? kNever : time_ns + options.clock_tolerance_ns;
+}
+
+bool do_modes_conflict(AccessMode earlier, AccessMode later) {
+  if (earlier == AccessMode::kReadOnly || later == AccessMode::kReadOnly) return false;
+  return earlier == AccessMode::kExclusive || later == AccessMode::kExclusive;
+}
+
+FenceTimes compute_fence_times(const History& history, const CheckOptions& options) {
+  FenceTimes fence_times;
+  const auto record_fence = [&](uint64_t attachment_id, int64_t time_ns) {
+    int64_t& earliest_ns = fence_times.try_emplace(attachment_id, kNever).first->second;
+    earliest_ns = std::min(earliest_ns, add_tolerance(time_ns, options));
+  };
+  std::map<uint64_t, std::vector<const AttachEvent*>> attaches_by_volume;
+  for (const AttachEvent& attach : history.attaches) attaches_by_volume[attach.volume_id].push_back(&attach);
+
+  for (const FenceEvent& fence : history.fences) {
+    if (fence.attachment_id != 0) {
+      record_fence(fence.attachment_id, fence.response_ns);
+      continue;
+    }
+    for (const AttachEvent* attach : attaches_by_volume[fence.volume_id]) {
+      if (attach->node == fence.node && add_tolerance(attach->response_ns, options) < fence.invoke_ns) {
+        record_fence(attach->attachment_id, fence.response_ns);
+      }
+    }
+  }
+  for (const AttachEvent& later : history.attaches) {
+    for (const AttachEvent* earlier : attaches_by_volume[later.volume_id]) {
+      if (do_modes_conflict(earlier->mode, later.mode) && earlier->attachment_id != later.attachment_id &&
+          add_tolerance(earlier->response_ns, options) < later.invoke_ns) {
+        record_fence(earlier->attachment_id, later.response_ns);
+      }
+    }
+  }
+  return fence_times;
+}
+
+TimedOperation compute_interval(const Operation& operation, const FenceTimes& fence_times,
+                                const CheckOptions& options) {
+  TimedOperation timed{&operation, operation.invoke_ns};
+  if (operation.outcome == Outcome::kFailed) {
+    timed.failure_ns = add_tolerance(operation.response_ns, options);
+  } else if (operation.outcome != Outcome::kPending) {
+    timed.deadline_ns = add_tolerance(operation.response_ns, options);
+  }
+  const auto fence = fence_times.find(operation.attachment_id);
+  if (fence != fence_times.end() && operation.kind != OperationKind::kRead &&
+      operation.outcome != Outcome::kMiscompare) {
+    timed.deadline_ns = std::min(timed.deadline_ns, fence->second);
+  }
+  return timed;
+}
+
+// Lists the operations invoked around `subject`, and the writes and readers of the values that it involves.
+std::string describe_anomaly(const Anomaly& anomaly, std::span<const TimedOperation> operations) {
+  const Operation& subject = *anomaly.operation;
+  const auto subject_index = static_cast<size_t>(
+      std::ranges::find(operations, &subject, &TimedOperation::operation) - operations.begin());
+  std::string description = anomaly.reason;
+  size_t reader_count = 0;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const Operation& operation = *operations[index].operation;
+    const auto observes = [](const Operation& reader, const Operation& writer) {
+      return writer.write_id != kZeroValue && std::ranges::count(reader.value, writer.write_id) > 0;
+    };
+    const bool is_near =
+        index + kContextOperationCount >= subject_index && index <= subject_index + kContextOperationCount;
+    if (!is_near && !observes(subject, operation) &&
+        !(observes(operation, subject) && ++reader_count <= kContextOperationCount)) {
+      continue;
+    }
+    description += fmt::format("\n{} {}", index == subject_index ? '>' : ' ', format_operation(operation));
+    if (operations[index].deadline_ns != kNever &&
+        (operation.outcome == Outcome::kFailed || operations[index].deadline_ns < operation.response_ns)) {
+      description +=
+          fmt::format(" (fenced at {:.9f})", static_cast<double>(operations[index].deadline_ns) / 1e9);
+    }
+  }
+  return description;
+}
+
+std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> operations,
+                                              AmbiguousObservations mode, const CheckOptions& options) {
+  const BlockConstraints constraints = build_constraints(operations, mode);
+  if (constraints.anomaly) return {Verdict::kViolation, *constraints.anomaly};
+  const SearchResult result = search_order(constraints, options.backtrack_limit);
+  if (result.verdict == Verdict::kOk) return {};
+  return {result.verdict,
+          {result.verdict == Verdict::kViolation ? "no linearization includes the marked operation"
+                                                 : "the search reached its limit at the marked operation",
+           result.blocked_operation}};
+}
+
+void check_block(std::span<const TimedOperation> operations, const CheckOptions& options,
+                 CheckReport& report) {
+  ++report.block_count;
+  auto result = check_constraints(operations, AmbiguousObservations::kInclude, options);
+  if (result.first == Verdict::kUndecided) {
+    auto relaxed = check_constraints(operations, AmbiguousObservations::kIgnore, options);
+    if (relaxed.first == Verdict::kViolation) result = std::move(relaxed);
+  }
+  const auto& [verdict, anomaly] = result;
+  if (verdict == Verdict::kOk) return;
+  ++(verdict == Verdict::kViolation ? report.violating_block_count : report.undecided_block_count);
+  report.verdict = std::max(report.verdict, verdict);
+  if (report.findings.size() < options.max_finding_count) {
+    report.findings.push_back({verdict, anomaly.operation->volume_id, anomaly.operation->block_index,
+                               describe_anomaly(anomaly, operations)});
+  }
+}
+
+}  // namespace
+
+CheckReport check_history(const History& history, const CheckOptions& options) {
+  const FenceTimes fence_times = compute_fence_times(history, options);
+  struct SortEntry {
+    std::pair<uint64_t, uint64_t> block;
+    int64_t invoke_ns;
+    const Operation* operation;
+    auto operator<=>(const SortEntry&) const = default;
+  };
+  std::vector<SortEntry> entries;
+  entries.reserve(history.operations.size());
+  for (const Operation& operation : history.operations) {
+    entries.push_back({{operation.volume_id, operation.block_index}, operation.invoke_ns, &operation});
+  }
+  std::sort(entries.begin(), entries.end());
+
+  CheckReport report{.operation_count = entries.size(), .fenced_attachment_count = fence_times.size()};
+  std::vector<TimedOperation> block_operations;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    block_operations.push_back(compute_interval(*entries[index].operation, fence_times, options));
+    if (index + 1 < entries.size() && entries[index + 1].block == entries[index].block) continue;
+    check_block(block_operations, options, report);
+    block_operations.clear();
+  }
+  return report;
+}
+
+}  // namespace twinblock::history

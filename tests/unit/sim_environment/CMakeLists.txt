@@ -1,0 +1,1 @@
+twinblock_add_test(sim_environment twinblock_sim_environment)
