@@ -1,0 +1,32 @@
+#pragma once
+
+#include <chrono>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace twinblock {
+
+// Prints one line to stdout and flushes it. Invalid UTF-8 is replaced.
+void print_json(const nlohmann::ordered_json& value);
+// Prints aligned columns to stdout. The first row is the heading.
+void print_table(const std::vector<std::vector<std::string>>& rows);
+// Replaces control characters, so that text from a peer cannot drive the terminal.
+std::string escape_control_characters(std::string text);
+
+// Shows progress on stderr: a bar on a terminal, and otherwise a line every 10 seconds.
+class ProgressBar {
+ public:
+  explicit ProgressBar(std::string label);
+  ~ProgressBar();
+
+  void update_progress(double completed_fraction, const std::string& detail);
+
+ private:
+  std::string label_;
+  bool is_terminal_;
+  bool is_drawn_ = false;
+  std::chrono::steady_clock::time_point next_output_time_;
+};
+
+}  // namespace twinblock

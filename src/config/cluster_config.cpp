@@ -1,0 +1,98 @@
+#include "config/cluster_config.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "config/files.h"
+#include "config/local_cluster.h"
+#include "config/toml_reader.h"
+#include "topology/names.h"
+
+namespace twinblock {
+namespace {
+
+constexpr const char* kDefaultClientConfigPath = "/etc/twinblock/client.toml";
+
+std::string get_environment_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+}  // namespace
+
+std::string get_host_name() {
+  char name[256] = {};
+  gethostname(name, sizeof(name) - 1);
+  return name;
+}
+
+std::string read_cluster_keys(TomlReader& reader, ClusterConfig& config) {
+  reader.require_keys({"managers", "credential"});
+  reader.read_strings("managers", config.manager_addresses, validate_address);
+  reader.read_string("source_address", config.source_host);
+  bool is_encrypted = false;
+  reader.read_boolean("encrypt_data", is_encrypted);
+  config.data_encryption = is_encrypted ? Encryption::kAlways : Encryption::kHandshakeOnly;
+  std::string credential_path;
+  reader.read_path("credential", credential_path);
+  return credential_path;
+}
+
+Result<ClusterConfig> load_cluster_config(const std::string& path) {
+  std::filesystem::path file_path = path.empty() ? get_environment_variable("TWINBLOCK_CLUSTER") : path;
+  if (file_path.empty() && is_existing_path(kDefaultClientConfigPath)) file_path = kDefaultClientConfigPath;
+  if (file_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no cluster is named: pass --cluster PATH, set TWINBLOCK_CLUSTER or create {}",
+                      kDefaultClientConfigPath);
+  }
+  ClusterConfig config;
+  if (std::error_code error; std::filesystem::is_directory(file_path, error)) {
+    config.local_directory = std::filesystem::canonical(file_path, error);
+    file_path /= kClientConfigFileName;
+  }
+  TomlReader reader(file_path);
+  const std::string credential_path = read_cluster_keys(reader, config);
+  TWINBLOCK_RETURN_IF_ERROR(reader.finish());
+  if (std::string host = get_environment_variable("TWINBLOCK_SOURCE_ADDRESS"); !host.empty())
+    config.source_host = std::move(host);
+  Result<Credential> credential = load_credential(credential_path);
+  if (!credential.is_ok()) return credential.get_status();
+  config.credential = std::move(*credential);
+  return config;
+}
+
+Result<NodeConfig> load_node_config(const std::string& path, const std::string& node_name) {
+  Result<ClusterConfig> cluster = load_cluster_config(path);
+  if (!cluster.is_ok()) return cluster.get_status();
+  NodeConfig config{node_name, std::move(*cluster)};
+  const PeerIdentity& identity = config.cluster.credential.identity;
+  if (node_name.empty()) config.node_name = identity.role == Role::kClient ? identity.name : get_host_name();
+  TWINBLOCK_RETURN_IF_ERROR(validate_name("node name", config.node_name));
+
+  const auto authority_path = std::filesystem::path(config.cluster.local_directory) / kAuthorityFileName;
+  if (config.cluster.local_directory.empty() || !is_existing_path(authority_path)) return config;
+  const Result<Credential> authority = load_credential(authority_path);
+  if (!authority.is_ok()) return authority.get_status();
+  Result<Credential> credential = issue_credential(*authority, Role::kClient, config.node_name);
+  if (!credential.is_ok()) return credential.get_status();
+  config.cluster.credential = std::move(*credential);
+  return config;
+}
+
+Result<std::unique_ptr<ClusterTransport>> ClusterTransport::create(UringEnvironment& environment,
+                                                                   const ClusterConfig& config) {
+  auto transport = std::make_unique<ClusterTransport>();
+  Network& network = environment.get_network();
+  auto control = create_tls_network(environment, network, config.credential, Encryption::kAlways);
+  if (!control.is_ok()) return control.get_status();
+  auto data = create_tls_network(environment, network, config.credential, config.data_encryption);
+  if (!data.is_ok()) return data.get_status();
+  transport->control_ = std::move(*control);
+  transport->data_ = std::move(*data);
+  return transport;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,56 @@
+#include "config/files.h"
+
+#include <sys/stat.h>
+
+#include <cstdio>
+#include <memory>
+
+namespace twinblock {
+namespace {
+
+constexpr size_t kMaxFileSizeBytes = 1 << 20;
+
+struct FileCloser {
+  void operator()(FILE* file) const { std::fclose(file); }
+};
+using File = std::unique_ptr<FILE, FileCloser>;
+
+}  // namespace
+
+Result<std::string> read_small_file(const std::filesystem::path& path) {
+  const File file(std::fopen(path.c_str(), "re"));
+  if (!file) return make_system_error(errno, "cannot open " + path.string());
+  std::string content;
+  char chunk[4096];
+  while (std::feof(file.get()) == 0) {
+    content.append(chunk, std::fread(chunk, 1, sizeof(chunk), file.get()));
+    if (std::ferror(file.get()) != 0) return make_system_error(errno, "cannot read " + path.string());
+    if (content.size() > kMaxFileSizeBytes)
+      return make_error(ErrorCode::kInvalidArgument, "{} is larger than 1 MiB", path.string());
+  }
+  return content;
+}
+
+Status write_file(const std::filesystem::path& path, std::string_view content) {
+  const std::string temporary_path = path.string() + ".tmp";
+  const File file(std::fopen(temporary_path.c_str(), "we"));
+  if (!file || std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() ||
+      std::fflush(file.get()) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "cannot write " + path.string());
+  }
+  return {};
+}
+
+Status create_private_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error))
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  return error ? make_system_error(error.value(), "cannot create directory " + path.string()) : Status();
+}
+
+bool is_existing_path(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::exists(path, error);
+}
+
+}  // namespace twinblock

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace twinblock {
+
+// Fails with kInvalidArgument if the file is larger than 1 MiB.
+Result<std::string> read_small_file(const std::filesystem::path& path);
+// Replaces the file atomically.
+Status write_file(const std::filesystem::path& path, std::string_view content);
+// Creates missing parents too. A new directory has mode 0700.
+Status create_private_directory(const std::filesystem::path& path);
+// False on any error.
+bool is_existing_path(const std::filesystem::path& path);
+
+}  // namespace twinblock
