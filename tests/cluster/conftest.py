@@ -1,0 +1,43 @@
+"""Fixtures for tests on real processes. Set TWINBLOCK_KEEP_FILES=1 to keep the files of a test."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import Cluster  # noqa: E402
+from harness.network import enter_network_namespace  # noqa: E402
+
+
+@pytest.fixture
+def work_directory():
+    directory = Path(tempfile.mkdtemp(prefix="twinblock-test-", dir="/dev/shm"))
+    yield directory
+    if not os.environ.get("TWINBLOCK_KEEP_FILES"):
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def start_cluster(work_directory):
+    """Returns a function that takes the options of `cluster up`, and starts the test's one cluster."""
+    with enter_network_namespace() as network:
+        cluster = Cluster(work_directory, network)
+
+        def start(**options):
+            cluster.start(**options)
+            return cluster
+
+        yield start
+        # pytest shows this output only if the test failed.
+        for path in cluster.list_log_paths()[:24]:
+            print(f"==== {path}", *path.read_text(errors="replace").splitlines()[-12:], sep="\n")
+        cluster.close()
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster()

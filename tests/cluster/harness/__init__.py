@@ -1,0 +1,1 @@
+"""Starts real Twinblock processes, injects faults and records what clients observe."""

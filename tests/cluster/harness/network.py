@@ -1,0 +1,56 @@
+"""A private network namespace with only loopback, in which packets between addresses can be dropped."""
+
+import contextlib
+import ctypes
+import os
+import subprocess
+
+CLONE_NEWNET = 0x40000000
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def check_system_call(result, name):
+    if result != 0:
+        raise OSError(ctypes.get_errno(), f"{name} failed; the cluster tests require root")
+
+
+@contextlib.contextmanager
+def enter_network_namespace():
+    """Moves the calling thread, and every process and thread that it starts, to a new namespace."""
+    with open("/proc/thread-self/ns/net") as original_namespace:
+        check_system_call(LIBC.unshare(CLONE_NEWNET), "unshare")
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield Network(os.stat("/proc/thread-self/ns/net").st_ino)
+        finally:
+            check_system_call(LIBC.setns(original_namespace.fileno(), CLONE_NEWNET), "setns")
+
+
+class Network:
+    """TCP retransmits dropped packets, so a cut also holds data in the network until heal()."""
+
+    def __init__(self, namespace_inode):
+        self.namespace_inode = namespace_inode
+
+    def cut(self, first_hosts, second_hosts=("0.0.0.0/0",), one_way=False):
+        """Drops packets from first_hosts to second_hosts and, unless one_way, back. Takes addresses or subnets."""
+        first, second = ", ".join(first_hosts), ", ".join(second_hosts)
+        directions = [(first, second)] if one_way else [(first, second), (second, first)]
+        self.run_nft(
+            "add chain ip faults input { type filter hook input priority 0; }",
+            *(
+                f"add rule ip faults input ip saddr {{ {source} }} ip daddr {{ {destination} }} drop"
+                for source, destination in directions
+            ),
+        )
+
+    def heal(self):
+        self.run_nft("delete table ip faults")
+
+    def run_nft(self, *commands):
+        assert (
+            os.stat("/proc/thread-self/ns/net").st_ino == self.namespace_inode
+        ), "not in the test's namespace"
+        subprocess.run(
+            ["nft", "-f", "-"], input="\n".join(["add table ip faults", *commands]), text=True, check=True
+        )
