@@ -7,6 +7,7 @@ import json
 import os
 import re
 import signal
+import struct
 import subprocess
 
 from harness.machine import IS_FAST_MACHINE, TWINBLOCK, wait_until
@@ -127,11 +128,8 @@ class Cluster:
     def is_running(self, process_id):
         """A running process holds the lock on its pid file."""
         with open(self.directory / process_id / "pid") as pid_file:
-            try:
-                fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                return True
-        return False
+            lock = fcntl.fcntl(pid_file, fcntl.F_OFD_GETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 0, 0, 0))
+        return struct.unpack_from("h", lock)[0] != fcntl.F_UNLCK
 
     @staticmethod
     def get_host(process_id):

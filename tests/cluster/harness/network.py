@@ -33,7 +33,7 @@ class Network:
         self.namespace_inode = namespace_inode
 
     def cut(self, first_hosts, second_hosts=("0.0.0.0/0",), one_way=False):
-        """Drops packets from first_hosts to second_hosts and, unless one_way, back. Takes addresses or subnets."""
+        """Drops packets from first_hosts to second_hosts (addresses or subnets) and, unless one_way, back."""
         first, second = ", ".join(first_hosts), ", ".join(second_hosts)
         directions = [(first, second)] if one_way else [(first, second), (second, first)]
         self.run_nft(
