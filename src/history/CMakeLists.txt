@@ -1,1 +1,1 @@
-twinblock_add_library(history fmt::fmt Boost::headers)
+twinblock_add_library(history twinblock_protocol)

@@ -9,8 +9,13 @@ namespace twinblock::history {
 namespace {
 
 constexpr size_t kContextOperationCount = 16;
+constexpr uint64_t kQuickBacktrackLimit = 20'000;
 
-using FenceTimes = std::map<uint64_t, int64_t>;  // By attachment id.
+struct FenceInterval {
+  int64_t report_ns = 0;
+  int64_t end_ns = kNever;
+};
+using FenceTimes = std::multimap<uint64_t, FenceInterval>;  // By attachment id.
 
 int64_t add_tolerance(int64_t time_ns, const CheckOptions& options) {
   return time_ns == kNever ? kNever : time_ns + options.clock_tolerance_ns;
@@ -23,21 +28,20 @@ bool do_modes_conflict(AccessMode earlier, AccessMode later) {
 
 FenceTimes compute_fence_times(const History& history, const CheckOptions& options) {
   FenceTimes fence_times;
-  const auto record_fence = [&](uint64_t attachment_id, int64_t time_ns) {
-    int64_t& earliest_ns = fence_times.try_emplace(attachment_id, kNever).first->second;
-    earliest_ns = std::min(earliest_ns, add_tolerance(time_ns, options));
+  const auto record_fence = [&](uint64_t attachment_id, int64_t report_ns, int64_t end_ns = kNever) {
+    fence_times.emplace(attachment_id, FenceInterval{add_tolerance(report_ns, options), end_ns});
   };
   std::map<uint64_t, std::vector<const AttachEvent*>> attaches_by_volume;
   for (const AttachEvent& attach : history.attaches) attaches_by_volume[attach.volume_id].push_back(&attach);
 
   for (const FenceEvent& fence : history.fences) {
     if (fence.attachment_id != 0) {
-      record_fence(fence.attachment_id, fence.response_ns);
+      record_fence(fence.attachment_id, fence.response_ns, fence.end_ns);
       continue;
     }
     for (const AttachEvent* attach : attaches_by_volume[fence.volume_id]) {
       if (attach->node == fence.node && add_tolerance(attach->response_ns, options) < fence.invoke_ns) {
-        record_fence(attach->attachment_id, fence.response_ns);
+        record_fence(attach->attachment_id, fence.response_ns, fence.end_ns);
       }
     }
   }
@@ -60,10 +64,11 @@ TimedOperation compute_interval(const Operation& operation, const FenceTimes& fe
   } else if (operation.outcome != Outcome::kPending) {
     timed.deadline_ns = add_tolerance(operation.response_ns, options);
   }
-  const auto fence = fence_times.find(operation.attachment_id);
-  if (fence != fence_times.end() && operation.kind != OperationKind::kRead &&
-      operation.outcome != Outcome::kMiscompare) {
-    timed.deadline_ns = std::min(timed.deadline_ns, fence->second);
+  if (operation.kind == OperationKind::kRead || operation.outcome == Outcome::kMiscompare) return timed;
+  for (auto [fence, end] = fence_times.equal_range(operation.attachment_id); fence != end; ++fence) {
+    if (add_tolerance(operation.invoke_ns, options) < fence->second.end_ns) {
+      timed.deadline_ns = std::min(timed.deadline_ns, fence->second.report_ns);
+    }
   }
   return timed;
 }
@@ -97,10 +102,10 @@ std::string describe_anomaly(const Anomaly& anomaly, std::span<const TimedOperat
 }
 
 std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> operations,
-                                              AmbiguousObservations mode, const CheckOptions& options) {
+                                              AmbiguousObservations mode, uint64_t backtrack_limit) {
   const BlockConstraints constraints = build_constraints(operations, mode);
   if (constraints.anomaly) return {Verdict::kViolation, *constraints.anomaly};
-  const SearchResult result = search_order(constraints, options.backtrack_limit);
+  const SearchResult result = search_order(constraints, backtrack_limit);
   if (result.verdict == Verdict::kOk) return {};
   return {result.verdict,
           {result.verdict == Verdict::kViolation ? "no linearization includes the marked operation"
@@ -111,10 +116,12 @@ std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> op
 void check_block(std::span<const TimedOperation> operations, const CheckOptions& options,
                  CheckReport& report) {
   ++report.block_count;
-  auto result = check_constraints(operations, AmbiguousObservations::kInclude, options);
+  auto result = check_constraints(operations, AmbiguousObservations::kInclude, kQuickBacktrackLimit);
   if (result.first == Verdict::kUndecided) {
-    auto relaxed = check_constraints(operations, AmbiguousObservations::kIgnore, options);
-    if (relaxed.first == Verdict::kViolation) result = std::move(relaxed);
+    result = check_constraints(operations, AmbiguousObservations::kIgnore, options.backtrack_limit);
+    if (result.first != Verdict::kViolation) {
+      result = check_constraints(operations, AmbiguousObservations::kInclude, options.backtrack_limit);
+    }
   }
   const auto& [verdict, anomaly] = result;
   if (verdict == Verdict::kOk) return;
@@ -143,7 +150,10 @@ CheckReport check_history(const History& history, const CheckOptions& options) {
   }
   std::sort(entries.begin(), entries.end());
 
-  CheckReport report{.operation_count = entries.size(), .fenced_attachment_count = fence_times.size()};
+  CheckReport report{.operation_count = entries.size()};
+  for (auto fence = fence_times.begin(); fence != fence_times.end(); fence = fence_times.upper_bound(fence->first)) {
+    ++report.fenced_attachment_count;
+  }
   std::vector<TimedOperation> block_operations;
   for (size_t index = 0; index < entries.size(); ++index) {
     block_operations.push_back(compute_interval(*entries[index].operation, fence_times, options));

@@ -29,6 +29,21 @@ struct State {
   uint64_t depth = 0;  // Number of choices made.
 };
 
+// For one sector and a set of steps.
+struct ZeroBounds {
+  int64_t reader_deadline_ns = kNever;  // The earliest among the steps that observe zero.
+  int64_t discard_invoke_ns = kNever;   // The earliest among the discards.
+
+  void add_step(const Step& step, size_t sector) {
+    if (step.is_discard && has_sector(step.write_mask, sector)) {
+      discard_invoke_ns = std::min(discard_invoke_ns, step.invoke_ns);
+    } else if (has_sector(step.read_mask, sector) && step.sources[sector] == kZeroSource &&
+               !step.is_miscompare && !step.is_optional) {
+      reader_deadline_ns = std::min(reader_deadline_ns, step.deadline_ns);
+    }
+  }
+};
+
 struct Choice {
   State state;
   std::vector<StepIndex> alternatives;  // The next one is at the back.
@@ -40,6 +55,7 @@ class OrderSearch {
   explicit OrderSearch(const BlockConstraints& constraints)
       : steps_(constraints.steps), has_ambiguous_observations_(constraints.has_ambiguous_observations) {
     state_.sources.fill(kZeroSource);
+    if (has_ambiguous_observations_) compute_zero_bounds();
   }
 
   SearchResult run_search(uint64_t backtrack_limit) {
@@ -67,6 +83,42 @@ class OrderSearch {
   }
 
  private:
+  void compute_zero_bounds() {
+    suffix_zero_bounds_.resize(steps_.size() + 1);
+    for (size_t index = steps_.size(); index-- > 0;) {
+      suffix_zero_bounds_[index] = suffix_zero_bounds_[index + 1];
+      for (size_t sector = 0; sector < kSectorCount; ++sector) {
+        suffix_zero_bounds_[index][sector].add_step(steps_[index], sector);
+      }
+    }
+  }
+
+  // Whether `step` overwrites a zero sector that a reader needs before any remaining discard is invoked.
+  bool overwrites_required_zeros(const Step& step) const {
+    const uint8_t mask = has_ambiguous_observations_ && !step.is_discard ? step.write_mask & get_zero_mask() : 0;
+    for (size_t sector = 0; sector < kSectorCount; ++sector) {
+      if (!has_sector(mask, sector)) continue;
+      ZeroBounds bounds = suffix_zero_bounds_[state_.next_index][sector];
+      for (const StepIndex index : state_.available) {
+        if (&steps_[index] != &step) bounds.add_step(steps_[index], sector);
+      }
+      if (bounds.reader_deadline_ns < bounds.discard_invoke_ns) return true;
+    }
+    return false;
+  }
+
+  // Of two equal discards, the one with the earlier deadline can always go first.
+  static bool is_preferred_discard(const Step& other, const Step& step) {
+    return step.is_discard && other.is_discard && other.write_mask == step.write_mask &&
+           other.deadline_ns < step.deadline_ns;
+  }
+
+  bool has_available_failed_write() const {
+    return std::ranges::any_of(state_.available, [this](StepIndex index) {
+      return steps_[index].is_optional || steps_[index].failure_ns != kNever;
+    });
+  }
+
   const Step* find_earliest_deadline() const {
     const Step* earliest = nullptr;
     for (const StepIndex index : state_.available) {
@@ -159,14 +211,15 @@ class OrderSearch {
 
   bool can_append(const Step& step) const {
     if (!matches_block(step) || overwrites_live_sector(step)) return false;
-    if ((step.required_zero_mask & ~get_zero_mask()) != 0) return false;
+    if ((step.required_zero_mask & ~get_zero_mask()) != 0 || overwrites_required_zeros(step)) return false;
     if (!std::ranges::all_of(step.predecessors, [this](StepIndex index) { return is_appended(index); })) {
       return false;
     }
     return std::ranges::none_of(state_.available, [&](StepIndex index) {
       const Step& other = steps_[index];
       return &other != &step && !other.is_optional &&
-             (must_precede(other, step) || separates_from_readers(other, step));
+             (must_precede(other, step) || separates_from_readers(other, step) ||
+ (is_preferred_discard(other, step) && !has_available_failed_write()));
     });
   }
 
@@ -175,7 +228,8 @@ class OrderSearch {
                                            (step.write_mask & get_zero_mask()) != 0);
   }
 
-  // Lists the steps that do not overwrite a live sector, with the earliest deadline at the back.
+  // Lists the steps that do not overwrite a live sector, with the most promising at the back. A discard is
+  // postponed for as long as possible, and then followed by everything that needs zeros.
   std::vector<StepIndex> list_alternatives() const {
     std::vector<StepIndex> alternatives;
     for (const StepIndex index : state_.available) {
@@ -184,7 +238,7 @@ class OrderSearch {
     }
     std::ranges::sort(alternatives, std::greater{}, [this](StepIndex index) {
       const Step& step = steps_[index];
-      return std::tuple(step.is_optional, step.has_readers || step.is_ambiguous_source, step.deadline_ns);
+      return std::tuple(step.is_optional, step.is_discard, step.required_zero_mask == 0, step.has_readers || step.is_ambiguous_source, step.deadline_ns);
     });
     return alternatives;
   }
@@ -249,6 +303,7 @@ class OrderSearch {
 
   const std::vector<Step>& steps_;
   bool has_ambiguous_observations_;
+  std::vector<std::array<ZeroBounds, kSectorCount>> suffix_zero_bounds_;  // Over the steps from each index on.
   State state_;
   std::deque<Choice> choices_;
   boost::unordered_flat_set<uint64_t> failed_states_;

@@ -1,0 +1,1 @@
+twinblock_add_test(history twinblock_history)
