@@ -164,4 +164,12 @@ CheckReport check_history(const History& history, const CheckOptions& options) {
   return report;
 }
 
+const char* get_verdict_name(Verdict verdict) {
+  return std::array{"ok", "undecided", "violation"}.at(static_cast<size_t>(verdict));
+}
+
+std::string format_finding(const Finding& finding) {
+  return fmt::format("{}: volume {} block {}: {}", get_verdict_name(finding.verdict), finding.volume_id, finding.block_index, finding.description);
+}
+
 }  // namespace twinblock::history

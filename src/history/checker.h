@@ -35,4 +35,7 @@ struct CheckReport {
 
 [[nodiscard]] CheckReport check_history(const History& history, const CheckOptions& options = {});
 
+const char* get_verdict_name(Verdict verdict);
+std::string format_finding(const Finding& finding);
+
 }  // namespace twinblock::history

@@ -19,17 +19,15 @@ class RequestGenerator {
 
   Task<Status> execute_random_request() {
     const OperationMix& mix = options_.mix;
-    uint64_t draw = random_.draw_below(uint64_t{mix.read} + mix.write + mix.sector_write + mix.discard +
-                                       mix.compare_and_write);
+    uint64_t draw = random_.draw_below(mix.get_total_weight());
     const auto is_drawn = [&draw](uint32_t weight) { return std::exchange(draw, draw - weight) < weight; };
     if (is_drawn(mix.read) || attachment_.get_attachment().get_mode() == pb::ATTACHMENT_MODE_READ_ONLY) {
       return attachment_.execute_request(OperationKind::kRead, draw_range(is_rare(8)));
     }
     if (is_drawn(mix.write)) return attachment_.execute_request(OperationKind::kWrite, draw_range(false));
     if (is_drawn(mix.sector_write)) return attachment_.execute_request(OperationKind::kWrite, draw_range(true));
-    if (is_drawn(mix.discard)) {
-      return attachment_.execute_request(OperationKind::kDiscard, draw_range(mix.sector_write > 0 && is_rare(8)));
-    }
+    if (is_drawn(mix.discard)) return attachment_.execute_request(OperationKind::kDiscard, draw_range(false));
+    if (is_drawn(mix.sector_discard)) return attachment_.execute_request(OperationKind::kDiscard, draw_range(true));
     return execute_compare_and_write();
   }
 

@@ -13,6 +13,13 @@ struct OperationMix {
   uint32_t sector_write = 15;
   uint32_t discard = 5;
   uint32_t compare_and_write = 10;  // Preceded by a read.
+  // Off by default: with dozens of concurrent requests on one block, it can leave the checker undecided. Use
+  // it at low concurrency. See journal/history-checker.md.
+  uint32_t sector_discard = 0;
+
+  uint64_t get_total_weight() const {
+    return uint64_t{read} + write + sector_write + discard + compare_and_write + sector_discard;
+  }
 };
 
 struct WorkloadOptions {

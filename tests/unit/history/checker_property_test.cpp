@@ -156,8 +156,3 @@ INSTANTIATE_TEST_SUITE_P(ClientCounts, HotBlockTest, testing::Values(4, 16, 64))
 
 }  // namespace
 }  // namespace twinblock::history
-namespace twinblock::history { namespace {
-TEST(Tmp, Stress) { for (size_t seed=0;seed<24;++seed){ std::mt19937_64 random(seed+1000);
- GeneratorOptions o{.client_count = seed%3==0?32u:64u, .operation_count = 100'000, .failure_probability = seed%2?0.01:0.0, .has_partial_discards=seed/6%2==1};
- if (seed>=12) o.weights={45,30,10,3,10};
- auto h=generate_history(random,o); auto t=clock(); auto r=check_history(h,{.backtrack_limit=300000}); printf("%zu v=%d %.2f\n",seed,(int)r.verdict,(clock()-t)/1e6);fflush(stdout);} }}}
