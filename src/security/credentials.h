@@ -1,5 +1,8 @@
 #pragma once
 
+#include <openssl/types.h>
+
+#include <chrono>
 #include <string>
 
 #include "base/status.h"
@@ -13,10 +16,16 @@ struct Credential {
   std::string pem;
   PeerIdentity identity;
   std::string cluster_id;  // Derived from the authority's public key.
+  std::chrono::sys_seconds expiry_time;
 };
 
 Result<Credential> create_certificate_authority();
 Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name);
+
+Result<Credential> parse_credential(std::string pem);
+// Reads the role, name and serial number. The caller has verified `certificate` against the authority.
+// Refuses the authority's own certificate.
+Result<PeerIdentity> get_certificate_identity(const X509* certificate);
 
 // Refuses a file that group or others can access.
 Result<Credential> load_credential(const std::string& path);

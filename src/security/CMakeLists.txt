@@ -1,0 +1,1 @@
+twinblock_add_library(security twinblock_io twinblock_topology twinblock_uring OpenSSL::SSL)

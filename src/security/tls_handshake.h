@@ -1,0 +1,35 @@
+// After the TLS handshake, the client sends one encrypted byte with the mode that it needs, and the server
+// answers with the mode that applies. The answer also tells the client that its certificate was accepted.
+#pragma once
+
+#include <memory>
+
+#include "io/synchronization.h"
+#include "security/tls_network.h"
+#include "security/tls_session.h"
+
+namespace twinblock {
+
+// Runs the handshakes of one network. They take turns, one record between two polls of the loop, so that a
+// burst of connections delays IO by one step at a time.
+class HandshakeRunner {
+ public:
+  HandshakeRunner(Environment& environment, OpensslPointer<SSL_CTX> context, Encryption encryption)
+      : environment_(environment), context_(std::move(context)), encryption_(encryption) {}
+
+  Task<Result<std::unique_ptr<Stream>>> authenticate(std::unique_ptr<Stream> transport, TlsSide side,
+                                                     TimePoint deadline);
+
+ private:
+  class Handshake;
+
+  Environment& environment_;
+  OpensslPointer<SSL_CTX> context_;
+  Encryption encryption_;
+  Semaphore turn_{environment_, 1};
+  // One new handshake at a time competes for the turn. Under overload the started ones then finish, instead
+  // of all advancing together to their deadlines.
+  Semaphore admission_{environment_, 1};
+};
+
+}  // namespace twinblock

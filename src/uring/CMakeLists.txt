@@ -1,0 +1,1 @@
+twinblock_add_library(uring twinblock_io PkgConfig::liburing)

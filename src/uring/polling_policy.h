@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/status.h"
+#include "base/time.h"
+
+namespace twinblock {
+
+enum class PollingMode : uint8_t { kAdaptive, kAlways, kNever };
+
+Result<PollingMode> parse_polling_mode(std::string_view text);
+
+// Decides how long an idle loop spins before it sleeps. Spinning avoids a wake-up, so it pays while events
+// are frequent and no other thread needs the core (journal/waiting-and-batching.md).
+class PollingPolicy {
+ public:
+  static constexpr Duration kMaxSpinTime = 200us;
+
+  explicit PollingPolicy(PollingMode mode) : mode_(mode) {}
+
+  Duration get_spin_time(TimePoint now) const;
+  // The loop had no work for `duration`, spinning or asleep.
+  void record_idle_period(Duration duration);
+  // Another thread took the core for `duration` while the loop was spinning.
+  void record_preemption(TimePoint now, Duration duration);
+
+ private:
+  PollingMode mode_;
+  Duration mean_idle_time_ = 2 * kMaxSpinTime;
+  TimePoint preemption_debt_end_;
+};
+
+}  // namespace twinblock

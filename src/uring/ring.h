@@ -1,0 +1,75 @@
+#pragma once
+
+#include <liburing.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+
+namespace twinblock {
+
+// An io_uring instance that one thread uses.
+class Ring {
+ public:
+  // At most one request in the kernel. Destroying it cancels the request and discards its completions.
+  class Operation {
+   public:
+    explicit Operation(Ring& ring) : ring_(ring) {}
+    Operation(const Operation&) = delete;
+    Operation& operator=(const Operation&) = delete;
+    virtual ~Operation() { cancel(); }
+
+    bool is_pending() const { return id_ != 0; }
+    // Precondition: !is_pending(). The request reaches the kernel with the next Ring::enter().
+    void submit(const io_uring_sqe& request);
+    // Does not wait, so the request must not refer to memory.
+    void cancel();
+
+   protected:
+    // Only records the result and schedules work, because it can run inside any destructor that waits for the
+    // kernel. A multishot request stays pending until its last completion.
+    virtual void on_completion(int result) = 0;
+    Ring& get_ring() { return ring_; }
+
+   private:
+    friend class Ring;
+    Ring& ring_;
+    uint64_t id_ = 0;
+  };
+
+  static Result<std::unique_ptr<Ring>> create();
+  ~Ring();
+
+  // Whether enter() would find a completion. It makes no system call, so a polling loop can spin on it.
+  bool has_events() const {
+    return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0 ||
+           io_uring_cq_ready(&ring_) != 0;
+  }
+  bool has_unsubmitted_requests() const { return io_uring_sq_ready(&ring_) != 0; }
+  // Submits the queued requests, waits up to `timeout` for a completion, and dispatches all completions.
+  void enter(Duration timeout);
+
+ private:
+  // The generation distinguishes a late completion of a cancelled request from the next user of the slot.
+  struct Slot {
+    Operation* operation = nullptr;
+    uint32_t generation = 1;
+  };
+
+  Ring() = default;
+  void enqueue(const io_uring_sqe& request, uint64_t id);
+  uint64_t allocate_slot(Operation& operation);
+  void free_slot(Operation& operation);
+  void dispatch_completions();
+
+  io_uring ring_{.ring_fd = -1};
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> free_slot_indexes_;
+};
+
+io_uring_sqe make_poll_request(int file_descriptor, unsigned event_mask, bool is_multishot);
+
+}  // namespace twinblock

@@ -1,0 +1,185 @@
+#include "uring/socket_stream.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+namespace twinblock {
+namespace {
+
+// From this size on, a system call of its own costs less than the copy to the queue.
+constexpr size_t kDirectSendBytes = 32 << 10;
+constexpr size_t kMinOutputCapacity = 8 << 10;
+constexpr size_t kMaxInitialOutputCapacity = 256 << 10;
+
+Status make_connection_error(int error_number) {
+  return make_error(ErrorCode::kUnavailable, "connection lost: {}",
+                    std::generic_category().message(error_number));
+}
+
+}  // namespace
+
+SocketStream::SocketStream(LoopContext& context, FileDescriptor socket, ByteSpan unconsumed_input)
+    : context_(context), socket_(std::move(socket)), input_(unconsumed_input) {}
+
+SocketStream::~SocketStream() {
+  if (!socket_.is_valid()) return;
+  if (get_queued_bytes() > 0) transmit({});
+  // The poll request references the socket until its cancellation is submitted, which would delay the FIN.
+  shutdown(socket_.get(), SHUT_RDWR);
+}
+
+const PeerIdentity& SocketStream::get_peer() const {
+  static const PeerIdentity kAnonymousPeer;
+  return kAnonymousPeer;
+}
+
+void SocketStream::set_handler(StreamHandler& handler) {
+  handler_ = &handler;
+  should_present_input_ = true;
+  context_.environment.schedule(receive_call_);
+}
+
+void SocketStream::set_receiving(bool is_receiving) {
+  if (std::exchange(is_receiving_, is_receiving) || !is_receiving) return;
+  should_present_input_ = true;
+  context_.environment.schedule(receive_call_);
+}
+
+void SocketStream::send(ByteSpan bytes) {
+  if (is_closed_ || send_error_number_ != 0) return;
+  if (!write_poll_.is_pending()) {
+    context_.environment.schedule_when_idle(flush_call_);
+    if (bytes.size() >= kDirectSendBytes) bytes = transmit(bytes);
+  }
+  if (bytes.empty()) return;
+  if (output_.empty()) {
+    output_.reserve(
+        std::clamp(std::bit_ceil(previous_flush_bytes_), kMinOutputCapacity, kMaxInitialOutputCapacity));
+  } else if (sent_bytes_ > output_.size() / 2) {
+    output_ = Buffer(ByteSpan(output_).subspan(std::exchange(sent_bytes_, 0)));
+  }
+  output_.append(bytes);
+}
+
+ByteSpan SocketStream::transmit(ByteSpan bytes) {
+  constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  const size_t queued_bytes = get_queued_bytes();
+  ssize_t result = 0;
+  if (bytes.empty()) {
+    result = ::send(socket_.get(), output_.data() + sent_bytes_, queued_bytes, kFlags);
+  } else {
+    std::array<iovec, 2> vectors = {
+        {{output_.data() + sent_bytes_, queued_bytes}, {const_cast<std::byte*>(bytes.data()), bytes.size()}}};
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    result = sendmsg(socket_.get(), &message, kFlags);
+  }
+  if (result < 0) {
+    if (errno == EAGAIN || errno == EINTR) return bytes;
+    // receive() reports the failure, after the bytes that the peer sent before it.
+    send_error_number_ = errno;
+    is_readable_ = true;
+    context_.environment.schedule(receive_call_);
+    result = static_cast<ssize_t>(queued_bytes + bytes.size());
+  }
+  if (static_cast<size_t>(result) < queued_bytes) {
+    sent_bytes_ += result;
+    return bytes;
+  }
+  previous_flush_bytes_ = output_.size();
+  output_ = Buffer();
+  sent_bytes_ = 0;
+  return bytes.subspan(result - queued_bytes);
+}
+
+void SocketStream::flush() {
+  if (get_queued_bytes() > 0) transmit({});
+  if (get_queued_bytes() > 0) {
+    write_poll_.request_once(socket_.get(), POLLOUT);
+  } else if (handler_ != nullptr && send_error_number_ == 0) {
+    handler_->on_drain();
+  }
+}
+
+void SocketStream::receive() {
+  if (handler_ == nullptr || is_closed_) return;
+  const unsigned events = read_poll_.take_events();
+  read_poll_.request_multishot(socket_.get(), POLLIN | POLLRDHUP);
+  is_readable_ |= events != 0;
+  has_peer_closed_ |= (events & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
+
+  if (is_receiving_ && std::exchange(should_present_input_, false) && !input_.empty() && !deliver(input_))
+    return;
+  if (!is_receiving_) {
+    if (send_error_number_ != 0) return report_close(make_connection_error(send_error_number_));
+    if ((events & POLLERR) != 0) return report_close(make_connection_error(ECONNRESET));
+    return;
+  }
+  if (!is_readable_ || (should_present_input_ && !input_.empty())) return;
+
+  MutableByteSpan space = context_.receive_buffer;
+  const size_t kept_bytes = input_.size();
+  if (kept_bytes > 0) {
+    input_.reserve(kept_bytes + space.size());
+    space = {input_.end(), space.size()};
+  }
+  const ssize_t result = recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
+  if (result == 0) return report_close({ErrorCode::kUnavailable, "the peer closed the connection"});
+  if (result < 0) {
+    if (errno != EAGAIN) return report_close(make_connection_error(errno));
+    if (send_error_number_ != 0) return report_close(make_connection_error(send_error_number_));
+    is_readable_ = false;
+    return;
+  }
+  // A short read has emptied the socket. Otherwise the next read waits for one poll of the other streams.
+  is_readable_ = static_cast<size_t>(result) == space.size() || has_peer_closed_ || send_error_number_ != 0;
+  if (is_readable_) context_.environment.arm_timer(receive_timer_, TimePoint::min());
+  if (kept_bytes > 0) input_.resize(kept_bytes + result);
+  deliver(kept_bytes > 0 ? ByteSpan(input_) : space.first(result));
+}
+
+bool SocketStream::deliver(ByteSpan bytes) {
+  // The bytes must outlive the stream if the handler destroys it.
+  Buffer input = std::move(input_);
+  size_t consumed_bytes = 0;
+  if (!destruction_flag_.invoke([&] { consumed_bytes = handler_->on_receive(bytes); })) return false;
+  TWINBLOCK_CHECK(consumed_bytes <= bytes.size());
+  if (consumed_bytes == 0 && input.size() > input.capacity() / 8) {
+    input_ = std::move(input);
+  } else if (consumed_bytes < bytes.size()) {
+    input_.append(bytes.subspan(consumed_bytes));
+  }
+  return true;
+}
+
+void SocketStream::report_close(const Status& status) {
+  // After a half-close the peer may still read the replies to its last requests.
+  if (get_queued_bytes() > 0) transmit({});
+  is_closed_ = true;
+  read_poll_.cancel();
+  write_poll_.cancel();
+  flush_call_.unlink();
+  input_ = Buffer();
+  output_ = Buffer();
+  sent_bytes_ = 0;
+  handler_->on_close(status);
+}
+
+Task<Result<ReleasedSocket>> SocketStream::release(TimePoint deadline) {
+  handler_ = nullptr;
+  read_poll_.cancel();
+  write_poll_.cancel();
+  flush_call_.unlink();
+  while (get_queued_bytes() > 0) {
+    if (!co_await wait_for_events(context_, socket_.get(), POLLOUT, deadline)) {
+      co_return make_error(ErrorCode::kTimeout, "the peer left {} bytes unread", get_queued_bytes());
+    }
+    transmit({});
+  }
+  if (is_closed_ || send_error_number_ != 0) co_return make_connection_error(ECONNRESET);
+  co_return ReleasedSocket{std::move(socket_), std::move(input_)};
+}
+
+}  // namespace twinblock

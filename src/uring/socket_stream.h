@@ -1,0 +1,63 @@
+#pragma once
+
+#include "io/network.h"
+#include "uring/destruction_flag.h"
+#include "uring/loop_context.h"
+#include "uring/uring_environment.h"
+
+namespace twinblock {
+
+// A stream on a connected socket. The ring reports readiness, and the transfers are non-blocking system
+// calls, so the kernel never holds a buffer of the stream (journal/io-submission.md).
+class SocketStream final : public Stream {
+ public:
+  SocketStream(LoopContext& context, FileDescriptor socket, ByteSpan unconsumed_input);
+  ~SocketStream() override;
+
+  void set_handler(StreamHandler& handler) override;
+  void send(ByteSpan bytes) override;
+  size_t get_queued_bytes() const override { return output_.size() - sent_bytes_; }
+  void set_receiving(bool is_receiving) override;
+  const PeerIdentity& get_peer() const override;
+
+  Task<Result<ReleasedSocket>> release(TimePoint deadline);
+
+ private:
+  template <void (SocketStream::*Method)()>
+  struct MethodCall final : Runnable {
+    explicit MethodCall(SocketStream& owner) : stream(owner) {}
+    void run() override { (stream.*Method)(); }
+    SocketStream& stream;
+  };
+
+  void receive();
+  void flush();
+  // Presents `bytes`, which are input_ if it is not empty, and keeps the rest. Returns false if the handler
+  // destroyed the stream.
+  bool deliver(ByteSpan bytes);
+  // Sends the queue and then `bytes` until the socket is full. Returns the unsent part of `bytes`.
+  ByteSpan transmit(ByteSpan bytes);
+  void report_close(const Status& status);
+
+  LoopContext& context_;
+  FileDescriptor socket_;
+  StreamHandler* handler_ = nullptr;
+  bool is_receiving_ = true;
+  bool is_readable_ = false;
+  bool has_peer_closed_ = false;
+  bool should_present_input_ = false;
+  bool is_closed_ = false;
+  int send_error_number_ = 0;
+  Buffer input_;
+  Buffer output_;
+  size_t sent_bytes_ = 0;
+  size_t previous_flush_bytes_ = 0;
+  DestructionFlag destruction_flag_;
+  MethodCall<&SocketStream::receive> receive_call_{*this};
+  MethodCall<&SocketStream::flush> flush_call_{*this};
+  PollOperation read_poll_{context_, receive_call_};
+  PollOperation write_poll_{context_, flush_call_};
+  Timer receive_timer_{receive_call_};
+};
+
+}  // namespace twinblock

@@ -1,0 +1,1 @@
+twinblock_add_test(uring twinblock_uring twinblock_security)

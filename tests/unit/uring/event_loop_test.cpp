@@ -1,0 +1,74 @@
+#include <ctime>
+#include <thread>
+
+#include "io/task_scope.h"
+#include "unit/uring/loop_fixture.h"
+#include "uring/polling_policy.h"
+
+namespace twinblock {
+namespace {
+
+using EventLoopTest = LoopFixture;
+
+TEST_F(EventLoopTest, SleepsWhileIdle) {
+  const std::clock_t start = std::clock();
+  run_for(500ms);
+  EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC / 20);
+}
+
+TEST_F(EventLoopTest, RunsEveryPostedFunction) {
+  int count = 0;
+  std::vector<std::jthread> threads(4);
+  for (auto& thread : threads) {
+    thread = std::jthread([&] {
+      for (int index = 0; index < 10'000; ++index) loop->post([&] { ++count; });
+    });
+  }
+  EXPECT_TRUE(run_until([&] { return count == 40'000; }));
+}
+
+TEST_F(EventLoopTest, WaitsForABlockingFunctionOnCompletionAndOnCancellation) {
+  int count = 0;
+  const auto increment_slowly = [&] {
+    std::this_thread::sleep_for(20ms);
+    ++count;
+  };
+  loop->run(loop->run_blocking(increment_slowly));
+  EXPECT_EQ(count, 1);
+  TaskScope(*loop).spawn(loop->run_blocking(increment_slowly));
+  EXPECT_EQ(count, 2);
+  run_for(1ms);
+}
+
+TEST_F(EventLoopTest, WaitsUntilADescriptorIsReadable) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const FileDescriptor reader(ends[0]);
+  const FileDescriptor writer(ends[1]);
+  TaskScope(*loop).spawn(loop->wait_until_readable(reader.get()));
+  TaskScope scope(*loop);
+  scope.spawn(loop->wait_until_readable(reader.get()));
+  run_for(10ms);
+  EXPECT_FALSE(scope.is_empty());
+  ASSERT_EQ(write(writer.get(), "x", 1), 1);
+  EXPECT_TRUE(run_until([&] { return scope.is_empty(); }));
+}
+
+TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
+  PollingPolicy policy(PollingMode::kAdaptive);
+  const TimePoint now(1h);
+  const auto record_idle_periods = [&](Duration duration) {
+    for (int index = 0; index < 100; ++index) policy.record_idle_period(duration);
+  };
+  EXPECT_EQ(policy.get_spin_time(now), 0ns);
+  record_idle_periods(20us);
+  EXPECT_GT(policy.get_spin_time(now), 0ns);
+  for (int index = 0; index < 10; ++index) policy.record_preemption(now, 3ms);
+  EXPECT_EQ(policy.get_spin_time(now), 0ns);
+  EXPECT_GT(policy.get_spin_time(now + 2s), 0ns);
+  record_idle_periods(10ms);
+  EXPECT_EQ(policy.get_spin_time(now + 2s), 0ns);
+}
+
+}  // namespace
+}  // namespace twinblock
