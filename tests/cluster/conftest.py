@@ -1,24 +1,18 @@
 """Fixtures for tests on real processes. Set TWINBLOCK_KEEP_FILES=1 to keep the files of a test."""
 
-import os
-import shutil
-import tempfile
-from pathlib import Path
-
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.machine import create_work_directory  # noqa: E402
 from harness.network import enter_network_namespace  # noqa: E402
 
 
 @pytest.fixture
 def work_directory():
-    directory = Path(tempfile.mkdtemp(prefix="twinblock-test-", dir="/dev/shm"))
-    yield directory
-    if not os.environ.get("TWINBLOCK_KEEP_FILES"):
-        shutil.rmtree(directory)
+    with create_work_directory() as directory:
+        yield directory
 
 
 @pytest.fixture

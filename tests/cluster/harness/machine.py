@@ -1,6 +1,9 @@
 """Paths, limits and waiting, sized for the machine that runs the tests."""
 
+import contextlib
 import os
+import shutil
+import tempfile
 import time
 from pathlib import Path
 
@@ -32,3 +35,14 @@ def wait_until(condition, description, timeout_seconds=60, interval_seconds=0.05
         assert time.monotonic() < deadline, f"timed out waiting for {description}"
         time.sleep(interval_seconds)
     return result
+
+
+@contextlib.contextmanager
+def create_work_directory():
+    """A directory on tmpfs. Set TWINBLOCK_KEEP_FILES=1 to keep it."""
+    directory = Path(tempfile.mkdtemp(prefix="twinblock-test-", dir="/dev/shm"))
+    try:
+        yield directory
+    finally:
+        if not os.environ.get("TWINBLOCK_KEEP_FILES"):
+            shutil.rmtree(directory)

@@ -1,0 +1,83 @@
+"""Recorded client load, and the checks that follow every fault."""
+
+import json
+
+from harness.cluster import format_flags
+from harness.machine import TWINBLOCK, get_stall_limit_seconds, scale_load, wait_until
+
+
+class Recorder:
+    """A running `twinblock history record`."""
+
+    def __init__(self, process, node, host):
+        self.process, self.node, self.host = process, node, host
+
+    def stop(self):
+        """Ends the load, detaches, and returns the JSON summary."""
+        exit_status = self.process.terminate()
+        assert exit_status == 0, self.process.stderr_path.read_text()[-2000:]
+        return json.loads(self.process.stdout_path.read_text())
+
+    def stop_without_errors(self, stall_goal_seconds=10):
+        summary = self.stop()
+        del summary["nodes"]
+        print(f"{self.node}: {summary}")
+        assert (
+            summary["writes"] > 0 and summary["error_count"] == 0 and summary["fenced_attachments"] == 0
+        ), summary
+        assert summary["longest_stall_ms"] <= 1000 * get_stall_limit_seconds(stall_goal_seconds), summary
+        return summary
+
+
+class History:
+    """All recordings of some volumes, which must start zeroed."""
+
+    def __init__(self, cluster, *volume_names, block_count=1024):
+        self.cluster, self.volume_names, self.block_count = cluster, volume_names, block_count
+        self.paths = []
+
+    def create_path(self):
+        self.paths.append(self.cluster.work_directory / f"{next(self.cluster.name_counter)}.history")
+        return self.paths[-1]
+
+    def start_recorder(self, node, **options):
+        """Takes the options of `history record`, and returns once all nodes are attached.
+
+        Each recorder has its own source address, `host`. The default rate, per attachment, suits a few nodes.
+        """
+        path = self.create_path()
+        host, ready_path = f"127.4.0.{path.stem}", path.with_suffix(".ready")
+        options = {"blocks": self.block_count, "rate": scale_load(1000, minimum=100), **options}
+        flags = format_flags(
+            {"node": node, "output": path, "ready_file": ready_path, "json": True, **options}
+        )
+        process = self.cluster.spawn(node, [TWINBLOCK, "history", "record", *self.volume_names, *flags], host)
+        wait_until(lambda: process.assert_running() or ready_path.exists(), f"the attachments of {node}")
+        return Recorder(process, node, host)
+
+    def fence(self, node):
+        for volume_name in self.volume_names:
+            self.cluster.run("history", "fence", volume_name, node=node, output=self.create_path())
+
+    def read_back(self, check=True):
+        """Records one read of every block."""
+        options = {
+            "node": "reader",
+            "output": self.create_path(),
+            "blocks": self.block_count,
+            "read_back": True,
+        }
+        return self.cluster.run_json("history", "record", *self.volume_names, check=check, **options)
+
+    def check_linearizability(self):
+        report = self.cluster.run_json("history", "check", *self.paths)
+        assert report["verdict"] == "ok" and report["operations"] > 0, report
+        return report
+
+    def check(self):
+        """Compares the copies before the final read, because a read repairs."""
+        self.cluster.wait_until_healthy()
+        for volume_name in self.volume_names:
+            self.cluster.verify_volume(volume_name)
+        self.read_back()
+        return self.check_linearizability()
