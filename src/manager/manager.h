@@ -16,6 +16,10 @@ struct ManagerOptions {
   std::string manager_name;
   std::string listen_address;
   double overcommit_ratio = 1;
+  // A target shard that sends nothing for this long is removed from its groups. Shards report every 200 ms.
+  Duration target_silence_timeout = 1s;
+  // The stripe width of a volume that is neither too small for it nor too large for that many groups.
+  uint32_t groups_per_volume = 8;
   // Receives each administrative request that changes something, and each refusal of any peer.
   std::function<void(const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result)>
       audit_callback;
