@@ -1,0 +1,21 @@
+#pragma once
+
+#include "client/io_context.h"
+#include "io/task_scope.h"
+
+namespace twinblock {
+
+// The state that the writers of one attachment share.
+struct Author {
+  Author(PauseClock& pause_clock, Duration timeout)
+      : clock(pause_clock), io_timeout(timeout), background_tasks(pause_clock.get_environment()) {}
+
+  PauseClock& clock;
+  Duration io_timeout;
+  Requester requester;
+  bool is_exclusive = false;
+  uint64_t last_lock_id = 0;
+  TaskScope background_tasks;  // Token rounds and unlocks, which outlive a cancelled IO.
+};
+
+}  // namespace twinblock

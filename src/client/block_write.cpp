@@ -1,0 +1,45 @@
+#include "client/block_write.h"
+
+#include "base/checksum.h"
+#include "base/simulation_hooks.h"
+#include "client/read_repair.h"
+
+namespace twinblock {
+
+VersionedWrite::VersionedWrite(const BlockRange& blocks, ByteSpan stable_data)
+    : range(blocks), data(stable_data) {
+  if (data.empty()) {
+    runs.push_back({.first_block = range.first_block,
+                    .block_count = range.block_count,
+                    .flags = kRunZero | kRunUnsettled});
+    return;
+  }
+  runs.reserve(range.block_count);
+  for (uint32_t index = 0; index < range.block_count; ++index) {
+    runs.push_back({.first_block = range.first_block + index,
+                    .block_count = 1,
+                    .checksum = compute_crc32c(data.subspan(size_t{index} * kBlockSize, kBlockSize)),
+                    .flags = kRunUnsettled});
+  }
+}
+
+Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& block) {
+  block.resize(kBlockSize);
+  TWINBLOCK_RETURN_IF_ERROR(copy_read_result(base, update.range, 0, block));
+  std::byte* const destination = block.data() + update.offset_bytes;
+  if (!update.expected.empty() &&
+      std::memcmp(destination, update.expected.data(), update.expected.size()) != 0) {
+    return ErrorCode::kMiscompare;
+  }
+  std::ranges::copy(update.data, destination);
+  return {};
+}
+
+Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range) {
+  mark_coverage("client_superseded_write_repair");
+  const Status status = co_await repair_blocks(context, range, false);
+  // The write itself is durable or superseded everywhere, also if the newer block is damaged.
+  co_return status.get_code() == ErrorCode::kDataLoss ? Status() : status;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,46 @@
+// What locked and unlocked writes share.
+#pragma once
+
+#include "client/step.h"
+
+namespace twinblock {
+
+// Whole blocks with their version. Empty data stands for zeros.
+struct VersionedWrite {
+  // `stable_data` must outlive the write and must not change (C2).
+  VersionedWrite(const BlockRange& blocks, ByteSpan stable_data);
+
+  void set_version(Version version) {
+    for (BlockRun& run : runs) run.version = version;
+  }
+
+  BlockRange range;
+  ByteSpan data;
+  RunList runs;
+};
+
+// A partial write or a compare-and-write, within one block.
+struct BlockUpdate {
+  BlockRange range;
+  size_t offset_bytes = 0;
+  ByteSpan expected;  // Empty for a partial write.
+  ByteSpan data;
+};
+
+// Sets `block` to `base` with the update applied. Fails with kMiscompare or kDataLoss.
+Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& block);
+
+// Whether an in_sync replica may hold a higher version than the one that a syncing replica has just applied.
+// Salvage would take the lower one for current (R5), so the write must first repair its range.
+inline bool needs_repair_before_acknowledgement(const EpochContext& context, const Step& step,
+                                                const BlockRange& range) {
+  const ReplicaMask superseded = step.get_superseded_mask();
+  const ReplicaMask syncing = context.members.all & ~context.members.in_sync;
+  // The flag of a longer write does not say which blocks were applied.
+  const ReplicaMask applied = range.block_count == 1 ? syncing & ~superseded : syncing;
+  return (superseded & context.members.in_sync) != 0 && applied != 0;
+}
+
+Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range);
+
+}  // namespace twinblock

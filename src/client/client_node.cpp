@@ -1,0 +1,263 @@
+#include "client/client_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "client/volume_attachment.h"
+#include "protocol/manager_connection.h"
+#include "topology/names.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kSelfFencingPause = 8s;  // F2
+constexpr Duration kManagerSilenceLimit = 1500ms;
+constexpr Duration kDetachTimeout = 30s;
+constexpr uint64_t kTicksPerReport = 2;
+
+class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
+ public:
+  Node(Environment& environment, ClusterNetworks networks, ClientNodeOptions options)
+      : environment_(environment),
+        name_(std::move(options.node_name)),
+        connections_(environment, networks.data, DialPolicy::kEager),
+        groups_(connections_),
+        clock_(
+            environment, [this] { run_tick(); }, [this](Duration gap) { handle_pause(gap); }),
+        manager_(environment, networks.control, options.manager_addresses, this),
+        tasks_(environment) {}
+  ~Node() override { TWINBLOCK_CHECK(attachments_.empty()); }
+
+  Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) override;
+
+  ClientStatistics get_statistics() const override {
+    return {manager_message_count_, connections_.get_attempt_counts()};
+  }
+  void collect_metrics(MetricsSink& sink) const override;
+
+ private:
+  // A delta can overtake the task that waits for the AttachReply before it, so that task replays them.
+  struct DeltaLog : AutoUnlinkHook {
+    std::vector<std::shared_ptr<const pb::TopologyDelta>> deltas;
+  };
+
+  PauseClock& get_clock() override { return clock_; }
+  GroupDirectory& get_groups() override { return groups_; }
+  IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
+  Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) override;
+  Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id) override;
+  void remove_attachment(const VolumeAttachment& attachment) override;
+
+  void on_leader_connected() override;
+  void on_leader_message(pb::ControlMessage& message) override;
+
+  Task<Result<std::unique_ptr<VolumeAttachment>>> create_attachment(const AttachOptions& options);
+  void send_to_manager(const pb::ControlMessage& message);
+  void register_node();
+  void apply_delta(const pb::TopologyDelta& delta);
+  void run_tick();
+  void report_unreachable_targets(bool is_report_due);
+  void handle_pause(Duration gap);
+  Task<> release_attachment(AttachmentId attachment_id, VolumeId volume_id);
+
+  Environment& environment_;
+  std::string name_;
+  ConnectionPool connections_;
+  GroupDirectory groups_;
+  PauseClock clock_;
+  std::map<AttachmentId, VolumeAttachment*> attachments_;
+  IntrusiveList<DeltaLog> delta_logs_;
+  std::vector<std::string> reported_targets_;
+  uint64_t tick_count_ = 0;
+  uint64_t session_count_ = 0;
+  uint64_t manager_message_count_ = 0;
+  IoMetrics read_metrics_;
+  IoMetrics write_metrics_;
+  ManagerConnection manager_;
+  TaskScope tasks_;
+};
+
+Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const AttachOptions& options) {
+  pb::ControlMessage message;
+  pb::AttachRequest& request = *message.mutable_attach_request();
+  request.set_volume_name(options.volume_name);
+  request.set_mode(options.mode);
+  request.set_preempt(options.preempt);
+  request.set_idempotency_key(environment_.get_random()());
+  request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
+  if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
+
+  DeltaLog log;
+  delta_logs_.push_back(log);
+  const uint64_t first_session = std::max<uint64_t>(session_count_, 1);
+  const auto reply = co_await call_manager(std::move(message), options.attach_timeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  if (!reply->has_attach_reply())
+    co_return Status(ErrorCode::kIoError, "the manager's reply has no attachment");
+
+  NodeServices& services = *this;
+  auto attachment = std::make_unique<VolumeAttachment>(services, options, reply->attach_reply());
+  attachments_[attachment->get_id()] = attachment.get();
+  for (const pb::GroupRecord& group : reply->attach_reply().groups()) groups_.update_group(group);
+  for (const auto& delta : log.deltas) apply_delta(*delta);
+  // The reply may have come from an earlier leader than the one that has this node's subscriptions.
+  if (session_count_ != first_session) register_node();
+  co_return std::move(attachment);
+}
+
+Task<Result<std::unique_ptr<Attachment>>> Node::attach(AttachOptions options) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", name_));
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume", options.volume_name));
+  auto attachment = co_await create_attachment(options);
+  if (!attachment.is_ok()) co_return attachment.get_status();
+  co_await (*attachment)->contact_all_groups();
+  co_return std::unique_ptr<Attachment>(std::move(*attachment));
+}
+
+Task<Result<pb::ControlMessage>> Node::call_manager(pb::ControlMessage request, Duration timeout) {
+  manager_message_count_ += 2;
+  return manager_.call(std::move(request), environment_.get_time() + timeout);
+}
+
+void Node::send_to_manager(const pb::ControlMessage& message) {
+  if (!manager_.is_connected()) return;
+  ++manager_message_count_;
+  manager_.send(message);
+}
+
+Task<Status> Node::detach(AttachmentId attachment_id, VolumeId volume_id) {
+  connections_.flush_settles();  // Leaves less for the fence to repair.
+  pb::ControlMessage message;
+  message.mutable_detach_request()->set_attachment_id(to_integer(attachment_id));
+  message.mutable_detach_request()->set_volume_id(to_integer(volume_id));
+  const auto reply = co_await call_manager(std::move(message), kDetachTimeout);
+  co_return reply.get_status();
+}
+
+void Node::remove_attachment(const VolumeAttachment& attachment) { attachments_.erase(attachment.get_id()); }
+
+void Node::on_leader_connected() {
+  ++session_count_;
+  register_node();
+}
+
+void Node::register_node() {
+  pb::ControlMessage message;
+  pb::RegisterNode& registration = *message.mutable_register_node();
+  registration.set_node_name(name_);
+  for (const auto& [id, attachment] : attachments_) {
+    if (attachment->is_fenced()) continue;
+    pb::HeldAttachment& held = *registration.add_attachments();
+    held.set_attachment_id(to_integer(id));
+    held.set_volume_id(to_integer(attachment->get_volume_id()));
+    held.set_state_version(attachment->get_volume_state().state_version());
+  }
+  for (const MirrorGroup* group : groups_.list_groups()) {
+    pb::GroupEpoch& known = *registration.add_groups();
+    known.set_group_id(to_integer(group->get_id()));
+    known.set_epoch(to_integer(group->get_membership().epoch));
+  }
+  send_to_manager(message);
+}
+
+void Node::on_leader_message(pb::ControlMessage& message) {
+  ++manager_message_count_;
+  if (!message.has_topology_delta()) return;
+  const std::shared_ptr<const pb::TopologyDelta> delta(message.release_topology_delta());
+  for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);
+  apply_delta(*delta);
+  if (delta->has_revocations()) {
+    const auto& serials = delta->revocations().certificate_serials();
+    connections_.set_revoked_serials({serials.begin(), serials.end()});
+  }
+}
+
+void Node::apply_delta(const pb::TopologyDelta& delta) {
+  for (const uint64_t id : delta.fenced_attachment_ids()) {
+    const auto entry = attachments_.find(AttachmentId{id});
+    if (entry != attachments_.end()) entry->second->fence("was fenced");
+  }
+  // Before the groups, because a resize can add some.
+  for (const pb::VolumeState& state : delta.volumes()) {
+    for (const auto& [id, attachment] : attachments_) {
+      if (attachment->get_volume_id() == VolumeId{state.volume().volume_id()})
+        attachment->update_state(state);
+    }
+  }
+  for (const pb::GroupRecord& group : delta.groups()) groups_.update_group(group);
+}
+
+void Node::run_tick() {
+  connections_.run_tick();
+  const bool is_report_due = ++tick_count_ % kTicksPerReport == 0;
+  report_unreachable_targets(is_report_due);
+  if (!is_report_due || environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit)
+    return;
+  for (const auto& [id, attachment] : attachments_) {
+    if (!attachment->is_fenced()) attachment->send_proof_of_life();
+  }
+}
+
+void Node::report_unreachable_targets(bool is_report_due) {
+  std::vector<std::string> targets = connections_.list_unreachable_targets();
+  if (targets == reported_targets_ && (targets.empty() || !is_report_due)) return;
+  pb::ControlMessage message;
+  message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
+  send_to_manager(message);
+  reported_targets_ = std::move(targets);
+}
+
+void Node::handle_pause(Duration gap) {
+  if (gap < kSelfFencingPause) return;
+  const auto gap_ms = std::chrono::duration_cast<std::chrono::milliseconds>(gap).count();
+  for (const auto& [id, attachment] : attachments_) {
+    if (attachment->get_mode() != pb::ATTACHMENT_MODE_SHARED || attachment->is_fenced()) continue;
+    mark_coverage("client_self_fence");
+    attachment->fence(fmt::format("fenced itself after a pause of {} ms", gap_ms));
+    tasks_.spawn(release_attachment(id, attachment->get_volume_id()));
+  }
+}
+
+// Has the targets reject an attachment that fenced itself, and drop its locks.
+Task<> Node::release_attachment(AttachmentId attachment_id, VolumeId volume_id) {
+  co_await sleep_for(environment_, 0s);  // A pause is noticed in the middle of other work.
+  for (;;) {
+    const ErrorCode code = (co_await detach(attachment_id, volume_id)).get_code();
+    if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable) co_return;
+  }
+}
+
+void Node::collect_metrics(MetricsSink& sink) const {
+  for (const auto& [operation, metrics] :
+       {std::pair("read", &read_metrics_), std::pair("write", &write_metrics_)}) {
+    const MetricsSink::Labels labels{{"node", name_}, {"operation", operation}};
+    sink.add_histogram("twinblock_client_io_latency_seconds", "Latency of completed IO", labels,
+                       metrics->latency);
+    sink.add_counter("twinblock_client_io_bytes_total", "Bytes of completed IO", labels,
+                     static_cast<double>(metrics->transferred_bytes));
+    sink.add_counter("twinblock_client_io_errors_total", "IO that failed after it had started", labels,
+                     static_cast<double>(metrics->error_count));
+  }
+  const MetricsSink::Labels labels{{"node", name_}};
+  const auto fenced_count =
+      std::ranges::count_if(attachments_, [](const auto& entry) { return entry.second->is_fenced(); });
+  sink.add_gauge("twinblock_client_attachments", "Attachments, including fenced ones", labels,
+                 static_cast<double>(attachments_.size()));
+  sink.add_gauge("twinblock_client_fenced_attachments", "Attachments that are fenced", labels,
+                 static_cast<double>(fenced_count));
+  sink.add_gauge("twinblock_client_target_connections", "Target shards in use", labels,
+                 static_cast<double>(connections_.get_connection_count()));
+  sink.add_gauge("twinblock_client_unreachable_targets", "Targets that leave requests unanswered", labels,
+                 static_cast<double>(reported_targets_.size()));
+  sink.add_gauge("twinblock_client_manager_connected", "1 while the leading manager is connected", labels,
+                 manager_.is_connected() ? 1 : 0);
+}
+
+}  // namespace
+
+std::unique_ptr<ClientNode> create_client_node(Environment& environment, ClusterNetworks networks,
+                                               ClientNodeOptions options) {
+  return std::make_unique<Node>(environment, networks, std::move(options));
+}
+
+}  // namespace twinblock

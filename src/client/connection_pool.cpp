@@ -1,0 +1,63 @@
+#include "client/connection_pool.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kSettleDelay = 100ms;
+
+}  // namespace
+
+TargetConnection& ConnectionPool::get_connection(const std::string& target_name, const std::string& address) {
+  return connections_.try_emplace({target_name, address}, *this, target_name, address).first->second;
+}
+
+Task<Result<std::unique_ptr<Stream>>> ConnectionPool::connect(const std::string& target_name,
+                                                              const std::string& address,
+                                                              TimePoint deadline) {
+  ++attempt_counts_[target_name];
+  return network_.connect(address, deadline);
+}
+
+void ConnectionPool::set_revoked_serials(std::set<uint64_t> certificate_serials) {
+  revoked_serials_ = std::move(certificate_serials);
+  request_expiry_checks();
+}
+
+void ConnectionPool::run_tick() {
+  if (std::exchange(needs_expiry_checks_, false)) {
+    for (auto entry = connections_.begin(); entry != connections_.end();) {
+      entry = entry->second.check_expiry() ? connections_.erase(entry) : std::next(entry);
+    }
+  }
+  for (auto next = busy_connections_.begin(); next != busy_connections_.end();) (next++)->check_progress();
+}
+
+std::vector<std::string> ConnectionPool::list_unreachable_targets() const {
+  std::set<std::string> names;
+  for (const TargetConnection& connection : busy_connections_) {
+    if (connection.is_unreachable()) names.insert(connection.get_target_name());
+  }
+  return {names.begin(), names.end()};
+}
+
+void ConnectionPool::add_settling_connection(TargetConnection& connection) {
+  settling_connections_.push_back(connection);
+  if (!settle_timer_.is_armed()) {
+    environment_.arm_timer(settle_timer_, connection.get_oldest_settle_time() + kSettleDelay);
+  }
+}
+
+void ConnectionPool::flush_due_settles() {
+  const TimePoint now = environment_.get_time();
+  while (!settling_connections_.empty()) {
+    const TimePoint due_time = settling_connections_.front().get_oldest_settle_time() + kSettleDelay;
+    if (due_time > now) return environment_.arm_timer(settle_timer_, due_time);
+    settling_connections_.front().flush_settles();
+  }
+}
+
+void ConnectionPool::flush_settles() {
+  while (!settling_connections_.empty()) settling_connections_.front().flush_settles();
+}
+
+}  // namespace twinblock

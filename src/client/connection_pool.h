@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/target_connection.h"
+
+namespace twinblock {
+
+enum class DialPolicy : uint8_t {
+  kEager,     // Every shard that a group record names is connected, so that no IO waits for a handshake.
+  kOnDemand,  // Only while a request waits.
+};
+
+// The target connections of one node. Its periodic work is proportional to the busy connections only.
+class ConnectionPool {
+ public:
+  ConnectionPool(Environment& environment, Network& network, DialPolicy dial_policy)
+      : environment_(environment), network_(network), dial_policy_(dial_policy) {}
+
+  // The connection stays valid while it has replicas.
+  TargetConnection& get_connection(const std::string& target_name, const std::string& address);
+  void run_tick();
+  void flush_settles();
+  // Closes and refuses the connections to targets with these certificates.
+  void set_revoked_serials(std::set<uint64_t> certificate_serials);
+
+  // Targets that have left requests unanswered for over a second. Sorted and distinct.
+  std::vector<std::string> list_unreachable_targets() const;
+  size_t get_connection_count() const { return connections_.size(); }
+  const std::map<std::string, uint64_t>& get_attempt_counts() const { return attempt_counts_; }
+
+  // For TargetConnection.
+  Environment& get_environment() const { return environment_; }
+  Task<Result<std::unique_ptr<Stream>>> connect(const std::string& target_name, const std::string& address,
+                                                TimePoint deadline);
+  DialPolicy get_dial_policy() const { return dial_policy_; }
+  bool is_revoked(const PeerIdentity& peer) const {
+    return revoked_serials_.contains(peer.certificate_serial);
+  }
+  void add_busy_connection(TargetConnection& connection) { busy_connections_.push_back(connection); }
+  void add_settling_connection(TargetConnection& connection);
+  void request_expiry_checks() { needs_expiry_checks_ = true; }
+
+ private:
+  void flush_due_settles();
+
+  Environment& environment_;
+  Network& network_;
+  DialPolicy dial_policy_;
+  TaggedList<TargetConnection, BusyConnectionTag> busy_connections_;
+  TaggedList<TargetConnection, SettlingConnectionTag> settling_connections_;  // Oldest first.
+  Callback settle_callback_{[this] { flush_due_settles(); }};
+  Timer settle_timer_{settle_callback_};
+  bool needs_expiry_checks_ = false;
+  std::set<uint64_t> revoked_serials_;
+  std::map<std::string, uint64_t> attempt_counts_;
+  std::map<std::pair<std::string, std::string>, TargetConnection> connections_;
+};
+
+}  // namespace twinblock

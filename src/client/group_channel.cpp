@@ -1,0 +1,114 @@
+#include "client/group_channel.h"
+
+#include "base/simulation_hooks.h"
+#include "client/read_repair.h"
+
+namespace twinblock {
+namespace {
+
+// A lock token must exceed every sequence (L2), so a new token is taken before the sequence gets that high.
+constexpr uint64_t kMaxSequence = (uint64_t{1} << kTokenCounterBits) - 1;
+
+Task<Status> read_in_any_epoch(const IoContext& io, MirrorGroup& group, BlockRange range, ReadKind kind,
+                               RunBuffer& result) {
+  for (;;) {
+    const EpochContext context(io, group);
+    Status status = co_await read_blocks(context, range, kind, result);
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+  }
+}
+
+}  // namespace
+
+Task<Status> GroupChannel::read(const IoContext& io, BlockRange range, size_t offset_bytes,
+                                MutableByteSpan output) {
+  RunBuffer result;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, *group_, range, ReadKind::kProbed, result));
+  co_return copy_read_result(result, range, offset_bytes, output);
+}
+
+bool GroupChannel::has_exclusive_token() const {
+  return last_exclusive_version_.major != 0 && last_exclusive_version_.minor < kMaxSequence;
+}
+
+Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentId segment) {
+  while (!has_exclusive_token()) {
+    const Result<uint64_t> token = co_await tokens_.acquire_token(io, {.segment = segment});
+    if (!token.is_ok()) co_return token.get_status();
+    if (has_exclusive_token() || *token <= last_exclusive_version_.major) continue;
+    last_exclusive_version_ = {*token,
+                               should_inject_fault("client_sequence_exhaustion") ? kMaxSequence - 3 : 0};
+  }
+  co_return Status();
+}
+
+Task<Status> GroupChannel::assign_version(const IoContext& io, VersionedWrite& write) {
+  if (author_.is_exclusive) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, write.range.segment));
+    write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
+  } else {
+    const Result<uint64_t> token = co_await tokens_.acquire_token(io, write.range);
+    if (!token.is_ok()) co_return token.get_status();
+    write.set_version({*token, 0});
+  }
+  co_return Status();
+}
+
+Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
+  return write_unlocked(io, range, data, author_.is_exclusive && is_rule_enabled("exclusive_local_lock"));
+}
+
+Task<Status> GroupChannel::write_unlocked(const IoContext& io, BlockRange range, ByteSpan data,
+                                          bool needs_local_lock) {
+  std::optional<LocalBlockLocks::Lock> local_lock;
+  if (needs_local_lock && !local_lock.emplace(local_locks_, io, range, false).is_granted()) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
+  }
+  VersionedWrite write(range, data);
+  if (has_exclusive_token()) {
+    write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
+  } else {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await assign_version(io, write));
+  }
+  for (;;) {
+    const EpochContext context(io, *group_);
+    Step step(context, range);
+    step.set_payload(to_span(write.runs), data);
+    step.send_write(Opcode::kWrite);
+    Status status = co_await step;
+    if (status.is_ok() && needs_repair_before_acknowledgement(context, step, range)) {
+      status = co_await repair_superseded_write(context, range);
+    }
+    if (status.is_ok()) settle_runs(context, range, to_span(write.runs));
+    // R5: a salvage has marked a block as lost above this token, so later writes need a new one.
+    if (status.get_code() == ErrorCode::kDataLoss) last_exclusive_version_.minor = kMaxSequence;
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+    mark_coverage("client_write_crosses_epoch");
+    if (!is_rule_enabled("c2_keep_version")) TWINBLOCK_CO_RETURN_IF_ERROR(co_await assign_version(io, write));
+  }
+}
+
+Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update) {
+  // On a shared attachment, this only keeps its own updates from competing for the lock on the targets.
+  LocalBlockLocks::Lock local_lock(local_locks_, io, update.range, true);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
+  if (!author_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
+
+  const ReadKind kind = is_rule_enabled("exclusive_read") ? ReadKind::kGrant : ReadKind::kProbed;
+  RunBuffer base;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, *group_, update.range, kind, base));
+  Buffer block;
+  TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
+  co_return co_await write_unlocked(io, update.range, block, false);
+}
+
+Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {
+  const SegmentId segment{.group_id = group_->get_id(), .volume_id = volume_id};
+  if (author_.is_exclusive && !has_exclusive_token()) co_return co_await acquire_exclusive_token(io, segment);
+  const EpochContext context(io, *group_);
+  Step step(context, {.segment = segment});
+  step.send(context.members.all, Opcode::kProbe);
+  co_return co_await step;
+}
+
+}  // namespace twinblock

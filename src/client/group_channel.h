@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "client/local_block_locks.h"
+#include "client/locked_writer.h"
+#include "client/token_source.h"
+
+namespace twinblock {
+
+// The IO of one attachment to one mirror group, through any number of epochs. Spans must stay valid and
+// unchanged until the operation ends.
+class GroupChannel {
+ public:
+  GroupChannel(Author& author, std::shared_ptr<MirrorGroup> group)
+      : author_(author),
+        group_(std::move(group)),
+        tokens_(author, *group_),
+        locked_writer_(author, *group_) {}
+
+  MirrorGroup& get_group() const { return *group_; }
+
+  // `output` is the part of `range` that starts at `offset_bytes`, and touches each of its blocks.
+  Task<Status> read(const IoContext& io, BlockRange range, size_t offset_bytes, MutableByteSpan output);
+  // Empty data discards the range.
+  Task<Status> write_blocks(const IoContext& io, BlockRange range, ByteSpan data);
+  Task<Status> update_block(const IoContext& io, BlockUpdate update);
+  // One round trip to every replica. An exclusive attachment takes its token with it.
+  Task<Status> contact_replicas(const IoContext& io, VolumeId volume_id);
+
+ private:
+  bool has_exclusive_token() const;
+  Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
+  Task<Status> assign_version(const IoContext& io, VersionedWrite& write);
+  Task<Status> write_unlocked(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock);
+
+  Author& author_;
+  std::shared_ptr<MirrorGroup> group_;
+  Version last_exclusive_version_;
+  LocalBlockLocks local_locks_;
+  TokenSource tokens_;
+  LockedWriter locked_writer_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,173 @@
+// Without contention, all locks and the read are one round trip. With contention that fast path is harmful: a
+// client that holds another replica while it waits in the owner's queue makes everyone ahead of it start
+// over. So a writer that has seen contention asks the owner first.
+//
+// Once the write has been sent it may have taken effect, so an epoch change must not lead to a second merge
+// or comparison (L4): the same version is resent under the same lock.
+#include "client/locked_writer.h"
+
+#include "base/simulation_hooks.h"
+#include "client/read_repair.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kContentionMemory = 2s;
+// The unlock of the previous holder may reach another replica later than it reached the owner.
+constexpr int kMaxTryLockCount = 3;
+constexpr Duration kMinimumBackoff = 50us;
+constexpr Duration kMaximumBackoff = 20ms;
+
+}  // namespace
+
+// One attempt to lock. Its destructor releases whatever was granted or queued.
+class LockedWriter::BlockLock {
+ public:
+  BlockLock(LockedWriter& writer, const BlockRange& blocks)
+      : range(blocks), id(LockId{++writer.author_.last_lock_id}), writer_(writer) {}
+  BlockLock(const BlockLock&) = delete;
+  BlockLock& operator=(const BlockLock&) = delete;
+  ~BlockLock() { writer_.author_.background_tasks.spawn(writer_.unlock_block(range, id)); }
+
+  const BlockRange range;
+  const LockId id;
+
+ private:
+  LockedWriter& writer_;
+};
+
+struct LockedWriter::LockedRead {
+  uint64_t token = 0;
+  RunBuffer content;
+
+  Version get_version() const { return content.runs.empty() ? Version{} : content.runs.front().version; }
+};
+
+Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id) {
+  for (Status status = ErrorCode::kStaleEpoch; status.get_code() == ErrorCode::kStaleEpoch;) {
+    const IoContext io(author_.requester, author_.clock, kNoDeadline);
+    const EpochContext context(io, group_);
+    Step step(context, range);
+    step.get_header().lock_id = lock_id;
+    if (context.members.is_serving) {
+      step.send(context.members.all, Opcode::kUnlock);
+    } else {
+      step.wait_for_next_epoch();
+    }
+    status = co_await step;
+  }
+}
+
+// Fails with kLockBusy if a try-lock failed.
+Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const BlockLock& lock,
+                                         LockedRead& read) {
+  Environment& environment = context.io.get_environment();
+  const int owner = context.members.get_lock_owner();
+  const ReadMode version_mode =
+      is_rule_enabled("l2_exact_version") ? ReadMode::kMetadata : ReadMode::kUnsettled;
+  const TimePoint start_time = environment.get_time();
+  const bool is_owner_first = start_time < contended_until_ || should_inject_fault("client_lock_owner_first");
+
+  ReplicaViews views;
+  Step step(context, lock.range, &views);
+  step.get_header().lock_id = lock.id;
+  step.send(to_mask(owner), Opcode::kLock, ReadMode::kData);
+  if (is_owner_first) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    if (step.get_refused_mask() != 0) co_return ErrorCode::kLockBusy;
+  }
+  const TimePoint try_lock_time = environment.get_time();
+  step.send(context.members.all & ~to_mask(owner), Opcode::kLock, version_mode);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+
+  // An owner that took much longer than the other replicas had a queue.
+  const TimePoint now = environment.get_time();
+  if (step.get_refused_mask() != 0 || try_lock_time - start_time > 3 * (now - try_lock_time)) {
+    contended_until_ = now + kContentionMemory;
+  }
+  for (int attempt = 1; step.get_refused_mask() != 0; ++attempt) {
+    if (attempt == kMaxTryLockCount || has_replica(step.get_refused_mask(), owner))
+      co_return ErrorCode::kLockBusy;
+    step.send(step.get_refused_mask(), Opcode::kLock, version_mode);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  }
+  read.token = step.get_reply(owner).token;
+  co_return co_await resolve_views(context, lock.range, views, read.content);
+}
+
+// Fails with kLockNotHeld if no replica has held the lock throughout.
+Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const BlockLock& lock,
+                                            const VersionedWrite& write) {
+  Step step(context, write.range);
+  step.get_header().lock_id = lock.id;
+  step.set_payload(to_span(write.runs), write.data);
+  step.send_write(Opcode::kLockedWrite);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  if (const ReplicaMask refused_mask = step.get_refused_mask(); refused_mask != 0) {
+    if (refused_mask == context.members.all && is_rule_enabled("l4_continuity"))
+      co_return ErrorCode::kLockNotHeld;
+    mark_coverage("l4_resend");
+    step.send(refused_mask, Opcode::kRepairWrite);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  }
+  if (needs_repair_before_acknowledgement(context, step, write.range)) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_superseded_write(context, write.range));
+  }
+  settle_runs(context, write.range, to_span(write.runs));
+  co_return Status();
+}
+
+Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& update) {
+  struct SentWrite {
+    Version base_version;
+    Version own_version;
+  };
+  std::optional<SentWrite> sent;  // A write whose lock was lost, and whose outcome is unknown.
+  Environment& environment = io.get_environment();
+  for (Duration backoff{};;) {
+    if (backoff > kMinimumBackoff)
+      co_await sleep_for(environment, environment.get_random().add_jitter(backoff));
+    const EpochContext context(io, group_);
+    if (!context.members.is_writable) {
+      const Status status = co_await wait_for_next_epoch(context, update.range);
+      if (status.get_code() == ErrorCode::kStaleEpoch) continue;
+      co_return status;
+    }
+
+    const BlockLock lock(*this, update.range);
+    LockedRead read;
+    Status status = co_await lock_and_read(context, lock, read);
+    if (status.get_code() == ErrorCode::kLockBusy) {
+      mark_coverage("client_try_lock_failed");
+      backoff = std::clamp(2 * backoff, kMinimumBackoff, kMaximumBackoff);
+      continue;
+    }
+    if (status.get_code() == ErrorCode::kStaleEpoch || (status.is_ok() && !context.is_current())) continue;
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
+
+    const Version base_version = read.get_version();
+    if (sent && base_version == sent->own_version) {
+      mark_coverage("l4_done");
+      co_return Status();
+    }
+    if (sent && base_version != sent->base_version) {
+      mark_coverage("l4_error");
+      co_return Status(ErrorCode::kIoError,
+                       "the outcome of the write is unknown: every replica lost its block lock");
+    }
+    if (sent) mark_coverage("l4_redo");
+
+    Buffer block;
+    TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, block));
+    sent = {base_version, {base_version.major, read.token}};  // L2
+    VersionedWrite write(update.range, block);
+    write.set_version(sent->own_version);
+    do {
+      const EpochContext write_context(io, group_);
+      status = co_await write_under_lock(write_context, lock, write);
+    } while (status.get_code() == ErrorCode::kStaleEpoch);
+    if (status.get_code() != ErrorCode::kLockNotHeld) co_return status;
+  }
+}
+
+}  // namespace twinblock

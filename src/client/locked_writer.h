@@ -1,0 +1,29 @@
+#pragma once
+
+#include "client/author.h"
+#include "client/block_write.h"
+
+namespace twinblock {
+
+// L1 to L4: partial writes and compare-and-write of one shared attachment in one group.
+class LockedWriter {
+ public:
+  LockedWriter(Author& author, MirrorGroup& group) : author_(author), group_(group) {}
+
+  Task<Status> update_block(const IoContext& io, const BlockUpdate& update);
+
+ private:
+  class BlockLock;
+  struct LockedRead;
+
+  Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, LockedRead& read);
+  Task<Status> write_under_lock(const EpochContext& context, const BlockLock& lock,
+                                const VersionedWrite& write);
+  Task<> unlock_block(BlockRange range, LockId lock_id);
+
+  Author& author_;
+  MirrorGroup& group_;
+  TimePoint contended_until_;  // Until then, locks are taken on the owner first.
+};
+
+}  // namespace twinblock

@@ -1,0 +1,89 @@
+#include "client/mirror_client.h"
+
+#include "client/read_repair.h"
+#include "client/step.h"
+
+namespace twinblock {
+namespace {
+
+class AgentMirrorClient final : public MirrorClient {
+ public:
+  AgentMirrorClient(Environment& environment, Network& network)
+      : connections_(environment, network, DialPolicy::kOnDemand),
+        clock_(environment, [this] { connections_.run_tick(); }) {}
+
+  void update_group(const pb::GroupRecord& record) override {
+    const GroupId id{record.group_id()};
+    std::shared_ptr<MirrorGroup>& group = groups_[id];
+    if (!group) group = std::make_shared<MirrorGroup>(connections_, id);
+    group->update(record);
+  }
+
+  void remove_group(GroupId group_id) override {
+    // An epoch without replicas ends the calls in progress and releases the connections.
+    pb::GroupRecord record;
+    record.set_group_id(to_integer(group_id));
+    record.set_epoch(std::numeric_limits<uint32_t>::max());
+    if (const auto entry = groups_.extract(group_id)) entry.mapped()->update(record);
+  }
+
+  std::vector<std::string> list_unreachable_targets() const override {
+    return connections_.list_unreachable_targets();
+  }
+
+  Task<Result<ReplicaReply>> call_replica(int replica_index, RequestHeader header,
+                                          TimePoint deadline) override {
+    const auto group = find_group(header.range, header.epoch);
+    if (!group.is_ok()) co_return group.get_status();
+    const IoContext io(requester_, clock_, deadline);
+    const EpochContext context(io, **group);
+    TWINBLOCK_CHECK(replica_index >= 0 && replica_index < context.members.get_replica_count());
+    ReplicaViews views;
+    Step step(context, header.range, &views);
+    step.get_header() = header;
+    step.send(to_mask(replica_index), header.opcode, header.read_mode);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    if (step.get_refused_mask() != 0) co_return Status(step.get_reply(replica_index).code);
+    co_return ReplicaReply{step.get_reply(replica_index), std::move(views[replica_index].content)};
+  }
+
+  Task<Status> read_range(BlockRange range, Epoch epoch, RunBuffer& result, TimePoint deadline) override {
+    TWINBLOCK_CHECK(range.block_count <= kMaxDataBlockCount);
+    const auto group = find_group(range, epoch);
+    if (!group.is_ok()) co_return group.get_status();
+    const IoContext io(requester_, clock_, deadline);
+    const EpochContext context(io, **group);
+    co_return co_await read_blocks(context, range, ReadKind::kProbed, result);
+  }
+
+  Task<Status> repair_range(BlockRange range, Epoch epoch, bool verify_data, TimePoint deadline) override {
+    const auto group = find_group(range, epoch);
+    if (!group.is_ok()) co_return group.get_status();
+    const IoContext io(requester_, clock_, deadline, verify_data ? kRequestBackground : 0);
+    const EpochContext context(io, **group);
+    const Status status = co_await repair_blocks(context, range, verify_data);
+    connections_.flush_settles();
+    co_return status;
+  }
+
+ private:
+  Result<std::shared_ptr<MirrorGroup>> find_group(const BlockRange& range, Epoch epoch) const {
+    const auto entry = groups_.find(range.segment.group_id);
+    if (entry == groups_.end() || entry->second->get_membership().epoch != epoch)
+      return ErrorCode::kStaleEpoch;
+    return entry->second;
+  }
+
+  ConnectionPool connections_;
+  PauseClock clock_;
+  Requester requester_;
+  std::map<GroupId, std::shared_ptr<MirrorGroup>> groups_;
+};
+
+}  // namespace
+
+std::unique_ptr<MirrorClient> create_mirror_client(Environment& environment, Network& data_network) {
+  return std::make_unique<AgentMirrorClient>(environment, data_network);
+}
+
+}  // namespace twinblock

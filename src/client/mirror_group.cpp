@@ -1,0 +1,69 @@
+#include "client/mirror_group.h"
+
+namespace twinblock {
+
+MirrorGroup::~MirrorGroup() {
+  TWINBLOCK_CHECK(observers_.empty());
+  for (const Replica& replica : replicas_) replica.connection->remove_replica();
+}
+
+void MirrorGroup::update(const pb::GroupRecord& record) {
+  const Epoch epoch{record.epoch()};
+  if (GroupId{record.group_id()} != id_ || epoch <= membership_.epoch ||
+      record.replicas_size() > kMaxReplicaCount) {
+    return;
+  }
+  abort_all_steps(ErrorCode::kStaleEpoch);
+
+  const auto previous_replicas = std::exchange(replicas_, {});
+  membership_ = {.epoch = epoch};
+  for (int index = 0; index < record.replicas_size(); ++index) {
+    const pb::Replica& replica = record.replicas(index);
+    TargetConnection& connection = connections_.get_connection(replica.target_name(), replica.address());
+    connection.add_replica(replica.incarnation());
+    const bool is_full = std::ranges::any_of(previous_replicas, [&](const Replica& previous) {
+      return previous.connection == &connection && previous.is_full;
+    });
+    replicas_.push_back({.connection = &connection, .is_full = is_full});
+    membership_.all |= to_mask(index);
+    if (is_in_sync(replica)) membership_.in_sync |= to_mask(index);
+  }
+  membership_.is_serving = record.phase() == pb::GROUP_PHASE_SERVING && membership_.in_sync != 0;
+  membership_.is_writable = membership_.is_serving && is_writable(record);
+  for (const Replica& replica : previous_replicas) replica.connection->remove_replica();
+}
+
+void MirrorGroup::abort_steps(const Requester& requester) {
+  for (Observer& observer : observers_) {
+    if (&observer.get_requester() == &requester) observer.abort(requester.fence_status);
+  }
+}
+
+void MirrorGroup::abort_all_steps(const Status& status) {
+  for (Observer& observer : observers_) observer.abort(status);
+}
+
+std::shared_ptr<MirrorGroup> GroupDirectory::acquire_group(GroupId id) {
+  std::weak_ptr<MirrorGroup>& entry = groups_[id];
+  if (auto existing = entry.lock()) return existing;
+  std::shared_ptr<MirrorGroup> created(new MirrorGroup(connections_, id), [this](const MirrorGroup* group) {
+    groups_.erase(group->get_id());
+    delete group;
+  });
+  entry = created;
+  return created;
+}
+
+void GroupDirectory::update_group(const pb::GroupRecord& record) {
+  const auto entry = groups_.find(GroupId{record.group_id()});
+  if (entry != groups_.end()) entry->second.lock()->update(record);
+}
+
+std::vector<const MirrorGroup*> GroupDirectory::list_groups() const {
+  std::vector<const MirrorGroup*> groups;
+  groups.reserve(groups_.size());
+  for (const auto& [id, group] : groups_) groups.push_back(group.lock().get());
+  return groups;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <bit>
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <memory>
+
+#include "client/connection_pool.h"
+#include "client/io_context.h"
+#include "topology/group_record.h"
+
+namespace twinblock {
+
+// Bit i stands for replica i of one epoch.
+using ReplicaMask = uint32_t;
+constexpr ReplicaMask to_mask(int replica_index) { return ReplicaMask{1} << replica_index; }
+constexpr bool has_replica(ReplicaMask mask, int replica_index) {
+  return (mask & to_mask(replica_index)) != 0;
+}
+
+// The replicas of one epoch. Epoch 0 means that no record has arrived yet.
+struct Membership {
+  Epoch epoch{};
+  ReplicaMask all = 0;
+  ReplicaMask in_sync = 0;
+  bool is_serving = false;  // Admits attachments.
+  bool is_writable = false;
+
+  int get_replica_count() const { return std::popcount(all); }
+  // Precondition: in_sync != 0.
+  int get_lock_owner() const { return std::countr_zero(in_sync); }
+};
+
+struct GroupObserverTag;
+
+// A node's knowledge of one mirror group, shared by its attachments.
+class MirrorGroup {
+ public:
+  struct Replica {
+    TargetConnection* connection = nullptr;
+    uint64_t grant_count = 0;  // T6: the highest received in this epoch.
+    bool is_full = false;      // Its last answer to a write was kNoSpace.
+  };
+
+  // A step in progress.
+  class Observer : public TaggedHook<GroupObserverTag> {
+   public:
+    virtual ~Observer() = default;
+    virtual const Requester& get_requester() const = 0;
+    // Must cancel the observer's calls.
+    virtual void abort(Status status) = 0;
+  };
+
+  MirrorGroup(ConnectionPool& connections, GroupId id) : connections_(connections), id_(id) {}
+  MirrorGroup(const MirrorGroup&) = delete;
+  MirrorGroup& operator=(const MirrorGroup&) = delete;
+  ~MirrorGroup();
+
+  GroupId get_id() const { return id_; }
+  const Membership& get_membership() const { return membership_; }
+  Replica& get_replica(int index) { return replicas_[index]; }
+
+  // Ignores a record that is not newer. Otherwise aborts every step with kStaleEpoch.
+  void update(const pb::GroupRecord& record);
+  void add_observer(Observer& observer) { observers_.push_back(observer); }
+  // Aborts the steps of `requester` with its fence_status.
+  void abort_steps(const Requester& requester);
+  void abort_all_steps(const Status& status);
+
+ private:
+  ConnectionPool& connections_;
+  GroupId id_;
+  Membership membership_;
+  boost::container::small_vector<Replica, 2> replicas_;
+  TaggedList<Observer, GroupObserverTag> observers_;
+};
+
+// The groups in use by one node. A group exists for as long as a reference to it does.
+class GroupDirectory {
+ public:
+  explicit GroupDirectory(ConnectionPool& connections) : connections_(connections) {}
+
+  std::shared_ptr<MirrorGroup> acquire_group(GroupId id);
+  // Ignores a group that is not in use.
+  void update_group(const pb::GroupRecord& record);
+  std::vector<const MirrorGroup*> list_groups() const;
+
+ private:
+  ConnectionPool& connections_;
+  std::map<GroupId, std::weak_ptr<MirrorGroup>> groups_;
+};
+
+// Binds the steps of an IO to one epoch (C3). Replica indexes are meaningful only within it.
+struct EpochContext {
+  EpochContext(const IoContext& io_context, MirrorGroup& mirror_group)
+      : io(io_context), group(mirror_group), members(mirror_group.get_membership()) {}
+
+  bool is_current() const { return group.get_membership().epoch == members.epoch; }
+
+  const IoContext& io;
+  MirrorGroup& group;
+  Membership members;
+};
+
+}  // namespace twinblock

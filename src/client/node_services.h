@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/latency_histogram.h"
+#include "client/mirror_group.h"
+#include "protocol/control.pb.h"
+
+namespace twinblock {
+
+class VolumeAttachment;
+
+struct IoMetrics {
+  LatencyHistogram latency;
+  uint64_t transferred_bytes = 0;
+  uint64_t error_count = 0;
+};
+
+// What a ClientNode provides to its attachments.
+class NodeServices {
+ public:
+  virtual ~NodeServices() = default;
+
+  virtual PauseClock& get_clock() = 0;
+  virtual GroupDirectory& get_groups() = 0;
+  virtual IoMetrics& get_io_metrics(bool is_write) = 0;
+  virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;
+  // Returns once the fence of F1 is complete.
+  virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id) = 0;
+  virtual void remove_attachment(const VolumeAttachment& attachment) = 0;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+
+#include "io/environment.h"
+
+namespace twinblock {
+
+// A periodic tick that measures how long this process was paused: a tick that is late reveals the pause.
+class PauseClock final : private Runnable {
+ public:
+  static constexpr Duration kTickInterval = 250ms;
+
+  // `on_pause` receives the time since the last tick, and runs inside observe_time().
+  PauseClock(Environment& environment, std::function<void()> on_tick,
+             std::function<void(Duration)> on_pause = {})
+      : environment_(environment), on_tick_(std::move(on_tick)), on_pause_(std::move(on_pause)) {
+    // The jitter spreads the ticks of the nodes that share an event loop.
+    environment.arm_timer(timer_, last_tick_time_ + environment.get_random().add_jitter(kTickInterval));
+  }
+
+  Environment& get_environment() const { return environment_; }
+  Duration get_total_pause() const { return total_pause_; }
+
+  // Returns the time, after accounting for a pause that has just ended.
+  TimePoint observe_time() {
+    const TimePoint now = environment_.get_time();
+    if (const Duration gap = now - last_tick_time_; gap > 2 * kTickInterval) [[unlikely]] {
+      total_pause_ += gap;
+      last_tick_time_ = now;
+      if (on_pause_) on_pause_(gap);
+    }
+    return now;
+  }
+
+ private:
+  void run() override {
+    last_tick_time_ = observe_time();
+    environment_.arm_timer(timer_, last_tick_time_ + kTickInterval);
+    on_tick_();
+  }
+
+  Environment& environment_;
+  TimePoint last_tick_time_ = environment_.get_time();
+  Duration total_pause_{};
+  std::function<void()> on_tick_;
+  std::function<void(Duration)> on_pause_;
+  Timer timer_{*this};
+};
+
+}  // namespace twinblock

@@ -1,0 +1,238 @@
+#include "client/read_repair.h"
+
+#include "base/simulation_hooks.h"
+#include "client/step.h"
+
+namespace twinblock {
+namespace {
+
+// The same stripe unit is always read from the same replica, so that the caches hold different blocks.
+int choose_primary(const Membership& members, const BlockRange& range) {
+  ReplicaMask candidates = members.in_sync;
+  uint32_t rank =
+      (range.first_block / kStripeUnitBlockCount + range.segment.index) % std::popcount(candidates);
+  if (should_inject_fault("client_read_other_replica")) rank = (rank + 1) % std::popcount(candidates);
+  for (; rank > 0; --rank) candidates &= candidates - 1;
+  return std::countr_zero(candidates);
+}
+
+ReplicaMask get_fetch_mask(const ResolvedParts& parts) {
+  ReplicaMask mask = 0;
+  for (const ResolvedPart& part : parts) mask |= part.fetch_mask;
+  return mask;
+}
+
+bool needs_repair(const ResolvedParts& parts) {
+  return std::ranges::any_of(
+      parts, [](const ResolvedPart& part) { return (part.fetch_mask | part.lagging_mask) != 0; });
+}
+
+// Reads data from more replicas until no part lacks it. Each replica is read at most once.
+Task<Status> fetch_missing_data(const EpochContext& context, BlockRange range, bool needs_data,
+                                ReplicaViews& views, ResolvedParts& parts) {
+  while (const ReplicaMask fetch_mask = get_fetch_mask(parts)) {
+    mark_coverage("client_repair_fetch");
+    Step step(context, range, &views);
+    step.send(fetch_mask, Opcode::kRead, ReadMode::kData);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    parts = resolve_parts(views, context.members, range, needs_data);
+  }
+  co_return Status();
+}
+
+// The content of one repair write and of its settle message.
+struct RepairBatch {
+  RunList written_runs;
+  RunList settled_runs;
+  Buffer data;
+  ReplicaMask mask = 0;
+
+  bool is_full() const {
+    return settled_runs.size() == kMaxRunCount || data.size() == kMaxDataBlockCount * kBlockSize;
+  }
+  void add_part(const ResolvedPart& part) {
+    BlockRun run = part.run;
+    run.applied_epoch = 0;
+    if (run.version != Version{}) run.flags |= kRunUnsettled;
+    settled_runs.push_back(run);
+    if (part.lagging_mask == 0) return;
+    written_runs.push_back(run);
+    data.append(part.data);
+    mask |= part.lagging_mask;
+  }
+};
+
+Task<Status> write_batch(const EpochContext& context, BlockRange range, const RepairBatch& batch) {
+  if (batch.mask != 0) {
+    mark_coverage("client_repair_write");
+    Step step(context, range);
+    step.set_payload(to_span(batch.written_runs), batch.data);
+    step.send(
+        batch.mask & (is_rule_enabled("repair_to_syncing") ? context.members.all : context.members.in_sync),
+        Opcode::kRepairWrite);
+    const Status status = co_await step;
+    if (status.get_code() == ErrorCode::kStaleEpoch && !is_rule_enabled("c3")) {
+      const EpochContext next_epoch(context.io, context.group);
+      RepairBatch resent{batch.written_runs, batch.settled_runs, Buffer(ByteSpan(batch.data)),
+                         next_epoch.members.all};
+      co_return co_await write_batch(next_epoch, range, resent);
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
+  }
+  settle_runs(context, range, to_span(batch.settled_runs));
+  co_return Status();
+}
+
+// Writes the resolved parts to the replicas that lack them, and settles them. With `settles_all`, it also
+// settles the parts on which the replicas agree.
+Task<Status> write_parts(const EpochContext& context, BlockRange range, const ResolvedParts& parts,
+                         bool settles_all) {
+  RepairBatch batch;
+  for (const ResolvedPart& part : parts) {
+    if (part.fetch_mask != 0 || !part.is_readable()) continue;
+    if (part.lagging_mask != 0 || (settles_all && part.is_unsettled)) batch.add_part(part);
+    if (!batch.is_full()) continue;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_batch(context, range, batch));
+    batch = {};
+  }
+  co_return co_await write_batch(context, range, batch);
+}
+
+Task<Status> repair_for_read(const EpochContext& context, BlockRange range, ReplicaViews& views,
+                             ResolvedParts& parts, RunBuffer& result) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fetch_missing_data(context, range, true, views, parts));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_parts(context, range, parts, false));
+  result = {.covered_block_count = range.block_count};
+  for (const ResolvedPart& part : parts) {
+    result.runs.push_back(part.run);
+    result.data.append(part.data);
+  }
+  co_return Status();
+}
+
+Task<Status> read_through_agent(const EpochContext& context, BlockRange range, RunBuffer& result) {
+  mark_coverage("client_repairing_read");
+  const int primary = choose_primary(context.members, range);
+  ReplicaViews views;
+  Step step(context, range, &views);
+  step.send(to_mask(primary), Opcode::kRepairingRead);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  result = std::move(views[primary].content);
+  co_return Status();
+}
+
+// Repairs a prefix of `range`, and shortens `range` to it.
+Task<Status> repair_prefix(const EpochContext& context, BlockRange& range, ReadMode mode,
+                           uint32_t& unreadable_block_count) {
+  ReplicaViews views;
+  {
+    Step step(context, range, &views);
+    step.send(context.members.all, Opcode::kRead, mode);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  }
+  range = clip_to_coverage(range, views, context.members);
+  ResolvedParts parts = resolve_parts(views, context.members, range, false);
+  if (range.block_count <= kMaxDataBlockCount) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fetch_missing_data(context, range, false, views, parts));
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_parts(context, range, parts, true));
+
+  // The data of a long range is fetched in windows, each starting at a part that needs it.
+  BlockRange window{range.segment, range.first_block, 0};
+  for (const ResolvedPart& part : parts) {
+    if (part.fetch_mask == 0) {
+      if (!part.is_readable()) unreadable_block_count += part.run.block_count;
+      continue;
+    }
+    while (window.get_end_block() < part.run.get_end_block()) {
+      window.first_block = std::max(window.get_end_block(), part.run.first_block);
+      window.block_count = std::min(kMaxDataBlockCount, range.get_end_block() - window.first_block);
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_prefix(context, window, mode, unreadable_block_count));
+    }
+  }
+  co_return Status();
+}
+
+Status make_unreadable_error(const BlockRange& range, const BlockRun& run) {
+  return make_error(ErrorCode::kDataLoss, "block {} of segment {} in group {} {}", run.first_block,
+                    range.segment.index, to_integer(range.segment.group_id),
+                    run.has_flag(kRunLost) ? "was lost with its replicas" : "has no intact copy");
+}
+
+}  // namespace
+
+Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReplicaViews& views,
+                           RunBuffer& result) {
+  ResolvedParts parts = resolve_parts(views, context.members, range, true);
+  if (!needs_repair(parts)) {
+    const auto primary = std::ranges::find(views, ReadMode::kData, &ReplicaView::mode);
+    result = std::move(primary->content);
+    co_return Status();
+  }
+  if (context.io.get_requester().can_write) {
+    const Status status = co_await repair_for_read(context, range, views, parts, result);
+    if (status.get_code() != ErrorCode::kReservationConflict) co_return status;
+  }
+  co_return co_await read_through_agent(context, range, result);
+}
+
+Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind kind, RunBuffer& result) {
+  const bool is_agent = context.io.get_requester().attachment_id == AttachmentId{};
+  if (is_agent ? context.members.in_sync == 0 : !context.members.is_serving) {
+    co_return co_await wait_for_next_epoch(context, range);
+  }
+  const ReplicaMask primary = to_mask(choose_primary(context.members, range));
+  ReplicaViews views;
+  {
+    Step step(context, range, &views);
+    if (kind == ReadKind::kGrant) step.get_header().flags |= kRequestCountsAsGrant;
+    step.send(primary, Opcode::kRead, ReadMode::kData);
+    if (kind == ReadKind::kGrant || is_rule_enabled("read_probe")) {
+      step.send(context.members.all & ~primary, Opcode::kRead,
+                kind == ReadKind::kGrant ? ReadMode::kMetadata : ReadMode::kUnsettled);
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  }
+  co_return co_await resolve_views(context, range, views, result);
+}
+
+Task<Status> repair_blocks(const EpochContext& context, BlockRange range, bool verify_data) {
+  if (context.members.in_sync == 0) co_return co_await wait_for_next_epoch(context, range);
+  uint32_t unreadable_block_count = 0;
+  for (BlockRange rest = range; rest.block_count > 0;) {
+    BlockRange prefix = rest;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_prefix(
+        context, prefix, verify_data ? ReadMode::kData : ReadMode::kMetadata, unreadable_block_count));
+    rest.first_block += prefix.block_count;
+    rest.block_count -= prefix.block_count;
+  }
+  if (unreadable_block_count == 0) co_return Status();
+  mark_coverage("client_no_intact_copy");
+  co_return make_error(ErrorCode::kDataLoss,
+                       "{} blocks in [{}, {}) of segment {} in group {} have no intact copy",
+                       unreadable_block_count, range.first_block, range.get_end_block(), range.segment.index,
+                       to_integer(range.segment.group_id));
+}
+
+Status copy_read_result(const RunBuffer& result, const BlockRange& range, size_t offset_bytes,
+                        MutableByteSpan output) {
+  size_t filled_bytes = 0;
+  const std::byte* data = result.data.data();
+  for (const BlockRun& run : result.runs) {
+    if (!run.has_data()) {
+      if ((run.flags & (kRunLost | kRunDamaged | kRunSuspect)) != 0) return make_unreadable_error(range, run);
+      continue;
+    }
+    const size_t block_start = size_t{run.first_block - range.first_block} * kBlockSize;
+    const size_t start = std::max(block_start, offset_bytes);
+    const size_t end = std::min(block_start + kBlockSize, offset_bytes + output.size());
+    std::ranges::fill(output.subspan(filled_bytes, start - offset_bytes - filled_bytes), std::byte{0});
+    std::memcpy(output.data() + (start - offset_bytes), data + (start - block_start), end - start);
+    filled_bytes = end - offset_bytes;
+    data += kBlockSize;
+  }
+  std::ranges::fill(output.subspan(filled_bytes), std::byte{0});
+  return {};
+}
+
+}  // namespace twinblock

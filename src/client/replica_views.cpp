@@ -1,0 +1,95 @@
+#include "client/replica_views.h"
+
+namespace twinblock {
+namespace {
+
+ResolvedPart resolve_part(const ViewScanner& scanner, const ReplicaViews& views, const Membership& members,
+                          bool needs_data) {
+  const int replica_count = members.get_replica_count();
+  ResolvedPart part;
+  ReplicaMask probe_mask = 0;
+  ReplicaMask data_mask = 0;
+  bool has_in_sync_state = false;
+  int source = 0;
+  for (int index = 0; index < replica_count; ++index) {
+    const BlockRun& run = scanner.get_state(index).run;
+    const BlockRun& highest = scanner.get_state(source).run;
+    const ReadMode mode = views[index].mode;
+    if (mode == ReadMode::kUnsettled) probe_mask |= to_mask(index);
+    if (mode == ReadMode::kData) data_mask |= to_mask(index);
+    // Among equals, the view that tells the most.
+    if (is_newer(run, highest) || (!is_newer(highest, run) && mode < views[source].mode)) source = index;
+    part.is_unsettled |= run.has_flag(kRunUnsettled);
+    has_in_sync_state |=
+        has_replica(members.in_sync, index) && mode != ReadMode::kUnsettled && !run.has_flag(kRunSuspect);
+  }
+  part.run = scanner.get_state(source).run;
+  part.data = scanner.get_state(source).data;
+  // What only syncing replicas report may be older than an acknowledged write.
+  if (!has_in_sync_state) part.run.flags = kRunSuspect;
+  if (!part.is_readable()) {
+    part.data = {};
+    part.fetch_mask = members.all & ~data_mask;  // R4
+    return part;
+  }
+
+  for (int index = 0; index < replica_count; ++index) {
+    if (is_newer(part.run, scanner.get_state(index).run)) part.lagging_mask |= to_mask(index);
+  }
+  // A probe omits settled versions, and every replica has a settled version (T4).
+  if (!part.run.has_flag(kRunUnsettled)) part.lagging_mask &= ~probe_mask;
+  const bool lacks_data = part.run.has_data() && part.data.empty() && (needs_data || part.lagging_mask != 0);
+  if (lacks_data || has_replica(probe_mask, source)) part.fetch_mask = to_mask(source);
+  return part;
+}
+
+}  // namespace
+
+BlockRange clip_to_coverage(BlockRange range, const ReplicaViews& views, const Membership& members) {
+  for (int index = 0; index < members.get_replica_count(); ++index) {
+    range.block_count = std::min(range.block_count, views[index].content.covered_block_count);
+  }
+  return range;
+}
+
+bool ViewScanner::advance() {
+  if (position_ >= end_block_) return false;
+  uint32_t part_end = end_block_;
+  for (int index = 0; index < replica_count_; ++index) {
+    const RunBuffer& content = views_[index].content;
+    Cursor& cursor = cursors_[index];
+    while (cursor.run_index < content.runs.size() &&
+           content.runs[cursor.run_index].get_end_block() <= position_) {
+      if (content.runs[cursor.run_index++].has_data()) cursor.data_offset += kBlockSize;
+    }
+    State& state = states_[index] = {.run = {.flags = kRunZero}};
+    if (cursor.run_index == content.runs.size()) continue;
+    const BlockRun& run = content.runs[cursor.run_index];
+    if (run.first_block > position_) {
+      part_end = std::min(part_end, run.first_block);
+      continue;
+    }
+    part_end = std::min(part_end, run.get_end_block());
+    state.run = run;
+    if (run.has_data() && views_[index].mode == ReadMode::kData) {
+      state.data = ByteSpan(content.data).subspan(cursor.data_offset, kBlockSize);
+    }
+  }
+  for (int index = 0; index < replica_count_; ++index) {
+    states_[index].run.first_block = position_;
+    states_[index].run.block_count = part_end - position_;
+  }
+  position_ = part_end;
+  return true;
+}
+
+ResolvedParts resolve_parts(const ReplicaViews& views, const Membership& members, const BlockRange& range,
+                            bool needs_data) {
+  ResolvedParts parts;
+  for (ViewScanner scanner(views, members, range); scanner.advance();) {
+    parts.push_back(resolve_part(scanner, views, members, needs_data));
+  }
+  return parts;
+}
+
+}  // namespace twinblock

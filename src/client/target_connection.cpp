@@ -1,0 +1,231 @@
+#include "client/target_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "base/simulation_hooks.h"
+#include "client/connection_pool.h"
+#include "protocol/control_channel.h"
+
+namespace twinblock {
+namespace {
+
+// By failure count, before jitter. A failover ends before the fourth attempt.
+constexpr std::array<Duration, 4> kReconnectDelays = {0ms, 40ms, 600ms, 2s};
+// Doubled after each timeout, for a target that handshakes with thousands of nodes at once.
+constexpr Duration kMinimumConnectTimeout = 5s;
+constexpr Duration kMaximumConnectTimeout = 20s;
+constexpr Duration kStableConnectionAge = 5s;
+// Further calls wait unsent, so a frozen target costs a bounded amount of memory.
+constexpr size_t kMaxQueuedBytes = 1 << 20;
+constexpr size_t kMaxQueuedSettleCount = 256;
+
+// Silence is counted in ticks, so a pause of this process does not count against the target.
+constexpr int kProbeTickCount = 2;
+constexpr int kUnreachableTickCount = 6;
+// A new connection recovers from a partition sooner than TCP's retransmission backoff does.
+constexpr int kReconnectTickCount = 20;
+constexpr int kUnusedTickCount = 40;
+
+}  // namespace
+
+void TargetConnection::Call::cancel() {
+  unlink();
+  if (sent_on_ != nullptr) std::exchange(sent_on_, nullptr)->calls_by_request_id_.erase(request_id_);
+}
+
+TargetConnection::TargetConnection(ConnectionPool& pool, std::string target_name, std::string address)
+    : pool_(pool),
+      target_name_(std::move(target_name)),
+      address_(std::move(address)),
+      restart_notification_(pool.get_environment()),
+      dial_task_(pool.get_environment()) {}
+
+TargetConnection::~TargetConnection() { TWINBLOCK_CHECK(sent_calls_.empty() && unsent_calls_.empty()); }
+
+std::string TargetConnection::describe_state() const {
+  const bool has_error = !stream_ && !last_error_.is_ok();
+  return fmt::format("{} at {}: {}", target_name_, address_,
+                     has_error ? last_error_.get_message() : "no reply");
+}
+
+void TargetConnection::add_replica(uint64_t incarnation) {
+  const bool has_restarted = std::exchange(incarnation_, incarnation) != incarnation;
+  if (replica_count_++ == 0) {
+    unused_tick_count_ = 0;
+    failure_count_ = 0;
+    start_dialing();
+  } else if (has_restarted) {
+    failure_count_ = 0;
+    restart_notification_.notify_all();
+  }
+}
+
+void TargetConnection::remove_replica() {
+  if (--replica_count_ > 0) return;
+  dial_task_.cancel_all();
+  pool_.request_expiry_checks();
+}
+
+bool TargetConnection::needs_stream() const {
+  return replica_count_ > 0 && (pool_.get_dial_policy() == DialPolicy::kEager || !unsent_calls_.empty());
+}
+
+void TargetConnection::start_dialing() {
+  if (!stream_ && dial_task_.is_empty() && needs_stream()) dial_task_.spawn(dial());
+}
+
+Task<> TargetConnection::dial() {
+  Environment& environment = pool_.get_environment();
+  for (Duration timeout = kMinimumConnectTimeout; needs_stream(); ++failure_count_) {
+    const Duration delay = kReconnectDelays[std::min<size_t>(failure_count_, kReconnectDelays.size() - 1)];
+    // Also suspends for a delay of zero: the caller may be in the middle of a group update.
+    co_await restart_notification_.wait(environment.get_time() + environment.get_random().add_jitter(delay));
+    last_error_ = co_await try_connect(timeout);
+    if (last_error_.is_ok()) co_return;
+    if (last_error_.get_code() == ErrorCode::kTimeout)
+      timeout = std::min(2 * timeout, kMaximumConnectTimeout);
+    if (last_error_.get_code() == ErrorCode::kPermissionDenied && failure_count_ <= 1) {
+      spdlog::warn("cannot connect to {}", describe_state());
+    }
+  }
+}
+
+Task<Status> TargetConnection::try_connect(Duration timeout) {
+  Environment& environment = pool_.get_environment();
+  auto stream = co_await pool_.connect(target_name_, address_, environment.get_time() + timeout);
+  if (!stream.is_ok()) co_return stream.get_status();
+  const PeerIdentity& peer = (*stream)->get_peer();
+  if (peer.role != Role::kTarget || peer.name != target_name_) {
+    mark_coverage("client_wrong_target_identity");
+    co_return make_error(ErrorCode::kPermissionDenied, "the peer is {}", format_principal(peer));
+  }
+  if (pool_.is_revoked(peer)) {
+    co_return make_error(ErrorCode::kPermissionDenied, "the credential of {} is revoked",
+                         format_principal(peer));
+  }
+  stream_ = std::move(*stream);
+  connect_time_ = environment.get_time();
+  silent_tick_count_ = 0;
+  stream_->set_handler(*this);
+  on_drain();
+  co_return Status();
+}
+
+bool TargetConnection::can_send() const { return stream_ && stream_->get_queued_bytes() < kMaxQueuedBytes; }
+
+void TargetConnection::submit(Call& call) {
+  if (!TaggedHook<BusyConnectionTag>::is_linked()) pool_.add_busy_connection(*this);
+  if (!unsent_calls_.empty() || !can_send()) {
+    unsent_calls_.push_back(call);
+    return start_dialing();
+  }
+  transmit(call);
+  if (!settles_.empty()) flush_settles();
+}
+
+void TargetConnection::transmit(Call& call) {
+  OutgoingRequest request = call.build_request();
+  if (++last_request_id_ == 0) ++last_request_id_;  // 0 is for requests whose reply is not awaited.
+  request.header.request_id = call.request_id_ = last_request_id_;
+  call.sent_on_ = this;
+  call.unlink();
+  sent_calls_.push_back(call);
+  calls_by_request_id_[last_request_id_] = &call;
+  send_message(*stream_, request.header, request.runs, request.data);
+}
+
+void TargetConnection::on_drain() {
+  while (!unsent_calls_.empty() && can_send()) transmit(unsent_calls_.front());
+}
+
+void TargetConnection::queue_settle(const RequestHeader& header, RunSpan runs) {
+  if (settles_.empty()) {
+    oldest_settle_time_ = pool_.get_environment().get_time();
+    pool_.add_settling_connection(*this);
+  }
+  settles_.push_back({header, RunList(runs.begin(), runs.end())});
+  if (settles_.size() >= kMaxQueuedSettleCount) flush_settles();
+}
+
+void TargetConnection::flush_settles() {
+  // A settle message that is dropped only costs a background repair (R3).
+  if (stream_ && stream_->get_queued_bytes() < 2 * kMaxQueuedBytes) {
+    for (const Settle& settle : settles_) send_message(*stream_, settle.header, to_span(settle.runs));
+  }
+  settles_.clear();
+  TaggedHook<SettlingConnectionTag>::unlink();
+}
+
+size_t TargetConnection::on_receive(ByteSpan bytes) {
+  silent_tick_count_ = 0;
+  size_t consumed_bytes = 0;
+  for (DataReply reply;;) {
+    const Result<bool> is_complete = parse_message(bytes.subspan(consumed_bytes), reply);
+    if (!is_complete.is_ok()) {
+      on_close(is_complete.get_status());
+      return bytes.size();
+    }
+    if (!*is_complete) return consumed_bytes;
+    consumed_bytes += reply.size_bytes;
+    failure_count_ = 0;
+    const auto entry = calls_by_request_id_.find(reply.header.request_id);
+    if (entry == calls_by_request_id_.end()) continue;
+    Call& call = *entry->second;
+    calls_by_request_id_.erase(entry);
+    call.sent_on_ = nullptr;
+    call.unlink();
+    call.on_reply(reply);
+  }
+}
+
+void TargetConnection::on_close(const Status& status) {
+  last_error_ = status.is_ok() ? Status(ErrorCode::kUnavailable, "the connection was closed") : status;
+  stream_.reset();
+  for (Call& call : sent_calls_) call.sent_on_ = nullptr;
+  calls_by_request_id_.clear();
+  unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);
+  const bool was_stable = pool_.get_environment().get_time() - connect_time_ >= kStableConnectionAge;
+  failure_count_ = was_stable ? 1 : failure_count_ + 1;
+  start_dialing();
+}
+
+void TargetConnection::check_progress() {
+  if (sent_calls_.empty() && unsent_calls_.empty()) {
+    silent_tick_count_ = 0;
+    TaggedHook<BusyConnectionTag>::unlink();
+    return;
+  }
+  ++silent_tick_count_;
+  if (!stream_) return;
+  if (silent_tick_count_ >= kReconnectTickCount) {
+    mark_coverage("client_silent_connection_closed");
+    return on_close({ErrorCode::kTimeout, "no reply"});
+  }
+  // A probe is answered from memory, so it tells a queued lock or a slow drive from an unreachable target.
+  if (silent_tick_count_ == kProbeTickCount && !sent_calls_.empty()) {
+    const RequestHeader waiting = sent_calls_.front().build_request().header;
+    send_message(*stream_, RequestHeader{.opcode = Opcode::kProbe,
+                                         .epoch = waiting.epoch,
+                                         .attachment_id = waiting.attachment_id,
+                                         .range = {.segment = waiting.range.segment}});
+  }
+}
+
+bool TargetConnection::is_unreachable() const {
+  const bool is_first_attempt = !stream_ && last_error_.is_ok();
+  return silent_tick_count_ >= kUnreachableTickCount && !is_first_attempt;
+}
+
+bool TargetConnection::check_expiry() {
+  if (stream_ && pool_.is_revoked(stream_->get_peer())) {
+    on_close({ErrorCode::kPermissionDenied, "the credential of the target is revoked"});
+  }
+  if (replica_count_ > 0) return false;
+  // A healthy connection stays open for a while, because the next group record may name the shard again.
+  pool_.request_expiry_checks();
+  return !stream_ || silent_tick_count_ >= kProbeTickCount || ++unused_tick_count_ >= kUnusedTickCount;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "io/task_scope.h"
+#include "protocol/data_message.h"
+
+namespace twinblock {
+
+class ConnectionPool;
+
+template <typename Tag>
+using TaggedHook =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
+                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+template <typename Element, typename Tag>
+using TaggedList = boost::intrusive::list<Element, boost::intrusive::base_hook<TaggedHook<Tag>>,
+                                          boost::intrusive::constant_time_size<false>>;
+struct BusyConnectionTag;
+struct SettlingConnectionTag;
+
+struct OutgoingRequest {
+  RequestHeader header;
+  RunSpan runs;
+  ByteSpan data;
+};
+
+// The connection of one node to one target shard. It reconnects while a group record names the shard, and
+// then sends the unanswered calls again: every request is idempotent.
+class TargetConnection final : public TaggedHook<BusyConnectionTag>,
+                               public TaggedHook<SettlingConnectionTag>,
+                               private StreamHandler {
+ public:
+  // One request that awaits its reply. Destroying it cancels it.
+  class Call : public AutoUnlinkHook {
+   public:
+    virtual ~Call() { cancel(); }
+    // Called for each transmission.
+    virtual OutgoingRequest build_request() const = 0;
+    virtual void on_reply(const DataReply& reply) = 0;
+    // The request is not sent again, and its reply is ignored.
+    void cancel();
+
+   private:
+    friend class TargetConnection;
+    TargetConnection* sent_on_ = nullptr;
+    uint32_t request_id_ = 0;
+  };
+
+  TargetConnection(ConnectionPool& pool, std::string target_name, std::string address);
+  ~TargetConnection() override;
+
+  const std::string& get_target_name() const { return target_name_; }
+  std::string describe_state() const;
+
+  // Counts the replicas on this shard. A shard without any is never dialed.
+  void add_replica(uint64_t incarnation);
+  void remove_replica();
+
+  void submit(Call& call);
+  // T4. The message is sent with the next request, or by flush_settles().
+  void queue_settle(const RequestHeader& header, RunSpan runs);
+  void flush_settles();
+  TimePoint get_oldest_settle_time() const { return oldest_settle_time_; }
+
+  // Called on each tick while calls are outstanding.
+  void check_progress();
+  bool is_unreachable() const;
+  // Called on each tick. Returns whether the connection should be closed.
+  bool check_expiry();
+
+ private:
+  struct Settle {
+    RequestHeader header;
+    RunList runs;
+  };
+
+  bool needs_stream() const;
+  void start_dialing();
+  Task<> dial();
+  Task<Status> try_connect(Duration timeout);
+  bool can_send() const;
+  void transmit(Call& call);
+
+  size_t on_receive(ByteSpan bytes) override;
+  void on_close(const Status& status) override;
+  void on_drain() override;
+
+  ConnectionPool& pool_;
+  std::unique_ptr<Stream> stream_;
+  boost::unordered_flat_map<uint32_t, Call*> calls_by_request_id_;
+  IntrusiveList<Call> sent_calls_;
+  IntrusiveList<Call> unsent_calls_;
+  std::vector<Settle> settles_;
+  TimePoint oldest_settle_time_;
+  uint32_t last_request_id_ = 0;
+  int silent_tick_count_ = 0;
+  int unused_tick_count_ = 0;
+  int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
+  int replica_count_ = 0;
+  uint64_t incarnation_ = 0;
+  TimePoint connect_time_;
+  Status last_error_;
+  std::string target_name_;
+  std::string address_;
+  WaitQueue restart_notification_;
+  TaskScope dial_task_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,327 @@
+#include "client/volume_attachment.h"
+
+#include <array>
+
+namespace twinblock {
+namespace {
+
+// Chunks of the large IOs of one attachment that are in flight at once. It keeps them from filling the
+// connections ahead of other IO.
+constexpr uint64_t kChunkWindowSize = 16;
+constexpr Duration kContactTimeout = 1s;
+constexpr Duration kReservationTimeout = 30s;
+constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
+
+}  // namespace
+
+// The part of an IO that one GroupChannel operation serves.
+struct VolumeAttachment::Chunk {
+  BlockRange range;
+  size_t offset_bytes = 0;  // From the start of the range.
+  size_t size_bytes = 0;
+  MutableByteSpan output;  // Of a read.
+  Buffer data;             // The stable copy of a write (C2). Empty for a discard.
+};
+
+// One application request, from its admission to its completion or cancellation.
+class VolumeAttachment::Io {
+ public:
+  Io(VolumeAttachment& attachment, TimePoint now, uint64_t size_bytes, bool is_write)
+      : context(attachment.author_.requester, attachment.author_.clock, now + attachment.author_.io_timeout),
+        attachment_(attachment),
+        submission_time_(now),
+        start_time_(std::max(attachment.operation_limiter_.reserve_units(now, 1),
+                             attachment.byte_limiter_.reserve_units(now, size_bytes))),
+        size_bytes_(size_bytes),
+        metrics_(attachment.node_.get_io_metrics(is_write)) {
+    ++attachment.started_io_count_;
+  }
+  Io(const Io&) = delete;
+  Io& operator=(const Io&) = delete;
+  ~Io() {
+    if (--attachment_.started_io_count_ == 0) attachment_.idle_notification_.notify_all();
+  }
+
+  bool is_throttled() const { return start_time_ > submission_time_; }
+  // The timeout starts afterwards: a limit slows IO down and does not fail it.
+  Task<> wait_for_limits() {
+    co_await attachment_.fence_notification_.wait(start_time_);
+    context.set_deadline(attachment_.author_.clock.observe_time() + attachment_.author_.io_timeout);
+  }
+
+  Status complete(Status status) {
+    if (status.is_ok() || status.get_code() == ErrorCode::kMiscompare) {
+      metrics_.latency.record(attachment_.environment_.get_time() - submission_time_);
+      metrics_.transferred_bytes += size_bytes_;
+    } else {
+      ++metrics_.error_count;
+    }
+    return status;
+  }
+
+  IoContext context;
+
+ private:
+  VolumeAttachment& attachment_;
+  TimePoint submission_time_;
+  TimePoint start_time_;
+  uint64_t size_bytes_;
+  IoMetrics& metrics_;
+};
+
+VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& options,
+                                   const pb::AttachReply& reply)
+    : node_(node),
+      environment_(node.get_clock().get_environment()),
+      mode_(options.mode),
+      chunk_window_(environment_, kChunkWindowSize),
+      fence_notification_(environment_),
+      idle_notification_(environment_),
+      change_notification_([this] {
+        if (change_callback_) change_callback_();
+      }),
+      author_(node.get_clock(), options.io_timeout) {
+  author_.is_exclusive = mode_ == pb::ATTACHMENT_MODE_EXCLUSIVE;
+  author_.requester.attachment_id = AttachmentId{reply.attachment_id()};
+  author_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
+  author_.requester.on_fenced_by_target = [this] { fence("was fenced"); };
+  update_state(reply.volume());
+  change_notification_.unlink();
+}
+
+VolumeAttachment::~VolumeAttachment() {
+  TWINBLOCK_CHECK(started_io_count_ == 0);
+  node_.remove_attachment(*this);
+}
+
+void VolumeAttachment::update_state(const pb::VolumeState& state) {
+  if (layout_ && state.state_version() <= state_.state_version()) return;
+  const pb::VolumeRecord& volume = state.volume();
+  const bool has_changed =
+      volume.size_bytes() != state_.volume().size_bytes() ||
+      state.reservation().SerializeAsString() != state_.reservation().SerializeAsString();
+  if (has_changed) environment_.schedule(change_notification_);
+  state_ = state;
+  if (is_fenced()) return;
+
+  layout_.emplace(volume);
+  size_bytes_ = std::min(volume.size_bytes(), layout_->get_block_count() * kBlockSize);
+  for (const GroupId group_id : layout_->get_group_ids()) {
+    std::unique_ptr<GroupChannel>& channel = channels_[group_id];
+    if (!channel)
+      channel = std::make_unique<GroupChannel>(author_, node_.get_groups().acquire_group(group_id));
+  }
+  const double share = 1.0 / std::max(1, state.attachments_size());
+  operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()) * share);
+  byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()) * share);
+
+  const auto record =
+      std::ranges::find(state.attachments(), to_integer(get_id()), &pb::AttachmentRecord::attachment_id);
+  if (record != state.attachments().end()) {
+    author_.requester.can_write = record->can_write();
+    author_.requester.access_generation = record->access_generation();
+  } else if (to_integer(get_id()) <= state.last_attachment_id()) {
+    fence("was fenced");
+  }
+}
+
+void VolumeAttachment::fence(std::string_view reason) {
+  if (is_fenced()) return;
+  author_.requester.fence_status =
+      make_error(ErrorCode::kFenced, "attachment {} of volume {} {}", to_integer(get_id()),
+                 state_.volume().name(), is_detaching_ ? "is detached" : reason);
+  for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(author_.requester);
+  fence_notification_.notify_all();
+  if (!is_detaching_) environment_.schedule(change_notification_);
+}
+
+Status VolumeAttachment::check_usable() const {
+  if (is_detaching_ && !is_fenced()) {
+    return make_error(ErrorCode::kFenced, "volume {} is being detached", state_.volume().name());
+  }
+  return author_.requester.fence_status;
+}
+
+Status VolumeAttachment::check_request(uint64_t offset_bytes, uint64_t size_bytes, uint64_t max_size_bytes,
+                                       bool is_write) const {
+  if (offset_bytes % kSectorSize != 0 || size_bytes % kSectorSize != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "offset_bytes={} and size_bytes={} must be multiples of {}", offset_bytes, size_bytes,
+                      kSectorSize);
+  }
+  if (size_bytes > max_size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "size_bytes={} exceeds the limit of {}", size_bytes,
+                      max_size_bytes);
+  }
+  if (offset_bytes > size_bytes_ || size_bytes > size_bytes_ - offset_bytes) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "offset_bytes={} size_bytes={} is outside volume {} of {} bytes", offset_bytes,
+                      size_bytes, state_.volume().name(), size_bytes_);
+  }
+  if (is_write && mode_ == pb::ATTACHMENT_MODE_READ_ONLY) {
+    return make_error(ErrorCode::kReadOnly, "volume {} is attached read-only", state_.volume().name());
+  }
+  return check_usable();
+}
+
+// Returns the first chunk of a range. The chunk of a write is either whole blocks or a part of one block.
+VolumeAttachment::Chunk VolumeAttachment::locate_chunk(uint64_t offset_bytes, uint64_t size_bytes,
+                                                       bool is_write) const {
+  const size_t block_offset = offset_bytes % kBlockSize;
+  uint64_t block_count = (block_offset + size_bytes + kBlockSize - 1) / kBlockSize;
+  if (is_write) block_count = block_offset != 0 || size_bytes < kBlockSize ? 1 : size_bytes / kBlockSize;
+  const BlockRange range = layout_->locate_blocks(offset_bytes / kBlockSize, block_count);
+  return {range, block_offset,
+          std::min<size_t>(size_bytes, size_t{range.block_count} * kBlockSize - block_offset)};
+}
+
+Task<Status> VolumeAttachment::start_chunk(const IoContext& io, const Chunk& chunk) {
+  GroupChannel& channel = get_channel(chunk.range);
+  if (!chunk.output.empty()) return channel.read(io, chunk.range, chunk.offset_bytes, chunk.output);
+  if (chunk.size_bytes >= kBlockSize) return channel.write_blocks(io, chunk.range, chunk.data);
+  return channel.update_block(io,
+                              {.range = chunk.range, .offset_bytes = chunk.offset_bytes, .data = chunk.data});
+}
+
+Task<> VolumeAttachment::run_chunk(const IoContext& io, const Chunk& chunk, Semaphore::Permit /*permit*/,
+                                   Status& first_error, WaitQueue& completions) {
+  Status status = co_await start_chunk(io, chunk);
+  if (first_error.is_ok()) first_error = std::move(status);
+  completions.notify_one();
+}
+
+// The first failure cancels the other chunks, so nothing is sent after it has been reported (T6).
+Task<Status> VolumeAttachment::run_chunks(const IoContext& io, const std::vector<Chunk>& chunks) {
+  Status first_error;
+  WaitQueue completions(environment_);
+  TaskScope tasks(environment_);
+  for (auto chunk = chunks.begin(); chunk != chunks.end() && first_error.is_ok();) {
+    if (Semaphore::Permit permit = co_await chunk_window_.acquire(1, io.get_deadline())) {
+      tasks.spawn(run_chunk(io, *chunk++, std::move(permit), first_error, completions));
+    } else if (io.has_expired() && first_error.is_ok()) {
+      first_error = {ErrorCode::kTimeout, "IO timed out behind earlier IO"};
+    }
+  }
+  while (first_error.is_ok() && !tasks.is_empty()) co_await completions.wait();
+  co_return first_error;
+}
+
+Task<Status> VolumeAttachment::read(uint64_t offset_bytes, MutableByteSpan data) {
+  const TimePoint now = author_.clock.observe_time();
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kMaxIoSizeBytes, false));
+  Io io(*this, now, data.size(), false);
+  if (io.is_throttled()) co_await io.wait_for_limits();
+  std::vector<Chunk> chunks;
+  for (size_t position = 0; position < data.size(); position += chunks.back().size_bytes) {
+    Chunk chunk = locate_chunk(offset_bytes + position, data.size() - position, false);
+    chunk.output = data.subspan(position, chunk.size_bytes);
+    if (chunk.size_bytes == data.size()) co_return io.complete(co_await start_chunk(io.context, chunk));
+    chunks.push_back(std::move(chunk));
+  }
+  co_return io.complete(co_await run_chunks(io.context, chunks));
+}
+
+Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
+  const TimePoint now = author_.clock.observe_time();
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kMaxIoSizeBytes, true));
+  Io io(*this, now, data.size(), true);
+  std::vector<Chunk> chunks;
+  for (size_t position = 0; position < data.size(); position += chunks.back().size_bytes) {
+    Chunk chunk = locate_chunk(offset_bytes + position, data.size() - position, true);
+    chunk.data.append(data.subspan(position, chunk.size_bytes));
+    if (chunk.size_bytes == data.size() && !io.is_throttled()) {
+      co_return io.complete(co_await start_chunk(io.context, chunk));
+    }
+    chunks.push_back(std::move(chunk));
+  }
+  if (io.is_throttled()) co_await io.wait_for_limits();
+  co_return io.complete(co_await run_chunks(io.context, chunks));
+}
+
+Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+  const TimePoint now = author_.clock.observe_time();
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, size_bytes, UINT64_MAX, true));
+  Io io(*this, now, 0, true);
+  if (io.is_throttled()) co_await io.wait_for_limits();
+  std::vector<Chunk> chunks;
+  for (const uint64_t end = offset_bytes + size_bytes; offset_bytes < end;) {
+    if (offset_bytes % kBlockSize != 0 || end - offset_bytes < kBlockSize) {
+      Chunk& chunk = chunks.emplace_back(locate_chunk(offset_bytes, end - offset_bytes, true));
+      chunk.data.append(std::span(kZeroBlock).first(chunk.size_bytes));
+      offset_bytes += chunk.size_bytes;
+      continue;
+    }
+    const uint64_t block_count = (end - offset_bytes) / kBlockSize;
+    for (const BlockRange& range : layout_->locate_segment_ranges(offset_bytes / kBlockSize, block_count)) {
+      chunks.push_back({.range = range, .size_bytes = size_t{range.block_count} * kBlockSize});
+    }
+    offset_bytes += block_count * kBlockSize;
+  }
+  co_return io.complete(co_await run_chunks(io.context, chunks));
+}
+
+Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
+  const TimePoint now = author_.clock.observe_time();
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kBlockSize, true));
+  if (data.empty() || expected.size() != data.size() ||
+      offset_bytes % kBlockSize + data.size() > kBlockSize) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "compare-and-write needs two operands of equal size within one block of {} bytes, not {} "
+        "and {} bytes at offset_bytes={}",
+        kBlockSize, expected.size(), data.size(), offset_bytes);
+  }
+  Io io(*this, now, data.size(), true);
+  const Buffer stable_expected(expected);
+  const Buffer stable_data(data);
+  if (io.is_throttled()) co_await io.wait_for_limits();
+  const BlockUpdate update{layout_->locate_blocks(offset_bytes / kBlockSize, 1), offset_bytes % kBlockSize,
+                           stable_expected, stable_data};
+  co_return io.complete(co_await get_channel(update.range).update_block(io.context, update));
+}
+
+Task<Status> VolumeAttachment::flush() {
+  author_.clock.observe_time();
+  co_return check_usable();
+}
+
+Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::ReservationRequest request) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await flush());
+  request.set_attachment_id(to_integer(get_id()));
+  request.set_volume_id(to_integer(get_volume_id()));
+  request.set_idempotency_key(environment_.get_random()());
+  pb::ControlMessage message;
+  *message.mutable_reservation_request() = std::move(request);
+  const auto reply = co_await node_.call_manager(std::move(message), kReservationTimeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  if (reply->has_reservation_reply()) update_state(reply->reservation_reply());
+  co_return reply->reservation_reply().reservation();
+}
+
+Task<Status> VolumeAttachment::detach() {
+  is_detaching_ = true;
+  while (started_io_count_ > 0) co_await idle_notification_.wait();
+  // Unlocks that are still in flight are abandoned: the fence drops the locks.
+  fence("is detached");
+  co_return co_await node_.detach(get_id(), get_volume_id());
+}
+
+Task<> VolumeAttachment::contact_group(GroupChannel& channel) {
+  const IoContext io(author_.requester, author_.clock, author_.clock.observe_time() + kContactTimeout);
+  // A failure surfaces in the first IO to that group.
+  static_cast<void>(co_await channel.contact_replicas(io, get_volume_id()));
+}
+
+Task<> VolumeAttachment::contact_all_groups() {
+  TaskScope tasks(environment_);
+  for (const auto& [group_id, channel] : channels_) tasks.spawn(contact_group(*channel));
+  co_await tasks.wait_for_all();
+}
+
+void VolumeAttachment::send_proof_of_life() {
+  if (channels_.empty()) return;
+  GroupChannel& channel = *channels_.nth(proof_of_life_count_++ % channels_.size())->second;
+  author_.background_tasks.spawn(contact_group(channel));
+}
+
+}  // namespace twinblock

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "client/client_node.h"
+#include "client/group_channel.h"
+#include "client/node_services.h"
+#include "client/rate_limiter.h"
+#include "topology/volume_layout.h"
+
+namespace twinblock {
+
+// Checks and throttles the IO of one attachment, and splits it over the groups of the volume.
+class VolumeAttachment final : public Attachment {
+ public:
+  VolumeAttachment(NodeServices& node, const AttachOptions& options, const pb::AttachReply& reply);
+  ~VolumeAttachment() override;
+
+  AttachmentId get_id() const override { return author_.requester.attachment_id; }
+  pb::AttachmentMode get_mode() const override { return mode_; }
+  const pb::VolumeState& get_volume_state() const override { return state_; }
+  bool is_fenced() const override { return !author_.requester.fence_status.is_ok(); }
+  void set_change_callback(std::function<void()> callback) override {
+    change_callback_ = std::move(callback);
+  }
+
+  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data) override;
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override;
+  Task<Status> flush() override;
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
+  Task<Status> detach() override;
+
+  VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
+  // Ignores a state that is not newer.
+  void update_state(const pb::VolumeState& state);
+  // Fails all started and future IO (C2).
+  void fence(std::string_view reason);
+  // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
+  Task<> contact_all_groups();
+  // F2: probes the replicas of one group, a different one on each call.
+  void send_proof_of_life();
+
+ private:
+  class Io;
+  struct Chunk;
+
+  Status check_usable() const;
+  Status check_request(uint64_t offset_bytes, uint64_t size_bytes, uint64_t max_size_bytes,
+                       bool is_write) const;
+  GroupChannel& get_channel(const BlockRange& range) {
+    return *channels_.find(range.segment.group_id)->second;
+  }
+  Chunk locate_chunk(uint64_t offset_bytes, uint64_t size_bytes, bool is_write) const;
+  Task<Status> start_chunk(const IoContext& io, const Chunk& chunk);
+  Task<Status> run_chunks(const IoContext& io, const std::vector<Chunk>& chunks);
+  Task<> run_chunk(const IoContext& io, const Chunk& chunk, Semaphore::Permit permit, Status& first_error,
+                   WaitQueue& completions);
+  Task<> contact_group(GroupChannel& channel);
+
+  NodeServices& node_;
+  Environment& environment_;
+  pb::AttachmentMode mode_;
+  uint64_t size_bytes_ = 0;
+  bool is_detaching_ = false;
+  size_t started_io_count_ = 0;
+  size_t proof_of_life_count_ = 0;
+  RateLimiter operation_limiter_;
+  RateLimiter byte_limiter_;
+  Semaphore chunk_window_;
+  WaitQueue fence_notification_;
+  WaitQueue idle_notification_;
+  std::optional<VolumeLayout> layout_;
+  boost::container::flat_map<GroupId, std::unique_ptr<GroupChannel>> channels_;
+  pb::VolumeState state_;
+  std::function<void()> change_callback_;
+  Callback change_notification_;
+  Author author_;  // Last, because its background tasks use the channels.
+};
+
+}  // namespace twinblock

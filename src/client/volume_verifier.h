@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "io/environment.h"
+#include "io/network.h"
+#include "protocol/admin.pb.h"
+
+namespace twinblock {
+
+struct VolumeDifference {
+  uint64_t offset_bytes = 0;  // Of the first block.
+  uint64_t block_count = 0;   // Consecutive within one segment.
+  std::string description;    // What each copy holds.
+};
+
+struct VerificationReport {
+  static constexpr size_t kMaxListedDifferenceCount = 100;
+
+  uint64_t compared_block_count = 0;   // Blocks with data on at least one copy.
+  uint64_t differing_block_count = 0;  // Includes blocks that are damaged or suspect on any copy.
+  uint64_t lost_block_count = 0;       // Marked as lost by a salvage on every copy (R5).
+  std::vector<VolumeDifference> differences;
+};
+
+// Reads the data of every copy, without an attachment, and repairs nothing. A write in flight is not a
+// difference. Fails if a replica cannot be read. Requires an administrator's credential.
+// `topology` is the reply to show_volume. `on_progress`, if set, receives the completed fraction.
+Task<Result<VerificationReport>> verify_volume(Environment& environment, Network& data_network,
+                                               pb::AdminReply topology,
+                                               std::function<void(double)> on_progress = {});
+
+}  // namespace twinblock
