@@ -1,0 +1,78 @@
+#include "recovery/recovery_throttle.h"
+
+#include <algorithm>
+
+namespace twinblock {
+namespace {
+
+constexpr double kInitialBytesPerSecond = 128 << 20;
+constexpr Duration kLatencyGoal = 400us;
+constexpr Duration kWindowDuration = 50ms;
+constexpr Duration kIdleDuration = 1s;
+// Unused budget accumulates for this long, so that a late timer does not lower the rate.
+constexpr Duration kBurstDuration = 500us;
+constexpr double kDecreaseFactor = 0.8;
+constexpr double kIncreaseFactor = 1.1;
+constexpr double kIdleIncreaseFactor = 2;
+
+}  // namespace
+
+RecoveryThrottle::RecoveryThrottle(Environment& environment)
+    : environment_(environment),
+      bytes_per_second_(kInitialBytesPerSecond),
+      slow_latency_(kLatencyGoal),
+      window_start_time_(environment.get_time() - 2 * kIdleDuration),
+      next_grant_time_(window_start_time_) {}
+
+void RecoveryThrottle::update_baseline(Duration p99_latency) {
+  if (environment_.get_time() - next_grant_time_ < kIdleDuration) return;
+  baseline_latency_ += (p99_latency - baseline_latency_) / 4;
+  slow_latency_ = std::max(kLatencyGoal, 2 * baseline_latency_);
+}
+
+Task<> RecoveryThrottle::acquire(int64_t cost_bytes, uint32_t priority) {
+  Request request{{}, cost_bytes, priority, WaitQueue(environment_)};
+  auto position = requests_.end();
+  while (position != requests_.begin() && std::prev(position)->priority > priority) --position;
+  requests_.insert(position, request);
+  // Even a request that is due waits for the timer, so that the shard polls for foreground requests first.
+  if (!timer_.is_armed()) environment_.arm_timer(timer_, std::max(next_grant_time_, environment_.get_time()));
+  co_await request.grant.wait();
+}
+
+void RecoveryThrottle::charge(int64_t cost_bytes) {
+  next_grant_time_ +=
+      Duration(static_cast<int64_t>(1e9 * static_cast<double>(cost_bytes) / bytes_per_second_));
+}
+
+void RecoveryThrottle::run() {
+  const TimePoint now = environment_.get_time();
+  adapt_rate(now);
+  next_grant_time_ = std::max(next_grant_time_, now - kBurstDuration);
+  if (!requests_.empty() && next_grant_time_ <= now) {
+    Request& request = requests_.front();
+    request.unlink();
+    charge(request.cost_bytes);
+    request.grant.notify_one();
+  }
+  was_limiting_ |= next_grant_time_ > now;
+  if (!requests_.empty()) environment_.arm_timer(timer_, std::max(next_grant_time_, now));
+}
+
+void RecoveryThrottle::adapt_rate(TimePoint now) {
+  const Duration window = now - window_start_time_;
+  if (window < kWindowDuration) return;
+  if (window > kIdleDuration) {
+    bytes_per_second_ = kInitialBytesPerSecond;
+  } else if (slow_sample_count_ * 100 > sample_count_) {
+    bytes_per_second_ *= kDecreaseFactor;
+  } else if (was_limiting_) {
+    bytes_per_second_ *= sample_count_ == 0 ? kIdleIncreaseFactor : kIncreaseFactor;
+  }
+  bytes_per_second_ = std::clamp(bytes_per_second_, kMinimumBytesPerSecond, kMaximumBytesPerSecond);
+  window_start_time_ = now;
+  sample_count_ = slow_sample_count_ = 0;
+  was_limiting_ = false;
+}
+
+}  // namespace twinblock

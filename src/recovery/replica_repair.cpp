@@ -1,0 +1,133 @@
+#include "recovery/replica_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kUnsettledTimeout = 1s;
+constexpr Duration kSearchInterval = 500ms;
+constexpr size_t kMaxSearchedRangeCount = 4096;
+constexpr size_t kWorkerCount = 8;
+// The scrub finds the damaged blocks that exceed this.
+constexpr size_t kMaxDamagedRangeCount = 4096;
+// Ranges this close share one repair.
+constexpr uint32_t kMaxGapBlockCount = 8;
+
+std::vector<BlockRange> join_ranges(std::vector<BlockRange> ranges) {
+  std::ranges::sort(ranges);
+  std::vector<BlockRange> joined;
+  for (const BlockRange& range : ranges) {
+    if (joined.empty() || joined.back().segment != range.segment ||
+        range.first_block > joined.back().get_end_block() + kMaxGapBlockCount) {
+      joined.push_back(range);
+    }
+    BlockRange& last = joined.back();
+    last.block_count = std::max(last.block_count, range.get_end_block() - last.first_block);
+  }
+  return joined;
+}
+
+}  // namespace
+
+ReplicaRepair::ReplicaRepair(ReplicaContext& context) : context_(context), tasks_(context.agent.environment) {
+  start_watching();
+}
+
+void ReplicaRepair::start_watching() {
+  is_watching_ = true;
+  if (context_.group.phase() == pb::GROUP_PHASE_SERVING && is_rule_enabled("r3")) {
+    tasks_.spawn(watch_unsettled_blocks());
+  }
+}
+
+Task<> ReplicaRepair::watch_unsettled_blocks() {
+  Environment& environment = context_.agent.environment;
+  const GroupId group_id = context_.get_group_id();
+  bool has_backlog = false;
+  do {
+    if (!has_backlog) co_await sleep_for(environment, environment.get_random().add_jitter(kSearchInterval));
+    const uint64_t repaired_block_count = context_.agent.counters.repaired_block_count;
+    std::vector<BlockRange> ranges =
+        context_.store.list_unsettled({.group_id = group_id,
+                                       .written_before = environment.get_time() - kUnsettledTimeout,
+                                       .max_range_count = kMaxSearchedRangeCount});
+    const bool is_truncated = ranges.size() >= kMaxSearchedRangeCount;
+    if (!ranges.empty()) mark_coverage("r3_repair");
+    co_await repair_ranges(std::move(ranges));
+    has_backlog = is_truncated && context_.agent.counters.repaired_block_count > repaired_block_count;
+  } while (!context_.store.list_unsettled({.group_id = group_id, .max_range_count = 1}).empty());
+  is_watching_ = false;
+}
+
+Task<> ReplicaRepair::repair_volume(VolumeId volume_id) {
+  if (!is_rule_enabled("f1_repair")) co_return;
+  std::vector<BlockRange> ranges =
+      context_.store.list_unsettled({.group_id = context_.get_group_id(), .volume_id = volume_id});
+  if (!ranges.empty()) mark_coverage("f1_repair");
+  co_await repair_ranges(std::move(ranges));
+}
+
+Task<> ReplicaRepair::repair_ranges(std::vector<BlockRange> ranges) {
+  ranges = join_ranges(std::move(ranges));
+  TaskScope workers(context_.agent.environment);
+  for (size_t index = 0; index < kWorkerCount && !ranges.empty(); ++index) {
+    workers.spawn(run_repair_worker(ranges));
+  }
+  co_await workers.wait_for_all();
+}
+
+Task<> ReplicaRepair::run_repair_worker(std::vector<BlockRange>& ranges) {
+  while (!ranges.empty()) {
+    const BlockRange range = ranges.back();
+    ranges.pop_back();
+    const Status status = co_await repair_range(range, false);
+    if (status.is_ok()) context_.agent.counters.repaired_block_count += range.block_count;
+  }
+}
+
+Task<Status> ReplicaRepair::repair_range(BlockRange range, bool verify_data) {
+  while (!context_.is_deleted(range.segment)) {
+    const Status status = co_await context_.agent.repair_client->repair_range(
+        range, context_.get_epoch(), verify_data, context_.get_deadline());
+    if (status.is_ok() || status.get_code() == ErrorCode::kDataLoss) co_return status;
+    co_await context_.wait_before_retry(status);
+  }
+  co_return ErrorCode::kNotFound;
+}
+
+void ReplicaRepair::restore_damaged_runs(const SegmentId& segment, RunSpan runs) {
+  const bool is_restoring = !damaged_ranges_.empty();
+  for (const BlockRun& run : runs) {
+    if (run.has_flag(kRunDamaged) && damaged_ranges_.size() < kMaxDamagedRangeCount) {
+      damaged_ranges_.insert(get_run_range(segment, run));
+    }
+  }
+  if (!is_restoring && !damaged_ranges_.empty()) tasks_.spawn(restore_damaged_ranges());
+}
+
+Task<> ReplicaRepair::restore_damaged_ranges() {
+  while (!damaged_ranges_.empty()) {
+    // The range stays in the set meanwhile, because the repair reads the damaged block again.
+    const BlockRange range = *damaged_ranges_.begin();
+    const Status status = co_await repair_range(range, true);
+    damaged_ranges_.erase(range);
+    const std::string block =
+        fmt::format("volume {} segment {} block {}", to_integer(range.segment.volume_id), range.segment.index,
+                    range.first_block);
+    if (status.is_ok()) {
+      mark_coverage("damaged_block_restored");
+      spdlog::warn("{} failed its checksum and was restored from another replica", block);
+      context_.agent.counters.repaired_block_count += range.block_count;
+    } else if (status.get_code() == ErrorCode::kDataLoss) {
+      spdlog::error("{} failed its checksum and has no intact copy", block);
+      context_.agent.counters.unreadable_block_count += range.block_count;
+    }
+  }
+}
+
+}  // namespace twinblock

@@ -1,0 +1,41 @@
+// R3, R4 and the repair step of F1, for one replica in one epoch.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "io/task_scope.h"
+#include "recovery/replica_context.h"
+
+namespace twinblock {
+
+class ReplicaRepair {
+ public:
+  explicit ReplicaRepair(ReplicaContext& context);
+
+  // Starts the search for old unsettled blocks, which stops when there are none: an idle replica has no
+  // timer.
+  void note_write() {
+    if (!is_watching_) start_watching();
+  }
+  // Restores the damaged blocks among `runs` from another replica, in the background.
+  void restore_damaged_runs(const SegmentId& segment, RunSpan runs);
+  // F1: completes when the blocks of the volume that are unsettled now have been repaired.
+  Task<> repair_volume(VolumeId volume_id);
+
+ private:
+  void start_watching();
+  Task<> watch_unsettled_blocks();
+  Task<> restore_damaged_ranges();
+  Task<> repair_ranges(std::vector<BlockRange> ranges);
+  Task<> run_repair_worker(std::vector<BlockRange>& ranges);
+  // Retries until the range is repaired, proves beyond repair, or is deleted.
+  Task<Status> repair_range(BlockRange range, bool verify_data);
+
+  ReplicaContext& context_;
+  bool is_watching_ = false;
+  std::set<BlockRange> damaged_ranges_;
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,211 @@
+#include "recovery/salvage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/simulation_hooks.h"
+#include "recovery/run_cursor.h"
+
+namespace twinblock {
+namespace {
+
+// Segments interleave in a volume, so the ranges of the segments are joined afterwards.
+class LostRangeList {
+ public:
+  explicit LostRangeList(const VolumeCatalog& volumes) : volumes_(volumes) {}
+
+  void add_blocks(BlockRange range) {
+    const VolumeId volume_id = range.segment.volume_id;
+    const VolumeLayout* layout = volumes_.find_layout(volume_id);
+    if (layout == nullptr) return;
+    const uint64_t volume_block_count = volumes_.get_size_bytes(volume_id) / kBlockSize;
+    while (range.block_count > 0) {
+      const bool is_full = ranges_.size() >= kMaxLostRangeCount;
+      const uint32_t unit_block_count = kStripeUnitBlockCount - range.first_block % kStripeUnitBlockCount;
+      const uint32_t block_count =
+          is_full ? range.block_count : std::min(range.block_count, unit_block_count);
+      const uint64_t first_block = layout->get_volume_block(range.segment, range.first_block);
+      const uint64_t end_block =
+          std::min(volume_block_count,
+                   layout->get_volume_block(range.segment, range.first_block + block_count - 1) + 1);
+      if (first_block >= end_block) return;
+      add_range({volume_id, first_block, end_block}, is_full);
+      remove_prefix(range, block_count);
+    }
+  }
+
+  std::vector<pb::LostRange> take_ranges() {
+    for (const auto& [volume_id, range] : covering_ranges_) ranges_.push_back(range);
+    std::ranges::sort(ranges_);
+    std::vector<pb::LostRange> result;
+    for (const VolumeRange& range : ranges_) {
+      const uint64_t offset_bytes = range.first_block * kBlockSize;
+      if (result.empty() || result.back().volume_id() != to_integer(range.volume_id) ||
+          result.back().offset_bytes() + result.back().size_bytes() < offset_bytes) {
+        result.emplace_back().set_volume_id(to_integer(range.volume_id));
+        result.back().set_offset_bytes(offset_bytes);
+      }
+      pb::LostRange& last = result.back();
+      last.set_size_bytes(std::max(last.size_bytes(), range.end_block * kBlockSize - last.offset_bytes()));
+    }
+    return result;
+  }
+
+ private:
+  struct VolumeRange {
+    VolumeId volume_id{};
+    uint64_t first_block = 0;
+    uint64_t end_block = 0;
+    auto operator<=>(const VolumeRange&) const = default;
+  };
+
+  void add_range(const VolumeRange& range, bool is_full) {
+    if (is_full) {
+      VolumeRange& covering = covering_ranges_.try_emplace(range.volume_id, range).first->second;
+      covering.first_block = std::min(covering.first_block, range.first_block);
+      covering.end_block = std::max(covering.end_block, range.end_block);
+    } else if (!ranges_.empty() && ranges_.back().volume_id == range.volume_id &&
+               ranges_.back().end_block == range.first_block) {
+      ranges_.back().end_block = range.end_block;
+    } else {
+      ranges_.push_back(range);
+    }
+  }
+
+  const VolumeCatalog& volumes_;
+  std::vector<VolumeRange> ranges_;
+  std::map<VolumeId, VolumeRange> covering_ranges_;
+};
+
+// Whether the highest of `runs`, one for each replica, is at least the last acknowledged write.
+bool is_provably_current(const pb::GroupRecord& group, RunSpan runs) {
+  uint32_t complete_through_epoch = 0;
+  uint32_t continuous_since_epoch = group.epoch();
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    const pb::SalvageSource& source = group.replicas(index).salvage_source();
+    const bool is_suspect = runs[index].has_flag(kRunSuspect);
+    if (!is_suspect)
+      complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
+    if (source.continuous_since_epoch() == 0) continue;
+    // It was written or copied while this replica received every write.
+    if (!is_suspect && runs[index].applied_epoch >= source.continuous_since_epoch()) return true;
+    continuous_since_epoch = std::min(continuous_since_epoch, source.continuous_since_epoch());
+  }
+  return complete_through_epoch != 0 && complete_through_epoch + 1 >= continuous_since_epoch;
+}
+
+struct SalvagePlan {
+  RunList dataless_runs;
+  std::vector<RunList> fetched_runs;  // By source.
+  RunList lost_runs;
+};
+
+SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
+                        const std::vector<RunBuffer>& lists) {
+  SalvagePlan plan{.fetched_runs = std::vector<RunList>(lists.size())};
+  std::vector<RunCursor> cursors;
+  cursors.reserve(lists.size());
+  for (const RunBuffer& list : lists) cursors.emplace_back(to_span(list.runs));
+  std::vector<BlockRun> runs(lists.size());
+  for (uint32_t block = window.first_block; block < window.get_end_block();) {
+    uint32_t end_block = window.get_end_block();
+    size_t best_index = context.replica_index;
+    for (size_t index = 0; index < runs.size(); ++index) {
+      runs[index] = cursors[index].get_run(block, end_block);
+      end_block = runs[index].get_end_block();
+    }
+    for (size_t index = 0; index < runs.size(); ++index) {
+      if (is_newer(runs[index], runs[best_index])) best_index = index;
+    }
+    BlockRun best = runs[best_index];
+    best.block_count = end_block - block;
+    block = end_block;
+    const bool is_local = best_index == static_cast<size_t>(context.replica_index);
+    if ((best.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 ||
+        !is_provably_current(context.group, runs)) {
+      plan.lost_runs.push_back(make_lost_run(best, best.has_flag(kRunSuspect) ? Version{} : best.version));
+    } else if (!is_local) {
+      (best.has_data() ? plan.fetched_runs[best_index] : plan.dataless_runs).push_back(best);
+    }
+  }
+  return plan;
+}
+
+// Salvages a prefix of `window`, and returns its length.
+Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window,
+                                      LostRangeList& lost_ranges) {
+  std::vector<RunBuffer> lists(context.group.replicas_size());
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    auto list = co_await context.read_source(index, window, ReadMode::kMetadata);
+    if (!list.is_ok()) co_return list.get_status();
+    window.block_count = list->covered_block_count;
+    lists[index] = std::move(*list);
+  }
+  SalvagePlan plan = plan_window(context, window, lists);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.lost_runs));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.dataless_runs));
+  // Only adjacent blocks share a fetch: a block in between may be stale on that source.
+  RunList damaged_runs;
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    for (RunSpan runs = to_span(plan.fetched_runs[index]); !runs.empty();) {
+      size_t run_count = 1;
+      while (run_count < std::min<size_t>(runs.size(), kMaxDataBlockCount) &&
+             runs[run_count].first_block == runs[run_count - 1].get_end_block()) {
+        ++run_count;
+      }
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await context.copy_data(index, window.segment, runs.first(run_count), damaged_runs));
+      runs = runs.subspan(run_count);
+    }
+  }
+  // The source's metadata now shows the damage, so planning again finds another copy or marks the block.
+  if (!damaged_runs.empty()) co_return uint32_t{0};
+  for (const BlockRun& run : plan.lost_runs) lost_ranges.add_blocks(get_run_range(window.segment, run));
+  if (!plan.lost_runs.empty()) mark_coverage("salvage_lost_blocks");
+  co_return window.block_count;
+}
+
+}  // namespace
+
+Task<std::vector<pb::LostRange>> salvage_group(ReplicaContext& context) {
+  LostRangeList lost_ranges(context.agent.volumes);
+  for (BlockRange range : context.agent.volumes.list_segments(context.get_group_id())) {
+    while (range.block_count > 0 && !context.is_deleted(range.segment)) {
+      const auto block_count = co_await salvage_window(context, range, lost_ranges);
+      if (block_count.is_ok()) {
+        remove_prefix(range, *block_count);
+      } else {
+        co_await context.wait_before_retry(block_count.get_status());
+      }
+    }
+  }
+  co_return lost_ranges.take_ranges();
+}
+
+Task<Status> mark_suspect_blocks_lost(ReplicaContext& context) {
+  const Version version{make_token(context.get_epoch(), 0), 0};
+  for (BlockRange range : context.agent.volumes.list_segments(context.get_group_id())) {
+    while (range.block_count > 0) {
+      RunBuffer metadata;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.read(range, ReadMode::kMetadata, metadata));
+      RunList lost_runs;
+      for (const BlockRun& run : metadata.runs) {
+        if (!run.has_flag(kRunSuspect)) continue;
+        mark_coverage("suspect_blocks_lost");
+        spdlog::error("volume {} segment {}: blocks [{}, {}) have damaged metadata and no other copy",
+                      to_integer(range.segment.volume_id), range.segment.index, run.first_block,
+                      run.get_end_block());
+        context.agent.counters.unreadable_block_count += run.block_count;
+        lost_runs.push_back(make_lost_run(run, version));
+      }
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, lost_runs));
+      remove_prefix(range, metadata.covered_block_count);
+      co_await sleep_for(context.agent.environment, 0s);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,137 @@
+#include "target/data_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/control_channel.h"
+#include "target/replica.h"
+
+namespace twinblock {
+namespace {
+
+// A connection that reaches a limit is not read, so a busy node cannot queue ahead of the others. While the
+// shard is over its own limit, each connection has one request at a time.
+constexpr size_t kConnectionLimitBytes = 2 << 20;
+constexpr size_t kShardLimitBytes = 64 << 20;
+constexpr size_t kReplyQueueLimitBytes = 2 << 20;
+constexpr size_t kRequestOverheadBytes = 1024;
+
+}  // namespace
+
+DataConnection::Charge::Charge(DataConnection& connection, const Replica& replica, size_t data_size_bytes)
+    : connection_(connection),
+      drive_index_(replica.get_drive().get_index()),
+      size_bytes_(kRequestOverheadBytes + data_size_bytes) {
+  connection.admitted_bytes_[drive_index_] += size_bytes_;
+  connection.total_admitted_bytes_ += size_bytes_;
+  connection.server_.admitted_bytes_[drive_index_] += size_bytes_;
+  connection.server_.total_admitted_bytes_ += size_bytes_;
+}
+
+DataConnection::Charge::~Charge() {
+  connection_.admitted_bytes_[drive_index_] -= size_bytes_;
+  connection_.total_admitted_bytes_ -= size_bytes_;
+  connection_.server_.admitted_bytes_[drive_index_] -= size_bytes_;
+  connection_.server_.total_admitted_bytes_ -= size_bytes_;
+  if (connection_.is_paused_) connection_.resume_if_possible();
+  if (connection_.stream_ == nullptr && connection_.total_admitted_bytes_ == 0) {
+    connection_.server_.remove_connection(connection_.connection_id_);
+  }
+}
+
+DataConnection::DataConnection(DataServer& server, uint64_t connection_id, std::unique_ptr<Stream> stream)
+    : server_(server),
+      shard_(server.shard_),
+      connection_id_(connection_id),
+      stream_(std::move(stream)),
+      peer_{stream_->get_peer(), format_principal(stream_->get_peer()), std::make_shared<TimePoint>()},
+      admitted_bytes_(server.drives_.size()),
+      tasks_(shard_.environment),
+      lock_tasks_(shard_.environment) {
+  stream_->set_handler(*this);
+}
+
+void DataConnection::close() {
+  if (stream_ == nullptr) return;
+  stream_.reset();
+  is_paused_ = false;
+  lock_tasks_.cancel_all();
+  if (total_admitted_bytes_ == 0) server_.remove_connection(connection_id_);
+}
+
+void DataConnection::on_close(const Status& /*status*/) { close(); }
+
+bool DataConnection::can_receive() const {
+  if (stream_->get_queued_bytes() >= kReplyQueueLimitBytes) return false;
+  const auto is_within_limits = [](size_t connection_bytes, size_t shard_bytes) {
+    return connection_bytes == 0 ||
+           (connection_bytes < kConnectionLimitBytes && shard_bytes < kShardLimitBytes);
+  };
+  if (is_within_limits(total_admitted_bytes_, server_.total_admitted_bytes_)) return true;
+  // A hung drive admits nothing more, and what it holds must not block the other drives.
+  size_t connection_bytes = 0;
+  size_t shard_bytes = 0;
+  for (size_t index = 0; index < admitted_bytes_.size(); ++index) {
+    if (!server_.drives_[index]->is_healthy()) continue;
+    connection_bytes += admitted_bytes_[index];
+    shard_bytes += server_.admitted_bytes_[index];
+  }
+  return is_within_limits(connection_bytes, shard_bytes);
+}
+
+void DataConnection::resume_if_possible() {
+  if (!is_paused_ || !can_receive()) return;
+  is_paused_ = false;
+  stream_->set_receiving(true);
+}
+
+size_t DataConnection::on_receive(ByteSpan bytes) {
+  *peer_.last_request_time = shard_.environment.get_time();
+  DataRequest request;
+  size_t consumed_bytes = 0;
+  while (consumed_bytes < bytes.size()) {
+    if (!can_receive()) {
+      is_paused_ = true;
+      stream_->set_receiving(false);
+      break;
+    }
+    const Result<bool> is_complete = parse_message(bytes.subspan(consumed_bytes), request);
+    if (!is_complete.is_ok()) {
+      spdlog::warn("closing the data connection from {}: {}", peer_.principal, is_complete.get_status());
+      send_error({}, nullptr, is_complete.get_status());
+      close();
+      return bytes.size();
+    }
+    if (!*is_complete) break;
+    handle_request(request);
+    consumed_bytes += request.size_bytes;
+  }
+  return consumed_bytes;
+}
+
+void DataConnection::send_reply(const RequestHeader& request, Replica* replica, ReplyHeader reply,
+                                RunSpan runs, ByteSpan data) {
+  if (stream_ == nullptr || request.opcode == Opcode::kSettle) return;
+  reply.request_id = request.request_id;
+  // The count of another epoch could hide a grant from T6.
+  if (replica != nullptr && replica->is_serving(request.epoch)) {
+    reply.grant_count = replica->get_locks().get_grant_count();
+  }
+  send_message(*stream_, reply, runs, data);
+}
+
+void DataConnection::send_error(const RequestHeader& request, Replica* replica, const Status& error) {
+  const ErrorCode code = error.get_code();
+  ++server_.refusal_counts_[code];
+  spdlog::debug("refused opcode {} of {} in group {} epoch {}: {}", to_integer(request.opcode),
+                peer_.principal, to_integer(request.range.segment.group_id), to_integer(request.epoch),
+                error);
+  std::string data;
+  if (code != ErrorCode::kStaleEpoch) {
+    if (error.get_message() != get_error_name(code)) data = error.get_message();
+  } else if (replica != nullptr && Epoch{replica->get_active_record().epoch()} > request.epoch) {
+    data = replica->get_active_record().SerializeAsString();
+  }
+  send_reply(request, replica, {.code = code}, {}, to_bytes(data));
+}
+
+}  // namespace twinblock

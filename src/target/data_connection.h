@@ -1,0 +1,77 @@
+// One data connection: framing and flow control (data_connection.cpp) and the requests (data_requests.cpp).
+//
+// A request is admitted and its store operation started without a suspension in between, so draining the
+// store is all that an install or a fence has to wait for. A request that waited first, for a lock or for the
+// recovery budget, is admitted again.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/task_scope.h"
+#include "target/data_server.h"
+#include "target/request_admission.h"
+
+namespace twinblock {
+
+class DataConnection final : private StreamHandler {
+ public:
+  DataConnection(DataServer& server, uint64_t connection_id, std::unique_ptr<Stream> stream);
+  ~DataConnection() override { is_paused_ = false; }
+
+  const DataPeer& get_peer() const { return peer_; }
+  // Requests that the store has started still finish, without a reply.
+  void close();
+  void resume_if_possible();
+
+ private:
+  // The memory of an unfinished request, counted against the limits of the connection and the shard.
+  class Charge {
+   public:
+    Charge(DataConnection& connection, const Replica& replica, size_t data_size_bytes);
+    Charge(const Charge&) = delete;
+    Charge& operator=(const Charge&) = delete;
+    ~Charge();
+
+   private:
+    DataConnection& connection_;
+    size_t drive_index_;
+    size_t size_bytes_;
+  };
+
+  size_t on_receive(ByteSpan bytes) override;
+  void on_close(const Status& status) override;
+  void on_drain() override { resume_if_possible(); }
+  bool can_receive() const;
+
+  void handle_request(DataRequest& request);
+  void handle_write(DataRequest& request, Replica& replica);
+  Task<> run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data);
+  Task<> answer_write_after_grant(RequestHeader header, Replica& replica, RunList runs);
+  Task<Status> check_superseded_write(RequestHeader header, Replica& replica);
+  Task<> run_read(RequestHeader header, Replica& replica, uint64_t token);
+  Task<> run_lock(RequestHeader header, Replica& replica);
+  Task<> run_digest(RequestHeader header, Replica& replica);
+  Task<> run_repairing_read(RequestHeader header, Replica& replica);
+  // Waits for the recovery budget if the request is background traffic, then admits it again.
+  Task<Status> pace_request(const RequestHeader& header, Replica& replica, int64_t cost_bytes);
+  // Turns the result of a store operation into that of the request.
+  Status check_store_result(const RequestHeader& header, Replica& replica, const Status& status);
+
+  void send_reply(const RequestHeader& request, Replica* replica, ReplyHeader reply, RunSpan runs = {},
+                  ByteSpan data = {});
+  void send_error(const RequestHeader& request, Replica* replica, const Status& error);
+
+  DataServer& server_;
+  ShardContext& shard_;
+  uint64_t connection_id_;
+  std::unique_ptr<Stream> stream_;
+  DataPeer peer_;
+  bool is_paused_ = false;
+  size_t total_admitted_bytes_ = 0;
+  boost::container::small_vector<size_t, 10> admitted_bytes_;  // By drive.
+  TaskScope tasks_;
+  TaskScope lock_tasks_;  // Cancelled when the connection closes: nobody would release such a lock.
+};
+
+}  // namespace twinblock

@@ -1,0 +1,249 @@
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+#include "recovery/range_digest.h"
+#include "recovery/run_cursor.h"
+#include "target/data_connection.h"
+#include "target/replica.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kRepairingReadTimeout = 5s;
+
+bool is_background(const RequestHeader& header) { return (header.flags & kRequestBackground) != 0; }
+
+LockHolder get_holder(const RequestHeader& header) { return {header.attachment_id, header.lock_id}; }
+
+size_t get_max_reply_bytes(const RequestHeader& header) {
+  const size_t block_count = header.range.block_count;
+  if (header.read_mode == ReadMode::kData)
+    return std::min<size_t>(block_count, kMaxDataBlockCount) * kBlockSize;
+  return std::min<size_t>(block_count, kMaxRunCount) * sizeof(BlockRun);
+}
+
+// Whether T2 would store any block of `runs` that lies in `window`.
+bool has_newer_run(RunSpan runs, const BlockRange& window, RunSpan stored_runs) {
+  RunCursor stored_cursor(stored_runs);
+  for (const BlockRun& run : runs) {
+    const uint32_t end_block = std::min(run.get_end_block(), window.get_end_block());
+    for (uint32_t block = std::max(run.first_block, window.first_block); block < end_block;) {
+      const BlockRun stored = stored_cursor.get_run(block, end_block);
+      if (is_newer(run, stored)) return true;
+      block = stored.get_end_block();
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void DataConnection::handle_request(DataRequest& request) {
+  const RequestHeader& header = request.header;
+  Replica* replica = shard_.find_replica(header.range.segment.group_id);
+  Status status = validate_request(request);
+  if (status.is_ok()) status = admit_request(shard_, peer_, header, replica);
+  if (!status.is_ok()) return send_error(header, replica, status);
+
+  LockTable& locks = replica->get_locks();
+  switch (header.opcode) {
+    case Opcode::kWrite:
+    case Opcode::kLockedWrite:
+    case Opcode::kRepairWrite:
+      return handle_write(request, *replica);
+    case Opcode::kSettle:
+      return replica->get_drive().get_store().settle(header.range.segment, to_span(request.runs));
+    case Opcode::kProbe:
+      return send_reply(header, replica, {});
+    case Opcode::kToken: {
+      if (!replica->is_lock_owner()) {
+        return send_error(header, replica,
+                          {ErrorCode::kInvalidArgument, "only the lock owner issues tokens"});
+      }
+      const std::optional<uint64_t> token = locks.issue_token();
+      if (!token) return send_error(header, replica, ErrorCode::kNotReady);
+      return send_reply(header, replica, {.token = *token});
+    }
+    case Opcode::kRead:
+      return tasks_.spawn(run_read(header, *replica, 0));
+    case Opcode::kLock:
+      return lock_tasks_.spawn(run_lock(header, *replica));
+    case Opcode::kUnlock:
+      locks.unlock(header.range, get_holder(header));
+      return send_reply(header, replica, {});
+    case Opcode::kDigest:
+      return tasks_.spawn(run_digest(header, *replica));
+    case Opcode::kRepairingRead:
+      return tasks_.spawn(run_repairing_read(header, *replica));
+  }
+}
+
+void DataConnection::handle_write(DataRequest& request, Replica& replica) {
+  const RequestHeader& header = request.header;
+  LockTable& locks = replica.get_locks();
+  if (header.opcode == Opcode::kLockedWrite && is_rule_enabled("l3") &&
+      !locks.find_token(header.range, get_holder(header))) {
+    return send_error(header, &replica, ErrorCode::kLockNotHeld);
+  }
+  if (header.opcode == Opcode::kWrite && is_rule_enabled("t6") &&
+      locks.has_grant_after(header.range, header.grant_count)) {
+    return tasks_.spawn(answer_write_after_grant(header, replica, request.runs));
+  }
+  for (BlockRun& run : request.runs) {
+    run.applied_epoch = to_integer(header.epoch);
+    if (header.opcode != Opcode::kRepairWrite) run.flags |= kRunUnsettled;
+    if (!run.has_data()) run.checksum = 0;
+  }
+  replica.note_write();
+  tasks_.spawn(run_write(header, replica, to_span(request.runs), request.data));
+}
+
+Status DataConnection::check_store_result(const RequestHeader& header, Replica& replica,
+                                          const Status& status) {
+  TargetDrive& drive = replica.get_drive();
+  if (drive.check_result(status) && replica.is_serving(header.epoch)) return {};
+  // After a failure or damage the client waits for the next epoch. A result that is merely late is discarded
+  // too, because it cannot be told from one that saw the damage.
+  TWINBLOCK_RETURN_IF_ERROR(admit_request(shard_, peer_, header, &replica));
+  return status;
+}
+
+// `runs` and `data` are valid until the first suspension.
+Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data) {
+  const Charge charge(*this, replica, data.size());
+  const TimePoint start_time = *peer_.last_request_time;
+  const bool has_old_token =
+      header.opcode == Opcode::kWrite && get_token_epoch(runs[0].version.major) < header.epoch;
+  const WriteClass write_class =
+      header.opcode == Opcode::kRepairWrite ? WriteClass::kRepair : WriteClass::kForeground;
+  TargetDrive& drive = replica.get_drive();
+  const auto outcome = co_await drive.get_store().write(header.range.segment, runs, data, write_class);
+  Status status = check_store_result(header, replica, outcome.get_status());
+  const bool is_superseded = status.is_ok() && *outcome == WriteOutcome::kSuperseded;
+  if (is_superseded && has_old_token) status = co_await check_superseded_write(header, replica);
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+  send_reply(header, &replica, {.flags = static_cast<uint8_t>(is_superseded ? kReplySuperseded : 0)});
+  if (write_class == WriteClass::kForeground) {
+    drive.record_latency(RequestKind::kWrite, shard_.environment.get_time() - start_time);
+  }
+}
+
+// A write that lost against a lost block must not be acknowledged: nothing could read it back.
+Task<Status> DataConnection::check_superseded_write(RequestHeader header, Replica& replica) {
+  for (BlockRange range = header.range; range.block_count > 0;) {
+    RunBuffer stored;
+    const Status status = co_await replica.get_drive().get_store().read(range, ReadMode::kMetadata, stored);
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_store_result(header, replica, status));
+    if (std::ranges::any_of(stored.runs, [](const BlockRun& run) { return run.has_flag(kRunLost); })) {
+      co_return Status(ErrorCode::kDataLoss,
+                       "the block is lost, and only a write with a new token replaces it");
+    }
+    remove_prefix(range, stored.covered_block_count);
+  }
+  co_return Status();
+}
+
+// T6. The write is not executed. If it is superseded anyway it succeeds, so that it cannot starve on a block
+// whose lock holders have already adopted it.
+Task<> DataConnection::answer_write_after_grant(RequestHeader header, Replica& replica, RunList runs) {
+  const Charge charge(*this, replica, runs.size() * sizeof(BlockRun));
+  RunBuffer stored;
+  Status status = co_await replica.get_drive().get_store().read(header.range, ReadMode::kMetadata, stored);
+  status = check_store_result(header, replica, status);
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+  if (stored.covered_block_count < header.range.block_count ||
+      has_newer_run(to_span(runs), header.range, to_span(stored.runs)) ||
+      std::ranges::any_of(stored.runs, [](const BlockRun& run) { return run.has_flag(kRunLost); })) {
+    mark_coverage("t6_retry");
+    co_return send_error(header, &replica, ErrorCode::kRetry);
+  }
+  send_reply(header, &replica, {.flags = kReplySuperseded});
+}
+
+Task<Status> DataConnection::pace_request(const RequestHeader& header, Replica& replica, int64_t cost_bytes) {
+  if (is_background(header)) {
+    co_await replica.get_drive().get_budget().throttle.acquire(cost_bytes, 0);
+  } else {
+    co_await sleep_for(shard_.environment, 0s);
+  }
+  if (stream_ == nullptr) co_return ErrorCode::kUnavailable;
+  co_return admit_request(shard_, peer_, header, &replica);
+}
+
+Task<> DataConnection::run_read(RequestHeader header, Replica& replica, uint64_t token) {
+  const size_t max_reply_bytes = get_max_reply_bytes(header);
+  const Charge charge(*this, replica, max_reply_bytes);
+  const TimePoint start_time = shard_.environment.get_time();
+  const bool is_paced = is_background(header) && header.opcode == Opcode::kRead;
+  if (is_paced) {
+    const auto cost_bytes = RecoveryThrottle::kRequestCostBytes + static_cast<int64_t>(max_reply_bytes);
+    const Status status = co_await pace_request(header, replica, cost_bytes);
+    if (!status.is_ok()) co_return send_error(header, &replica, status);
+  }
+  if (header.opcode == Opcode::kRead && (header.flags & kRequestCountsAsGrant) != 0) {
+    replica.get_locks().record_grant(header.range);
+  }
+  TargetDrive& drive = replica.get_drive();
+  RunBuffer content;
+  Status status = co_await drive.get_store().read(header.range, header.read_mode, content);
+  if (status.is_ok() && replica.is_serving(header.epoch)) {
+    replica.inspect_runs(header.range.segment, to_span(content.runs));
+  }
+  status = check_store_result(header, replica, status);
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+  send_reply(header, &replica, {.covered_block_count = content.covered_block_count, .token = token},
+             to_span(content.runs), content.data);
+  if (is_paced) {
+    const size_t reply_bytes = content.data.size() + content.runs.size() * sizeof(BlockRun);
+    drive.get_budget().throttle.charge(static_cast<int64_t>(reply_bytes - max_reply_bytes));
+  } else if (header.read_mode == ReadMode::kData && header.attachment_id != AttachmentId{}) {
+    drive.record_latency(RequestKind::kRead, shard_.environment.get_time() - start_time);
+  }
+}
+
+// A queued request is not charged, or it could block the unlock that it waits for; the lock table bounds it.
+Task<> DataConnection::run_lock(RequestHeader header, Replica& replica) {
+  LockTable& locks = replica.get_locks();
+  LockTable::QueueEntry entry(locks, get_holder(header));
+  if (locks.request_lock(header.range, entry, replica.is_lock_owner()) == LockTable::Outcome::kQueued) {
+    mark_coverage("lock_queued");
+    co_await entry.wait();
+    const Status status = admit_request(shard_, peer_, header, &replica);
+    if (!status.is_ok()) co_return send_error(header, &replica, status);
+  }
+  const std::optional<uint64_t> token = locks.find_token(header.range, get_holder(header));
+  if (!token) co_return send_error(header, &replica, ErrorCode::kLockBusy);
+  tasks_.spawn(run_read(header, replica, *token));
+}
+
+Task<> DataConnection::run_digest(RequestHeader header, Replica& replica) {
+  const Charge charge(*this, replica, kMaxRunCount * sizeof(BlockRun));
+  const auto pause = [&](size_t run_count) {
+    return pace_request(header, replica,
+                        RecoveryThrottle::kRequestCostBytes +
+                            static_cast<int64_t>(run_count) * RecoveryThrottle::kRunCostBytes);
+  };
+  Status status = co_await pause(0);
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+  const auto digests = co_await compute_digests(replica.get_drive().get_store(), header.range,
+                                                header.digest_block_count, pause);
+  status = check_store_result(header, replica, digests.get_status());
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+  send_reply(header, &replica, {.covered_block_count = header.range.block_count}, {},
+             std::as_bytes(std::span(*digests)));
+}
+
+Task<> DataConnection::run_repairing_read(RequestHeader header, Replica& replica) {
+  header.range.block_count = std::min(header.range.block_count, kMaxDataBlockCount);
+  const Charge charge(*this, replica, size_t{header.range.block_count} * kBlockSize);
+  RunBuffer content;
+  Status status = co_await shard_.agent.repair_client->read_range(
+      header.range, header.epoch, content, shard_.environment.get_time() + kRepairingReadTimeout);
+  if (!status.is_ok() && status.get_code() != ErrorCode::kDataLoss) status = ErrorCode::kNotReady;
+  status = check_store_result(header, replica, status);
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+  send_reply(header, &replica, {.covered_block_count = header.range.block_count}, to_span(content.runs),
+             content.data);
+}
+
+}  // namespace twinblock

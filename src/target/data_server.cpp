@@ -1,0 +1,66 @@
+#include "target/data_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/control_channel.h"
+#include "target/data_connection.h"
+
+namespace twinblock {
+
+DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives)
+    : shard_(shard), drives_(drives), admitted_bytes_(drives.size()), connection_cleanup_([this] {
+        for (const uint64_t connection_id : std::exchange(finished_connection_ids_, {})) {
+          connections_.erase(connection_id);
+        }
+      }) {}
+
+DataServer::~DataServer() = default;
+
+Status DataServer::listen(Network& network) {
+  auto listener = network.listen(shard_.options.listen_address,
+                                 [this](std::unique_ptr<Stream> stream) { accept(std::move(stream)); });
+  if (listener.is_ok()) listener_ = std::move(*listener);
+  return listener.get_status();
+}
+
+void DataServer::accept(std::unique_ptr<Stream> stream) {
+  const PeerIdentity& peer = stream->get_peer();
+  if (peer.role == Role::kAnonymous || revoked_serials_.contains(peer.certificate_serial)) {
+    spdlog::debug("refused a data connection from {}", format_principal(peer));
+    ++refusal_counts_[ErrorCode::kPermissionDenied];
+    return;
+  }
+  const uint64_t connection_id = ++last_connection_id_;
+  connections_[connection_id] = std::make_unique<DataConnection>(*this, connection_id, std::move(stream));
+}
+
+void DataServer::remove_connection(uint64_t connection_id) {
+  finished_connection_ids_.push_back(connection_id);
+  shard_.environment.schedule(connection_cleanup_);
+}
+
+void DataServer::set_revoked_serials(std::set<uint64_t> certificate_serials) {
+  revoked_serials_ = std::move(certificate_serials);
+  for (const auto& [connection_id, connection] : connections_) {
+    if (revoked_serials_.contains(connection->get_peer().identity.certificate_serial)) connection->close();
+  }
+}
+
+void DataServer::resume_connections() {
+  for (const auto& [connection_id, connection] : connections_) connection->resume_if_possible();
+}
+
+void DataServer::collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const {
+  sink.add_gauge("twinblock_target_connections", "Open data connections.", labels,
+                 static_cast<double>(connections_.size()));
+  sink.add_gauge("twinblock_target_admitted_bytes", "Memory charged to unfinished requests.", labels,
+                 static_cast<double>(total_admitted_bytes_));
+  MetricsSink::Labels reason_labels = labels;
+  for (const auto& [code, count] : refusal_counts_) {
+    reason_labels["reason"] = get_error_name(code);
+    sink.add_counter("twinblock_target_refused_requests_total", "Data requests that ended with an error.",
+                     reason_labels, static_cast<double>(count));
+  }
+}
+
+}  // namespace twinblock

@@ -1,0 +1,50 @@
+// The data port of a shard, and the limits that its connections share.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "target/shard_context.h"
+#include "target/target_drive.h"
+
+namespace twinblock {
+
+class DataConnection;
+
+class DataServer {
+ public:
+  DataServer(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives);
+  ~DataServer();
+
+  Status listen(Network& network);
+  std::string get_address() const { return listener_->get_address(); }
+  // Closes the connections that used one of these certificates, and refuses new ones.
+  void set_revoked_serials(std::set<uint64_t> certificate_serials);
+  // After a change of a drive's health, which changes what counts against the limit of a connection.
+  void resume_connections();
+  void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const;
+
+ private:
+  friend class DataConnection;
+
+  void accept(std::unique_ptr<Stream> stream);
+  // Destroys the connection later, so its own tasks may call this.
+  void remove_connection(uint64_t connection_id);
+
+  ShardContext& shard_;
+  const std::vector<std::unique_ptr<TargetDrive>>& drives_;
+  std::set<uint64_t> revoked_serials_;
+  std::vector<size_t> admitted_bytes_;  // By drive.
+  size_t total_admitted_bytes_ = 0;
+  std::map<ErrorCode, uint64_t> refusal_counts_;
+  uint64_t last_connection_id_ = 0;
+  std::vector<uint64_t> finished_connection_ids_;
+  Callback connection_cleanup_;
+  std::map<uint64_t, std::unique_ptr<DataConnection>> connections_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,148 @@
+#include "target/manager_session.h"
+
+#include <algorithm>
+#include <set>
+
+#include "target/replica.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 200ms;
+constexpr int kHeartbeatsPerLatencyWindow = 5;
+constexpr Duration kOldLockAge = 1s;
+
+std::string get_advertised_address(const std::string& bound_address, const std::string& host) {
+  return host.empty() ? bound_address : host + bound_address.substr(bound_address.rfind(':'));
+}
+
+}  // namespace
+
+ManagerSession::ManagerSession(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives,
+                               DataServer& server)
+    : shard_(shard),
+      drives_(drives),
+      server_(server),
+      drain_states_(drives.size()),
+      result_sender_([this] { send_pending_result(); }),
+      heartbeat_sender_([this] { send_heartbeat(); }),
+      tasks_(shard.environment) {}
+
+void ManagerSession::connect(Network& network) {
+  ManagerConnection::Handler* handler = this;
+  connection_ = std::make_unique<ManagerConnection>(shard_.environment, network,
+                                                    shard_.options.manager_addresses, handler);
+  tasks_.spawn(send_heartbeats());
+}
+
+pb::TargetUpdateResult& ManagerSession::get_pending_result() {
+  shard_.environment.schedule_when_idle(result_sender_);
+  return *pending_result_.mutable_target_update_result();
+}
+
+void ManagerSession::send_pending_result() {
+  if (is_registered() && pending_result_.has_target_update_result()) connection_->send(pending_result_);
+  pending_result_.Clear();
+}
+
+void ManagerSession::request_heartbeat() { shard_.environment.schedule_when_idle(heartbeat_sender_); }
+
+template <typename AddReport>
+void ManagerSession::report_missing_drives(AddReport add_report) const {
+  for (const auto& [path, error_message] : shard_.options.missing_drives) {
+    pb::DriveReport& report = add_report();
+    report.set_path(path);
+    report.set_health(pb::DRIVE_HEALTH_FAILED);
+    report.set_error_message(error_message);
+  }
+}
+
+void ManagerSession::on_leader_connected() {
+  const TargetShardOptions& options = shard_.options;
+  pb::ControlMessage message;
+  pb::RegisterShard& registration = *message.mutable_register_shard();
+  registration.set_incarnation(options.incarnation);
+  registration.set_shard_index(options.shard_index);
+  registration.set_shard_count(options.shard_count);
+  registration.set_address(get_advertised_address(server_.get_address(), options.advertised_host));
+  registration.set_rack(options.rack);
+  registration.set_highest_metadata_revision(shard_.metadata_revision);
+  std::map<VolumeId, uint64_t> state_versions;
+  for (const auto& drive : drives_) {
+    *registration.add_drives() = drive->make_inventory();
+    for (const VolumeId volume_id : drive->get_described_volume_ids()) state_versions[volume_id] = 0;
+    // The results of these would be ambiguous: the leader numbers its repairs anew.
+    for (const auto& [group_id, replica] : drive->get_replicas()) replica->forget_repairs();
+  }
+  report_missing_drives([&]() -> pb::DriveReport& { return *registration.add_drives()->mutable_report(); });
+  for (const auto& [volume_id, volume] : shard_.volumes.get_volumes()) {
+    state_versions[volume_id] = volume.descriptor.state_version();
+  }
+  // The leader takes a reported version as confirmed.
+  for (const PendingState& pending : pending_states_)
+    state_versions[VolumeId{pending.version.volume_id()}] = 0;
+  for (const auto& [volume_id, state_version] : state_versions) {
+    pb::VolumeVersion& version = *registration.add_volumes();
+    version.set_volume_id(to_integer(volume_id));
+    version.set_state_version(state_version);
+  }
+  pending_result_.Clear();
+  connection_->send(message);
+  request_heartbeat();
+}
+
+void ManagerSession::on_leader_message(pb::ControlMessage& message) {
+  if (message.has_target_update()) apply_update(message.target_update());
+}
+
+Task<> ManagerSession::send_heartbeats() {
+  for (uint64_t count = 1;; ++count) {
+    co_await sleep_for(shard_.environment, kHeartbeatInterval);
+    for (const auto& drive : drives_) {
+      if (drive->check_health()) server_.resume_connections();
+    }
+    if (count % kHeartbeatsPerLatencyWindow == 0) {
+      const auto latencies = std::make_unique<LatencyHistogram>();
+      for (const auto& drive : drives_) drive->close_latency_window(*latencies);
+      p99_latency_ = latencies->get_quantile(0.99);
+    }
+    send_heartbeat();
+  }
+}
+
+void ManagerSession::send_heartbeat() {
+  if (!is_registered()) return;
+  pb::ControlMessage message;
+  pb::ShardHeartbeat& heartbeat = *message.mutable_shard_heartbeat();
+  std::map<AttachmentId, TimePoint> grant_times;
+  for (const auto& drive : drives_) {
+    *heartbeat.add_drives() = drive->make_report();
+    heartbeat.set_read_count(heartbeat.read_count() + drive->get_request_count(RequestKind::kRead));
+    heartbeat.set_write_count(heartbeat.write_count() + drive->get_request_count(RequestKind::kWrite));
+    for (const auto& [group_id, replica] : drive->get_replicas()) {
+      replica->add_to_heartbeat(heartbeat);
+      if (replica->is_serving()) replica->get_locks().collect_grant_times(grant_times);
+    }
+  }
+  report_missing_drives([&]() -> pb::DriveReport& { return *heartbeat.add_drives(); });
+  for (const auto& [attachment_id, grant_time] : grant_times) {
+    const Duration age = shard_.environment.get_time() - grant_time;
+    if (age < kOldLockAge) continue;
+    pb::AttachmentAge& old_lock = *heartbeat.add_old_locks();
+    old_lock.set_attachment_id(to_integer(attachment_id));
+    old_lock.set_age_ms(std::min<int64_t>(age / 1ms, UINT32_MAX));
+  }
+  const RecoveryAgent& agent = shard_.agent;
+  heartbeat.set_recovery_bytes_received(agent.counters.received_bytes);
+  heartbeat.set_repaired_block_count(agent.counters.repaired_block_count);
+  heartbeat.set_unreadable_block_count(agent.counters.unreadable_block_count);
+  heartbeat.set_p99_latency_us(p99_latency_ / 1us);
+  std::set<std::string> unreachable_targets;
+  for (const MirrorClient* client : {agent.copy_client.get(), agent.repair_client.get()}) {
+    for (std::string& name : client->list_unreachable_targets()) unreachable_targets.insert(std::move(name));
+  }
+  for (const std::string& name : unreachable_targets) heartbeat.add_unreachable_targets(name);
+  connection_->send(message);
+}
+
+}  // namespace twinblock

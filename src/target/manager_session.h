@@ -1,0 +1,77 @@
+// The shard's side of target_control.proto: registration, heartbeats, updates and their confirmations.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "io/task_scope.h"
+#include "protocol/manager_connection.h"
+#include "target/data_server.h"
+#include "target/shard_context.h"
+#include "target/target_drive.h"
+
+namespace twinblock {
+
+class ManagerSession final : public ManagerReporter, private ManagerConnection::Handler {
+ public:
+  ManagerSession(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives,
+                 DataServer& server);
+
+  // Precondition: every drive is open or has failed.
+  void connect(Network& network);
+  bool is_registered() const { return connection_ != nullptr && connection_->is_connected(); }
+
+  pb::TargetUpdateResult& get_pending_result() override;
+  void request_heartbeat() override;
+
+ private:
+  // A volume state whose confirmation waits for the IO that these replicas admitted before it.
+  struct PendingState {
+    pb::VolumeVersion version;
+    uint64_t drain_id = 0;
+    std::vector<const Replica*> replicas;
+  };
+  struct DrainState {
+    uint64_t started_id = 0;
+    uint64_t finished_id = 0;
+  };
+
+  void on_leader_connected() override;
+  void on_leader_message(pb::ControlMessage& message) override;
+  Task<> send_heartbeats();
+  void send_heartbeat();
+  void send_pending_result();
+  template <typename AddReport>
+  void report_missing_drives(AddReport add_report) const;
+
+  // target_updates.cpp
+  void apply_update(const pb::TargetUpdate& update);
+  void apply_volume_state(const pb::VolumeState& state);
+  void release_locks(const VolumeLayout& layout, const std::vector<AttachmentId>& attachment_ids);
+  Task<> drain_drive(TargetDrive& drive, uint64_t drain_id);
+  void confirm_drained_states();
+  Task<> delete_volume(VolumeId volume_id);
+  Task<> delete_volume_on_drive(TargetDrive& drive, VolumeId volume_id);
+  void apply_record(const pb::GroupRecord& record, bool is_active);
+  void delete_replica(const pb::ReplicaDeletion& deletion);
+  void forget_group_if_retired(GroupId group_id);
+  void report_silence(AttachmentId attachment_id);
+  void report_volume_inventory();
+  TargetDrive* find_drive(const std::string& drive_uuid) const;
+
+  ShardContext& shard_;
+  const std::vector<std::unique_ptr<TargetDrive>>& drives_;
+  DataServer& server_;
+  pb::ControlMessage pending_result_;
+  std::list<PendingState> pending_states_;
+  uint64_t last_drain_id_ = 0;
+  std::vector<DrainState> drain_states_;  // By drive.
+  Duration p99_latency_{};
+  Callback result_sender_;
+  Callback heartbeat_sender_;
+  std::unique_ptr<ManagerConnection> connection_;
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,136 @@
+// The state machine of one group on one drive (E1, E4, E5).
+//
+// An install closes the gate at once: requests of older epochs are refused and the recovery tasks are
+// cancelled. Its confirmation follows when the record is durable and the store has finished what was
+// admitted. An activation opens the gate after its durable steps. Those steps run one transition at a time,
+// and each transition checks after every suspension that its epoch is still the installed one.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "io/task_scope.h"
+#include "recovery/replica_copy.h"
+#include "recovery/replica_repair.h"
+#include "target/drive_records.h"
+#include "target/lock_table.h"
+#include "target/shard_context.h"
+
+namespace twinblock {
+
+class TargetDrive;
+
+class Replica {
+ public:
+  Replica(ShardContext& shard, TargetDrive& drive, GroupId group_id);
+
+  // Takes the stored record of an earlier incarnation, which does not let it serve (E4).
+  void restore(const StoredReplica& stored);
+
+  // Precondition of both: `record` names this drive and incarnation, and is not older than the installed one.
+  void install(const pb::GroupRecord& record);
+  void activate(const pb::GroupRecord& record);
+  // A newer epoch does not name this replica. It keeps its data.
+  void retire();
+  // Keeps the newest active record for the clients that send an older epoch.
+  void note_active_record(const pb::GroupRecord& record);
+  void delete_data(const pb::ReplicaDeletion& deletion);
+  void permit_copy(const pb::CopyPermission& permission);
+  void request_repair(const pb::RepairRequest& request);
+  // Cancels the requested repairs without a result.
+  void forget_repairs();
+
+  // These three may be called from a recovery task of this replica.
+  // Stops serving until the next activation.
+  void suspend();
+  // The store has found damaged metadata.
+  void report_damage();
+  // Acts on the damaged and suspect runs of a read.
+  void inspect_runs(const SegmentId& segment, RunSpan runs);
+
+  // Whether a request of `epoch` may use the store now.
+  bool is_serving(Epoch epoch) const { return is_serving_ && epoch == installed_epoch_; }
+  bool is_serving() const { return is_serving_; }
+  bool is_stored() const { return is_stored_; }
+  // Whether the installed epoch names this replica and is the newest that it knows.
+  bool is_member() const { return is_member_; }
+  Epoch get_installed_epoch() const { return installed_epoch_; }
+  const pb::GroupRecord& get_active_record() const { return active_record_; }
+  // Precondition of these four: is_serving().
+  bool admits_clients() const { return admits_clients_; }
+  bool admits_authors() const { return admits_authors_; }
+  bool is_lock_owner() const { return is_lock_owner_; }
+  void note_write() { service_->repair.note_write(); }
+
+  TargetDrive& get_drive() const { return drive_; }
+  LockTable& get_locks() { return locks_; }
+  pb::ReplicaReport make_report() const;
+  void add_to_heartbeat(pb::ShardHeartbeat& heartbeat) const;
+
+ private:
+  // What exists only while one epoch is served.
+  struct Service {
+    explicit Service(ReplicaContext replica_context)
+        : context(std::move(replica_context)),
+          repair(context),
+          tasks(context.agent.environment),
+          repair_tasks(context.agent.environment) {}
+
+    ReplicaContext context;
+    ReplicaRepair repair;
+    bool is_copying = false;
+    std::optional<pb::CopyComplete> completion;
+    TaskScope tasks;
+    TaskScope repair_tasks;
+  };
+
+  void begin_epoch(Epoch epoch);
+  void end_service();
+  bool is_current(Epoch epoch) const { return is_member_ && epoch == installed_epoch_; }
+  Task<bool> store_record();
+  Task<> store_record_in_background();
+  Task<> complete_install(Epoch epoch);
+  Task<> complete_activation(pb::GroupRecord record);
+  // The durable steps between an activation and serving. Returns false if the drive has failed.
+  Task<bool> prepare_service(ReplicaContext& context);
+  void start_service(ReplicaContext context);
+  Task<> complete_deletion(pb::ReplicaDeletion deletion, bool has_data);
+  void start_permitted_copy();
+  Task<> run_copy();
+  Task<> run_merge();
+  Task<> run_salvage();
+  void report_completion(std::vector<pb::LostRange> lost_ranges);
+  Task<> run_repair(pb::RepairRequest request);
+  void report_repair(uint64_t repair_id, bool is_complete);
+
+  // The fields that each request reads come first.
+  TargetDrive& drive_;
+  Epoch installed_epoch_{};
+  bool is_serving_ = false;
+  bool admits_clients_ = false;
+  bool admits_authors_ = false;
+  bool is_lock_owner_ = false;
+  LockTable locks_;
+  ShardContext& shard_;
+  GroupId group_id_;
+  pb::GroupRecord active_record_;
+  bool is_stored_ = false;
+  bool is_member_ = false;
+  uint32_t applied_join_epoch_ = 0;
+
+  bool has_damage_ = false;  // See StoredReplica.
+  // Damage was found, and no activation has since shown that the manager treats the replica as restarted.
+  bool is_damage_unhandled_ = false;
+  bool is_merged_since_damage_ = false;
+
+  pb::CopyPermission copy_permission_;
+  std::unique_ptr<ReplicaCopy> copy_;  // R2: survives an epoch change that keeps the join epoch.
+  std::map<uint64_t, pb::RepairRequest> pending_repairs_;
+  std::unique_ptr<Service> service_;
+  Callback service_cleanup_;
+  Semaphore transition_lock_;
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "protocol/target_control.pb.h"
+#include "recovery/replica_context.h"
+#include "target/target_shard.h"
+#include "target/volume_table.h"
+
+namespace twinblock {
+
+class Replica;
+
+// What drives and replicas tell the manager session. No call sends anything inline.
+class ManagerReporter {
+ public:
+  virtual ~ManagerReporter() = default;
+  // The confirmations that the next TargetUpdateResult carries.
+  virtual pb::TargetUpdateResult& get_pending_result() = 0;
+  virtual void request_heartbeat() = 0;
+};
+
+// The state that the parts of one shard share.
+struct ShardContext {
+  Environment& environment;
+  TargetShardOptions options;
+  VolumeTable volumes;
+  RecoveryAgent agent;
+  ManagerReporter* reporter = nullptr;
+  uint64_t metadata_revision = 0;
+  // For each group, the replica with the highest installed epoch. Other drives may hold former ones.
+  boost::unordered_flat_map<GroupId, Replica*> replicas;
+
+  Replica* find_replica(GroupId group_id) const {
+    const auto entry = replicas.find(group_id);
+    return entry == replicas.end() ? nullptr : entry->second;
+  }
+};
+
+}  // namespace twinblock

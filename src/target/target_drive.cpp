@@ -1,0 +1,287 @@
+#include "target/target_drive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "recovery/scrub.h"
+#include "target/drive_records.h"
+#include "target/replica.h"
+
+namespace twinblock {
+namespace {
+
+// Heartbeats, not time, so that a pause of the process is not mistaken for a hung drive: about 3 s.
+constexpr int kHungCheckCount = 15;
+
+std::string generate_uuid(Random& random) {
+  const uint64_t high = (random() & ~uint64_t{0xf000}) | 0x4000;
+  const uint64_t low = random() >> 2 | uint64_t{1} << 63;
+  return fmt::format("{:08x}-{:04x}-{:04x}-{:04x}-{:012x}", high >> 32, high >> 16 & 0xffff, high & 0xffff,
+                     low >> 48, low & 0xffffffffffff);
+}
+
+}  // namespace
+
+TargetDrive::TargetDrive(ShardContext& shard, std::unique_ptr<Drive> drive, size_t index)
+    : shard_(shard),
+      drive_(std::move(drive)),
+      index_(index),
+      budget_(shard.environment),
+      tasks_(shard.environment) {}
+
+TargetDrive::~TargetDrive() = default;
+
+Task<> TargetDrive::open() {
+  const Status status = co_await open_store();
+  if (status.is_ok()) {
+    health_ = pb::DRIVE_HEALTH_OK;
+    error_ = {};
+    co_return;
+  }
+  error_ = status;
+  spdlog::error("drive {} is not usable: {}", get_path(), status);
+}
+
+Task<Status> TargetDrive::open_store() {
+  const TargetShardOptions& options = shard_.options;
+  auto identity = co_await read_drive_identity(*drive_);
+  if (identity.get_code() == ErrorCode::kNotFound) {
+    if (!options.format_blank_drives) {
+      co_return Status(ErrorCode::kNotFound, "the drive is blank; format it and restart the target");
+    }
+    identity = DriveIdentity{generate_uuid(shard_.environment.get_random()), options.cluster_id};
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await format_drive(shard_.environment, *drive_, *identity, options.store, false));
+  }
+  if (!identity.is_ok()) co_return identity.get_status();
+  drive_uuid_ = identity->drive_uuid;
+  if (identity->cluster_id != options.cluster_id) {
+    health_ = pb::DRIVE_HEALTH_FOREIGN;
+    co_return make_error(ErrorCode::kPermissionDenied, "the drive belongs to cluster {}, not {}",
+                         identity->cluster_id, options.cluster_id);
+  }
+  auto store = co_await open_block_store(shard_.environment, *drive_, options.store);
+  if (!store.is_ok()) co_return store.get_status();
+  const auto records = decode_records((*store)->get_records());
+  if (!records.is_ok()) co_return records.get_status();
+
+  store_ = std::move(*store);
+  opened_commit_sequence_ = store_->get_statistics().commit_sequence;
+  shard_.metadata_revision = std::max(shard_.metadata_revision, records->highest_metadata_revision);
+  for (const pb::VolumeState& descriptor : records->volumes) {
+    described_volume_ids_.insert(VolumeId{descriptor.volume().volume_id()});
+  }
+  for (const StoredReplica& replica : records->replicas) {
+    find_or_add_replica(GroupId{replica.report.group_id()}).restore(replica);
+  }
+  store_->set_damage_callback([this](GroupId group_id) { find_or_add_replica(group_id).report_damage(); });
+  co_return Status();
+}
+
+void TargetDrive::refuse(const Status& reason) {
+  spdlog::error("drive {} is not usable: {}", get_path(), reason);
+  health_ = pb::DRIVE_HEALTH_FAILED;
+  error_ = reason;
+  drive_uuid_.clear();
+  described_volume_ids_.clear();
+  replicas_.clear();
+  store_.reset();
+}
+
+void TargetDrive::start() {
+  for (const auto& [group_id, replica] : replicas_) {
+    Replica*& newest = shard_.replicas[group_id];
+    if (newest == nullptr || newest->get_installed_epoch() < replica->get_installed_epoch()) {
+      newest = replica.get();
+    }
+  }
+  const auto list_serving_groups = [this] {
+    std::vector<GroupId> group_ids;
+    for (const auto& [group_id, replica] : replicas_) {
+      if (replica->is_serving()) group_ids.push_back(group_id);
+    }
+    return group_ids;
+  };
+  const auto report_damage = [this](const SegmentId& segment, RunSpan runs) {
+    find_or_add_replica(segment.group_id).inspect_runs(segment, runs);
+  };
+  tasks_.spawn(scrub_drive(shard_.agent, *store_, budget_.throttle, shard_.options.scrub_period,
+                           list_serving_groups, report_damage));
+}
+
+bool TargetDrive::check_result(const Status& status) {
+  if (status.get_code() == ErrorCode::kIoError) set_failed(status);
+  return status.is_ok();
+}
+
+void TargetDrive::set_failed(const Status& reason) {
+  if (is_failed()) return;
+  spdlog::error("drive {} has failed: {}", get_path(), reason);
+  health_ = pb::DRIVE_HEALTH_FAILED;
+  error_ = reason;
+  for (const auto& [group_id, replica] : replicas_) replica->suspend();
+  shard_.reporter->request_heartbeat();
+}
+
+Replica* TargetDrive::find_replica(GroupId group_id) const {
+  const auto entry = replicas_.find(group_id);
+  return entry == replicas_.end() ? nullptr : entry->second.get();
+}
+
+Replica& TargetDrive::find_or_add_replica(GroupId group_id) {
+  std::unique_ptr<Replica>& replica = replicas_[group_id];
+  if (replica == nullptr) replica = std::make_unique<Replica>(shard_, *this, group_id);
+  return *replica;
+}
+
+std::optional<pb::VolumeState> TargetDrive::load_descriptor(VolumeId volume_id) const {
+  if (!described_volume_ids_.contains(volume_id)) return std::nullopt;
+  if (const auto pending = pending_descriptors_.find(volume_id); pending != pending_descriptors_.end()) {
+    return pending->second.first;
+  }
+  const auto record = store_->get_records().find(make_volume_key(volume_id));
+  if (record == store_->get_records().end()) return std::nullopt;
+  auto descriptor = decode_volume(record->second);
+  return descriptor.is_ok() ? std::optional(std::move(*descriptor)) : std::nullopt;
+}
+
+void TargetDrive::store_descriptor(const pb::VolumeState& descriptor) {
+  const VolumeId volume_id{descriptor.volume().volume_id()};
+  const std::optional<pb::VolumeState> stored = load_descriptor(volume_id);
+  if (is_failed() || (stored && is_same_descriptor(*stored, descriptor))) return;
+  described_volume_ids_.insert(volume_id);
+  pending_descriptors_[volume_id].first = descriptor;
+  tasks_.spawn(write_descriptor(volume_id));
+}
+
+Task<> TargetDrive::write_descriptor(VolumeId volume_id) {
+  auto& [descriptor, write_count] = pending_descriptors_.at(volume_id);
+  ++write_count;
+  check_result(co_await store_->put_record(make_volume_key(volume_id),
+                                           encode_volume(descriptor, shard_.metadata_revision)));
+  if (--write_count == 0) pending_descriptors_.erase(volume_id);
+}
+
+Task<Status> TargetDrive::erase_descriptor(VolumeId volume_id) {
+  if (described_volume_ids_.erase(volume_id) == 0) co_return Status();
+  co_return co_await store_->put_record(make_volume_key(volume_id), std::nullopt);
+}
+
+Task<Status> TargetDrive::delete_volume(VolumeId volume_id) {
+  // The descriptor goes last: after a crash it makes the manager repeat the deletion.
+  if (const std::optional<pb::VolumeState> descriptor = load_descriptor(volume_id)) {
+    const VolumeLayout layout(descriptor->volume());
+    for (const GroupId group_id : layout.get_group_ids()) {
+      if (!replicas_.contains(group_id)) continue;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_->delete_segments(group_id, volume_id));
+    }
+  }
+  co_return co_await erase_descriptor(volume_id);
+}
+
+Task<Status> TargetDrive::erase_unused_descriptors() {
+  const auto is_stored = [this](GroupId group_id) {
+    const Replica* replica = find_replica(group_id);
+    return replica != nullptr && replica->is_stored();
+  };
+  for (const VolumeId volume_id : std::vector(described_volume_ids_.begin(), described_volume_ids_.end())) {
+    bool is_used = false;
+    if (const VolumeLayout* layout = shard_.volumes.find_layout(volume_id)) {
+      is_used = std::ranges::any_of(layout->get_group_ids(), is_stored);
+    } else if (const std::optional<pb::VolumeState> descriptor = load_descriptor(volume_id)) {
+      is_used = std::ranges::any_of(VolumeLayout(descriptor->volume()).get_group_ids(), is_stored);
+    }
+    if (!is_used) TWINBLOCK_CO_RETURN_IF_ERROR(co_await erase_descriptor(volume_id));
+  }
+  co_return Status();
+}
+
+uint64_t TargetDrive::get_request_count(RequestKind kind) const {
+  return total_latencies_[to_integer(kind)].get_count() + window_latencies_[to_integer(kind)].get_count();
+}
+
+bool TargetDrive::check_health() {
+  if (!is_open() || is_failed()) return false;
+  const StoreStatistics statistics = store_->get_statistics();
+  if (!statistics.failure.is_ok()) {
+    set_failed(statistics.failure);
+    return true;
+  }
+  const bool is_stalled =
+      statistics.oldest_drive_io_start && statistics.oldest_drive_io_start == oldest_io_start_;
+  oldest_io_start_ = statistics.oldest_drive_io_start;
+  stalled_check_count_ = is_stalled ? stalled_check_count_ + 1 : 0;
+  const bool is_hung = stalled_check_count_ >= kHungCheckCount;
+  if (is_hung != is_healthy()) return false;
+  spdlog::warn("drive {} {}", get_path(), is_hung ? "does not complete IO" : "completes IO again");
+  health_ = is_hung ? pb::DRIVE_HEALTH_HUNG : pb::DRIVE_HEALTH_OK;
+  error_ = is_hung ? Status(ErrorCode::kTimeout, "an IO has been outstanding for over 3 s") : Status();
+  return true;
+}
+
+void TargetDrive::close_latency_window(LatencyHistogram& shard_latencies) {
+  if (!is_open()) return;
+  const StoreStatistics statistics = store_->get_statistics();
+  const auto commit_count = static_cast<int64_t>(statistics.commit_count - window_commit_count_);
+  mean_commit_latency_ =
+      (statistics.total_commit_time - window_commit_time_) / std::max<int64_t>(commit_count, 1);
+  window_commit_count_ = statistics.commit_count;
+  window_commit_time_ = statistics.total_commit_time;
+
+  Duration p99_latency{};
+  for (size_t kind = 0; kind < window_latencies_.size(); ++kind) {
+    LatencyHistogram& window = window_latencies_[kind];
+    if (window.get_count() == 0) continue;
+    p99_latency = std::max(p99_latency, window.get_quantile(0.99));
+    total_latencies_[kind].merge(window);
+    shard_latencies.merge(window);
+    window = {};
+  }
+  if (p99_latency > 0s) budget_.throttle.update_baseline(p99_latency);
+}
+
+pb::DriveReport TargetDrive::make_report() const {
+  pb::DriveReport report;
+  report.set_drive_uuid(drive_uuid_);
+  report.set_path(get_path());
+  report.set_health(health_);
+  if (!error_.is_ok()) report.set_error_message(std::string(error_.get_message()));
+  if (!is_open()) return report;
+  const StoreStatistics statistics = store_->get_statistics();
+  report.set_capacity_bytes(statistics.capacity_bytes);
+  report.set_used_bytes(statistics.used_bytes);
+  report.set_commit_sequence(statistics.commit_sequence);
+  report.set_mean_commit_latency_us((mean_commit_latency_ + 999ns) / 1us);
+  return report;
+}
+
+pb::DriveInventory TargetDrive::make_inventory() const {
+  pb::DriveInventory inventory;
+  *inventory.mutable_report() = make_report();
+  inventory.set_opened_commit_sequence(opened_commit_sequence_);
+  for (const auto& [group_id, replica] : replicas_) {
+    if (replica->is_stored()) *inventory.add_replicas() = replica->make_report();
+  }
+  return inventory;
+}
+
+void TargetDrive::collect_metrics(MetricsSink& sink) const {
+  MetricsSink::Labels labels{{"drive", get_path()}};
+  sink.add_gauge("twinblock_target_drive_healthy", "1 unless the drive is hung, failed or foreign.", labels,
+                 is_healthy() ? 1 : 0);
+  if (!is_open()) return;
+  store_->collect_metrics(sink, labels);
+  sink.add_gauge("twinblock_target_recovery_budget_bytes_per_second",
+                 "The rate that copy, scrub and verification traffic may use.", labels,
+                 budget_.throttle.get_bytes_per_second());
+  for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite}) {
+    labels["operation"] = kind == RequestKind::kRead ? "read" : "write";
+    LatencyHistogram latencies = total_latencies_[to_integer(kind)];
+    latencies.merge(window_latencies_[to_integer(kind)]);
+    sink.add_histogram("twinblock_target_request_duration_seconds",
+                       "Time from the admission of a foreground request to its reply.", labels, latencies);
+  }
+}
+
+}  // namespace twinblock

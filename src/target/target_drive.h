@@ -1,0 +1,94 @@
+// One drive of a shard: its store, health, replicas, volume descriptors and latency statistics.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "io/task_scope.h"
+#include "target/shard_context.h"
+
+namespace twinblock {
+
+enum class RequestKind : uint8_t { kRead, kWrite };
+
+class TargetDrive {
+ public:
+  TargetDrive(ShardContext& shard, std::unique_ptr<Drive> drive, size_t index);
+  ~TargetDrive();
+
+  // Recovers the store and its records. A drive that cannot be used ends up failed or foreign.
+  Task<> open();
+  // Closes the store of a drive that has not been registered, and hides its identity.
+  void refuse(const Status& reason);
+  // Makes the replicas known to the shard, and starts the scrub.
+  void start();
+
+  size_t get_index() const { return index_; }
+  const std::string& get_path() const { return drive_->get_path(); }
+  bool is_open() const { return store_ != nullptr; }
+  bool is_healthy() const { return health_ == pb::DRIVE_HEALTH_OK; }
+  bool is_failed() const { return health_ == pb::DRIVE_HEALTH_FAILED; }
+  // Precondition: is_open().
+  BlockStore& get_store() const { return *store_; }
+  DriveBudget& get_budget() { return budget_; }
+  // Fails the drive if a store operation ended with `status` because of the device. Returns status.is_ok().
+  bool check_result(const Status& status);
+
+  Replica* find_replica(GroupId group_id) const;
+  Replica& find_or_add_replica(GroupId group_id);
+  const std::map<GroupId, std::unique_ptr<Replica>>& get_replicas() const { return replicas_; }
+
+  // Starts storing the descriptor, unless the drive has it. Later store operations are ordered after it.
+  void store_descriptor(const pb::VolumeState& descriptor);
+  const std::set<VolumeId>& get_described_volume_ids() const { return described_volume_ids_; }
+  std::optional<pb::VolumeState> load_descriptor(VolumeId volume_id) const;
+  Task<Status> delete_volume(VolumeId volume_id);
+  // Erases the descriptors of the volumes that have no replica left on this drive.
+  Task<Status> erase_unused_descriptors();
+
+  void record_latency(RequestKind kind, Duration latency) {
+    window_latencies_[to_integer(kind)].record(latency);
+    budget_.throttle.record_foreground_latency(latency);
+  }
+  uint64_t get_request_count(RequestKind kind) const;
+  // Called for each periodic heartbeat. Returns whether the health has changed.
+  bool check_health();
+  // Called about once a second. Adds the foreground latencies since the last call to `shard_latencies`.
+  void close_latency_window(LatencyHistogram& shard_latencies);
+  pb::DriveReport make_report() const;
+  pb::DriveInventory make_inventory() const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  Task<Status> open_store();
+  Task<> write_descriptor(VolumeId volume_id);
+  Task<Status> erase_descriptor(VolumeId volume_id);
+  void set_failed(const Status& reason);
+
+  ShardContext& shard_;
+  std::unique_ptr<Drive> drive_;
+  size_t index_;
+  std::unique_ptr<BlockStore> store_;
+  pb::DriveHealth health_ = pb::DRIVE_HEALTH_FAILED;
+  Status error_{ErrorCode::kTimeout, "the drive did not complete its recovery in time"};
+  std::string drive_uuid_;
+  uint64_t opened_commit_sequence_ = 0;
+  std::optional<TimePoint> oldest_io_start_;
+  int stalled_check_count_ = 0;
+  uint64_t window_commit_count_ = 0;
+  Duration window_commit_time_{};
+  Duration mean_commit_latency_{};
+  std::array<LatencyHistogram, 2> window_latencies_;  // By RequestKind.
+  std::array<LatencyHistogram, 2> total_latencies_;
+  DriveBudget budget_;
+  std::set<VolumeId> described_volume_ids_;
+  // Descriptors that are not yet durable, with the number of their unfinished writes.
+  std::map<VolumeId, std::pair<pb::VolumeState, int>> pending_descriptors_;
+  // A deleted replica stays here, empty, so that requests and tasks may keep a reference to a replica.
+  std::map<GroupId, std::unique_ptr<Replica>> replicas_;
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock

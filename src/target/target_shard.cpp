@@ -1,0 +1,146 @@
+#include "target/target_shard.h"
+
+#include "io/task_scope.h"
+#include "target/data_server.h"
+#include "target/manager_session.h"
+#include "target/replica.h"
+#include "target/target_drive.h"
+
+namespace twinblock {
+namespace {
+
+// After this long the shard registers without the drives that are still recovering.
+constexpr Duration kDriveOpenTimeout = 60s;
+
+std::vector<std::unique_ptr<TargetDrive>> wrap_drives(ShardContext& shard,
+                                                      std::vector<std::unique_ptr<Drive>> drives) {
+  std::vector<std::unique_ptr<TargetDrive>> target_drives;
+  target_drives.reserve(drives.size());
+  for (auto& drive : drives) {
+    target_drives.push_back(std::make_unique<TargetDrive>(shard, std::move(drive), target_drives.size()));
+  }
+  return target_drives;
+}
+
+class Shard final : public TargetShard {
+ public:
+  Shard(Environment& environment, ClusterNetworks networks, std::vector<std::unique_ptr<Drive>> drives,
+        TargetShardOptions options)
+      : networks_(networks),
+        context_{.environment = environment,
+                 .options = std::move(options),
+                 .agent = {environment, context_.volumes, create_mirror_client(environment, networks.data),
+                           create_mirror_client(environment, networks.data)}},
+        drives_(wrap_drives(context_, std::move(drives))),
+        server_(context_, drives_),
+        session_(context_, drives_, server_),
+        open_completions_(environment),
+        tasks_(environment) {
+    context_.reporter = &session_;
+  }
+
+  Status start() {
+    TWINBLOCK_RETURN_IF_ERROR(server_.listen(networks_.data));
+    tasks_.spawn(open_drives());
+    return {};
+  }
+
+  bool is_registered() const override { return session_.is_registered(); }
+
+  void collect_metrics(MetricsSink& sink) const override {
+    const MetricsSink::Labels labels{{"shard", std::to_string(context_.options.shard_index)}};
+    server_.collect_metrics(sink, labels);
+    double serving_count = 0;
+    double lock_count = 0;
+    for (const auto& drive : drives_) {
+      drive->collect_metrics(sink);
+      for (const auto& [group_id, replica] : drive->get_replicas()) {
+        serving_count += replica->is_serving() ? 1 : 0;
+        lock_count += static_cast<double>(replica->get_locks().get_lock_count());
+      }
+    }
+    sink.add_gauge("twinblock_target_registered", "1 while a leading manager is connected.", labels,
+                   is_registered() ? 1 : 0);
+    sink.add_gauge("twinblock_target_serving_replicas", "Replicas that serve their epoch.", labels,
+                   serving_count);
+    sink.add_gauge("twinblock_target_block_locks", "Held block locks.", labels, lock_count);
+    const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
+      sink.add_counter(name, help, labels, static_cast<double>(value));
+    };
+    const RecoveryCounters& counters = context_.agent.counters;
+    add_counter("twinblock_target_recovery_received_bytes_total", "Copy traffic received, metadata included.",
+                counters.received_bytes);
+    add_counter("twinblock_target_recovery_copied_bytes_total", "Block data that copies stored.",
+                counters.copied_bytes);
+    add_counter("twinblock_target_scrubbed_bytes_total", "Block data that the scrub verified.",
+                counters.scrubbed_bytes);
+    add_counter("twinblock_target_repaired_blocks_total", "Unsettled or damaged blocks that were repaired.",
+                counters.repaired_block_count);
+    add_counter("twinblock_target_unreadable_blocks_total", "Times that a damaged block had no intact copy.",
+                counters.unreadable_block_count);
+  }
+
+ private:
+  Task<> open_drive(TargetDrive& drive) {
+    co_await drive.open();
+    --opening_drive_count_;
+    open_completions_.notify_all();
+    if (is_started_ && drive.is_open()) {
+      drive.refuse({ErrorCode::kTimeout, "the drive did not complete its recovery in time"});
+    }
+  }
+
+  Task<> open_drives() {
+    opening_drive_count_ = drives_.size();
+    for (const auto& drive : drives_) tasks_.spawn(open_drive(*drive));
+    const TimePoint deadline = context_.environment.get_time() + kDriveOpenTimeout;
+    for (bool is_in_time = true; is_in_time && opening_drive_count_ > 0;) {
+      is_in_time = co_await open_completions_.wait(deadline);
+    }
+    is_started_ = true;
+    refuse_cloned_drives();
+    for (const auto& drive : drives_) {
+      if (drive->is_open()) drive->start();
+    }
+    session_.connect(networks_.control);
+  }
+
+  // Of the drives with one UUID, keeps the one with the latest commit. The manager finds the clones that are
+  // on different shards.
+  void refuse_cloned_drives() {
+    std::map<std::string, TargetDrive*> originals;
+    for (const auto& drive : drives_) {
+      if (!drive->is_open()) continue;
+      TargetDrive* clone = drive.get();
+      const auto [entry, is_first] = originals.emplace(clone->get_store().get_identity().drive_uuid, clone);
+      if (is_first) continue;
+      if (clone->make_report().commit_sequence() > entry->second->make_report().commit_sequence()) {
+        std::swap(clone, entry->second);
+      }
+      clone->refuse(
+          make_error(ErrorCode::kAlreadyExists, "the drive is a clone of {}", entry->second->get_path()));
+    }
+  }
+
+  ClusterNetworks networks_;
+  ShardContext context_;
+  std::vector<std::unique_ptr<TargetDrive>> drives_;
+  DataServer server_;
+  ManagerSession session_;
+  size_t opening_drive_count_ = 0;
+  bool is_started_ = false;
+  WaitQueue open_completions_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TargetShard>> start_target_shard(Environment& environment, ClusterNetworks networks,
+                                                        std::vector<std::unique_ptr<Drive>> drives,
+                                                        TargetShardOptions options) {
+  auto shard = std::make_unique<Shard>(environment, networks, std::move(drives), std::move(options));
+  TWINBLOCK_RETURN_IF_ERROR(shard->start());
+  return shard;
+}
+
+}  // namespace twinblock

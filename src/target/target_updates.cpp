@@ -1,0 +1,211 @@
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+#include "target/manager_session.h"
+#include "target/replica.h"
+
+namespace twinblock {
+
+void ManagerSession::apply_update(const pb::TargetUpdate& update) {
+  shard_.metadata_revision = std::max(shard_.metadata_revision, update.metadata_revision());
+  if (update.has_revocations()) {
+    const auto& serials = update.revocations().certificate_serials();
+    server_.set_revoked_serials({serials.begin(), serials.end()});
+  }
+  // All states of the update share one drain of each drive.
+  const uint64_t drain_id = ++last_drain_id_;
+  for (const pb::VolumeState& state : update.volumes()) apply_volume_state(state);
+  for (const auto& drive : drives_) {
+    if (drain_states_[drive->get_index()].started_id == drain_id) tasks_.spawn(drain_drive(*drive, drain_id));
+  }
+  for (const uint64_t volume_id : update.deleted_volume_ids())
+    tasks_.spawn(delete_volume(VolumeId{volume_id}));
+  for (const pb::GroupRecord& record : update.installs()) apply_record(record, false);
+  for (const pb::GroupRecord& record : update.activations()) apply_record(record, true);
+  for (const pb::ReplicaDeletion& deletion : update.replica_deletions()) delete_replica(deletion);
+  for (const pb::CopyPermission& permission : update.copy_permissions()) {
+    if (Replica* replica = shard_.find_replica(GroupId{permission.group_id()}))
+      replica->permit_copy(permission);
+  }
+  for (const pb::RepairRequest& request : update.repairs()) {
+    if (Replica* replica = shard_.find_replica(GroupId{request.group_id()})) {
+      replica->request_repair(request);
+    } else {
+      get_pending_result().add_repairs()->set_repair_id(request.repair_id());
+    }
+  }
+  for (const uint64_t attachment_id : update.queried_attachment_ids())
+    report_silence(AttachmentId{attachment_id});
+  if (update.is_volume_inventory_requested()) report_volume_inventory();
+  confirm_drained_states();
+}
+
+void ManagerSession::release_locks(const VolumeLayout& layout,
+                                   const std::vector<AttachmentId>& attachment_ids) {
+  if (attachment_ids.empty()) return;
+  for (const GroupId group_id : layout.get_group_ids()) {
+    // A replica that an abandoned epoch replaced may serve again, with its locks.
+    for (const auto& drive : drives_) {
+      Replica* replica = drive->find_replica(group_id);
+      if (replica == nullptr) continue;
+      for (const AttachmentId attachment_id : attachment_ids)
+        replica->get_locks().release_attachment(attachment_id);
+    }
+  }
+}
+
+void ManagerSession::apply_volume_state(const pb::VolumeState& state) {
+  const VolumeId volume_id{state.volume().volume_id()};
+  const VolumeTable::Change change = shard_.volumes.apply_state(state);
+  PendingState pending{.drain_id = last_drain_id_};
+  pending.version.set_volume_id(to_integer(volume_id));
+  pending.version.set_state_version(state.state_version());
+  if (const VolumeEntry* volume = shard_.volumes.find_volume(volume_id)) {
+    release_locks(volume->layout, change.restricted_ids);
+    // A state also confirms the earlier ones, so it must not overtake them.
+    const bool needs_drain = change.is_descriptor_changed || !change.restricted_ids.empty() ||
+                             std::ranges::any_of(pending_states_, [&](const PendingState& other) {
+                               return other.version.volume_id() == to_integer(volume_id);
+                             });
+    for (const GroupId group_id : volume->layout.get_group_ids()) {
+      const Replica* replica = shard_.find_replica(group_id);
+      if (!needs_drain || replica == nullptr || !replica->is_member()) continue;
+      if (change.is_descriptor_changed) replica->get_drive().store_descriptor(volume->descriptor);
+      if (!is_rule_enabled("f1_drain")) continue;
+      drain_states_[replica->get_drive().get_index()].started_id = last_drain_id_;
+      pending.replicas.push_back(replica);
+    }
+  }
+  if (pending.replicas.empty()) {
+    *get_pending_result().add_volumes() = pending.version;
+  } else {
+    pending_states_.push_back(std::move(pending));
+  }
+}
+
+Task<> ManagerSession::drain_drive(TargetDrive& drive, uint64_t drain_id) {
+  // A failed drive has finished its IO too, and does not serve again.
+  drive.check_result(co_await drive.get_store().drain());
+  uint64_t& finished_id = drain_states_[drive.get_index()].finished_id;
+  finished_id = std::max(finished_id, drain_id);
+  confirm_drained_states();
+}
+
+void ManagerSession::confirm_drained_states() {
+  std::erase_if(pending_states_, [&](const PendingState& pending) {
+    // What a removed replica still writes becomes suspect before it serves again (E5).
+    const bool is_drained = std::ranges::all_of(pending.replicas, [&](const Replica* replica) {
+      return !replica->is_member() ||
+             drain_states_[replica->get_drive().get_index()].finished_id >= pending.drain_id;
+    });
+    if (is_drained) *get_pending_result().add_volumes() = pending.version;
+    return is_drained;
+  });
+}
+
+Task<> ManagerSession::delete_volume(VolumeId volume_id) {
+  if (const VolumeEntry* volume = shard_.volumes.find_volume(volume_id)) {
+    release_locks(volume->layout, volume->attachment_ids);
+  }
+  shard_.volumes.delete_volume(volume_id);
+  TaskScope deletions(shard_.environment);
+  for (const auto& drive : drives_) {
+    if (drive->is_open() && !drive->is_failed()) deletions.spawn(delete_volume_on_drive(*drive, volume_id));
+  }
+  co_await deletions.wait_for_all();
+  get_pending_result().add_deleted_volume_ids(to_integer(volume_id));
+}
+
+Task<> ManagerSession::delete_volume_on_drive(TargetDrive& drive, VolumeId volume_id) {
+  drive.check_result(co_await drive.delete_volume(volume_id));
+}
+
+TargetDrive* ManagerSession::find_drive(const std::string& drive_uuid) const {
+  for (const auto& drive : drives_) {
+    if (drive->is_open() && drive->get_store().get_identity().drive_uuid == drive_uuid) return drive.get();
+  }
+  return nullptr;
+}
+
+void ManagerSession::apply_record(const pb::GroupRecord& record, bool is_active) {
+  const GroupId group_id{record.group_id()};
+  TargetDrive* drive = nullptr;
+  for (const pb::Replica& member : record.replicas()) {
+    if (drive == nullptr && member.incarnation() == shard_.options.incarnation &&
+        member.target_name() == shard_.options.target_name) {
+      drive = find_drive(member.drive_uuid());
+    }
+  }
+  Replica* previous = shard_.find_replica(group_id);
+  if (previous != nullptr && is_active) previous->note_active_record(record);
+  if (previous != nullptr && Epoch{record.epoch()} < previous->get_installed_epoch()) return;
+  if (drive == nullptr) {
+    if (!is_active) return;
+    if (previous != nullptr) previous->retire();
+    forget_group_if_retired(group_id);
+    pb::GroupEpoch& confirmation = *get_pending_result().add_activations();
+    confirmation.set_group_id(record.group_id());
+    confirmation.set_epoch(record.epoch());
+    return;
+  }
+  Replica& replica = drive->find_or_add_replica(group_id);
+  if (previous != nullptr && previous != &replica) {
+    previous->retire();
+    replica.note_active_record(previous->get_active_record());
+  }
+  shard_.replicas[group_id] = &replica;
+  if (is_active) {
+    replica.activate(record);
+  } else {
+    replica.install(record);
+  }
+}
+
+void ManagerSession::forget_group_if_retired(GroupId group_id) {
+  const Replica* replica = shard_.find_replica(group_id);
+  if (replica == nullptr || replica->is_member()) return;
+  shard_.agent.copy_client->remove_group(group_id);
+  shard_.agent.repair_client->remove_group(group_id);
+}
+
+void ManagerSession::delete_replica(const pb::ReplicaDeletion& deletion) {
+  const GroupId group_id{deletion.group_id()};
+  const TargetDrive* drive = find_drive(deletion.drive_uuid());
+  Replica* replica = drive == nullptr ? nullptr : drive->find_replica(group_id);
+  if (replica == nullptr) {
+    *get_pending_result().add_replica_deletions() = deletion;
+    return;
+  }
+  replica->delete_data(deletion);
+  forget_group_if_retired(group_id);
+}
+
+void ManagerSession::report_silence(AttachmentId attachment_id) {
+  // The query is answered even if no attachment in it has been used.
+  pb::TargetUpdateResult& result = get_pending_result();
+  const AttachmentEntry* attachment = shard_.volumes.find_attachment(attachment_id);
+  if (attachment == nullptr || attachment->last_request_time == nullptr) return;
+  const Duration silence = shard_.environment.get_time() - *attachment->last_request_time;
+  pb::AttachmentAge& age = *result.add_attachment_silences();
+  age.set_attachment_id(to_integer(attachment_id));
+  age.set_age_ms(std::clamp<int64_t>(silence / 1ms, 0, UINT32_MAX));
+}
+
+void ManagerSession::report_volume_inventory() {
+  std::map<VolumeId, pb::VolumeState> newest_descriptors;
+  for (const auto& drive : drives_) {
+    for (const VolumeId volume_id : drive->get_described_volume_ids()) {
+      std::optional<pb::VolumeState> descriptor = drive->load_descriptor(volume_id);
+      if (const VolumeEntry* volume = shard_.volumes.find_volume(volume_id)) descriptor = volume->descriptor;
+      if (!descriptor) continue;
+      pb::VolumeState& newest = newest_descriptors[volume_id];
+      if (descriptor->state_version() >= newest.state_version()) newest = std::move(*descriptor);
+    }
+  }
+  pb::TargetUpdateResult& result = get_pending_result();
+  result.set_has_volume_inventory(true);
+  for (auto& [volume_id, descriptor] : newest_descriptors)
+    *result.add_volume_inventory() = std::move(descriptor);
+}
+
+}  // namespace twinblock

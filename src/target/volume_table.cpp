@@ -1,0 +1,103 @@
+#include "target/volume_table.h"
+
+#include <algorithm>
+
+namespace twinblock {
+
+bool is_same_descriptor(const pb::VolumeState& left, const pb::VolumeState& right) {
+  return left.volume().SerializeAsString() == right.volume().SerializeAsString() &&
+         left.reservation().SerializeAsString() == right.reservation().SerializeAsString();
+}
+
+VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
+  const VolumeId volume_id{state.volume().volume_id()};
+  const VolumeEntry* previous = find_volume(volume_id);
+  if (is_deleted(volume_id) ||
+      (previous != nullptr && previous->descriptor.state_version() >= state.state_version())) {
+    return {};
+  }
+  Change change{.is_descriptor_changed =
+                    previous == nullptr || !is_same_descriptor(previous->descriptor, state)};
+  if (previous == nullptr) volumes_.emplace(volume_id, VolumeEntry{VolumeLayout(state.volume())});
+  VolumeEntry& volume = volumes_.at(volume_id);
+  if (change.is_descriptor_changed) {
+    if (previous != nullptr) volume.layout = VolumeLayout(state.volume());
+    for (const GroupId group_id : volume.layout.get_group_ids())
+      group_volume_ids_[group_id].insert(volume_id);
+    *volume.descriptor.mutable_volume() = state.volume();
+    *volume.descriptor.mutable_reservation() = state.reservation();
+  }
+  volume.descriptor.set_state_version(state.state_version());
+  volume.descriptor.set_last_attachment_id(state.last_attachment_id());
+
+  std::vector<AttachmentId> attachment_ids;
+  for (const pb::AttachmentRecord& record : state.attachments()) {
+    const AttachmentId attachment_id = attachment_ids.emplace_back(AttachmentId{record.attachment_id()});
+    const auto [position, is_new] = attachments_.try_emplace(attachment_id);
+    AttachmentEntry& entry = position->second;
+    if (!is_new && ((entry.can_read && !record.can_read()) || (entry.can_write && !record.can_write()) ||
+                    entry.access_generation != record.access_generation())) {
+      change.restricted_ids.push_back(attachment_id);
+    }
+    entry = {.volume_id = volume_id,
+             .volume = &volume,
+             .principal = record.principal(),
+             .is_read_only = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY,
+             .can_read = record.can_read(),
+             .can_write = record.can_write(),
+             .access_generation = record.access_generation(),
+             .last_request_time = entry.last_request_time};
+  }
+  std::ranges::sort(attachment_ids);
+  for (const AttachmentId attachment_id : volume.attachment_ids) {
+    if (std::ranges::binary_search(attachment_ids, attachment_id)) continue;
+    attachments_.erase(attachment_id);
+    change.restricted_ids.push_back(attachment_id);
+  }
+  volume.attachment_ids = std::move(attachment_ids);
+  return change;
+}
+
+void VolumeTable::delete_volume(VolumeId volume_id) {
+  deleted_ids_.insert(to_integer(volume_id));
+  auto node = volumes_.extract(volume_id);
+  if (node.empty()) return;
+  for (const GroupId group_id : node.mapped().layout.get_group_ids()) {
+    std::set<VolumeId>& volume_ids = group_volume_ids_[group_id];
+    volume_ids.erase(volume_id);
+    if (volume_ids.empty()) group_volume_ids_.erase(group_id);
+  }
+  for (const AttachmentId attachment_id : node.mapped().attachment_ids) attachments_.erase(attachment_id);
+}
+
+const VolumeEntry* VolumeTable::find_volume(VolumeId volume_id) const {
+  const auto entry = volumes_.find(volume_id);
+  return entry == volumes_.end() ? nullptr : &entry->second;
+}
+
+const std::set<VolumeId>& VolumeTable::get_volume_ids(GroupId group_id) const {
+  static const std::set<VolumeId> kNoVolumeIds;
+  const auto entry = group_volume_ids_.find(group_id);
+  return entry == group_volume_ids_.end() ? kNoVolumeIds : entry->second;
+}
+
+const VolumeLayout* VolumeTable::find_layout(VolumeId volume_id) const {
+  const VolumeEntry* volume = find_volume(volume_id);
+  return volume == nullptr ? nullptr : &volume->layout;
+}
+
+uint64_t VolumeTable::get_size_bytes(VolumeId volume_id) const {
+  const VolumeEntry* volume = find_volume(volume_id);
+  return volume == nullptr ? 0 : volume->descriptor.volume().size_bytes();
+}
+
+std::vector<BlockRange> VolumeTable::list_segments(GroupId group_id) const {
+  std::vector<BlockRange> segments;
+  for (const VolumeId volume_id : get_volume_ids(group_id)) {
+    const std::vector<BlockRange> volume_segments = volumes_.at(volume_id).layout.list_segments(group_id);
+    segments.insert(segments.end(), volume_segments.begin(), volume_segments.end());
+  }
+  return segments;
+}
+
+}  // namespace twinblock

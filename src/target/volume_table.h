@@ -1,0 +1,69 @@
+// The volume states that this incarnation has received from the manager: the input of T1.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "recovery/replica_context.h"
+
+namespace twinblock {
+
+struct VolumeEntry {
+  VolumeLayout layout;
+  pb::VolumeState descriptor;  // The state without its attachments, as drives store it.
+  std::vector<AttachmentId> attachment_ids;
+};
+
+struct AttachmentEntry {
+  VolumeId volume_id{};
+  const VolumeEntry* volume = nullptr;
+  std::string principal;
+  bool is_read_only = false;
+  bool can_read = false;
+  bool can_write = false;
+  uint32_t access_generation = 0;
+  // F2: of the connection that used the attachment last.
+  std::shared_ptr<const TimePoint> last_request_time;
+};
+
+class VolumeTable final : public VolumeCatalog {
+ public:
+  struct Change {
+    bool is_descriptor_changed = false;
+    // Fenced, or left with less access. Their locks must be dropped and their admitted IO must finish.
+    std::vector<AttachmentId> restricted_ids;
+  };
+
+  // Ignores a state that is not newer than the one in force, and one of a deleted volume.
+  Change apply_state(const pb::VolumeState& state);
+  void delete_volume(VolumeId volume_id);
+
+  const VolumeEntry* find_volume(VolumeId volume_id) const;
+  AttachmentEntry* find_attachment(AttachmentId attachment_id) {
+    const auto entry = attachments_.find(attachment_id);
+    return entry == attachments_.end() ? nullptr : &entry->second;
+  }
+  bool is_deleted(VolumeId volume_id) const { return deleted_ids_.contains(to_integer(volume_id)); }
+  const std::map<VolumeId, VolumeEntry>& get_volumes() const { return volumes_; }
+  const std::set<VolumeId>& get_volume_ids(GroupId group_id) const;
+
+  const VolumeLayout* find_layout(VolumeId volume_id) const override;
+  uint64_t get_size_bytes(VolumeId volume_id) const override;
+  std::vector<BlockRange> list_segments(GroupId group_id) const override;
+
+ private:
+  std::map<VolumeId, VolumeEntry> volumes_;
+  boost::unordered_flat_map<AttachmentId, AttachmentEntry> attachments_;
+  std::map<GroupId, std::set<VolumeId>> group_volume_ids_;
+  boost::unordered_flat_set<uint64_t> deleted_ids_;
+};
+
+// Whether both describe the same volume record and reservation.
+bool is_same_descriptor(const pb::VolumeState& left, const pb::VolumeState& right);
+
+}  // namespace twinblock
