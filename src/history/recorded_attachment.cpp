@@ -29,12 +29,14 @@ uint8_t compute_sector_mask(SectorRange range, uint64_t block_index) {
 
 void trace_operation(const Operation& operation) {
   if (!spdlog::should_log(spdlog::level::debug)) return;
-  spdlog::debug("volume {} block {}: {}", operation.volume_id, operation.block_index, format_operation(operation));
+  spdlog::debug("volume {} block {}: {}", operation.volume_id, operation.block_index,
+                format_operation(operation));
 }
 
 }  // namespace
 
-Task<Result<std::unique_ptr<RecordedAttachment>>> RecordedAttachment::attach(ClientNode& node, std::string node_name,
+Task<Result<std::unique_ptr<RecordedAttachment>>> RecordedAttachment::attach(ClientNode& node,
+                                                                             std::string node_name,
                                                                              AttachOptions options,
                                                                              Recording& recording) {
   const int64_t invoke_ns = recording.recorder.get_time_ns();
@@ -101,7 +103,8 @@ Task<Status> RecordedAttachment::execute_request(OperationKind kind, SectorRange
   const uint64_t first_block = range.first_sector / kSectorCount;
   const uint64_t end_sector = range.first_sector + range.sector_count;
   boost::container::small_vector<Operation*, 4> operations;
-  for (request.block_index = first_block; request.block_index * kSectorCount < end_sector; ++request.block_index) {
+  for (request.block_index = first_block; request.block_index * kSectorCount < end_sector;
+       ++request.block_index) {
     request.sector_mask = compute_sector_mask(range, request.block_index);
     operations.push_back(&recorder.add_operation(request));
   }
@@ -113,8 +116,9 @@ Task<Status> RecordedAttachment::execute_request(OperationKind kind, SectorRange
 
   if (kind == OperationKind::kRead && status.is_ok()) {
     for (uint64_t sector = range.first_sector; sector < end_sector; ++sector) {
-      const uint64_t write_id = identify_sector(
-          {request.volume_id, sector}, ByteSpan(data).subspan((sector - range.first_sector) * kSectorSize, kSectorSize));
+      const uint64_t write_id =
+          identify_sector({request.volume_id, sector},
+                          ByteSpan(data).subspan((sector - range.first_sector) * kSectorSize, kSectorSize));
       operations[sector / kSectorCount - first_block]->value[sector % kSectorCount] = write_id;
       if (write_id == kCorruptValue) ++recording_.statistics.corrupt_sector_count;
     }
@@ -125,6 +129,7 @@ Task<Status> RecordedAttachment::execute_request(OperationKind kind, SectorRange
     std::atomic_signal_fence(std::memory_order_release);
     operation->outcome = convert_status(status);
     trace_operation(*operation);
+    if (recording_.completion_observer) recording_.completion_observer(*operation);
   }
   update_statistics(kind, status, Duration(response_ns - request.invoke_ns));
   co_return status;

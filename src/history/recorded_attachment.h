@@ -26,6 +26,7 @@ struct Recording {
   Recorder& recorder;
   uint64_t last_write_id = 0;  // Must start far from that of any other recording of the same volumes.
   RecordingStatistics statistics;
+  std::function<void(const Operation&)> completion_observer;  // Optional.
 };
 
 struct SectorRange {
@@ -37,13 +38,16 @@ struct SectorRange {
 class RecordedAttachment {
  public:
   static Task<Result<std::unique_ptr<RecordedAttachment>>> attach(ClientNode& node, std::string node_name,
-                                                                  AttachOptions options, Recording& recording);
+                                                                  AttachOptions options,
+                                                                  Recording& recording);
 
   RecordedAttachment(std::unique_ptr<Attachment> attachment, Recording& recording)
       : attachment_(std::move(attachment)), recording_(recording) {}
 
   Attachment& get_attachment() const { return *attachment_; }
-  uint64_t get_block_count() const { return attachment_->get_volume_state().volume().size_bytes() / kBlockSize; }
+  uint64_t get_block_count() const {
+    return attachment_->get_volume_state().volume().size_bytes() / kBlockSize;
+  }
 
   // For a compare-and-write, `value` is the expected content; for a read it receives that of the first block.
   Task<Status> execute_request(OperationKind kind, SectorRange range, BlockValue* value = nullptr);

@@ -25,9 +25,11 @@ class RequestGenerator {
       return attachment_.execute_request(OperationKind::kRead, draw_range(is_rare(8)));
     }
     if (is_drawn(mix.write)) return attachment_.execute_request(OperationKind::kWrite, draw_range(false));
-    if (is_drawn(mix.sector_write)) return attachment_.execute_request(OperationKind::kWrite, draw_range(true));
+    if (is_drawn(mix.sector_write))
+      return attachment_.execute_request(OperationKind::kWrite, draw_range(true));
     if (is_drawn(mix.discard)) return attachment_.execute_request(OperationKind::kDiscard, draw_range(false));
-    if (is_drawn(mix.sector_discard)) return attachment_.execute_request(OperationKind::kDiscard, draw_range(true));
+    if (is_drawn(mix.sector_discard))
+      return attachment_.execute_request(OperationKind::kDiscard, draw_range(true));
     return execute_compare_and_write();
   }
 
@@ -44,14 +46,16 @@ class RequestGenerator {
   SectorRange trim_range(SectorRange range) {
     const uint64_t head_count = random_.draw_below(kSectorCount);
     const uint64_t remaining_count = range.sector_count - head_count;
-    return {range.first_sector + head_count, remaining_count - random_.draw_below(std::min(remaining_count, kSectorCount))};
+    return {range.first_sector + head_count,
+            remaining_count - random_.draw_below(std::min(remaining_count, kSectorCount))};
   }
 
   SectorRange draw_range(bool is_partial) {
     const uint64_t block = draw_block();
     const uint64_t count = is_rare(8) ? 1 + random_.draw_below(options_.max_request_block_count) : 1;
     const uint64_t first_block = block - std::min(block, random_.draw_below(count));
-    const SectorRange range{first_block * kSectorCount, std::min(count, block_count_ - first_block) * kSectorCount};
+    const SectorRange range{first_block * kSectorCount,
+                            std::min(count, block_count_ - first_block) * kSectorCount};
     return is_partial ? trim_range(range) : range;
   }
 
@@ -73,17 +77,19 @@ Task<> run_queue_slot(RecordedAttachment& attachment, const WorkloadOptions& opt
   Environment& environment = stop.get_environment();
   RequestGenerator generator(attachment, options, environment.get_random());
   const double interval_ns =
-      options.requests_per_second > 0 ? 1e9 * options.queue_depth * options.burst_size / options.requests_per_second : 0;
-  TimePoint burst_time = environment.get_time();
-  for (uint64_t count = 0; !stop.is_requested() && !attachment.get_attachment().is_fenced(); ++count) {
-    if (interval_ns > 0 && count % options.burst_size == 0) {
-      burst_time += Duration(static_cast<int64_t>(2 * interval_ns * environment.get_random().draw_fraction()));
-      burst_time = std::max(burst_time, environment.get_time());
-      co_await stop.wait_until(burst_time);
+      options.requests_per_second > 0 ? 1e9 * options.queue_depth / options.requests_per_second : 0;
+  TimePoint request_time = environment.get_time();
+  while (!stop.is_requested() && !attachment.get_attachment().is_fenced()) {
+    if (interval_ns > 0) {
+      request_time +=
+          Duration(static_cast<int64_t>(2 * interval_ns * environment.get_random().draw_fraction()));
+      request_time = std::max(request_time, environment.get_time());
+      co_await stop.wait_until(request_time);
       if (stop.is_requested()) break;
     }
     const Status status = co_await generator.execute_random_request();
-    if (!status.is_ok() && status.get_code() != ErrorCode::kMiscompare && status.get_code() != ErrorCode::kTimeout) {
+    if (!status.is_ok() && status.get_code() != ErrorCode::kMiscompare &&
+        status.get_code() != ErrorCode::kTimeout) {
       co_await stop.wait_until(environment.get_time() + kErrorBackoff);
     }
   }
@@ -93,7 +99,8 @@ Task<> run_queue_slot(RecordedAttachment& attachment, const WorkloadOptions& opt
 
 Task<> run_workload(RecordedAttachment& attachment, const WorkloadOptions& options, StopSignal& stop) {
   TaskScope slots(stop.get_environment());
-  for (uint32_t index = 0; index < options.queue_depth; ++index) slots.spawn(run_queue_slot(attachment, options, stop));
+  for (uint32_t index = 0; index < options.queue_depth; ++index)
+    slots.spawn(run_queue_slot(attachment, options, stop));
   co_await slots.wait_for_all();
 }
 
@@ -102,8 +109,8 @@ Task<Status> read_working_set(RecordedAttachment& attachment, const WorkloadOpti
   Status first_error;
   for (uint64_t block = 0; block < block_count; block += kStripeUnitBlockCount) {
     const uint64_t count = std::min<uint64_t>(kStripeUnitBlockCount, block_count - block);
-    const Status status =
-        co_await attachment.execute_request(OperationKind::kRead, {block * kSectorCount, count * kSectorCount});
+    const Status status = co_await attachment.execute_request(OperationKind::kRead,
+                                                              {block * kSectorCount, count * kSectorCount});
     if (first_error.is_ok()) first_error = status;
     if (status.get_code() == ErrorCode::kTimeout) break;
   }

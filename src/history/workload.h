@@ -30,7 +30,6 @@ struct WorkloadOptions {
   uint64_t max_request_block_count = 4;  // One request in eight covers several blocks.
   uint32_t queue_depth = 2;
   double requests_per_second = 0;  // 0 is unlimited.
-  uint32_t burst_size = 1;         // With a rate: requests that each queue slot issues without a pause.
 };
 
 // Ends the workloads that wait on it.

@@ -46,8 +46,10 @@ class Fabric {
   void stall_connections(const Process& source, const Process& destination, Duration duration,
                          double probability = 1);
 
-  // Sees the bytes of every flush of every stream.
-  std::function<void(const Process& source, const Process& destination, ByteSpan bytes)> send_observer;
+  // Sees the bytes of every flush of every stream. The initiator is the side that connected.
+  std::function<void(const Process& source, const Process& destination, ByteSpan bytes,
+                     bool is_from_initiator)>
+      send_observer;
 
  private:
   friend class SimulatedListener;

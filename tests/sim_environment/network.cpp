@@ -91,7 +91,7 @@ class SimulatedStream final : public Stream {
     if (size_bytes == 0) return;
     Buffer bytes = std::exchange(queued_, Buffer(ByteSpan(queued_).subspan(size_bytes)));
     bytes.resize(size_bytes);
-    if (fabric.send_observer) fabric.send_observer(process_, output_->destination, bytes);
+    if (fabric.send_observer) fabric.send_observer(process_, output_->destination, bytes, is_open_);
     Random& random = simulation.get_random();
     if (size_bytes > 1 && random.draw_fraction() < fabric.options.fragment_probability) {
       const size_t split_offset = 1 + random.draw_below(size_bytes - 1);
@@ -137,7 +137,7 @@ class SimulatedStream final : public Stream {
   Buffer queued_;
   Buffer arrived_;
   Buffer unconsumed_;
-  bool is_open_ = false;
+  bool is_open_ = false;  // The reply to connect() has arrived. Never set in an accepted stream.
   bool is_closed_ = false;
   bool is_receiving_ = true;
   bool must_present_again_ = false;

@@ -1,0 +1,13 @@
+# The simulator needs the hooks of the simulation preset. Other builds only compile it, for the linter.
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+if(TWINBLOCK_SIMULATION)
+  add_executable(simulator ${sources})
+  add_test(NAME simulator.fixed_seeds COMMAND simulator --first-seed 1 --seeds-per-job 1000)
+  set_tests_properties(simulator.fixed_seeds PROPERTIES RUN_SERIAL ON TIMEOUT 1800)
+else()
+  add_library(simulator OBJECT EXCLUDE_FROM_ALL ${sources})
+  target_compile_definitions(simulator PRIVATE TWINBLOCK_SIMULATION)
+endif()
+target_link_libraries(simulator PRIVATE CLI11::CLI11 twinblock_sim_environment twinblock_history
+                      twinblock_manager twinblock_target twinblock_client twinblock_store)

@@ -1,0 +1,137 @@
+#include "sim/client_machine.h"
+
+namespace twinblock::sim {
+namespace {
+
+constexpr size_t kMaxBurstCount = 3;  // Per attachment. A stalled burst does not hold up the next one.
+
+Task<> stop_after(history::StopSignal& stop, Duration duration) {
+  co_await sleep_for(stop.get_environment(), duration);
+  stop.request_stop();
+}
+
+}  // namespace
+
+ClientMachine::ClientMachine(RunContext& context, size_t index, ReservationLog& reservations)
+    : Node(context, fmt::format("client-{}", index + 1), Role::kClient),
+      index_(index),
+      reservations_(reservations) {
+  for (const VolumeScenario& volume : context.scenario.volumes) sessions_.push_back({&volume});
+}
+
+void ClientMachine::start_program() {
+  client_ = create_client_node(process_, process_.get_networks(),
+                               {get_name(), list_manager_addresses(context_.scenario)});
+  for (Session& session : sessions_) tasks_.spawn(run_session(session));
+}
+
+void ClientMachine::destroy_program() {
+  tasks_.cancel_all();
+  for (Session& session : sessions_) {
+    if (session.attachment &&
+        session.attachment->get_attachment().get_mode() == pb::ATTACHMENT_MODE_EXCLUSIVE) {
+      session.resumable_id = session.attachment->get_attachment().get_id();
+    }
+    session.attachment.reset();
+    session.burst_count = 0;
+  }
+  activity_count_ = 0;
+  client_.reset();
+}
+
+void ClientMachine::hold_attachments() { is_holding_ = true; }
+
+std::vector<history::RecordedAttachment*> ClientMachine::list_attachments() const {
+  std::vector<history::RecordedAttachment*> attachments;
+  for (const Session& session : sessions_) {
+    if (session.attachment) attachments.push_back(session.attachment.get());
+  }
+  return attachments;
+}
+
+Duration ClientMachine::get_excluded_time(Duration start_time, Duration end_time) const {
+  Duration total{};
+  for (const auto& [start, end] : excluded_times_) {
+    total += std::max(Duration::zero(), std::min(end, end_time) - std::max(start, start_time));
+  }
+  return total;
+}
+
+AttachOptions ClientMachine::draw_attach_options(Session& session) {
+  Random& random = context_.random;
+  AttachOptions options{.volume_name = session.volume->name,
+                        .mode = pb::ATTACHMENT_MODE_SHARED,
+                        .io_timeout = context_.scenario.io_timeout,
+                        .resumed_attachment_id = std::exchange(session.resumable_id, {})};
+  const VolumeUse use = session.volume->use;
+  if (options.resumed_attachment_id != AttachmentId{} || use == VolumeUse::kExclusive ||
+      (use == VolumeUse::kMixed && draw_boolean(random, 0.4))) {
+    options.mode = pb::ATTACHMENT_MODE_EXCLUSIVE;
+  }
+  if (options.resumed_attachment_id != AttachmentId{}) return options;
+  if (index_ > 0 && draw_boolean(random, 0.12)) options.mode = pb::ATTACHMENT_MODE_READ_ONLY;
+  options.preempt = draw_boolean(random, 0.4);
+  return options;
+}
+
+Task<> ClientMachine::run_session(Session& session) {
+  co_await sleep_for(process_, draw_duration(context_.random, 1ms, 100ms));
+  while (!is_holding_) {
+    ++activity_count_;
+    auto attachment = co_await history::RecordedAttachment::attach(
+        *client_, get_name(), draw_attach_options(session), context_.recording);
+    --activity_count_;
+    if (attachment.is_ok()) {
+      session.attachment = std::move(*attachment);
+      co_await use_attachment(session);
+    } else {
+      spdlog::info("cannot attach {}: {}", session.volume->name, attachment.get_status());
+    }
+    co_await sleep_for(process_, draw_duration(context_.random, attachment.is_ok() ? 20ms : 500ms, 4s));
+  }
+}
+
+Task<> ClientMachine::use_attachment(Session& session) {
+  Random& random = context_.random;
+  const TimePoint end_time = process_.get_time() + random.add_jitter(context_.scenario.attachment_lifetime);
+  TaskScope activities(process_);
+  while (is_holding_ ||
+         (process_.get_time() < end_time && !session.attachment->get_attachment().is_fenced())) {
+    if (session.burst_count < kMaxBurstCount) activities.spawn(run_burst(session));
+    if (!is_holding_ && session.volume->use == VolumeUse::kReservations && draw_boolean(random, 0.3)) {
+      activities.spawn(run_reservation_command(session));
+    }
+    bool is_requested = false;
+    do {
+      is_requested = co_await burst_requests_.wait(is_holding_ ? kNoDeadline
+                                                               : process_.get_time() + random.add_jitter(1s));
+    } while (is_holding_ && !is_requested);
+  }
+  ++activity_count_;
+  co_await activities.wait_for_all();
+  const std::unique_ptr<history::RecordedAttachment> attachment = std::move(session.attachment);
+  const Status status = co_await attachment->detach();
+  if (!status.is_ok()) spdlog::info("cannot detach {}: {}", session.volume->name, status);
+  --activity_count_;
+}
+
+Task<> ClientMachine::run_burst(Session& session) {
+  ++session.burst_count;
+  ++activity_count_;
+  const Duration request_time = context_.scenario.get_request_time();
+  co_await sleep_for(process_, Duration(context_.random.draw_below(request_time.count())));
+  history::StopSignal stop(process_);
+  TaskScope timer(process_);
+  timer.spawn(stop_after(stop, draw_duration(context_.random, request_time / 2, 4 * request_time)));
+  co_await history::run_workload(*session.attachment, context_.scenario.workload, stop);
+  --activity_count_;
+  --session.burst_count;
+}
+
+Task<> ClientMachine::run_reservation_command(Session& session) {
+  ++activity_count_;
+  co_await reservations_.execute_random_command(session.attachment->get_attachment(), index_);
+  --activity_count_;
+}
+
+}  // namespace twinblock::sim

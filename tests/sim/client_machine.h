@@ -1,0 +1,54 @@
+#pragma once
+
+#include "sim/cluster.h"
+#include "sim/reservation_log.h"
+
+namespace twinblock::sim {
+
+// A production ClientNode that attaches and detaches at random, and runs the recorded workload in bursts.
+// Bursts keep a run cheap: the load is high only around faults and reconfigurations.
+class ClientMachine final : public Node {
+ public:
+  ClientMachine(RunContext& context, size_t index, ReservationLog& reservations);
+
+  // Runs the workload on each attachment for a few request times.
+  void start_burst() { burst_requests_.notify_all(); }
+  // Keeps the current attachments, makes no new ones, and issues requests only in start_burst().
+  void hold_attachments();
+  bool is_idle() const { return !is_running() || activity_count_ == 0; }
+  std::vector<history::RecordedAttachment*> list_attachments() const;
+
+  // G5 does not count time in which the process was paused or its clock was slow.
+  void add_excluded_time(Duration start_time, Duration end_time) {
+    excluded_times_.emplace_back(start_time, end_time);
+  }
+  Duration get_excluded_time(Duration start_time, Duration end_time) const;
+
+ private:
+  struct Session {
+    const VolumeScenario* volume = nullptr;
+    std::unique_ptr<history::RecordedAttachment> attachment;
+    AttachmentId resumable_id{};
+    size_t burst_count = 0;
+  };
+
+  void start_program() override;
+  void destroy_program() override;
+  AttachOptions draw_attach_options(Session& session);
+  Task<> run_session(Session& session);
+  Task<> use_attachment(Session& session);
+  Task<> run_burst(Session& session);
+  Task<> run_reservation_command(Session& session);
+
+  size_t index_;
+  ReservationLog& reservations_;
+  bool is_holding_ = false;
+  size_t activity_count_ = 0;  // Bursts, and calls to the manager.
+  std::vector<std::pair<Duration, Duration>> excluded_times_;
+  std::unique_ptr<ClientNode> client_;
+  std::vector<Session> sessions_;
+  WaitQueue burst_requests_{process_};
+  TaskScope tasks_{process_};
+};
+
+}  // namespace twinblock::sim

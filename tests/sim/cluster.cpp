@@ -1,0 +1,140 @@
+#include "sim/cluster.h"
+
+namespace twinblock::sim {
+namespace {
+
+constexpr uint64_t kDriveSizeBytes = 64 << 20;
+
+std::string get_manager_address(const std::string& name) { return name + ":7000"; }
+
+}  // namespace
+
+Node::Node(RunContext& context, const std::string& name, Role role)
+    : context_(context), process_(context.simulation.add_process(name, role)) {
+  process_.set_iteration_cost(context.scenario.iteration_cost);
+}
+
+void Node::start() {
+  if (std::exchange(is_running_, true)) return;
+  spdlog::info("starting {}", get_name());
+  process_.power_on();
+  start_program();
+}
+
+void Node::crash() {
+  if (std::exchange(is_running_, false)) destroy_program();
+}
+
+void Node::lose_power() {
+  process_.power_off();
+  crash();
+}
+
+void ManagerNode::start_program() {
+  store_ = metadata_.open(process_);
+  manager_ = std::move(
+      *start_manager(process_, process_.get_network(), *store_,
+                     {.manager_name = get_name(), .listen_address = get_manager_address(get_name())}));
+}
+
+void ManagerNode::destroy_program() {
+  manager_.reset();
+  store_.reset();
+}
+
+TargetNode::TargetNode(RunContext& context, const std::string& name) : Node(context, name, Role::kTarget) {
+  for (size_t index = 0; index < context.scenario.drives_per_target; ++index) {
+    disks.push_back(context.simulation.create_disk(fmt::format("{}/drive-{}", name, index + 1),
+                                                   kDriveSizeBytes, context.scenario.alignment_bytes));
+    disks.back()->faults.latency = context.scenario.disk_latency;
+  }
+}
+
+void TargetNode::lose_power() {
+  Node::lose_power();
+  for (const std::shared_ptr<Disk>& disk : disks) {
+    disk->lose_power(choose_value(
+        context_.random,
+        {Disk::PowerLoss::kRandomSectors, Disk::PowerLoss::kRandomPages, Disk::PowerLoss::kLoseAll}));
+  }
+}
+
+void TargetNode::start_program() {
+  const Scenario& scenario = context_.scenario;
+  TargetShardOptions options{.target_name = get_name(),
+                             .cluster_id = "simulated",
+                             .incarnation = context_.random(),
+                             .shard_count = static_cast<uint32_t>(scenario.shards_per_target),
+                             .manager_addresses = list_manager_addresses(scenario),
+                             .format_blank_drives = true};
+  if (scenario.damage_scope != DamageScope::kNone) options.scrub_period = 20s;
+  for (; options.shard_index < options.shard_count; ++options.shard_index) {
+    options.listen_address = fmt::format("{}:{}", get_name(), 7100 + options.shard_index);
+    std::vector<std::unique_ptr<Drive>> drives;
+    for (size_t index = options.shard_index; index < disks.size(); index += options.shard_count) {
+      drives.push_back(disks[index]->open(process_));
+    }
+    shards_.push_back(
+        std::move(*start_target_shard(process_, process_.get_networks(), std::move(drives), options)));
+  }
+}
+
+std::vector<std::string> list_manager_addresses(const Scenario& scenario) {
+  std::vector<std::string> addresses;
+  addresses.reserve(scenario.manager_count);
+  for (size_t index = 0; index < scenario.manager_count; ++index) {
+    addresses.push_back(get_manager_address(fmt::format("manager-{}", index + 1)));
+  }
+  return addresses;
+}
+
+Cluster::Cluster(RunContext& context)
+    : metadata(context.simulation),
+      context_(context),
+      administrator_(context.simulation.add_process("admin", Role::kAdministrator)),
+      connection_(administrator_, administrator_.get_network(), list_manager_addresses(context.scenario),
+                  nullptr) {
+  const Scenario& scenario = context.scenario;
+  context.simulation.get_fabric().options.delay = scenario.fabric.delay;
+  metadata.latency = scenario.metadata_latency;
+  metadata.max_transaction_size = scenario.max_transaction_size;
+  metadata.transaction_observer = [&context] { context.fire_trigger(Trigger::kCommit); };
+  for (size_t index = 0; index < scenario.manager_count; ++index) {
+    managers.emplace_back(context, fmt::format("manager-{}", index + 1), metadata).start();
+  }
+  for (size_t index = 0; index < scenario.target_count; ++index) {
+    targets.emplace_back(context, fmt::format("target-{}", index + 1)).start();
+  }
+}
+
+Task<Result<pb::AdminReply>> Cluster::call_admin(pb::AdminRequest request, Duration timeout) {
+  return connection_.call_admin(std::move(request), administrator_.get_time() + timeout);
+}
+
+Result<pb::AdminReply> Cluster::run_admin(const pb::AdminRequest& request, Duration timeout) {
+  return context_.simulation.run_task(call_admin(request, timeout));
+}
+
+Result<pb::AdminReply> Cluster::show_volume(const std::string& name) {
+  pb::AdminRequest request;
+  request.mutable_show_volume()->set_name(name);
+  return run_admin(request);
+}
+
+Status Cluster::wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition,
+                                Duration timeout) {
+  pb::AdminRequest request;
+  request.mutable_get_status();
+  const Duration end_time = context_.get_elapsed_time() + timeout;
+  for (Duration interval = 50ms;; interval = std::min<Duration>(2 * interval, 2s)) {
+    const Result<pb::AdminReply> reply = run_admin(request);
+    if (reply.is_ok() && condition(reply->status())) return {};
+    if (context_.get_elapsed_time() >= end_time) {
+      return reply.is_ok() ? Status(ErrorCode::kTimeout, reply->status().ShortDebugString())
+                           : reply.get_status();
+    }
+    context_.simulation.run_for(interval);
+  }
+}
+
+}  // namespace twinblock::sim

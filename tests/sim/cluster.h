@@ -1,0 +1,95 @@
+// The production managers and targets on simulated machines.
+#pragma once
+
+#include "manager/manager.h"
+#include "protocol/manager_connection.h"
+#include "sim/run_context.h"
+#include "sim_environment/metadata_service.h"
+#include "target/target_shard.h"
+
+namespace twinblock::sim {
+
+// A machine that runs one program.
+class Node {
+ public:
+  Node(RunContext& context, const std::string& name, Role role);
+  virtual ~Node() = default;
+
+  Process& get_process() const { return process_; }
+  const std::string& get_name() const { return process_.get_name(); }
+  bool is_running() const { return is_running_; }
+
+  // Both do nothing if the program is already in that state.
+  void start();
+  void crash();
+  // Also drops what the disks have not made durable, and closes no connection.
+  virtual void lose_power();
+
+ protected:
+  virtual void start_program() = 0;
+  virtual void destroy_program() = 0;
+
+  RunContext& context_;
+  Process& process_;
+
+ private:
+  bool is_running_ = false;
+};
+
+class ManagerNode final : public Node {
+ public:
+  ManagerNode(RunContext& context, const std::string& name, MetadataService& metadata)
+      : Node(context, name, Role::kManager), metadata_(metadata) {}
+
+  bool is_leader() const { return manager_ && manager_->is_leader(); }
+
+ private:
+  void start_program() override;
+  void destroy_program() override;
+
+  MetadataService& metadata_;
+  std::unique_ptr<MetadataStore> store_;
+  std::unique_ptr<Manager> manager_;
+};
+
+class TargetNode final : public Node {
+ public:
+  TargetNode(RunContext& context, const std::string& name);
+
+  void lose_power() override;
+
+  std::vector<std::shared_ptr<Disk>> disks;
+
+ private:
+  void start_program() override;
+  void destroy_program() override { shards_.clear(); }
+
+  std::vector<std::unique_ptr<TargetShard>> shards_;
+};
+
+std::vector<std::string> list_manager_addresses(const Scenario& scenario);
+
+class Cluster {
+ public:
+  explicit Cluster(RunContext& context);
+
+  MetadataService metadata;
+  std::deque<ManagerNode> managers;
+  std::deque<TargetNode> targets;
+  std::map<std::string, pb::VolumeRecord> volumes;  // As created, by name.
+
+  // The administrator suffers no faults.
+  Process& get_administrator() const { return administrator_; }
+  Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout = 30s);
+  Result<pb::AdminReply> run_admin(const pb::AdminRequest& request, Duration timeout = 30s);
+  Result<pb::AdminReply> show_volume(const std::string& name);
+  // Polls the status until `condition` holds. Returns the last status as an error after `timeout`.
+  Status wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition, Duration timeout);
+
+ private:
+  RunContext& context_;
+  Process& administrator_;
+  ManagerConnection connection_;
+};
+
+}  // namespace twinblock::sim

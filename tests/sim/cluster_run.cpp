@@ -1,0 +1,322 @@
+#include "sim/cluster_run.h"
+
+#include "history/checker.h"
+#include "sim/fault_injector.h"
+#include "sim/replica_comparison.h"
+#include "sim/wire_monitor.h"
+
+namespace twinblock::sim {
+namespace {
+
+// Covers the longest backoff of a flapping target, and the wait at a cold start.
+constexpr Duration kHealingTimeout = 240s;
+constexpr Duration kSalvageDelay = 80s;
+// R3 takes about a second; bit rot has to wait for the scrub.
+constexpr Duration kConvergenceTimeout = 15s;
+constexpr Duration kScrubTimeout = 90s;
+// The client notices a timeout, and the end of its own pause, at the next tick of a timer.
+constexpr Duration kTimeoutTolerance = 100ms;
+
+bool is_healthy(const pb::ClusterStatus& status) { return status.health() == "ok"; }
+
+class ClusterRun {
+ public:
+  ClusterRun(uint64_t seed, const RunOptions& options) : context_(seed, options) {
+    for (size_t index = 0; index < scenario_.client_count; ++index)
+      clients_.emplace_back(context_, index, reservations_);
+  }
+
+  RunResult execute_run() {
+    constexpr std::array kPhases = {&ClusterRun::create_volumes,   &ClusterRun::inject_faults,
+                                    &ClusterRun::wait_for_healing, &ClusterRun::check_convergence,
+                                    &ClusterRun::check_service,    &ClusterRun::read_volumes};
+    for (const auto phase : kPhases) {
+      if (!context_.violation && !is_data_unavailable_) (this->*phase)();
+    }
+    // A safety violation is the more useful report.
+    std::optional<Violation> earlier_violation = std::exchange(context_.violation, std::nullopt);
+    check_history();
+    check_latencies();
+    monitor_.check_durability();
+    context_.count_event("total.operations", context_.get_operations().size());
+    context_.count_event("total.virtual_seconds", context_.get_elapsed_time() / 1s);
+    for (const auto& [code, count] : context_.recording.statistics.error_counts) {
+      context_.count_event(fmt::format("error.{}", get_error_name(code)), count);
+    }
+    return {context_.violation ? context_.violation : earlier_violation, context_.counters,
+            simulation_.get_execution_hash()};
+  }
+
+ private:
+  bool may_lose_data() const { return scenario_.damage_scope == DamageScope::kAnyTarget; }
+
+  bool expect_ok(const char* check, std::string_view subject, const Status& status) {
+    if (!status.is_ok()) context_.report_violation(check, fmt::format("{}: {}", subject, status));
+    return status.is_ok();
+  }
+
+  void create_volumes() {
+    const auto are_drives_up = [this](const pb::ClusterStatus& status) {
+      size_t count = 0;
+      for (const pb::TargetStatus& target : status.targets())
+        count += std::ranges::count(target.drives(), "up", &pb::DriveStatus::state);
+      return count == scenario_.target_count * scenario_.drives_per_target;
+    };
+    if (!expect_ok("startup", "the drives are not up", cluster_.wait_for_status(are_drives_up, 30s))) return;
+    for (const VolumeScenario& volume : scenario_.volumes) {
+      pb::AdminRequest request;
+      request.mutable_create_volume()->set_name(volume.name);
+      request.mutable_create_volume()->set_size_bytes(volume.size_bytes);
+      request.mutable_create_volume()->set_copy_count(volume.copy_count);
+      const Result<pb::AdminReply> reply = cluster_.run_admin(request);
+      if (!expect_ok("startup", "cannot create a volume", reply.get_status())) return;
+      cluster_.volumes[volume.name] = reply->volume().volume();
+    }
+  }
+
+  void inject_faults() {
+    for (ClientMachine& client : clients_) client.start();
+    injector_.run_faults();
+    injector_.restore_targets();
+    // Some runs end with blocks that no client reads or repairs again.
+    for (ClientMachine& client : clients_) {
+      client.hold_attachments();
+      if (draw_boolean(context_.random, 0.15)) {
+        spdlog::info("{} stops for good", client.get_name());
+        client.crash();
+      }
+    }
+  }
+
+  // Does what an operator would about a drive that bit rot has made unusable.
+  void replace_failed_drives(const pb::ClusterStatus& status) {
+    for (const pb::TargetStatus& target_status : status.targets()) {
+      TargetNode& target = *std::ranges::find(cluster_.targets, target_status.id(), &Node::get_name);
+      for (const pb::DriveStatus& drive : target_status.drives()) {
+        const auto disk = std::ranges::find(target.disks, drive.path(), &Disk::get_path);
+        if (drive.state() != "failed" || disk == target.disks.end() ||
+            !replaced_paths_.insert(drive.path()).second)
+          continue;
+        spdlog::info("replacing the failed drive {}", drive.path());
+        target.crash();
+        (*disk)->erase_content();
+        target.start();
+      }
+    }
+  }
+
+  Status wait_for_health(Duration timeout) {
+    const Duration replacement_time = context_.get_elapsed_time() + 5s;
+    return cluster_.wait_for_status(
+        [&](const pb::ClusterStatus& status) {
+          if (is_healthy(status)) return true;
+          if (scenario_.damage_scope != DamageScope::kNone &&
+              context_.get_elapsed_time() > replacement_time) {
+            replace_failed_drives(status);
+          }
+          return false;
+        },
+        timeout);
+  }
+
+  void wait_for_healing() {
+    if (may_lose_data() && !wait_for_health(kSalvageDelay).is_ok()) {
+      for (const VolumeScenario& volume : scenario_.volumes) {
+        pb::AdminRequest request;
+        request.mutable_salvage_volume()->set_name(volume.name);
+        const Status status = cluster_.run_admin(request).get_status();
+        spdlog::info("ADMIN salvage {}: {}", volume.name, status);
+        if (status.is_ok()) context_.count_event("check.salvage");
+      }
+      is_data_unavailable_ = !wait_for_health(30s).is_ok();
+      if (is_data_unavailable_) context_.count_event("total.runs_with_lost_group");
+      return;
+    }
+    expect_ok("healing", "the cluster is not healthy", wait_for_health(kHealingTimeout));
+  }
+
+  bool wait_for_idle_clients() {
+    if (simulation_.run_until([this] { return std::ranges::all_of(clients_, &ClientMachine::is_idle); },
+                              120s))
+      return true;
+    context_.report_violation("healing", "a request, attach or detach of a client does not return");
+    return false;
+  }
+
+  Status compare_all_replicas() {
+    for (const VolumeScenario& volume : scenario_.volumes) {
+      Result<pb::AdminReply> reply = cluster_.show_volume(volume.name);
+      if (!reply.is_ok()) return reply.get_status();
+      ReplicaComparison comparison(cluster_.get_administrator(), std::move(*reply));
+      TWINBLOCK_RETURN_IF_ERROR(simulation_.run_task(comparison.compare_replicas(may_lose_data())));
+      expect_ok("G3", volume.name, simulation_.run_task(comparison.check_old_epoch_is_rejected()));
+    }
+    return {};
+  }
+
+  // G4, before any read of the final checks can repair a block.
+  void check_convergence() {
+    if (!wait_for_idle_clients()) return;
+    const bool has_damage = scenario_.damage_scope != DamageScope::kNone;
+    Duration end_time = context_.get_elapsed_time() + (has_damage ? kScrubTimeout : kConvergenceTimeout);
+    for (Status status = compare_all_replicas(); !status.is_ok(); status = compare_all_replicas()) {
+      spdlog::info("the replicas have not converged: {}", status);
+      if (context_.get_elapsed_time() > end_time) {
+        expect_ok("G4", "the replicas differ", status);
+        return;
+      }
+      simulation_.run_for(has_damage ? 5s : 1500ms);
+      // The manager may have noticed the last fault only now.
+      const Duration start_time = context_.get_elapsed_time();
+      wait_for_healing();
+      if (context_.violation || is_data_unavailable_) return;
+      if (++extension_count_ < 4) end_time += context_.get_elapsed_time() - start_time;
+    }
+    context_.count_event("check.G4");
+  }
+
+  // Returns the number of requests that failed in one burst of every client, for a reason that time should
+  // cure.
+  uint64_t count_burst_errors() {
+    const auto count_errors = [this] {
+      uint64_t total = 0;
+      for (const auto& [code, count] : context_.recording.statistics.error_counts) {
+        const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kReservationConflict ||
+                                 (code == ErrorCode::kDataLoss && may_lose_data()) ||
+                                 (code == ErrorCode::kTimeout && scenario_.io_timeout < 10s);
+        if (!is_expected) total += count;
+      }
+      return total;
+    };
+    const uint64_t previous_count = count_errors();
+    for (ClientMachine& client : clients_) client.start_burst();
+    simulation_.run_for(1ms);
+    wait_for_idle_clients();
+    return count_errors() - previous_count;
+  }
+
+  size_t count_live_attachments() const {
+    size_t count = 0;
+    for (const ClientMachine& client : clients_) {
+      for (const auto* attachment : client.list_attachments())
+        count += attachment->get_attachment().is_fenced() ? 0 : 1;
+    }
+    return count;
+  }
+
+  void expect_no_burst_errors(const char* check, std::string_view situation) {
+    if (count_burst_errors() == 0) return;
+    context_.report_violation(
+        check, fmt::format("IO fails {}: {}", situation, context_.recording.statistics.last_error));
+  }
+
+  // The attachments that survived the faults must work again.
+  void check_service() {
+    if (may_lose_data()) return;
+    if (count_burst_errors() > 0) {
+      wait_for_healing();
+      expect_no_burst_errors("healing", "in a healthy cluster");
+    }
+    if (scenario_.has_manager_outage && scenario_.damage_scope == DamageScope::kNone) check_manager_outage();
+  }
+
+  // G7. The first wait lets fences and moves end that the faults have caused.
+  void check_manager_outage() {
+    simulation_.run_for(30s);
+    wait_for_healing();
+    count_burst_errors();
+    const size_t attachment_count = count_live_attachments();
+    spdlog::info("all managers stop");
+    for (ManagerNode& manager : cluster_.managers) manager.crash();
+    for (int round = 0; round < 3; ++round) {
+      simulation_.run_for(5s);
+      expect_no_burst_errors("G7", "while the managers are down");
+    }
+    for (ManagerNode& manager : cluster_.managers) manager.start();
+    simulation_.run_for(20s);
+    expect_no_burst_errors("G7", "after the managers have returned");
+    if (count_live_attachments() < attachment_count)
+      context_.report_violation("G7", "a manager outage fenced an attachment");
+    context_.count_event("check.G7");
+  }
+
+  Task<Status> read_volume(ClientNode& node, const VolumeScenario& volume) {
+    const bool has_reservations = volume.use == VolumeUse::kReservations;
+    auto attachment = co_await history::RecordedAttachment::attach(
+        node, "reader",
+        {.volume_name = volume.name,
+         .mode = has_reservations || draw_boolean(context_.random) ? pb::ATTACHMENT_MODE_EXCLUSIVE
+                                                                   : pb::ATTACHMENT_MODE_READ_ONLY,
+         .preempt = true},
+        context_.recording);
+    if (!attachment.is_ok()) co_return attachment.get_status();
+    if (has_reservations)
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await clear_reservation((*attachment)->get_attachment()));
+    co_return co_await history::read_working_set(**attachment, scenario_.workload);
+  }
+
+  void read_volumes() {
+    Process& process = simulation_.add_process("reader", Role::kClient);
+    const auto node =
+        create_client_node(process, process.get_networks(), {"reader", list_manager_addresses(scenario_)});
+    for (const VolumeScenario& volume : scenario_.volumes) {
+      const Status status = simulation_.run_task(read_volume(*node, volume));
+      if (!may_lose_data()) expect_ok("healing", "cannot read " + volume.name, status);
+    }
+  }
+
+  void check_history() {
+    history::History history = context_.copy_history();
+    const history::CheckReport report = history::check_history(history);
+    if (report.verdict != history::Verdict::kOk) {
+      history.attaches.clear();
+      history.fences.clear();
+      const bool is_linearizable = history::check_history(history).verdict == history::Verdict::kOk;
+      context_.report_violation(is_linearizable ? "G3" : "G2", format_finding(report.findings.front()));
+      return;
+    }
+    const size_t fence_count = history.fences.size();
+    reservations_.add_fences(history);
+    if (history.fences.size() == fence_count) return;
+    for (const history::Finding& finding : history::check_history(history).findings) {
+      context_.report_violation("reservation", format_finding(finding));
+    }
+  }
+
+  void check_latencies() {
+    std::map<uint64_t, const ClientMachine*> owners;
+    for (const history::AttachEvent& attach : context_.get_attaches()) {
+      const auto client = std::ranges::find(clients_, attach.node, &Node::get_name);
+      if (client != clients_.end()) owners[attach.attachment_id] = &*client;
+    }
+    for (const history::Operation& operation : context_.get_operations()) {
+      if (operation.outcome == history::Outcome::kPending || !owners.contains(operation.attachment_id))
+        continue;
+      const Duration start_time(operation.invoke_ns);
+      const Duration end_time(operation.response_ns);
+      const Duration latency =
+          end_time - start_time - owners[operation.attachment_id]->get_excluded_time(start_time, end_time);
+      if (latency > 10s + kTimeoutTolerance) context_.report_violation("G5", format_operation(operation));
+    }
+  }
+
+  RunContext context_;
+  Simulation& simulation_ = context_.simulation;
+  const Scenario& scenario_ = context_.scenario;
+  Cluster cluster_{context_};
+  WireMonitor monitor_{context_, cluster_};
+  ReservationLog reservations_{context_};
+  std::deque<ClientMachine> clients_;
+  FaultInjector injector_{context_, cluster_, clients_};
+  std::set<std::string> replaced_paths_;
+  int extension_count_ = 0;
+  bool is_data_unavailable_ = false;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, const RunOptions& options) {
+  return ClusterRun(seed, options).execute_run();
+}
+
+}  // namespace twinblock::sim

@@ -1,0 +1,167 @@
+// When faults happen, and to whom. The faults themselves are in faults.cpp.
+#include "sim/fault_injector.h"
+
+namespace twinblock::sim {
+
+FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients)
+    : context_(context),
+      random_(context.random),
+      fabric_(context.simulation.get_fabric()),
+      cluster_(cluster),
+      clients_(clients),
+      admin_tasks_(cluster.get_administrator()) {
+  // A small subset repeats the same kinds, which reaches deeper states than a uniform mix does.
+  const double selection_probability = choose_value(random_, {0.15, 0.3, 1.0});
+  const auto& allowed = context.options.allowed_faults;
+  for (int attempt = 0; attempt < 10 && selected_kinds_.empty(); ++attempt) {
+    for (const FaultKind& kind : get_fault_kinds()) {
+      const bool is_allowed = (allowed.empty() || allowed.contains(kind.name)) &&
+                              (!kind.is_destructive || context.scenario.damage_scope != DamageScope::kNone);
+      if (is_allowed && draw_boolean(random_, kind.is_destructive ? 0.6 : selection_probability)) {
+        selected_kinds_.insert(selected_kinds_.end(), kind.weight, &kind);
+      }
+    }
+  }
+}
+
+std::vector<std::string> FaultInjector::list_fault_names() {
+  std::vector<std::string> names;
+  for (const FaultKind& kind : get_fault_kinds()) names.emplace_back(kind.name);
+  return names;
+}
+
+void FaultInjector::start_bursts() {
+  next_burst_time_ = context_.get_elapsed_time() + 4 * context_.scenario.get_request_time();
+  for (ClientMachine& client : clients_) {
+    if (draw_boolean(random_, 0.8)) client.start_burst();
+  }
+}
+
+// Also puts load on the cluster when an epoch is activated, which is when copies start.
+void FaultInjector::run_for(Duration duration) {
+  const Duration end_time = context_.get_elapsed_time() + duration;
+  const uint64_t& activation_count = context_.trigger_counts[static_cast<size_t>(Trigger::kActivation)];
+  while (context_.simulation.run_until([&] { return activation_count != observed_activation_count_; },
+                                       end_time - context_.get_elapsed_time())) {
+    observed_activation_count_ = activation_count;
+    if (context_.get_elapsed_time() >= next_burst_time_ && draw_boolean(random_)) start_bursts();
+  }
+}
+
+void FaultInjector::wait_for_trigger() {
+  const Scenario& scenario = context_.scenario;
+  const auto trigger = static_cast<Trigger>(random_.draw_below(kTriggerCount));
+  const bool is_data_trigger = trigger == Trigger::kWrite || trigger == Trigger::kLock;
+  if (is_data_trigger) {
+    run_for(draw_duration(random_, 10ms, scenario.max_fault_interval));
+    start_bursts();
+  }
+  const uint64_t& count = context_.trigger_counts.at(static_cast<size_t>(trigger));
+  const uint64_t expected_count = count + 1 + random_.draw_below(3);
+  const Duration timeout =
+      is_data_trigger ? 3 * scenario.get_request_time() : random_.add_jitter(scenario.max_fault_interval);
+  if (!context_.simulation.run_until([&] { return count >= expected_count; }, timeout) && !is_data_trigger) {
+    start_bursts();
+    run_for(scenario.get_request_time());
+  }
+  if (draw_boolean(random_, 0.7))
+    run_for(draw_duration(random_, scenario.fabric.delay / 2, scenario.get_request_time()));
+}
+
+void FaultInjector::run_faults() {
+  const Scenario& scenario = context_.scenario;
+  context_.are_faults_active = true;
+  fabric_.options = scenario.fabric;
+  run_for(200ms);
+  for (size_t index = 0; index < scenario.fault_count && !context_.violation; ++index) {
+    if (index == 0 || !draw_boolean(random_, 0.2)) wait_for_trigger();
+    if (scenario.damage_scope == DamageScope::kOneTarget)
+      snapshots_.push_back(cluster_.targets[0].disks[0]->clone());
+    if (selected_kinds_.empty()) continue;
+    const FaultKind& kind = *choose_element(random_, selected_kinds_);
+    context_.count_event(fmt::format("fault.{}", kind.name));
+    (this->*kind.inject)();
+  }
+  while (active_fault_count_ > 0 || !admin_tasks_.is_empty()) run_for(100ms);
+  fabric_.options.long_delay_probability = 0;
+  context_.are_faults_active = false;
+  spdlog::info("all faults have ended");
+}
+
+void FaultInjector::restore_targets() {
+  for (TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks)
+      disk->faults = {.latency = context_.scenario.disk_latency};
+  }
+  for (const std::string& name : std::exchange(drained_targets_, {})) {
+    pb::AdminRequest request;
+    request.mutable_change_target()->set_target_name(name);
+    request.mutable_change_target()->set_action(pb::TARGET_ACTION_RESUME);
+    context_.simulation.run_task(call_admin(request));
+  }
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  const Duration maximum = context_.scenario.max_fault_duration;
+  return draw_duration(random_, draw_boolean(random_, 0.3) ? 1ms : maximum / 8, maximum);
+}
+
+void FaultInjector::schedule_end(Duration duration, std::function<void()> action) {
+  ++active_fault_count_;
+  context_.simulation.schedule_event(duration, [this, action = std::move(action)] {
+    action();
+    --active_fault_count_;
+    if (draw_boolean(random_)) start_bursts();
+  });
+}
+
+TargetNode& FaultInjector::choose_target() {
+  return context_.scenario.damage_scope == DamageScope::kOneTarget
+             ? cluster_.targets[0]
+             : choose_element(random_, cluster_.targets);
+}
+
+std::vector<TargetNode*> FaultInjector::choose_targets() {
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget) return {&choose_target()};
+  std::vector<TargetNode*> targets;
+  for (TargetNode& target : cluster_.targets) targets.push_back(&target);
+  return targets;
+}
+
+ManagerNode& FaultInjector::choose_manager() {
+  const auto leader = std::ranges::find_if(cluster_.managers, &ManagerNode::is_leader);
+  return leader != cluster_.managers.end() && draw_boolean(random_, 0.8)
+             ? *leader
+             : choose_element(random_, cluster_.managers);
+}
+
+ClientMachine& FaultInjector::choose_client() { return choose_element(random_, clients_); }
+
+Node& FaultInjector::choose_node() {
+  const uint64_t draw = random_.draw_below(5);
+  if (draw < 2) return choose_target();
+  if (draw < 4 || context_.scenario.damage_scope == DamageScope::kOneTarget) return choose_client();
+  return choose_manager();
+}
+
+Disk& FaultInjector::choose_disk(TargetNode& target) { return *choose_element(random_, target.disks); }
+
+std::pair<Process*, Process*> FaultInjector::choose_link() {
+  Process* first = &choose_target().get_process();
+  Process* second = &choose_client().get_process();
+  const uint64_t draw = random_.draw_below(8);
+  if (draw == 0) first = &choose_manager().get_process();
+  if (draw == 1 || draw == 2) second = &choose_manager().get_process();
+  if (draw == 3) second = &choose_element(random_, cluster_.targets).get_process();
+  return draw_boolean(random_) ? std::pair(first, second) : std::pair(second, first);
+}
+
+std::vector<Process*> FaultInjector::list_processes() {
+  std::vector<Process*> processes = {&cluster_.metadata.get_process()};
+  for (const Node& node : cluster_.managers) processes.push_back(&node.get_process());
+  for (const Node& node : cluster_.targets) processes.push_back(&node.get_process());
+  for (const Node& node : clients_) processes.push_back(&node.get_process());
+  return processes;
+}
+
+}  // namespace twinblock::sim

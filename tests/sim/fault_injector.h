@@ -1,0 +1,96 @@
+#pragma once
+
+#include "sim/client_machine.h"
+
+namespace twinblock::sim {
+
+// Injects the faults and administrative changes of one run. Each seed uses its own subset of the kinds.
+class FaultInjector {
+ public:
+  FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients);
+
+  // Runs the simulation until all faults have been injected and have ended, and every server runs again.
+  void run_faults();
+  void start_bursts();
+  // Clears the remaining drive faults, and ends drains and planned stops.
+  void restore_targets();
+
+  static std::vector<std::string> list_fault_names();
+
+ private:
+  struct FaultKind {
+    const char* name;
+    void (FaultInjector::*inject)();
+    uint32_t weight;
+    bool is_destructive = false;
+  };
+  static std::span<const FaultKind> get_fault_kinds();
+
+  void run_for(Duration duration);
+  void wait_for_trigger();
+  Duration draw_fault_duration();
+  // Runs `action` after `duration`, which ends the current fault.
+  void schedule_end(Duration duration, std::function<void()> action);
+
+  TargetNode& choose_target();
+  ManagerNode& choose_manager();
+  ClientMachine& choose_client();
+  Node& choose_node();
+  Disk& choose_disk(TargetNode& target);
+  std::pair<Process*, Process*> choose_link();
+  std::vector<Process*> list_processes();
+  std::vector<TargetNode*> choose_targets();
+
+  void stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks = {});
+  void block_links(const std::vector<Process*>& sources, const std::vector<Process*>& destinations,
+                   bool is_one_way);
+  void exclude_time(Node& node, Duration duration);
+  void pause_node(Node& node);
+  Task<> call_admin(pb::AdminRequest request);
+  Task<> fence_node(const VolumeScenario& volume, std::string node_name);
+  Task<> restart_target_as_planned(TargetNode& target);
+  Task<> create_and_delete_volume();
+
+  void crash_target() { stop_node(choose_target(), false); }
+  void crash_client() { stop_node(choose_client(), draw_boolean(random_)); }
+  void crash_manager() { stop_node(choose_manager(), draw_boolean(random_)); }
+  void cut_target_power() { stop_node(choose_target(), true); }
+  void cut_all_power();
+  void pause_target() { pause_node(choose_target()); }
+  void pause_client() { pause_node(choose_client()); }
+  void pause_manager() { pause_node(choose_manager()); }
+  void partition_link();
+  void isolate_node();
+  void create_island();
+  void reset_connections();
+  void stall_connections();
+  void disturb_clock();
+  void disturb_metadata();
+  void hang_drive();
+  void slow_drive();
+  void fill_drive();
+  void fail_drive_io();
+  void flip_bits();
+  void roll_back_drive();
+  void erase_drive();
+  void swap_drives();
+  void fence_client();
+  void drain_target();
+  void stop_target_as_planned() { admin_tasks_.spawn(restart_target_as_planned(choose_target())); }
+  void change_volumes();
+
+  RunContext& context_;
+  Random& random_;
+  Fabric& fabric_;
+  Cluster& cluster_;
+  std::deque<ClientMachine>& clients_;
+  std::vector<const FaultKind*> selected_kinds_;  // Each is repeated by its weight.
+  size_t active_fault_count_ = 0;
+  uint64_t observed_activation_count_ = 0;
+  Duration next_burst_time_{};
+  std::vector<std::shared_ptr<Disk>> snapshots_;  // Of the first drive of the first target.
+  std::set<std::string> drained_targets_;
+  TaskScope admin_tasks_;
+};
+
+}  // namespace twinblock::sim

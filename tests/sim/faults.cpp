@@ -1,0 +1,341 @@
+#include <fmt/format.h>
+
+#include "sim/fault_injector.h"
+
+namespace twinblock::sim {
+namespace {
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+std::string join_names(const std::vector<Process*>& processes) {
+  std::string names;
+  for (const Process* process : processes) names += (names.empty() ? "" : ",") + process->get_name();
+  return names;
+}
+
+pb::AdminRequest make_target_request(const TargetNode& target, pb::TargetAction action) {
+  pb::AdminRequest request;
+  request.mutable_change_target()->set_target_name(target.get_name());
+  request.mutable_change_target()->set_action(action);
+  return request;
+}
+
+}  // namespace
+
+std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
+  static constexpr auto kKinds = std::to_array<FaultKind>({
+      {"target_crash", &FaultInjector::crash_target, 4},
+      {"client_crash", &FaultInjector::crash_client, 3},
+      {"manager_crash", &FaultInjector::crash_manager, 2},
+      {"power_loss", &FaultInjector::cut_target_power, 3},
+      {"total_power_loss", &FaultInjector::cut_all_power, 2},
+      {"target_pause", &FaultInjector::pause_target, 2},
+      {"client_pause", &FaultInjector::pause_client, 3},
+      {"manager_pause", &FaultInjector::pause_manager, 1},
+      {"partition", &FaultInjector::partition_link, 5},
+      {"isolation", &FaultInjector::isolate_node, 2},
+      {"island", &FaultInjector::create_island, 3},
+      {"reset", &FaultInjector::reset_connections, 2},
+      {"stall", &FaultInjector::stall_connections, 5},
+      {"clock", &FaultInjector::disturb_clock, 1},
+      {"metadata", &FaultInjector::disturb_metadata, 1},
+      {"hung_drive", &FaultInjector::hang_drive, 2},
+      {"slow_drive", &FaultInjector::slow_drive, 1},
+      {"full_drive", &FaultInjector::fill_drive, 1},
+      {"drive_error", &FaultInjector::fail_drive_io, 2},
+      {"swapped_drives", &FaultInjector::swap_drives, 1},
+      {"fence", &FaultInjector::fence_client, 4},
+      {"drain", &FaultInjector::drain_target, 1},
+      {"planned_stop", &FaultInjector::stop_target_as_planned, 1},
+      {"volume_change", &FaultInjector::change_volumes, 1},
+      {"bit_rot", &FaultInjector::flip_bits, 3, true},
+      {"rollback", &FaultInjector::roll_back_drive, 3, true},
+      {"blank_drive", &FaultInjector::erase_drive, 3, true},
+  });
+  return kKinds;
+}
+
+void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks) {
+  const Duration duration = draw_fault_duration();
+  spdlog::info("FAULT {} {} for {:.3f} s", node.get_name(), is_power_loss ? "loses power" : "crashes",
+               to_seconds(duration));
+  if (is_power_loss) {
+    node.lose_power();
+  } else {
+    node.crash();
+  }
+  if (change_disks) change_disks();
+  schedule_end(duration, [&node] { node.start(); });
+}
+
+void FaultInjector::cut_all_power() {
+  for (TargetNode* target : choose_targets()) stop_node(*target, true);
+  if (draw_boolean(random_, 0.7)) return;
+  for (Node& manager : cluster_.managers) stop_node(manager, true);
+  for (Node& client : clients_) stop_node(client, true);
+}
+
+void FaultInjector::exclude_time(Node& node, Duration duration) {
+  if (auto* client = dynamic_cast<ClientMachine*>(&node)) {
+    client->add_excluded_time(context_.get_elapsed_time(), context_.get_elapsed_time() + duration);
+  }
+}
+
+void FaultInjector::pause_node(Node& node) {
+  if (node.get_process().is_paused()) return;
+  const Duration duration = draw_fault_duration();
+  spdlog::info("FAULT {} pauses for {:.3f} s", node.get_name(), to_seconds(duration));
+  exclude_time(node, duration);
+  node.get_process().pause();
+  schedule_end(duration, [&node] {
+    spdlog::info("{} resumes", node.get_name());
+    node.get_process().resume();
+  });
+}
+
+void FaultInjector::block_links(const std::vector<Process*>& sources,
+                                const std::vector<Process*>& destinations, bool is_one_way) {
+  const Duration duration = draw_fault_duration();
+  const std::string description = fmt::format("partition {} {} {}", join_names(sources),
+                                              is_one_way ? "->" : "<->", join_names(destinations));
+  spdlog::info("FAULT {} for {:.3f} s", description, to_seconds(duration));
+  std::vector<std::pair<Process*, Process*>> links;
+  for (Process* source : sources) {
+    for (Process* destination : destinations) {
+      if (source == destination) continue;
+      links.emplace_back(source, destination);
+      if (!is_one_way) links.emplace_back(destination, source);
+    }
+  }
+  for (const auto& [source, destination] : links) fabric_.block_link(*source, *destination);
+  schedule_end(duration, [this, links, description] {
+    spdlog::info("{} heals", description);
+    for (const auto& [source, destination] : links) fabric_.unblock_link(*source, *destination);
+  });
+}
+
+void FaultInjector::partition_link() {
+  const auto [source, destination] = choose_link();
+  block_links({source}, {destination}, draw_boolean(random_));
+}
+
+void FaultInjector::isolate_node() {
+  std::vector<Process*> sources = {&choose_node().get_process()};
+  std::vector<Process*> destinations = list_processes();
+  if (draw_boolean(random_)) std::swap(sources, destinations);
+  block_links(sources, destinations, draw_boolean(random_, 0.3));
+}
+
+// A client and some targets reach only each other.
+void FaultInjector::create_island() {
+  std::vector<Process*> island = {&choose_client().get_process(), &choose_target().get_process()};
+  if (draw_boolean(random_, 0.2)) island.push_back(&choose_target().get_process());
+  std::vector<Process*> others = list_processes();
+  for (Process* process : island) std::erase(others, process);
+  block_links(island, others, false);
+}
+
+void FaultInjector::reset_connections() {
+  const auto [first, second] = choose_link();
+  spdlog::info("FAULT connections between {} and {} are reset", first->get_name(), second->get_name());
+  fabric_.reset_connections(*first, *second, 0.8);
+}
+
+// With the reset, the sender reconnects and retries while its earlier messages are still in the network.
+void FaultInjector::stall_connections() {
+  const auto [source, destination] = choose_link();
+  const Duration duration = draw_fault_duration();
+  spdlog::info("FAULT connections {} -> {} stall for {:.3f} s", source->get_name(), destination->get_name(),
+               to_seconds(duration));
+  fabric_.stall_connections(*source, *destination, duration, 0.8);
+  schedule_end(duration, [] {});
+  if (draw_boolean(random_)) return;
+  schedule_end(draw_duration(random_, context_.scenario.fabric.delay, duration), [this, source, destination] {
+    spdlog::info("FAULT {} sees a reset of its connections to {}", source->get_name(),
+                 destination->get_name());
+    fabric_.reset_connections(*source, *destination);
+  });
+}
+
+void FaultInjector::disturb_clock() {
+  Node& node = choose_node();
+  const Duration duration = draw_fault_duration();
+  if (draw_boolean(random_)) {
+    const Duration step = draw_boolean(random_, 0.2) ? Duration(1h) : duration;
+    spdlog::info("FAULT the clock of {} steps by {:.3f} s", node.get_name(), to_seconds(step));
+    node.get_process().step_clock(step);
+    return;
+  }
+  const double rate = choose_value(random_, {0.0, 0.25, 4.0});
+  spdlog::info("FAULT the clock of {} runs at rate {} for {:.3f} s", node.get_name(), rate,
+               to_seconds(duration));
+  exclude_time(node, duration);
+  node.get_process().set_clock_rate(rate);
+  schedule_end(duration, [&node] { node.get_process().set_clock_rate(1); });
+}
+
+void FaultInjector::disturb_metadata() {
+  MetadataService& metadata = cluster_.metadata;
+  const uint64_t draw = random_.draw_below(3);
+  if (draw == 0) {
+    block_links({&choose_manager().get_process()}, {&metadata.get_process()}, draw_boolean(random_));
+  } else if (draw == 1) {
+    spdlog::info("FAULT the leader's lease expires early");
+    for (int count = 0; count < 10; ++count)
+      schedule_end(count * 30ms, [&metadata] { metadata.expire_lease(); });
+  } else {
+    spdlog::info("FAULT metadata commits fail at random");
+    metadata.commit_failure_probability = 0.3;
+    schedule_end(draw_fault_duration(), [&metadata] { metadata.commit_failure_probability = 0; });
+  }
+}
+
+void FaultInjector::hang_drive() {
+  Disk& disk = choose_disk(choose_target());
+  const Duration duration = draw_fault_duration();
+  spdlog::info("FAULT {} hangs for {:.3f} s", disk.get_path(), to_seconds(duration));
+  disk.faults.is_hung = true;
+  schedule_end(duration, [&disk] { disk.faults.is_hung = false; });
+}
+
+void FaultInjector::slow_drive() {
+  Disk& disk = choose_disk(choose_target());
+  const Duration duration = draw_fault_duration();
+  spdlog::info("FAULT {} is slow for {:.3f} s", disk.get_path(), to_seconds(duration));
+  disk.faults.latency = std::min<Duration>(100 * context_.scenario.disk_latency, 300ms);
+  schedule_end(duration, [this, &disk] { disk.faults.latency = context_.scenario.disk_latency; });
+}
+
+void FaultInjector::fill_drive() {
+  Disk& disk = choose_disk(choose_target());
+  const Duration duration = draw_fault_duration();
+  spdlog::info("FAULT the file system under {} is full for {:.3f} s", disk.get_path(), to_seconds(duration));
+  disk.faults.is_full = true;
+  schedule_end(duration, [&disk] { disk.faults.is_full = false; });
+}
+
+// A failed drive stays out of service until its target restarts.
+void FaultInjector::fail_drive_io() {
+  TargetNode& target = choose_target();
+  Disk& disk = choose_disk(target);
+  const uint64_t draw = random_.draw_below(context_.scenario.damage_scope == DamageScope::kNone ? 2 : 3);
+  spdlog::info("FAULT the next {} of {} fails", std::array{"sync", "write", "read"}.at(draw),
+               disk.get_path());
+  ++*std::array{&disk.faults.failing_sync_count, &disk.faults.failing_write_count,
+                &disk.faults.failing_read_count}
+         .at(draw);
+  schedule_end(draw_fault_duration(), [this, &target, &disk] {
+    disk.faults.failing_sync_count = disk.faults.failing_write_count = disk.faults.failing_read_count = 0;
+    stop_node(target, draw_boolean(random_));
+  });
+}
+
+void FaultInjector::flip_bits() {
+  Disk& disk = choose_disk(choose_target());
+  const std::vector<uint64_t> pages = disk.list_written_pages();
+  for (uint64_t count = pages.empty() ? 0 : 1 + random_.draw_below(4); count > 0; --count) {
+    const uint64_t offset_bytes =
+        choose_element(random_, pages) + random_.draw_below(draw_boolean(random_) ? 128 : kBlockSize);
+    spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
+    disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
+  }
+}
+
+// Only with an intact mirror: a rollback to after the last heartbeat cannot be detected (E4).
+void FaultInjector::roll_back_drive() {
+  if (snapshots_.empty()) return;
+  TargetNode& target = cluster_.targets[0];
+  stop_node(target, true, [&] {
+    spdlog::info("FAULT {} is rolled back", target.disks[0]->get_path());
+    target.disks[0]->restore(*choose_element(random_, snapshots_));
+    target.disks[0]->lose_power();
+  });
+}
+
+void FaultInjector::erase_drive() {
+  TargetNode& target = choose_target();
+  stop_node(target, draw_boolean(random_), [&] {
+    Disk& disk = choose_disk(target);
+    spdlog::info("FAULT {} is replaced with a blank drive", disk.get_path());
+    disk.erase_content();
+  });
+}
+
+void FaultInjector::swap_drives() {
+  // A snapshot must return to the disk that it was taken from, or it would be a clone.
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget) return;
+  TargetNode& target = choose_target();
+  stop_node(target, false, [&] {
+    spdlog::info("FAULT the drives of {} are swapped", target.get_name());
+    std::swap(target.disks.front(), target.disks.back());
+  });
+}
+
+Task<> FaultInjector::call_admin(pb::AdminRequest request) {
+  spdlog::info("ADMIN {}", request.ShortDebugString());
+  const Result<pb::AdminReply> reply = co_await cluster_.call_admin(request);
+  spdlog::info("ADMIN {}: {}", request.ShortDebugString(), reply.get_status());
+}
+
+void FaultInjector::fence_client() {
+  admin_tasks_.spawn(
+      fence_node(choose_element(random_, context_.scenario.volumes), choose_client().get_name()));
+}
+
+Task<> FaultInjector::fence_node(const VolumeScenario& volume, std::string node_name) {
+  spdlog::info("ADMIN fence {} on {}", node_name, volume.name);
+  pb::AdminRequest request;
+  request.mutable_fence_node()->set_volume_name(volume.name);
+  request.mutable_fence_node()->set_node_name(node_name);
+  const int64_t invoke_ns = context_.get_time_ns();
+  if (!(co_await cluster_.call_admin(request)).is_ok()) co_return;
+  context_.add_fence(
+      {cluster_.volumes.at(volume.name).volume_id(), 0, node_name, invoke_ns, context_.get_time_ns()});
+  start_bursts();
+}
+
+void FaultInjector::drain_target() {
+  const TargetNode& target = choose_target();
+  drained_targets_.insert(target.get_name());
+  admin_tasks_.spawn(call_admin(make_target_request(target, pb::TARGET_ACTION_DRAIN)));
+  schedule_end(draw_fault_duration(), [this, &target] {
+    admin_tasks_.spawn(call_admin(make_target_request(target, pb::TARGET_ACTION_RESUME)));
+    // A move to a damaged target could leave it with the only complete copy.
+    if (context_.scenario.damage_scope == DamageScope::kOneTarget) return;
+    pb::AdminRequest request;
+    request.mutable_rebalance();
+    admin_tasks_.spawn(call_admin(request));
+  });
+}
+
+Task<> FaultInjector::restart_target_as_planned(TargetNode& target) {
+  drained_targets_.insert(target.get_name());
+  co_await call_admin(make_target_request(target, pb::TARGET_ACTION_PREPARE_STOP));
+  stop_node(target, false);
+}
+
+void FaultInjector::change_volumes() {
+  if (draw_boolean(random_)) {
+    admin_tasks_.spawn(create_and_delete_volume());
+    return;
+  }
+  const VolumeScenario& volume = choose_element(random_, context_.scenario.volumes);
+  pb::AdminRequest request;
+  request.mutable_update_volume()->set_name(volume.name);
+  request.mutable_update_volume()->set_size_bytes(volume.size_bytes +
+                                                  (1 + random_.draw_below(64)) * kBlockSize);
+  admin_tasks_.spawn(call_admin(request));
+}
+
+Task<> FaultInjector::create_and_delete_volume() {
+  pb::AdminRequest request;
+  request.mutable_create_volume()->set_name("temporary");
+  request.mutable_create_volume()->set_size_bytes(256 << 10);
+  request.mutable_create_volume()->set_copy_count(2);
+  co_await call_admin(request);
+  co_await sleep_for(cluster_.get_administrator(), draw_fault_duration());
+  request.mutable_delete_volume()->set_name("temporary");
+  co_await call_admin(request);
+}
+
+}  // namespace twinblock::sim

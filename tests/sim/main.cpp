@@ -1,0 +1,100 @@
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <CLI/CLI.hpp>
+
+#include "sim/cluster_run.h"
+#include "sim/fault_injector.h"
+#include "sim/seed_runner.h"
+
+namespace twinblock::sim {
+namespace {
+
+size_t count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+void print_counters(const Counters& counters) {
+  for (const auto& [name, count] : counters) fmt::print("{:>14} {}\n", count, name);
+}
+
+int replay_seed(uint64_t seed, const RunOptions& options, bool prints_coverage) {
+  const RunResult result = run_seed(seed, options);
+  if (prints_coverage) print_counters(result.counters);
+  if (!result.violation) {
+    fmt::print("seed {} passed; execution hash {:016x}\n", seed, result.execution_hash);
+    return 0;
+  }
+  fmt::print("seed {} failed {}: {}\n", seed, result.violation->check, result.violation->description);
+  return 1;
+}
+
+int print_report(const RunnerReport& report, bool prints_coverage) {
+  if (prints_coverage) print_counters(report.counters);
+  std::map<std::string, std::vector<uint64_t>> seeds_by_check;
+  for (const auto& [seed, check] : report.failures) seeds_by_check[check].push_back(seed);
+  for (const auto& [check, seeds] : seeds_by_check) {
+    fmt::print("{}: {} seeds, first {}\n", check, seeds.size(),
+               fmt::join(std::span(seeds).first(std::min<size_t>(seeds.size(), 8)), " "));
+  }
+  fmt::print("{} seeds in {:.1f} s, {} failed\n", report.seed_count, report.elapsed_seconds,
+             report.failures.size());
+  if (report.failures.empty()) return 0;
+  fmt::print("failing seed: {0}; to replay it, run scripts/simulate --seed {0} --trace debug\n",
+             report.failures.begin()->first);
+  return 1;
+}
+
+int run_main(int argument_count, char** arguments) {
+  RunnerOptions runner{.job_count = count_usable_cores()};
+  RunOptions run;
+  std::optional<uint64_t> seed;
+  std::optional<uint64_t> seeds_per_job;
+  std::string trace_level = "off";
+  bool prints_coverage = false;
+  std::vector<std::string> fault_names = FaultInjector::list_fault_names();
+  fault_names.emplace_back("none");
+
+  CLI::App app(
+      "Runs Twinblock clusters on a simulated network, drives and clocks, and checks the guarantees");
+  CLI::Option* seed_option = app.add_option("--seed", seed, "Replay one seed in this process");
+  app.add_option("--trace", trace_level,
+                 "info: faults and epochs; debug: also requests; trace: also all messages")
+      ->check(CLI::IsMember({"info", "debug", "trace"}))
+      ->needs(seed_option);
+  app.add_option("--first-seed", runner.first_seed, "First of the consecutive seeds")->capture_default_str();
+  app.add_option("--seeds", runner.seed_count, "Number of seeds");
+  app.add_option("--seeds-per-job", seeds_per_job, "Number of seeds, for each job");
+  app.add_option("--seconds", runner.duration_seconds,
+                 "Start no seed after this time (default: 60, without a count)")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--jobs", runner.job_count, "Number of processes")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  app.add_option("--max-failures", runner.max_failure_count, "Stop after this many failing seeds")
+      ->check(CLI::Range(1, 60000));
+  app.add_option("--faults", run.allowed_faults, "Inject only these faults")
+      ->delimiter(',')
+      ->check(CLI::IsMember(fault_names));
+  app.add_option("--disable-rule", run.disabled_rules, "Disable protocol rules; seeds should then fail")
+      ->delimiter(',');
+  app.add_flag("--coverage", prints_coverage, "Print how often each coverage mark, fault and check ran");
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+
+  run.trace_level = spdlog::level::from_str(trace_level);
+  if (seed) return replay_seed(*seed, run, prints_coverage);
+  if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
+  if (runner.seed_count == UINT64_MAX && runner.duration_seconds == 0) runner.duration_seconds = 60;
+  runner.prints_descriptions = runner.max_failure_count == 1;
+  return print_report(run_seeds(runner, run), prints_coverage);
+}
+
+}  // namespace
+}  // namespace twinblock::sim
+
+int main(int argument_count, char** arguments) { return twinblock::sim::run_main(argument_count, arguments); }

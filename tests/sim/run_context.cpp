@@ -1,0 +1,66 @@
+#include "sim/run_context.h"
+
+namespace twinblock::sim {
+
+RunContext::RunContext(uint64_t seed, const RunOptions& run_options)
+    : options(run_options),
+      simulation(seed),
+      random(simulation.get_random()()),
+      scenario(draw_scenario(random)) {
+  simulation_hooks = this;
+  if (options.trace_level != spdlog::level::off) simulation.enable_trace(options.trace_level);
+  spdlog::info("seed {}: {}", seed, format_scenario(scenario));
+}
+
+RunContext::~RunContext() { simulation_hooks = nullptr; }
+
+void RunContext::report_violation(std::string check, std::string description) {
+  spdlog::error("VIOLATION {}: {}", check, description);
+  if (!violation) violation = Violation{std::move(check), std::move(description)};
+}
+
+void RunContext::count_event(std::string_view name, uint64_t count) {
+  auto counter = counters.find(name);
+  if (counter == counters.end()) counter = counters.emplace(name, 0).first;
+  counter->second += count;
+}
+
+history::History RunContext::copy_history() const {
+  return {{operations_.begin(), operations_.end()}, attaches_, fences_};
+}
+
+void RunContext::mark_coverage(std::string_view mark) {
+  spdlog::debug("coverage: {}", mark);
+  if (!counters.contains(mark)) fire_trigger(Trigger::kCoverageMark);
+  count_event(mark);
+}
+
+bool RunContext::should_inject_fault(std::string_view fault_point) {
+  if (!are_faults_active) return false;
+  auto entry = enabled_fault_points_.find(fault_point);
+  if (entry == enabled_fault_points_.end())
+    entry = enabled_fault_points_.emplace(fault_point, draw_boolean(random)).first;
+  if (!entry->second || !draw_boolean(random, scenario.fault_point_probability)) return false;
+  spdlog::debug("fault point: {}", fault_point);
+  count_event(fmt::format("fault_point.{}", fault_point));
+  return true;
+}
+
+// Strictly increasing, so that the history keeps the order of events within one instant.
+int64_t RunContext::get_time_ns() {
+  return last_time_ns_ = std::max(last_time_ns_ + 1, get_elapsed_time().count());
+}
+
+void RunContext::add_attach(const history::AttachEvent& event) {
+  spdlog::info("attached volume {} as attachment {}, {}", event.volume_id, event.attachment_id,
+               std::array{"exclusive", "shared", "read-only"}.at(static_cast<size_t>(event.mode)));
+  attaches_.push_back(event);
+}
+
+void RunContext::add_fence(const history::FenceEvent& event) {
+  spdlog::info("fence reported: volume {}, attachment {}, node '{}'", event.volume_id, event.attachment_id,
+               event.node);
+  fences_.push_back(event);
+}
+
+}  // namespace twinblock::sim

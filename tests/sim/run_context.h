@@ -1,0 +1,86 @@
+// The state that all parts of one simulated run share.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/simulation_hooks.h"
+#include "history/recorded_attachment.h"
+#include "sim/scenario.h"
+#include "sim_environment/simulation.h"
+
+namespace twinblock::sim {
+
+// Block data is recognizable on the network by this prefix of its write ids.
+inline constexpr uint64_t kFirstWriteId = 0xb10c0000;
+
+struct RunOptions {
+  std::set<std::string, std::less<>> disabled_rules;
+  std::set<std::string, std::less<>> allowed_faults;  // Empty allows all.
+  spdlog::level::level_enum trace_level = spdlog::level::off;
+};
+
+struct Violation {
+  std::string check;  // Such as "G2" or "healing".
+  std::string description;
+};
+
+using Counters = std::map<std::string, uint64_t, std::less<>>;
+
+// Moments at which a fault or a burst of requests is most likely to expose a race.
+enum class Trigger : uint8_t {
+  kWrite,
+  kLock,
+  kRepair,
+  kInstall,
+  kActivation,
+  kRevocation,
+  kCommit,
+  kCoverageMark
+};
+inline constexpr size_t kTriggerCount = 8;
+
+class RunContext final : public SimulationHooks, public history::Recorder {
+ public:
+  RunContext(uint64_t seed, const RunOptions& run_options);
+  ~RunContext() override;
+
+  const RunOptions& options;
+  Simulation simulation;
+  Random random;
+  const Scenario scenario;
+  history::Recording recording{*this, kFirstWriteId};
+  Counters counters;
+  std::optional<Violation> violation;  // The first one.
+  std::array<uint64_t, kTriggerCount> trigger_counts{};
+  bool are_faults_active = false;
+
+  void report_violation(std::string check, std::string description);
+  void count_event(std::string_view name, uint64_t count = 1);
+  void fire_trigger(Trigger trigger) { ++trigger_counts.at(static_cast<size_t>(trigger)); }
+  Duration get_elapsed_time() const { return simulation.get_elapsed_time(); }
+  const std::deque<history::Operation>& get_operations() const { return operations_; }
+  const std::vector<history::AttachEvent>& get_attaches() const { return attaches_; }
+  history::History copy_history() const;
+
+  bool is_rule_enabled(std::string_view rule) override { return !options.disabled_rules.contains(rule); }
+  void mark_coverage(std::string_view mark) override;
+  bool should_inject_fault(std::string_view fault_point) override;
+
+  int64_t get_time_ns() override;
+  history::Operation& add_operation(const history::Operation& operation) override {
+    return operations_.emplace_back(operation);
+  }
+  void add_attach(const history::AttachEvent& event) override;
+  void add_fence(const history::FenceEvent& event) override;
+
+ private:
+  std::map<std::string, bool, std::less<>> enabled_fault_points_;
+  int64_t last_time_ns_ = 0;
+  std::deque<history::Operation> operations_;
+  std::vector<history::AttachEvent> attaches_;
+  std::vector<history::FenceEvent> fences_;
+};
+
+}  // namespace twinblock::sim

@@ -1,0 +1,76 @@
+// Everything about a run that the seed decides in advance.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "history/workload.h"
+#include "sim_environment/fabric.h"
+
+namespace twinblock::sim {
+
+template <typename Value>
+Value choose_value(Random& random, std::initializer_list<Value> values) {
+  return values.begin()[random.draw_below(values.size())];
+}
+
+template <typename Container>
+auto& choose_element(Random& random, Container& container) {
+  return container[random.draw_below(container.size())];
+}
+
+inline bool draw_boolean(Random& random, double probability = 0.5) {
+  return random.draw_fraction() < probability;
+}
+
+// Every order of magnitude between the limits is equally likely.
+Duration draw_duration(Random& random, Duration minimum, Duration maximum);
+
+// Which faults may destroy durable data, and hence what the cluster must achieve.
+enum class DamageScope : uint8_t {
+  kNone,       // The cluster must heal and lose nothing.
+  kOneTarget,  // The same, but the first target alone suffers all target faults, and destructive ones too.
+  kAnyTarget,  // Data may become unavailable or unreadable, but never wrong.
+};
+
+enum class VolumeUse : uint8_t { kShared, kExclusive, kMixed, kReservations };
+
+struct VolumeScenario {
+  std::string name;
+  uint64_t size_bytes = 0;
+  uint32_t copy_count = 2;
+  VolumeUse use = VolumeUse::kShared;
+};
+
+struct Scenario {
+  size_t manager_count = 1;
+  size_t target_count = 3;
+  size_t drives_per_target = 1;
+  size_t shards_per_target = 1;
+  size_t client_count = 2;
+  std::vector<VolumeScenario> volumes;
+  history::WorkloadOptions workload;
+  FabricOptions fabric;
+  Duration disk_latency{};
+  Duration metadata_latency{};
+  Duration iteration_cost{};
+  Duration io_timeout{};
+  Duration attachment_lifetime{};
+  size_t max_transaction_size = 128;
+  uint32_t alignment_bytes = 512;
+  DamageScope damage_scope = DamageScope::kNone;
+  size_t fault_count = 0;
+  Duration max_fault_interval{};
+  Duration max_fault_duration{};
+  double fault_point_probability = 0;
+  bool has_manager_outage = false;
+
+  // About the latency of one write when nothing is wrong.
+  Duration get_request_time() const { return 4 * fabric.delay + disk_latency; }
+};
+
+Scenario draw_scenario(Random& random);
+std::string format_scenario(const Scenario& scenario);
+
+}  // namespace twinblock::sim
