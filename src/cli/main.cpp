@@ -1,7 +1,7 @@
 #include <csignal>
 
 #include "cli/command.h"
-#include "cli/process_support.h"
+#include "uring/uring_environment.h"
 
 int main(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);

@@ -1,6 +1,5 @@
 #include "cli/process_support.h"
 
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -8,28 +7,19 @@
 
 namespace twinblock {
 
-uint64_t raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
-  return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
-}
-
 SignalReceiver::SignalReceiver(std::initializer_list<int> signals) {
   sigset_t signal_set;
   sigemptyset(&signal_set);
   for (const int signal_number : signals) sigaddset(&signal_set, signal_number);
   pthread_sigmask(SIG_BLOCK, &signal_set, nullptr);
-  file_descriptor_ = signalfd(-1, &signal_set, SFD_NONBLOCK | SFD_CLOEXEC);
-  TWINBLOCK_CHECK(file_descriptor_ >= 0);
+  signal_file_ = FileDescriptor(signalfd(-1, &signal_set, SFD_NONBLOCK | SFD_CLOEXEC));
+  TWINBLOCK_CHECK(signal_file_.is_valid());
 }
-
-SignalReceiver::~SignalReceiver() { close(file_descriptor_); }
 
 Task<int> SignalReceiver::wait_for_signal(UringEnvironment& environment) const {
   signalfd_siginfo information{};
-  while (read(file_descriptor_, &information, sizeof(information)) != sizeof(information))
-    co_await environment.wait_until_readable(file_descriptor_);
+  while (read(signal_file_.get(), &information, sizeof(information)) != sizeof(information))
+    co_await environment.wait_until_readable(signal_file_.get());
   co_return static_cast<int>(information.ssi_signo);
 }
 
@@ -40,11 +30,9 @@ void notify_service_manager(std::string_view state) {
   if (path.empty() || path.size() > sizeof(address.sun_path)) return;
   path.copy(address.sun_path, path.size());
   if (path.front() == '@') address.sun_path[0] = '\0';
-  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return;
-  sendto(descriptor, state.data(), state.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address),
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(sender.get(), state.data(), state.size(), 0, reinterpret_cast<const sockaddr*>(&address),
          offsetof(sockaddr_un, sun_path) + path.size());
-  close(descriptor);
 }
 
 }  // namespace twinblock

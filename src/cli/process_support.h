@@ -1,30 +1,23 @@
 #pragma once
 
 #include <csignal>
-#include <cstdint>
 #include <initializer_list>
 
 #include "uring/uring_environment.h"
 
 namespace twinblock {
 
-// Raises the soft limit to the hard limit and returns it. main() has already called it, and ignores SIGPIPE.
-uint64_t raise_open_file_limit();
-
 // Delivers signals to an event loop. The constructor blocks them for good, so construct it before any thread,
 // and thus before any UringEnvironment. Child processes inherit the blocked set.
 class SignalReceiver {
  public:
   explicit SignalReceiver(std::initializer_list<int> signals = {SIGTERM, SIGINT});
-  ~SignalReceiver();
-  SignalReceiver(const SignalReceiver&) = delete;
-  SignalReceiver& operator=(const SignalReceiver&) = delete;
 
   // Returns the signal number.
   Task<int> wait_for_signal(UringEnvironment& environment) const;
 
  private:
-  int file_descriptor_;
+  FileDescriptor signal_file_;
 };
 
 // Sends `state`, such as "READY=1", to systemd if it started this process with Type=notify.

@@ -1,1 +1,1 @@
-twinblock_add_library(config twinblock_protocol twinblock_topology $<TARGET_NAME_IF_EXISTS:twinblock_security>)
+twinblock_add_library(config twinblock_protocol twinblock_topology twinblock_security twinblock_uring)

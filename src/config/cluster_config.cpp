@@ -85,7 +85,8 @@ Result<NodeConfig> load_node_config(const std::string& path, const std::string& 
 Result<std::unique_ptr<ClusterTransport>> ClusterTransport::create(UringEnvironment& environment,
                                                                    const ClusterConfig& config) {
   auto transport = std::make_unique<ClusterTransport>();
-  Network& network = environment.get_network();
+  transport->bound_network_ = environment.create_network(config.source_host);
+  Network& network = *transport->bound_network_;
   auto control = create_tls_network(environment, network, config.credential, Encryption::kAlways);
   if (!control.is_ok()) return control.get_status();
   auto data = create_tls_network(environment, network, config.credential, config.data_encryption);

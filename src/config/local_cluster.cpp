@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "config/files.h"
+#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {
@@ -22,15 +23,20 @@ LocalProcess get_local_process(const std::filesystem::path& cluster_directory, P
   LocalProcess process{.kind = kind, .number = number};
   process.id = fmt::format("{}{}", kIdPrefixes[static_cast<size_t>(kind)], number);
   process.directory = cluster_directory / process.id;
-  const int descriptor = open((process.directory / kProcessPidFileName).c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return process;
+  const FileDescriptor pid_file(
+      open((process.directory / kProcessPidFileName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!pid_file.is_valid()) return process;
   char text[16];
-  std::from_chars(text, text + std::max<ssize_t>(read(descriptor, text, sizeof(text)), 0), process.pid);
+  std::from_chars(text, text + std::max<ssize_t>(read(pid_file.get(), text, sizeof(text)), 0), process.pid);
   struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
   process.is_running =
-      process.pid > 0 && fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-  close(descriptor);
+      process.pid > 0 && fcntl(pid_file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   return process;
+}
+
+std::string get_loopback_host(const LocalProcess& process) {
+  const int subnet = process.kind == ProcessKind::kManager ? 1 : process.kind == ProcessKind::kEtcd ? 2 : 3;
+  return fmt::format("127.{}.{}.{}", subnet, process.number / 256, process.number % 256);
 }
 
 std::vector<LocalProcess> list_local_processes(const std::filesystem::path& cluster_directory) {

@@ -1,6 +1,6 @@
 // The directory of a local cluster:
 //
-//   client.toml, administrator.pem, authority.pem
+//   client.toml, administrator.pem, authority.pem, authority.crt
 //   <process id>/config.toml, credential.pem, log, pid, and the drives or the metadata of that process
 //
 // A process inherits a lock on its pid file, so a stale pid is never taken for a running process.
@@ -16,6 +16,7 @@ namespace twinblock {
 
 constexpr const char* kClientConfigFileName = "client.toml";
 constexpr const char* kAuthorityFileName = "authority.pem";
+constexpr const char* kAuthorityCertificateFileName = "authority.crt";
 constexpr const char* kAdministratorFileName = "administrator.pem";
 constexpr const char* kProcessConfigFileName = "config.toml";
 constexpr const char* kProcessCredentialFileName = "credential.pem";
@@ -36,6 +37,8 @@ struct LocalProcess {
 
 LocalProcess get_local_process(const std::filesystem::path& cluster_directory, ProcessKind kind,
                                uint32_t number);
+// Each process has its own address, so that a firewall rule can select it.
+std::string get_loopback_host(const LocalProcess& process);
 // Sorted by kind and number. Empty if `cluster_directory` is empty or unreadable.
 std::vector<LocalProcess> list_local_processes(const std::filesystem::path& cluster_directory);
 

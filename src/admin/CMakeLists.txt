@@ -1,0 +1,1 @@
+twinblock_add_library(admin twinblock_http nlohmann_json::nlohmann_json)

@@ -1,0 +1,73 @@
+#include <spdlog/spdlog.h>
+
+#include "admin/audit_log.h"
+#include "cli/command.h"
+#include "cli/process_support.h"
+#include "cli/server_process.h"
+#include "config/process_config.h"
+#include "local_cluster/process_control.h"
+#include "manager/manager.h"
+#include "metadata/etcd_store.h"
+#include "metadata/sqlite_store.h"
+#include "monitoring/metrics_server.h"
+
+namespace twinblock {
+namespace {
+
+Result<std::unique_ptr<MetadataStore>> open_metadata_store(UringEnvironment& environment,
+                                                           const ManagerConfig& config) {
+  if (config.database_path.empty())
+    return open_etcd_store(environment, config.etcd, config.credential.identity.name);
+  return retry_while_busy([&] { return open_sqlite_store(environment, config.database_path); });
+}
+
+Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
+                   const SignalReceiver& signals) {
+  AuditLog audit_log(environment, config.audit_log_path);
+  TWINBLOCK_RETURN_IF_ERROR(audit_log.check_writable());
+  auto network =
+      create_tls_network(environment, environment.get_network(), config.credential, Encryption::kAlways);
+  if (!network.is_ok()) return network.get_status();
+  auto store = open_metadata_store(environment, config);
+  if (!store.is_ok()) return store.get_status();
+  auto metrics = retry_while_busy([&] { return start_metrics_server(config.metrics_address); });
+  if (!metrics.is_ok()) return metrics.get_status();
+  ManagerOptions options{.manager_name = config.credential.identity.name,
+                         .listen_address = config.listen_address,
+                         .overcommit_ratio = config.overcommit_ratio,
+                         .audit_callback = std::bind_front(&AuditLog::append_entry, &audit_log)};
+  if (config.target_silence_timeout_ms != 0)
+    options.target_silence_timeout = std::chrono::milliseconds(config.target_silence_timeout_ms);
+  if (config.groups_per_volume != 0) options.groups_per_volume = config.groups_per_volume;
+  auto manager = retry_while_busy([&] { return start_manager(environment, **network, **store, options); });
+  if (!manager.is_ok()) return manager.get_status();
+  const auto registration = (*metrics)->add_collector(environment, [&](MetricsSink& sink) {
+    (*manager)->collect_metrics(sink);
+    collect_credential_metrics(config.credential, sink);
+    sink.add_counter("twinblock_audit_dropped_entries_total", "Audit entries that could not be written.", {},
+                     audit_log.get_dropped_count());
+  });
+
+  spdlog::info("manager {} of cluster {} listens on {}", options.manager_name, config.credential.cluster_id,
+               config.listen_address);
+  notify_service_manager(kListeningNotification);
+  announce_stop(run_task(environment, signals.wait_for_signal(environment)));
+  environment.run(audit_log.flush_entries());
+  return {};
+}
+
+Status run_manager_process(const std::string& config_path, bool is_check_only) {
+  const Result<ManagerConfig> config = load_manager_config(config_path);
+  if (!config.is_ok() || is_check_only) return config.get_status();
+  const SignalReceiver signals;
+  auto environment = create_uring_environment();
+  return environment.is_ok() ? run_manager(**environment, *config, signals) : environment.get_status();
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  command_line.get_group("manager").description("Run a manager");
+  add_server_command(command_line, "manager", run_manager_process);
+});
+
+}  // namespace
+}  // namespace twinblock

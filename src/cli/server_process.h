@@ -1,0 +1,36 @@
+// What `manager run` and `target run` share.
+#pragma once
+
+#include <chrono>
+#include <thread>
+
+#include "base/metrics_sink.h"
+#include "cli/command.h"
+#include "security/credentials.h"
+
+namespace twinblock {
+
+// The kernel releases the ports and locks of a killed process some time after it has gone.
+constexpr Duration kResourceReleaseTimeout = 10s;
+
+// Calls `attempt`, which returns a Result, until it does not fail with kBusy or the timeout has passed.
+template <typename Attempt>
+auto retry_while_busy(Attempt attempt,
+                      TimePoint deadline = std::chrono::steady_clock::now() + kResourceReleaseTimeout) {
+  for (;;) {
+    auto result = attempt();
+    if (result.get_code() != ErrorCode::kBusy || std::chrono::steady_clock::now() >= deadline) return result;
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+// Adds "<role> run", with --config (default /etc/twinblock/<role>.toml) and --check.
+void add_server_command(CommandLine& command_line, const std::string& role,
+                        Status (*run_process)(const std::string& config_path, bool is_check_only));
+
+void collect_credential_metrics(const Credential& credential, MetricsSink& sink);
+
+// Tells systemd and `cluster up` that the process is about to exit.
+void announce_stop(int signal_number);
+
+}  // namespace twinblock

@@ -1,0 +1,62 @@
+// The configuration files of managers and targets. docs/deployment.md describes every key.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/address.h"
+#include "config/cluster_config.h"
+
+namespace twinblock {
+
+constexpr uint32_t kMaxShardCount = 64;
+constexpr uint32_t kMaxScrubPeriodSeconds = 365 * 24 * 3600;
+constexpr double kMaxOvercommitRatio = 1e9;
+
+struct EtcdConfig {
+  std::vector<std::string> endpoints;  // "https://HOST:PORT" or "http://HOST:PORT".
+  std::string key_prefix = "/twinblock/";
+  std::string authority_path;
+  std::string certificate_path;
+  std::string key_path;
+  std::string source_host;
+};
+
+struct ManagerConfig {
+  Credential credential;
+  std::string listen_address;
+  std::string metrics_address;
+  std::string api_address;
+  std::string api_certificate_path;
+  std::string audit_log_path;
+  double overcommit_ratio = 1;
+  uint32_t target_silence_timeout_ms = 0;  // 0 selects the default of ManagerOptions, here and below.
+  uint32_t groups_per_volume = 0;
+  std::string database_path;  // Empty if etcd is used.
+  EtcdConfig etcd;
+};
+
+struct TargetConfig {
+  ClusterConfig cluster;
+  HostAndPort listen_address;  // Shard i listens on port + i.
+  std::string advertised_host;
+  std::string metrics_address;
+  std::string rack;
+  std::vector<std::string> drive_paths;
+  uint32_t shard_count = 0;  // At most the number of drives.
+  bool is_buffered = false;
+  bool format_blank_drives = false;
+  uint64_t log_size_bytes = 0;
+  uint64_t cache_size_bytes = 0;
+  uint32_t scrub_period_seconds = 7 * 24 * 3600;
+};
+
+// Both load the credential and check its role.
+Result<ManagerConfig> load_manager_config(const std::string& path);
+Result<TargetConfig> load_target_config(const std::string& path);
+
+// One shard per drive, up to four, and up to half of this machine's cores for all `target_count` targets on
+// it.
+uint32_t choose_shard_count(size_t drive_count, size_t target_count);
+
+}  // namespace twinblock

@@ -1,0 +1,1 @@
+twinblock_add_library(local_cluster twinblock_config twinblock_metadata)

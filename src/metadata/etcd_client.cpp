@@ -1,0 +1,100 @@
+#include "metadata/etcd_client.h"
+
+#include <httplib.h>
+
+#include "config/base64.h"
+
+namespace twinblock {
+namespace {
+
+using nlohmann::json;
+
+const json& find_field(const json& reply, const std::string& pointer) {
+  static const json kNull;
+  const json::json_pointer parsed_pointer(pointer);
+  return reply.contains(parsed_pointer) ? reply.at(parsed_pointer) : kNull;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EtcdClient>> EtcdClient::create(const EtcdConfig& config) {
+  std::unique_ptr<EtcdClient> result(new EtcdClient);
+  result->endpoints_ = config.endpoints;
+  for (const std::string& endpoint : config.endpoints) {
+    auto client = std::make_unique<httplib::Client>(endpoint, config.certificate_path, config.key_path);
+    if (!client->is_valid()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot use etcd endpoint {} with certificate {:?} and key {:?}", endpoint,
+                        config.certificate_path, config.key_path);
+    }
+    if (!config.authority_path.empty()) client->set_ca_cert_path(config.authority_path);
+    if (!config.source_host.empty()) client->set_interface(config.source_host);
+    client->enable_server_certificate_verification(true);
+    client->set_keep_alive(true);
+    client->set_tcp_nodelay(true);
+    result->clients_.push_back(std::move(client));
+  }
+  return result;
+}
+
+EtcdClient::~EtcdClient() = default;
+
+Result<json> EtcdClient::send_request(const std::string& method, const json& request, Duration timeout) {
+  httplib::Client& client = *clients_[current_index_];
+  client.set_connection_timeout(timeout);
+  client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
+  const httplib::Result response = client.Post("/v3/" + method, request.dump(), "application/json");
+  std::string cause = httplib::to_string(response.error());
+  if (response) {
+    json reply = json::parse(response->body, nullptr, false);
+    if (response->status == 200 && reply.is_object()) return reply;
+    cause = fmt::format("HTTP status {} {}", response->status, get_etcd_string(reply, "/message"));
+  }
+  Status error = make_error(ErrorCode::kUnavailable, "etcd {} at {} failed: {}", method,
+                            endpoints_[current_index_], cause);
+  current_index_ = (current_index_ + 1) % clients_.size();
+  return error;
+}
+
+std::string get_etcd_string(const json& reply, const std::string& pointer) {
+  const json& field = find_field(reply, pointer);
+  return field.is_string() ? field.get<std::string>() : "";
+}
+
+std::string get_etcd_bytes(const json& reply, const std::string& pointer) {
+  return decode_base64(get_etcd_string(reply, pointer)).value_or("");
+}
+
+uint64_t get_etcd_integer(const json& reply, const std::string& pointer) {
+  return std::strtoull(get_etcd_string(reply, pointer).c_str(), nullptr, 10);
+}
+
+bool get_etcd_boolean(const json& reply, const std::string& pointer) {
+  return find_field(reply, pointer) == true;
+}
+
+const json& get_etcd_array(const json& reply, const std::string& pointer) {
+  static const json kEmptyArray = json::array();
+  const json& field = find_field(reply, pointer);
+  return field.is_array() ? field : kEmptyArray;
+}
+
+json make_etcd_put(const std::string& key, const std::string& value) {
+  return {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+}
+
+json make_etcd_delete(const std::string& key) {
+  return {{"request_delete_range", {{"key", encode_base64(key)}}}};
+}
+
+json make_etcd_get(const std::string& key) { return {{"request_range", {{"key", encode_base64(key)}}}}; }
+
+json make_etcd_value_comparison(const std::string& key, const std::string& expected_value) {
+  return {{"key", encode_base64(key)},
+          {"target", "VALUE"},
+          {"result", "EQUAL"},
+          {"value", encode_base64(expected_value)}};
+}
+
+}  // namespace twinblock

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "config/process_config.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace twinblock {
+
+// A blocking client of etcd's JSON gateway, with one persistent connection per member. Not thread-safe.
+class EtcdClient {
+ public:
+  // Fails if the certificate or the key cannot be loaded.
+  static Result<std::unique_ptr<EtcdClient>> create(const EtcdConfig& config);
+  ~EtcdClient();
+
+  // Sends one request, such as "kv/txn", to the current member. After a failure, whose effect is unknown, the
+  // next member becomes the current one.
+  Result<nlohmann::json> send_request(const std::string& method, const nlohmann::json& request,
+                                      Duration timeout);
+
+ private:
+  EtcdClient() = default;
+
+  std::vector<std::string> endpoints_;
+  std::vector<std::unique_ptr<httplib::Client>> clients_;
+  size_t current_index_ = 0;
+};
+
+// The gateway writes bytes in base64 and 64-bit integers as strings, and omits default values. These
+// accessors take a JSON pointer, and return the default value for a field that is absent or malformed.
+std::string get_etcd_string(const nlohmann::json& reply, const std::string& pointer);
+std::string get_etcd_bytes(const nlohmann::json& reply, const std::string& pointer);
+uint64_t get_etcd_integer(const nlohmann::json& reply, const std::string& pointer);
+bool get_etcd_boolean(const nlohmann::json& reply, const std::string& pointer);
+const nlohmann::json& get_etcd_array(const nlohmann::json& reply, const std::string& pointer);
+
+// The parts of a transaction.
+nlohmann::json make_etcd_put(const std::string& key, const std::string& value);
+nlohmann::json make_etcd_delete(const std::string& key);
+nlohmann::json make_etcd_get(const std::string& key);
+nlohmann::json make_etcd_value_comparison(const std::string& key, const std::string& expected_value);
+
+}  // namespace twinblock

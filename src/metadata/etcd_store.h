@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/process_config.h"
+#include "manager/metadata_store.h"
+#include "uring/uring_environment.h"
+
+namespace twinblock {
+
+// The store of a cluster with standby managers. It connects in the background.
+Result<std::unique_ptr<MetadataStore>> open_etcd_store(UringEnvironment& environment,
+                                                       const EtcdConfig& config,
+                                                       const std::string& manager_name);
+
+}  // namespace twinblock
