@@ -84,6 +84,8 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   request.set_mode(options.mode);
   request.set_preempt(options.preempt);
   request.set_idempotency_key(environment_.get_random()());
+  // The manager gives up first, and then withdraws the attachment.
+  request.set_timeout_ms(std::clamp<int64_t>(options.attach_timeout * 9 / 10 / 1ms, 1, UINT32_MAX));
   request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
   if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
 

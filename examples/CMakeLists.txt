@@ -1,0 +1,2 @@
+add_executable(shared_log shared_log.c)
+target_link_libraries(shared_log PRIVATE twinblock_shared)

@@ -1,0 +1,8 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(twinblock_shared SHARED ${sources})
+set(export_list ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(twinblock_shared PROPERTIES OUTPUT_NAME twinblock VERSION ${PROJECT_VERSION}
+                      SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${export_list})
+target_include_directories(twinblock_shared PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(twinblock_shared PRIVATE twinblock_client twinblock_config twinblock_uring Threads::Threads)
+target_link_options(twinblock_shared PRIVATE -Wl,--version-script=${export_list})

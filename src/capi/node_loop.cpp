@@ -1,0 +1,132 @@
+#include "capi/node_loop.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <mutex>
+
+namespace twinblock {
+namespace {
+
+// Longer than a typical IO. Waking a sleeping thread would take about as long as the IO itself.
+constexpr Duration kSpinTime = 200us;
+
+}  // namespace
+
+// Hands one status to a waiting thread.
+class NodeLoop::Completion {
+ public:
+  void complete(Status status) {
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(status);
+    is_complete_ = true;
+    condition_.notify_one();
+  }
+  bool is_complete() const { return is_complete_; }
+
+  Status wait() {
+    const TimePoint spin_end = std::chrono::steady_clock::now() + kSpinTime;
+    while (!is_complete_ && std::chrono::steady_clock::now() < spin_end) std::this_thread::yield();
+    // Also waits for complete() to stop using this object.
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, [this] { return is_complete(); });
+    return status_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::atomic<bool> is_complete_ = false;
+  Status status_;
+};
+
+Result<std::unique_ptr<NodeLoop>> NodeLoop::create(const NodeConfig& config, bool has_own_thread) {
+  auto loop = std::make_unique<NodeLoop>();
+  loop->has_own_thread_ = has_own_thread;
+  if (!has_own_thread) {
+    TWINBLOCK_RETURN_IF_ERROR(loop->create_state(config));
+    return loop;
+  }
+  Completion startup;
+  try {
+    loop->thread_ = std::thread(&NodeLoop::run_thread, loop.get(), std::cref(config), std::ref(startup));
+  } catch (const std::system_error& error) {
+    return make_system_error(error.code().value(), "create the thread of the event loop");
+  }
+  TWINBLOCK_RETURN_IF_ERROR(startup.wait());
+  return loop;
+}
+
+NodeLoop::~NodeLoop() {
+  if (!thread_.joinable()) return;
+  if (state_) post([this] { is_stopping_ = true; });
+  thread_.join();
+}
+
+Status NodeLoop::create_state(const NodeConfig& config) {
+  loop_thread_id_ = std::this_thread::get_id();
+  auto environment = create_uring_environment();
+  if (!environment.is_ok()) return environment.get_status();
+  auto transport = ClusterTransport::create(**environment, config.cluster);
+  if (!transport.is_ok()) return transport.get_status();
+  state_ = std::make_unique<State>(State{std::move(*environment), std::move(*transport)});
+  state_->node = create_client_node(get_environment(), state_->transport->get_networks(),
+                                    {config.node_name, config.cluster.manager_addresses});
+  state_->tasks = std::make_unique<TaskScope>(get_environment());
+  return {};
+}
+
+void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // They belong to the application's threads.
+  pthread_setname_np(pthread_self(), "twinblock");
+  const Status status = create_state(config);
+  startup.complete(status);
+  if (!status.is_ok()) return;
+  while (!is_stopping_) state_->environment->run_once(kNoDeadline);
+  state_.reset();
+}
+
+Status NodeLoop::check_caller(bool is_blocking) const {
+  if (!is_loop_thread()) {
+    if (has_own_thread_) return {};
+    return {ErrorCode::kInvalidArgument, "with TWINBLOCK_THREADING_CALLER, only the thread that opened the node may use it"};
+  }
+  if (is_blocking && is_in_callback_) {
+    return {ErrorCode::kInvalidArgument, "a callback must not call a blocking function of its node"};
+  }
+  return {};
+}
+
+Task<> NodeLoop::complete_task(Task<Status> task, Completion& completion) {
+  // The task refers to the waiting thread's stack, so it is destroyed before that thread continues.
+  Status status = co_await Task<Status>(std::move(task));
+  completion.complete(std::move(status));
+}
+
+Status NodeLoop::run_blocking(const std::function<Task<Status>()>& create_task) {
+  TWINBLOCK_RETURN_IF_ERROR(check_caller(true));
+  Completion completion;
+  const auto start_task = [&] { spawn(complete_task(create_task(), completion)); };
+  if (has_own_thread_) {
+    post(std::cref(start_task));
+  } else {
+    start_task();
+    while (!completion.is_complete()) state_->environment->run_once(kNoDeadline);
+  }
+  return completion.wait();
+}
+
+Result<size_t> NodeLoop::poll(TimePoint deadline) {
+  if (has_own_thread_) return Status(ErrorCode::kInvalidArgument, "twinblock_poll requires TWINBLOCK_THREADING_CALLER");
+  TWINBLOCK_RETURN_IF_ERROR(check_caller(true));
+  callback_count_ = 0;
+  do {
+    state_->environment->run_once(deadline);
+  } while (callback_count_ == 0 && get_environment().get_time() < deadline);
+  return callback_count_;
+}
+
+}  // namespace twinblock

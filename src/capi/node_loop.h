@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "client/client_node.h"
+#include "config/cluster_config.h"
+#include "io/task_scope.h"
+
+namespace twinblock {
+
+// A ClientNode and its event loop, run by a thread of its own or by the thread that created it.
+class NodeLoop {
+ public:
+  static Result<std::unique_ptr<NodeLoop>> create(const NodeConfig& config, bool has_own_thread);
+  ~NodeLoop();
+
+  // Fails if this thread may not submit work, or may not block.
+  Status check_caller(bool is_blocking) const;
+  bool is_loop_thread() const { return std::this_thread::get_id() == loop_thread_id_; }
+
+  // From another thread.
+  void post(std::function<void()> function) { state_->environment->post(std::move(function)); }
+  // Runs the task that `create_task` returns on the loop, and waits for it.
+  Status run_blocking(const std::function<Task<Status>()>& create_task);
+  // Returns how many application callbacks ran.
+  Result<size_t> poll(TimePoint deadline);
+
+  // On the loop's thread.
+  Environment& get_environment() const { return *state_->environment; }
+  ClientNode& get_node() const { return *state_->node; }
+  void spawn(Task<> task) { state_->tasks->spawn(std::move(task)); }
+  template <typename Function>
+  void run_application_callback(Function callback) {
+    is_in_callback_ = true;
+    callback();
+    is_in_callback_ = false;
+    ++callback_count_;
+  }
+
+ private:
+  // Created and destroyed on the loop's thread.
+  struct State {
+    std::unique_ptr<UringEnvironment> environment;
+    std::unique_ptr<ClusterTransport> transport;
+    std::unique_ptr<ClientNode> node;
+    std::unique_ptr<TaskScope> tasks;
+  };
+  class Completion;
+
+  Status create_state(const NodeConfig& config);
+  void run_thread(const NodeConfig& config, Completion& startup);
+  static Task<> complete_task(Task<Status> task, Completion& completion);
+
+  std::unique_ptr<State> state_;
+  std::thread::id loop_thread_id_;
+  bool has_own_thread_ = false;
+  bool is_stopping_ = false;
+  bool is_in_callback_ = false;
+  size_t callback_count_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace twinblock
