@@ -66,6 +66,28 @@ class AgentMirrorClient final : public MirrorClient {
     co_return status;
   }
 
+  Task<Status> read_all_replicas(BlockRange range, ReplicaSnapshot& snapshot, TimePoint deadline) override {
+    const auto entry = groups_.find(range.segment.group_id);
+    const std::shared_ptr<MirrorGroup> group = entry != groups_.end() ? entry->second : nullptr;
+    const IoContext io(requester_, clock_, deadline, kRequestBackground);
+    while (group && group->get_membership().all != 0) {
+      const EpochContext context(io, *group);
+      snapshot.target_names.clear();
+      for (int index = 0; index < context.members.get_replica_count(); ++index) {
+        snapshot.target_names.push_back(group->get_replica(index).connection->get_target_name());
+      }
+      Step step(context, range, &snapshot.views);
+      step.send(context.members.all, Opcode::kRead, ReadMode::kData);
+      const Status status = co_await step;
+      if (status.get_code() == ErrorCode::kStaleEpoch) continue;
+      snapshot.members = context.members;
+      snapshot.range = clip_to_coverage(range, snapshot.views, context.members);
+      co_return status;
+    }
+    co_return make_error(ErrorCode::kUnavailable, "group {} has no replica",
+                         to_integer(range.segment.group_id));
+  }
+
  private:
   Result<std::shared_ptr<MirrorGroup>> find_group(const BlockRange& range, Epoch epoch) const {
     const auto entry = groups_.find(range.segment.group_id);

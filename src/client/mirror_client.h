@@ -11,6 +11,8 @@
 
 namespace twinblock {
 
+struct ReplicaSnapshot;
+
 struct ReplicaReply {
   ReplyHeader header;
   RunBuffer content;
@@ -41,6 +43,10 @@ class MirrorClient {
   // damaged blocks are restored (R4); fails with kDataLoss, after repairing the rest, if one has no intact
   // copy.
   virtual Task<Status> repair_range(BlockRange range, Epoch epoch, bool verify_data, TimePoint deadline) = 0;
+
+  // Reads the data of a prefix of `range` from every replica, and repairs nothing. Unlike the other calls, it
+  // continues in the next epoch.
+  virtual Task<Status> read_all_replicas(BlockRange range, ReplicaSnapshot& snapshot, TimePoint deadline) = 0;
 };
 
 // Each MirrorClient has its own connections (R6).

@@ -14,6 +14,14 @@ struct ReplicaView {
 };
 using ReplicaViews = std::array<ReplicaView, kMaxReplicaCount>;
 
+// The data of all replicas in one range.
+struct ReplicaSnapshot {
+  Membership members;
+  BlockRange range;
+  ReplicaViews views;
+  std::vector<std::string> target_names;
+};
+
 // Shortens `range` to what every view covers.
 BlockRange clip_to_coverage(BlockRange range, const ReplicaViews& views, const Membership& members);
 

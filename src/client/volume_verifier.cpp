@@ -5,7 +5,7 @@
 
 #include <fmt/format.h>
 
-#include "client/step.h"
+#include "client/replica_views.h"
 #include "topology/volume_layout.h"
 
 namespace twinblock {
@@ -61,21 +61,15 @@ struct PartSummary {
 
 class VolumeVerifier {
  public:
-  VolumeVerifier(Environment& environment, Network& network, const pb::AdminReply& topology,
+  VolumeVerifier(Environment& environment, MirrorClient& mirror, const pb::AdminReply& topology,
                  std::function<void(double)> on_progress)
       : environment_(environment),
-        connections_(environment, network, DialPolicy::kOnDemand),
-        clock_(environment, [this] { connections_.run_tick(); }),
+        mirror_(mirror),
         layout_(topology.volume().volume()),
         block_count_(topology.volume().volume().size_bytes() / kBlockSize),
         remaining_ranges_(layout_.locate_segment_ranges(0, block_count_)),
         on_progress_(std::move(on_progress)) {
-    for (const GroupId id : layout_.get_group_ids()) groups_.try_emplace(id, connections_, id);
-    for (const pb::GroupRecord& record : topology.groups()) {
-      if (const auto entry = groups_.find(GroupId{record.group_id()}); entry != groups_.end()) {
-        entry->second.update(record);
-      }
-    }
+    for (const pb::GroupRecord& record : topology.groups()) mirror.update_group(record);
   }
 
   Task<Result<VerificationReport>> run() {
@@ -88,13 +82,6 @@ class VolumeVerifier {
   }
 
  private:
-  struct Snapshot {
-    Membership members;
-    BlockRange range;
-    ReplicaViews views;
-    std::vector<std::string> target_names;
-  };
-
   Task<> run_worker() {
     while (!remaining_ranges_.empty() && failure_.is_ok()) {
       BlockRange rest = remaining_ranges_.back();
@@ -114,31 +101,12 @@ class VolumeVerifier {
     }
   }
 
-  // Reads a prefix of `range` from every replica.
-  Task<Status> read_copies(BlockRange range, Snapshot& snapshot) {
-    MirrorGroup& group = groups_.at(range.segment.group_id);
-    const IoContext io(requester_, clock_, clock_.observe_time() + kReadTimeout, kRequestBackground);
-    for (;;) {
-      const EpochContext context(io, group);
-      if (context.members.all == 0) {
-        co_return make_error(ErrorCode::kUnavailable, "group {} has no replica", to_integer(group.get_id()));
-      }
-      snapshot.target_names.clear();
-      for (int index = 0; index < context.members.get_replica_count(); ++index) {
-        snapshot.target_names.push_back(group.get_replica(index).connection->get_target_name());
-      }
-      Step step(context, range, &snapshot.views);
-      step.send(context.members.all, Opcode::kRead, ReadMode::kData);
-      const Status status = co_await step;
-      if (status.get_code() == ErrorCode::kStaleEpoch) continue;
-      snapshot.members = context.members;
-      snapshot.range = clip_to_coverage(range, snapshot.views, context.members);
-      co_return status;
-    }
+  Task<Status> read_copies(BlockRange range, ReplicaSnapshot& snapshot) {
+    return mirror_.read_all_replicas(range, snapshot, environment_.get_time() + kReadTimeout);
   }
 
   Task<Result<uint32_t>> verify_prefix(BlockRange range) {
-    Snapshot snapshot;
+    ReplicaSnapshot snapshot;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_copies(range, snapshot));
     const TimePoint grace_end = environment_.get_time() + kUnsettledGracePeriod;
     for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range); scanner.advance();) {
@@ -159,7 +127,7 @@ class VolumeVerifier {
   // Reports the blocks in which a copy stays below `expected_version`.
   Task<Status> recheck_blocks(BlockRange range, Version expected_version, TimePoint grace_end) {
     for (Duration delay = kMinimumRecheckDelay; range.block_count > 0;) {
-      Snapshot snapshot;
+      ReplicaSnapshot snapshot;
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_copies(range, snapshot));
       bool must_wait = false;
       for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range);
@@ -181,7 +149,7 @@ class VolumeVerifier {
     co_return Status();
   }
 
-  void record_difference(const Snapshot& snapshot, const ViewScanner& scanner) {
+  void record_difference(const ReplicaSnapshot& snapshot, const ViewScanner& scanner) {
     const BlockRun& part = scanner.get_state(0).run;
     report_.differing_block_count += part.block_count;
     if (report_.differences.size() >= VerificationReport::kMaxListedDifferenceCount) return;
@@ -199,10 +167,7 @@ class VolumeVerifier {
   }
 
   Environment& environment_;
-  ConnectionPool connections_;
-  PauseClock clock_;
-  Requester requester_;
-  std::map<GroupId, MirrorGroup> groups_;
+  MirrorClient& mirror_;
   VolumeLayout layout_;
   uint64_t block_count_;
   uint64_t verified_block_count_ = 0;
@@ -217,7 +182,14 @@ class VolumeVerifier {
 Task<Result<VerificationReport>> verify_volume(Environment& environment, Network& data_network,
                                                pb::AdminReply topology,
                                                std::function<void(double)> on_progress) {
-  VolumeVerifier verifier(environment, data_network, topology, std::move(on_progress));
+  const std::unique_ptr<MirrorClient> mirror = create_mirror_client(environment, data_network);
+  co_return co_await verify_volume(environment, *mirror, std::move(topology), std::move(on_progress));
+}
+
+Task<Result<VerificationReport>> verify_volume(Environment& environment, MirrorClient& mirror,
+                                               pb::AdminReply topology,
+                                               std::function<void(double)> on_progress) {
+  VolumeVerifier verifier(environment, mirror, topology, std::move(on_progress));
   co_return co_await verifier.run();
 }
 

@@ -6,8 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "io/environment.h"
-#include "io/network.h"
+#include "client/mirror_client.h"
 #include "protocol/admin.pb.h"
 
 namespace twinblock {
@@ -31,6 +30,10 @@ struct VerificationReport {
 // difference. Fails if a replica cannot be read. Requires an administrator's credential.
 // `topology` is the reply to show_volume. `on_progress`, if set, receives the completed fraction.
 Task<Result<VerificationReport>> verify_volume(Environment& environment, Network& data_network,
+                                               pb::AdminReply topology,
+                                               std::function<void(double)> on_progress = {});
+// The same over existing connections, to verify many volumes.
+Task<Result<VerificationReport>> verify_volume(Environment& environment, MirrorClient& mirror,
                                                pb::AdminReply topology,
                                                std::function<void(double)> on_progress = {});
 
