@@ -1,0 +1,1 @@
+twinblock_add_library(store twinblock_io spdlog::spdlog)

@@ -1,0 +1,146 @@
+#include "store/block_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/checksum.h"
+#include "base/simulation_hooks.h"
+
+namespace twinblock::store {
+
+void BlockReader::collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result) {
+  const uint32_t end_block = range.get_end_block();
+  for (auto cursor = segment.unsettled.find(range.first_block); cursor.starts_before(end_block);
+       cursor.advance()) {
+    const uint32_t first_block = std::max(range.first_block, cursor->get_first_block());
+    if (result.runs.size() == kMaxRunCount) {
+      result.covered_block_count = first_block - range.first_block;
+      return;
+    }
+    result.runs.push_back(cursor->get_slice(first_block, std::min(end_block, cursor->get_end_block())).run);
+  }
+  result.covered_block_count = range.block_count;
+}
+
+std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
+                                            RunBuffer& result, SectorList& sectors) {
+  const uint32_t first_block = range.first_block + result.covered_block_count;
+  auto unsettled = segment.unsettled.find(first_block);
+  std::optional<uint32_t> limit_block;
+  const auto add_extent = [&](const Extent& extent) {
+    const bool needs_data = mode == ReadMode::kData && extent.has_data();
+    if (needs_data && sectors.size() == kMaxDataBlockCount) return false;
+    // An extent is split where its unsettled flag changes.
+    for (uint32_t block = extent.get_first_block(); block < extent.get_end_block();) {
+      if (result.runs.size() == kMaxRunCount) {
+        limit_block = block;
+        return false;
+      }
+      while (unsettled.is_valid() && unsettled->get_end_block() <= block) unsettled.advance();
+      const bool is_unsettled = unsettled.starts_before(block + 1);
+      uint32_t end_block = extent.get_end_block();
+      if (unsettled.is_valid()) {
+        end_block =
+            std::min(end_block, is_unsettled ? unsettled->get_end_block() : unsettled->get_first_block());
+      }
+      BlockRun& run = result.runs.emplace_back(extent.get_slice(block, end_block).to_run());
+      if (is_unsettled && !run.has_flag(kRunSuspect)) run.flags |= kRunUnsettled;
+      block = end_block;
+    }
+    if (needs_data) sectors.push_back(extent.get_sector());
+    return true;
+  };
+  SegmentScanner scanner(segment, state_.pages);
+  const uint32_t scanned_block = scanner.scan(first_block, range.get_end_block(), add_extent);
+  result.covered_block_count = limit_block.value_or(scanned_block) - range.first_block;
+  return scanner.take_missing_leaves();
+}
+
+std::vector<Extent> BlockReader::verify_data(const SectorList& sectors, RunBuffer& result) {
+  std::vector<Extent> damaged;
+  size_t index = 0;
+  for (BlockRun& run : result.runs) {
+    if (!run.has_data()) continue;
+    const ByteSpan block = ByteSpan(result.data).subspan(index * kBlockSize, kBlockSize);
+    if (compute_crc32c(block) != run.checksum && is_rule_enabled("R4")) {
+      damaged.push_back(Extent::from_run(run, sectors[index]));
+      run.flags |= kRunDamaged;
+      run.checksum = 0;
+    } else if (!damaged.empty()) {
+      std::ranges::copy(block, result.data.begin() + (index - damaged.size()) * kBlockSize);
+    }
+    ++index;
+  }
+  result.data.resize((index - damaged.size()) * kBlockSize);
+  return damaged;
+}
+
+// Needs no log entry: a restart that forgets the mark finds the damage again.
+Task<> BlockReader::record_damage(SegmentId segment_id, Extent extent) {
+  mark_coverage("store_block_damaged");
+  const uint32_t block = extent.get_first_block();
+  Operation operation(state_.environment, state_.operations, Operation::Kind::kWrite,
+                      BlockRange{segment_id, block, 1});
+  co_await operation.wait_for_turn();
+  const AddressPins::Pin pin(state_.pins);
+  Segment* segment = state_.map.find_segment(segment_id);
+  bool is_unchanged = false;
+  while (segment != nullptr) {
+    SegmentScanner scanner(*segment, state_.pages);
+    const auto compare = [&](const Extent& stored) {
+      is_unchanged =
+          stored.has_data() && stored.payload == extent.payload && stored.version == extent.version;
+      return true;
+    };
+    if (scanner.scan(block, block + 1, compare) > block) break;
+    co_await state_.pages.load_pages(segment_id, scanner.take_missing_leaves());
+  }
+  if (!is_unchanged) co_return;
+  spdlog::warn("drive {}: the block at offset {} fails its checksum (volume {}, segment {}, block {})",
+               state_.drive.get_path(), get_offset_bytes(extent.get_sector()),
+               to_integer(segment_id.volume_id), segment_id.index, block);
+  ++state_.counters.damaged_block_count;
+  BlockRun run = extent.to_run();
+  run.checksum = 0;
+  run.flags = kRunDamaged;
+  const auto unsettled = segment->unsettled.find(block);
+  const bool is_unsettled = unsettled.starts_before(block + 1);
+  if (is_unsettled) run.flags |= kRunUnsettled;
+  state_.map.apply_write(*segment, Extent::from_run(run), is_unsettled ? unsettled->write_time : TimePoint());
+}
+
+Task<Status> BlockReader::read(BlockRange range, ReadMode mode, RunBuffer& result) {
+  result.runs.clear();
+  result.data.clear();
+  result.covered_block_count = 0;
+  Operation operation(state_.environment, state_.operations, Operation::Kind::kRead, range);
+  if (operation.is_blocked()) co_await operation.wait_for_turn();
+  if (!state_.drive.get_failure().is_ok()) co_return state_.drive.get_failure();
+
+  std::optional<AddressPins::Pin> pin(std::in_place, state_.pins);
+  SectorList sectors;
+  uint64_t sequence = state_.last_delete_sequence;
+  if (const Segment* segment = state_.map.find_segment(range.segment); segment == nullptr) {
+    result.covered_block_count = range.block_count;
+  } else {
+    if (!state_.log.is_durable(segment->last_record_sequence)) {
+      sequence = std::max(sequence, state_.log.find_pending_write(range));
+    }
+    if (mode == ReadMode::kUnsettled) collect_unsettled_runs(*segment, range, result);
+    while (mode != ReadMode::kUnsettled) {
+      std::vector<Leaf> leaves = collect_runs(*segment, range, mode, result, sectors);
+      if (leaves.empty()) break;
+      co_await state_.pages.load_pages(range.segment, std::move(leaves));
+    }
+  }
+  operation.finish();
+
+  if (!state_.log.is_durable(sequence))
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.log.wait_until_durable(sequence));
+  if (sectors.empty()) co_return state_.drive.get_failure();
+  result.data = co_await state_.drive.read_blocks(sectors);
+  pin.reset();
+  for (const Extent& extent : verify_data(sectors, result)) co_await record_damage(range.segment, extent);
+  co_return state_.drive.get_failure();
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,26 @@
+// The read path: looks up the extents, waits until they are durable (T3), and verifies the data (R4).
+#pragma once
+
+#include "store/store_state.h"
+
+namespace twinblock::store {
+
+class BlockReader {
+ public:
+  explicit BlockReader(StoreState& state) : state_(state) {}
+
+  Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result);
+
+ private:
+  static void collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result);
+  // Continues at result.covered_block_count. Returns the leaves to load if it must be called again.
+  std::vector<Leaf> collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
+                                 RunBuffer& result, SectorList& sectors);
+  // Returns the runs that it marked as damaged, as they are stored.
+  std::vector<Extent> verify_data(const SectorList& sectors, RunBuffer& result);
+  Task<> record_damage(SegmentId segment_id, Extent extent);
+
+  StoreState& state_;
+};
+
+}  // namespace twinblock::store

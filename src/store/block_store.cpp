@@ -1,0 +1,305 @@
+// A write is appended to the log and stays there. A checkpoint merges the addresses of the log tail into a
+// paged map, and moves the last live blocks out of old log zones into slots, so that a block is copied at
+// most once. docs/store-format.md describes the design.
+#include "store/block_store.h"
+
+#include "base/checksum.h"
+#include "store/block_reader.h"
+#include "store/block_writer.h"
+#include "store/store_recovery.h"
+
+namespace twinblock {
+namespace store {
+namespace {
+
+constexpr uint64_t kMinDefaultCacheSize = 64 << 10;
+constexpr uint64_t kMaxDefaultCacheSize = 64 << 20;
+constexpr size_t kMaxSuspectBatchSize = 256;
+
+DriveIdentity get_superblock_identity(const Superblock& superblock) {
+  return {superblock.drive_uuid.data(), superblock.cluster_id.data()};
+}
+
+std::vector<LogEntry> encode_record_entries(const std::string& key, const std::optional<std::string>& value) {
+  LogEntry header;
+  header.extent.entry_kind = to_integer(value ? EntryKind::kPutRecord : EntryKind::kEraseRecord);
+  header.extent.version = {key.size(), value ? value->size() : 0};
+  std::vector<LogEntry> entries(get_entry_length(header));
+  entries.front() = header;
+  const auto value_start =
+      std::ranges::copy(to_bytes(key), std::as_writable_bytes(std::span(entries).subspan(1)).begin()).out;
+  if (value) std::ranges::copy(to_bytes(*value), value_start);
+  return entries;
+}
+
+class LogStructuredStore final : public BlockStore {
+ public:
+  LogStructuredStore(Environment& environment, Drive& drive, const Superblock& superblock,
+                     const StoreOptions& options)
+      : identity_(get_superblock_identity(superblock)), state_(environment, drive, superblock, options) {}
+
+  Task<Status> recover(Drive& drive) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await recover_store(state_, drive));
+    space_.start();
+    co_return Status();
+  }
+
+  const DriveIdentity& get_identity() const override { return identity_; }
+
+  StoreStatistics get_statistics() const override {
+    const uint64_t capacity_count = state_.budget.get_capacity_block_count();
+    const LatencyHistogram& latencies = state_.log.get_commit_latencies();
+    return {.capacity_bytes = capacity_count * kBlockSize,
+            .used_bytes = std::min(capacity_count, state_.budget.get_used_block_count()) * kBlockSize,
+            .commit_sequence = state_.log.get_commit_sequence(),
+            .commit_count = latencies.get_count(),
+            .total_commit_time = latencies.get_sum(),
+            .oldest_drive_io_start = state_.drive.get_oldest_io_start(),
+            .failure = state_.drive.get_failure()};
+  }
+
+  void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const override {
+    const StoreCounters& counters = state_.counters;
+    const StoreDrive::Counters& io = state_.drive.get_counters();
+    const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
+      sink.add_counter(fmt::format("twinblock_store_{}_total", name), help, labels,
+                       static_cast<double>(value));
+    };
+    const auto add_gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
+      sink.add_gauge(fmt::format("twinblock_store_{}", name), help, labels, static_cast<double>(value));
+    };
+    add_counter("written_bytes", "Block data that was stored.", counters.written_block_count * kBlockSize);
+    add_counter("device_written_bytes", "Bytes written to the drive.", io.written_bytes);
+    add_counter("device_read_bytes", "Bytes read from the drive.", io.read_bytes);
+    add_counter("device_reads", "Read operations on the drive.", io.read_count);
+    add_counter("evacuated_bytes", "Block data moved out of the log.",
+                counters.evacuated_block_count * kBlockSize);
+    add_counter("metadata_bytes", "Map and checkpoint pages written.",
+                counters.written_page_count * kBlockSize);
+    add_counter("checkpoints", "Completed checkpoints.", counters.checkpoint_count);
+    add_counter("space_waits", "Waits of an operation for log space.", counters.space_wait_count);
+    add_counter("damaged_blocks", "Data blocks that failed their checksum.", counters.damaged_block_count);
+    add_counter("damaged_pages", "Map pages that failed their checksum.", counters.damaged_page_count);
+    add_gauge("log_tail_bytes", "Log written since the last checkpoint began.", state_.log.get_tail_bytes());
+    add_gauge("allocated_bytes", "Space of the drive in use, with garbage and spare zones.",
+              state_.geometry.get_zone_offset(state_.zones.get_backed_zone_count()));
+    add_gauge("cache_bytes", "Memory of the cached map pages.", state_.pages.get_cache_size_bytes());
+    add_gauge("unsettled_runs", "Runs not yet known to be on every replica.",
+              state_.map.get_unsettled_count());
+    sink.add_histogram("twinblock_store_commit_seconds", "Duration of one durable log write.", labels,
+                       state_.log.get_commit_latencies());
+  }
+
+  Task<Result<WriteOutcome>> write(SegmentId segment, RunSpan runs, ByteSpan data,
+                                   WriteClass write_class) override {
+    return writer_.write(segment, runs, data, write_class);
+  }
+
+  Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result) override {
+    return reader_.read(range, mode, result);
+  }
+
+  void settle(SegmentId segment_id, RunSpan runs) override {
+    Segment* segment = state_.map.find_segment(segment_id);
+    if (segment == nullptr || !state_.drive.get_failure().is_ok()) return;
+    for (const BlockRun& run : runs) {
+      if (!state_.map.apply_settle(*segment, run)) continue;
+      LogEntry entry{segment_id, Extent::from_run({.first_block = run.first_block,
+                                                   .block_count = run.block_count,
+                                                   .version = run.version,
+                                                   .flags = kRunZero})};
+      entry.extent.entry_kind = to_integer(EntryKind::kSettle);
+      if (!entry.extent.is_valid(state_.geometry)) continue;
+      state_.log.append_lazily(entry);
+      space_.notify_append();
+    }
+  }
+
+  std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const override {
+    std::vector<BlockRange> ranges;
+    for (const Segment* segment : state_.map.list_segments(query.group_id, query.volume_id)) {
+      for (auto cursor = segment->unsettled.find(0); cursor.is_valid(); cursor.advance()) {
+        if (cursor->write_time >= query.written_before) continue;
+        if (!ranges.empty() && ranges.back().segment == segment->id &&
+            ranges.back().get_end_block() == cursor->get_first_block()) {
+          ranges.back().block_count += cursor->run.block_count;
+          continue;
+        }
+        if (ranges.size() == query.max_range_count) return ranges;
+        ranges.push_back({segment->id, cursor->run.first_block, cursor->run.block_count});
+      }
+    }
+    if (state_.environment.get_time() > query.written_before) return ranges;
+    for (const Operation& operation : state_.operations) {
+      if (operation.get_kind() != Operation::Kind::kUnsettledWrite) continue;
+      const SegmentId& segment = operation.get_range()->segment;
+      if (ranges.size() < query.max_range_count && segment.group_id == query.group_id &&
+          query.volume_id.value_or(segment.volume_id) == segment.volume_id) {
+        ranges.push_back(*operation.get_range());
+      }
+    }
+    return ranges;
+  }
+
+  Task<Status> mark_unsettled_suspect(GroupId group_id) override {
+    Operation operation = start_barrier();
+    co_await operation.wait_for_turn();
+    for (Segment* segment : state_.map.list_segments(group_id)) {
+      while (!segment->unsettled.is_empty()) {
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_room({.entry_count = kMaxSuspectBatchSize}));
+        for (size_t count = 0; count < kMaxSuspectBatchSize && !segment->unsettled.is_empty(); ++count) {
+          const BlockRun& run = segment->unsettled.find(0)->run;
+          const BlockRun suspect{
+              .first_block = run.first_block, .block_count = run.block_count, .flags = kRunSuspect};
+          writer_.append_run(*segment, suspect, {});
+        }
+      }
+    }
+    co_return co_await finish_barrier(operation);
+  }
+
+  std::vector<SegmentId> list_segments(GroupId group_id) const override {
+    std::vector<SegmentId> segment_ids;
+    for (const Segment* segment : state_.map.list_segments(group_id)) {
+      if (!segment->is_empty()) segment_ids.push_back(segment->id);
+    }
+    return segment_ids;
+  }
+
+  uint64_t get_used_bytes(SegmentId segment_id) const override {
+    const Segment* segment = state_.map.find_segment(segment_id);
+    if (segment == nullptr) return 0;
+    return std::min<uint64_t>(segment->get_block_count_bound(), kMaxSegmentBlockCount) * kBlockSize;
+  }
+
+  Task<Status> delete_segments(GroupId group_id, std::optional<VolumeId> volume_id) override {
+    Operation operation = start_barrier();
+    co_await operation.wait_for_turn();
+    for (const Segment* segment : state_.map.list_segments(group_id, volume_id)) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_room({.entry_count = 1}));
+      const LogEntry entry{segment->id, {.entry_kind = to_integer(EntryKind::kDeleteSegment)}};
+      state_.log.append({&entry, 1});
+      state_.last_delete_sequence = state_.log.get_appended_sequence();
+      state_.map.apply_delete(entry.segment);
+      space_.notify_append();
+    }
+    co_return co_await finish_barrier(operation);
+  }
+
+  Task<Status> put_record(std::string key, std::optional<std::string> value) override {
+    const size_t size_bytes = key.size() + (value ? value->size() : 0);
+    const size_t max_size_bytes = state_.geometry.zone_size_bytes / 2;
+    if (size_bytes > max_size_bytes) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "a record of {} bytes exceeds the limit of {} on drive {}", size_bytes,
+                           max_size_bytes, state_.drive.get_path());
+    }
+    Operation operation = start_barrier();
+    co_await operation.wait_for_turn();
+    const std::vector<LogEntry> entries = encode_record_entries(key, value);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_room({.entry_count = entries.size()}));
+    state_.log.append(entries);
+    state_.map.apply_record(std::move(key), std::move(value));
+    space_.notify_append();
+    co_return co_await finish_barrier(operation);
+  }
+
+  const std::map<std::string, std::string>& get_records() const override { return state_.map.get_records(); }
+
+  Task<Status> drain() override {
+    Operation operation = start_barrier();
+    co_await operation.wait_for_turn();
+    const Status status = co_await finish_barrier(operation);
+    co_await state_.pins.wait_for_existing_pins();
+    co_return status;
+  }
+
+  void set_damage_callback(std::function<void(GroupId)> callback) override {
+    state_.damage_callback = std::move(callback);
+  }
+
+ private:
+  Operation start_barrier() {
+    return {state_.environment, state_.operations, Operation::Kind::kWrite, std::nullopt};
+  }
+
+  Task<Status> finish_barrier(Operation& operation) {
+    operation.finish();
+    return state_.log.wait_until_durable(state_.log.get_appended_sequence());
+  }
+
+  const DriveIdentity identity_;
+  StoreState state_;
+  SpaceManager space_{state_};
+  BlockWriter writer_{state_, space_};
+  BlockReader reader_{state_};
+};
+
+}  // namespace
+}  // namespace store
+
+Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity identity,
+                          StoreOptions options, bool overwrite) {
+  using store::Superblock;
+  const Result<store::Geometry> geometry =
+      store::compute_geometry(drive.get_size_bytes(), drive.get_alignment_bytes(), options.log_size_bytes);
+  if (!geometry.is_ok()) {
+    co_return make_error(geometry.get_code(), "drive {}: {}", drive.get_path(), geometry.get_status());
+  }
+  if (std::max(identity.drive_uuid.size(), identity.cluster_id.size()) >= Superblock::kIdentifierSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "drive_uuid and cluster_id must be shorter than {} bytes",
+                         Superblock::kIdentifierSize);
+  }
+  if (!overwrite) {
+    const Result<Superblock> existing = co_await store::read_superblock(drive);
+    if (existing.get_code() == ErrorCode::kIoError) co_return existing.get_status();
+    if (existing.get_code() != ErrorCode::kNotFound) {
+      co_return make_error(ErrorCode::kAlreadyExists, "drive {} is not blank", drive.get_path());
+    }
+  }
+
+  Superblock superblock{.salt = environment.get_random()() ^ compute_crc32c(to_bytes(identity.drive_uuid)),
+                        .geometry = *geometry,
+                        .log_start = {.record_sequence = 1, .zone = 1, .next_zone = 2}};
+  std::ranges::copy(identity.drive_uuid, superblock.drive_uuid.begin());
+  std::ranges::copy(identity.cluster_id, superblock.cluster_id.begin());
+  Buffer copies;
+  for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) copies.append(encode_superblock(superblock));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.allocate(0, copies.size()));
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await drive.allocate(geometry->get_zone_offset(1), 2 * geometry->zone_size_bytes));
+  co_return co_await drive.write_durably(0, copies);
+}
+
+Task<Result<DriveIdentity>> read_drive_identity(Drive& drive) {
+  const Result<store::Superblock> superblock = co_await store::read_superblock(drive);
+  if (!superblock.is_ok()) co_return superblock.get_status();
+  co_return store::get_superblock_identity(*superblock);
+}
+
+Task<Result<std::unique_ptr<BlockStore>>> open_block_store(Environment& environment, Drive& drive,
+                                                           StoreOptions options) {
+  const Result<store::Superblock> superblock = co_await store::read_superblock(drive);
+  if (!superblock.is_ok()) co_return superblock.get_status();
+  const store::Geometry& geometry = superblock->geometry;
+  const uint64_t size_bytes = geometry.get_zone_offset(geometry.zone_count);
+  if (drive.get_size_bytes() < size_bytes) {
+    co_return make_error(ErrorCode::kDataLoss, "drive {} has {} bytes, but was formatted with {}",
+                         drive.get_path(), drive.get_size_bytes(), size_bytes);
+  }
+  if (drive.get_alignment_bytes() > geometry.write_unit_bytes) {
+    co_return make_error(ErrorCode::kUnsupportedVersion,
+                         "drive {} needs writes of {} bytes, but was formatted for {}", drive.get_path(),
+                         drive.get_alignment_bytes(), geometry.write_unit_bytes);
+  }
+  if (options.cache_size_bytes == 0) {
+    options.cache_size_bytes =
+        std::clamp(size_bytes / 64, store::kMinDefaultCacheSize, store::kMaxDefaultCacheSize);
+  }
+  auto block_store = std::make_unique<store::LogStructuredStore>(environment, drive, *superblock, options);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await block_store->recover(drive));
+  co_return std::unique_ptr<BlockStore>(std::move(block_store));
+}
+
+}  // namespace twinblock

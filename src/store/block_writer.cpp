@@ -1,0 +1,271 @@
+#include "store/block_writer.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::store {
+namespace {
+
+// R6: a background write joins a commit only while less than this is queued.
+constexpr uint64_t kBackgroundQueueLimitBytes = 256 << 10;
+
+const BlockRun kNeverWritten{.flags = kRunZero};
+
+BlockRun slice_run(BlockRun run, uint32_t first_block, uint32_t end_block) {
+  run.first_block = first_block;
+  run.block_count = end_block - first_block;
+  return run;
+}
+
+SpaceRequest make_space_request(uint64_t entry_count, uint64_t data_block_count) {
+  return {data_block_count > 0 ? SpaceClass::kData : SpaceClass::kWithoutData, entry_count, data_block_count};
+}
+
+}  // namespace
+
+// A write that has to look at the stored versions, or to wait. It first decides which parts of its runs are
+// newer than what is stored, and then appends those.
+class BlockWriter::PlannedWrite {
+ public:
+  PlannedWrite(BlockWriter& writer, Operation& operation, RunSpan runs, ByteSpan data, WriteClass write_class)
+      : writer_(writer),
+        state_(writer.state_),
+        operation_(operation),
+        segment_id_(operation.get_range()->segment),
+        runs_(runs.begin(), runs.end()),
+        data_(data),
+        write_class_(write_class) {}
+
+  Task<Result<WriteOutcome>> execute() {
+    if (operation_.is_blocked()) {
+      retain_data();
+      co_await operation_.wait_for_turn();
+    }
+    const uint64_t data_block_count = data_.size() / kBlockSize;
+    is_exact_ = data_block_count > 0 && !state_.budget.has_capacity(data_block_count, write_class_);
+    co_await plan_pieces();
+    if (pieces_.empty() && !operation_.has_damaged_metadata) co_return WriteOutcome::kSuperseded;
+
+    for (std::span remaining(pieces_.data(), pieces_.size());
+         !remaining.empty() || operation_.has_damaged_metadata;) {
+      const std::span<Piece> batch = remaining.first(std::min<size_t>(remaining.size(), kMaxRunCount));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_admission(batch));
+      Segment& segment = state_.map.get_or_create_segment(segment_id_);
+      for (const Piece& piece : batch) {
+        writer_.append_run(segment, piece.run, data_.subspan(piece.data_offset), piece.is_overwrite);
+      }
+      if (!is_exact_) state_.map.mark_block_count_inexact();
+      remaining = remaining.subspan(batch.size());
+    }
+    co_return WriteOutcome::kApplied;
+  }
+
+ private:
+  struct Piece {
+    BlockRun run;
+    uint32_t data_offset = 0;
+    bool is_overwrite = false;
+  };
+
+  // Call before each suspension: the caller's buffer is valid only until the first.
+  void retain_data() {
+    if (data_.empty() || !retained_data_.empty()) return;
+    retained_data_.append(data_);
+    data_ = retained_data_;
+  }
+
+  void add_piece(const BlockRun& run, uint32_t data_offset, const BlockRun& stored) {
+    if (run.block_count == 0 || (is_rule_enabled("T2") && !is_newer(run, stored))) return;
+    if (!pieces_.empty() && !run.has_data() && is_run_continued_ &&
+        pieces_.back().run.get_end_block() == run.first_block) {
+      pieces_.back().run.block_count += run.block_count;
+    } else {
+      pieces_.push_back({run, data_offset, stored.has_data()});
+    }
+    is_run_continued_ = true;
+  }
+
+  Task<> plan_pieces() {
+    uint32_t data_offset = 0;
+    const AddressPins::Pin pin(state_.pins);
+    const Segment* segment = state_.map.find_segment(segment_id_);
+    for (const BlockRun& run : runs_) {
+      is_run_continued_ = false;
+      uint32_t block = run.first_block;
+      const Version min_version = is_exact_ && run.has_data() ? Version{} : run.version;
+      for (uint32_t scanned = block; segment != nullptr && scanned < run.get_end_block();) {
+        if (segment->max_version < min_version) break;
+        SegmentScanner scanner(*segment, state_.pages, min_version);
+        uint32_t visited_count = 0;
+        scanned = scanner.scan(scanned, run.get_end_block(), [&](const Extent& stored) {
+          if (++visited_count > kMaxRunCount) return false;
+          add_piece(slice_run(run, block, stored.get_first_block()), data_offset, kNeverWritten);
+          block = stored.get_end_block();
+          add_piece(slice_run(run, stored.get_first_block(), block), data_offset, stored.to_run());
+          return true;
+        });
+        if (scanned == run.get_end_block()) break;
+        retain_data();
+        if (std::vector<Leaf> leaves = scanner.take_missing_leaves(); !leaves.empty()) {
+          mark_coverage("store_write_reads_map_page");
+          co_await state_.pages.load_pages(segment_id_, std::move(leaves));
+        } else {
+          co_await sleep_for(state_.environment, {});
+        }
+      }
+      add_piece(slice_run(run, block, run.get_end_block()), data_offset, kNeverWritten);
+      if (run.has_data()) data_offset += kBlockSize;
+    }
+  }
+
+  Task<Status> wait_for_admission(std::span<Piece> batch) {
+    const auto has_data = [](const Piece& piece) { return piece.run.has_data(); };
+    const SpaceRequest request = make_space_request(batch.size(), std::ranges::count_if(batch, has_data));
+    bool has_awaited_checkpoint = false;
+    bool has_awaited_commit = false;
+    while (state_.drive.get_failure().is_ok()) {
+      if (operation_.has_damaged_metadata) {
+        co_return make_error(ErrorCode::kDataLoss,
+                             "drive {}: the stored versions of the blocks are unreadable",
+                             state_.drive.get_path());
+      }
+      const uint64_t added_count = std::ranges::count_if(
+          batch, [&](const Piece& piece) { return has_data(piece) && !piece.is_overwrite; });
+      if (added_count > 0 && !state_.budget.has_capacity(added_count, write_class_)) {
+        retain_data();
+        if (!is_exact_) {
+          TWINBLOCK_CO_RETURN_IF_ERROR(co_await find_overwrites(batch));
+          continue;
+        }
+        if (has_awaited_checkpoint || state_.map.is_block_count_exact()) {
+          mark_coverage("store_full");
+          co_return make_error(ErrorCode::kNoSpace, "drive {} is full", state_.drive.get_path());
+        }
+        has_awaited_checkpoint = true;
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_checkpoint());
+      } else if (write_class_ == WriteClass::kBackground && !has_awaited_commit &&
+                 writer_.is_background_share_used()) {
+        retain_data();
+        has_awaited_commit = true;
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.wait_for_background_share());
+      } else if (!writer_.space_.can_append(request)) {
+        retain_data();
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_room(request));
+      } else {
+        break;
+      }
+    }
+    co_return state_.drive.get_failure();
+  }
+
+  // For a write that was planned before the drive became full.
+  Task<Status> find_overwrites(std::span<Piece> batch) {
+    is_exact_ = true;
+    const AddressPins::Pin pin(state_.pins);
+    const Segment* segment = state_.map.find_segment(segment_id_);
+    for (Piece& piece : batch) {
+      while (segment != nullptr && piece.run.has_data()) {
+        SegmentScanner scanner(*segment, state_.pages);
+        const uint32_t end_block = piece.run.get_end_block();
+        const auto visit = [&](const Extent& stored) {
+          piece.is_overwrite = stored.has_data();
+          return true;
+        };
+        if (scanner.scan(piece.run.first_block, end_block, visit) == end_block) break;
+        co_await state_.pages.load_pages(segment_id_, scanner.take_missing_leaves());
+      }
+    }
+    co_return state_.drive.get_failure();
+  }
+
+  BlockWriter& writer_;
+  StoreState& state_;
+  Operation& operation_;
+  const SegmentId segment_id_;
+  const RunList runs_;
+  ByteSpan data_;
+  Buffer retained_data_;
+  const WriteClass write_class_;
+  bool is_exact_ = false;  // Whether every overwrite is known as such, which a full drive needs.
+  bool is_run_continued_ = false;
+  boost::container::small_vector<Piece, 2> pieces_;
+};
+
+bool BlockWriter::is_background_share_used() const {
+  return state_.log.get_queued_bytes() >= kBackgroundQueueLimitBytes;
+}
+
+// One waiter proceeds per commit, so that foreground writes cannot starve the copy.
+Task<Status> BlockWriter::wait_for_background_share() {
+  const auto permit = co_await background_turn_.acquire();
+  if (is_background_share_used() && state_.drive.get_failure().is_ok())
+    co_await state_.log.wait_for_next_commit();
+  co_return state_.drive.get_failure();
+}
+
+void BlockWriter::append_run(Segment& segment, const BlockRun& run, ByteSpan data, bool is_overwrite) {
+  LogEntry entry{segment.id, Extent::from_run(run)};
+  entry.extent.entry_kind = to_integer(EntryKind::kWrite);
+  if (run.has_data()) {
+    state_.log.append_block(entry, data.first(kBlockSize));
+    state_.zones.add_unmerged_block(entry.extent.get_sector());
+    ++state_.counters.written_block_count;
+  } else {
+    state_.log.append({&entry, 1});
+  }
+  segment.last_record_sequence = state_.log.get_appended_sequence();
+  state_.map.apply_write(segment, entry.extent, state_.environment.get_time(), is_overwrite);
+  space_.notify_append();
+}
+
+bool BlockWriter::try_append_blindly(const SegmentId& segment_id, RunSpan runs, ByteSpan data,
+                                     WriteClass write_class) {
+  Segment* segment = state_.map.find_segment(segment_id);
+  const uint64_t data_block_count = data.size() / kBlockSize;
+  const auto is_newest = [&](const BlockRun& run) { return run.version > segment->max_version; };
+  if (segment == nullptr || !std::ranges::all_of(runs, is_newest) || write_class == WriteClass::kBackground ||
+      !state_.budget.has_capacity(data_block_count, write_class) ||
+      !space_.can_append(make_space_request(runs.size(), data_block_count))) {
+    return false;
+  }
+  for (const BlockRun& run : runs) {
+    append_run(*segment, run, data);
+    if (run.has_data()) data = data.subspan(kBlockSize);
+  }
+  state_.map.mark_block_count_inexact();
+  return true;
+}
+
+Task<Result<WriteOutcome>> BlockWriter::write_planned(Operation& operation, RunSpan runs, ByteSpan data,
+                                                      WriteClass write_class) {
+  PlannedWrite write(*this, operation, runs, data, write_class);
+  co_return co_await write.execute();
+}
+
+Task<Result<WriteOutcome>> BlockWriter::write(SegmentId segment, RunSpan runs, ByteSpan data,
+                                              WriteClass write_class) {
+  if (!state_.drive.get_failure().is_ok()) co_return state_.drive.get_failure();
+  if (runs.empty()) co_return WriteOutcome::kSuperseded;
+  const BlockRange range{segment, runs.front().first_block,
+                         runs.back().get_end_block() - runs.front().first_block};
+  const bool is_unsettled =
+      std::ranges::any_of(runs, [](const BlockRun& run) { return run.has_flag(kRunUnsettled); });
+  Operation operation(state_.environment, state_.operations,
+                      is_unsettled ? Operation::Kind::kUnsettledWrite : Operation::Kind::kWrite, range);
+  WriteOutcome outcome = WriteOutcome::kApplied;
+  if (operation.is_blocked() || !try_append_blindly(segment, runs, data, write_class)) {
+    const Result<WriteOutcome> result = co_await write_planned(operation, runs, data, write_class);
+    if (!result.is_ok()) co_return result.get_status();
+    outcome = *result;
+  }
+  operation.finish();
+
+  // T3: a superseded write relies on the version that superseded it.
+  const uint64_t sequence = state_.log.get_appended_sequence();
+  if (!state_.log.is_durable(sequence) && state_.drive.get_failure().is_ok()) {
+    co_await state_.log.wait_for_record(sequence);
+  }
+  if (!state_.drive.get_failure().is_ok()) co_return state_.drive.get_failure();
+  co_return outcome;
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,32 @@
+// The write path: compares versions (T2), checks the capacity and appends to the log.
+#pragma once
+
+#include "store/space_manager.h"
+
+namespace twinblock::store {
+
+class BlockWriter {
+ public:
+  BlockWriter(StoreState& state, SpaceManager& space)
+      : state_(state), space_(space), background_turn_(state.environment, 1) {}
+
+  Task<Result<WriteOutcome>> write(SegmentId segment, RunSpan runs, ByteSpan data, WriteClass write_class);
+  // Stores `run` whatever the segment holds. Precondition: the space manager has admitted it.
+  void append_run(Segment& segment, const BlockRun& run, ByteSpan data, bool is_overwrite = false);
+
+ private:
+  class PlannedWrite;
+
+  // The common case: versions above all that the segment holds, and enough space.
+  bool try_append_blindly(const SegmentId& segment_id, RunSpan runs, ByteSpan data, WriteClass write_class);
+  Task<Result<WriteOutcome>> write_planned(Operation& operation, RunSpan runs, ByteSpan data,
+                                           WriteClass write_class);
+  bool is_background_share_used() const;
+  Task<Status> wait_for_background_share();
+
+  StoreState& state_;
+  SpaceManager& space_;
+  Semaphore background_turn_;
+};
+
+}  // namespace twinblock::store

@@ -1,0 +1,248 @@
+#include "store/checkpoint_stream.h"
+
+#include "base/checksum.h"
+
+namespace twinblock::store {
+namespace {
+
+// Ties the first page to its superblock, so that a page of an older checkpoint is not accepted.
+uint32_t get_initial_checksum(uint64_t salt, uint64_t generation) {
+  return compute_crc32c(get_object_bytes(generation), compute_crc32c(get_object_bytes(salt)));
+}
+
+uint32_t compute_page_checksum(ByteSpan page, uint32_t previous) {
+  return compute_crc32c(page.subspan(sizeof(CheckpointPageHeader::checksum)), previous);
+}
+
+class StreamWriter {
+ public:
+  StreamWriter(StoreState& state, SlotWriter& writer)
+      : writer_(writer),
+        checksum_(get_initial_checksum(state.superblock.salt, state.superblock.generation + 1)),
+        sectors_{writer.allocate_slot(SlotUse::kMetadata)} {}
+
+  Task<> append(ByteSpan bytes) {
+    while (!bytes.empty()) {
+      if (payload_size_ == kCheckpointPayloadSize) write_page(writer_.allocate_slot(SlotUse::kMetadata));
+      const size_t size = std::min<size_t>(bytes.size(), kCheckpointPayloadSize - payload_size_);
+      std::copy_n(bytes.begin(), size, page_.begin() + sizeof(CheckpointPageHeader) + payload_size_);
+      payload_size_ += size;
+      bytes = bytes.subspan(size);
+      if (writer_.is_batch_full()) co_await writer_.flush();
+    }
+  }
+
+  Task<std::vector<Sector>> finish() {
+    write_page({});
+    sectors_.pop_back();
+    co_await writer_.flush();
+    co_return std::move(sectors_);
+  }
+
+ private:
+  void write_page(Sector next_sector) {
+    const CheckpointPageHeader header{.payload_size_bytes = payload_size_, .next_sector = next_sector};
+    std::ranges::copy(get_object_bytes(header), page_.begin());
+    checksum_ = compute_page_checksum(page_, checksum_);
+    std::ranges::copy(get_object_bytes(checksum_), page_.begin());
+    writer_.add_page(sectors_.back(), page_);
+    sectors_.push_back(next_sector);
+    page_ = {};
+    payload_size_ = 0;
+  }
+
+  SlotWriter& writer_;
+  uint32_t checksum_;
+  std::vector<Sector> sectors_;
+  std::array<std::byte, kBlockSize> page_{};
+  uint32_t payload_size_ = 0;
+};
+
+class CheckpointReader {
+ public:
+  CheckpointReader(StoreState& state, Drive& drive)
+      : state_(state),
+        drive_(drive),
+        checksum_(get_initial_checksum(state.superblock.salt, state.superblock.generation)),
+        next_sector_(state.superblock.checkpoint_sector) {}
+
+  Task<Status> restore() {
+    while (next_sector_ != Sector{}) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_page());
+      if (!restore_complete_items()) co_return make_damage_error();
+    }
+    if (!stream_.empty()) co_return make_damage_error();
+    // Its last pages were allocated after their zones were saved.
+    for (const Sector sector : state_.checkpoint_sectors) {
+      if (!state_.zones.restore_slot(sector)) co_return make_damage_error();
+    }
+    state_.map.finish_snapshot();
+    state_.budget.metadata_slot_count = state_.map.get_leaf_count() + state_.checkpoint_sectors.size();
+    co_return Status();
+  }
+
+ private:
+  static constexpr uint64_t kReadAheadBytes = 64 * kBlockSize;
+
+  Status make_damage_error() const {
+    return make_error(ErrorCode::kDataLoss, "drive {}: checkpoint {} is damaged", drive_.get_path(),
+                      state_.superblock.generation);
+  }
+
+  bool is_valid_slot(Sector sector) const {
+    return state_.geometry.is_valid_block(sector) && to_integer(sector) % kSectorsPerBlock == 0;
+  }
+
+  Task<Status> read_page() {
+    const uint64_t drive_size_bytes = state_.geometry.get_zone_offset(state_.geometry.zone_count);
+    if (!is_valid_slot(next_sector_) || state_.checkpoint_sectors.size() > drive_size_bytes / kBlockSize) {
+      co_return make_damage_error();
+    }
+    const uint64_t offset_bytes = get_offset_bytes(next_sector_);
+    if (offset_bytes < window_offset_ || offset_bytes >= window_offset_ + window_.size()) {
+      window_offset_ = offset_bytes;
+      const uint64_t zone_end = round_up(offset_bytes + 1, state_.geometry.zone_size_bytes);
+      window_.resize(std::min(kReadAheadBytes, zone_end - offset_bytes));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.read(offset_bytes, window_));
+    }
+    const ByteSpan page = ByteSpan(window_).subspan(offset_bytes - window_offset_, kBlockSize);
+    const auto header = load_object<CheckpointPageHeader>(page);
+    checksum_ = compute_page_checksum(page, checksum_);
+    if (header.checksum != checksum_ || header.payload_size_bytes > kCheckpointPayloadSize) {
+      co_return make_damage_error();
+    }
+    const ByteSpan payload = page.subspan(sizeof(header), header.payload_size_bytes);
+    stream_.insert(stream_.end(), payload.begin(), payload.end());
+    state_.checkpoint_sectors.push_back(std::exchange(next_sector_, header.next_sector));
+    co_return Status();
+  }
+
+  // Returns the size of the first item, or more than that of `bytes` if its header is incomplete.
+  static uint64_t get_item_size(ByteSpan bytes) {
+    if (bytes.size() < sizeof(CheckpointRecord)) return UINT64_MAX;
+    const auto record = load_object<CheckpointRecord>(bytes);
+    if (record.tag == CheckpointTag::kRecord) {
+      return sizeof(record) + uint64_t{record.key_size_bytes} + record.value_size_bytes;
+    }
+    if (record.tag != CheckpointTag::kSegment) return sizeof(CheckpointZone);
+    if (bytes.size() < sizeof(CheckpointSegment)) return UINT64_MAX;
+    const auto segment = load_object<CheckpointSegment>(bytes);
+    return sizeof(segment) + segment.leaf_count * sizeof(Leaf) + segment.unsettled_count * sizeof(BlockRun);
+  }
+
+  bool restore_complete_items() {
+    ByteSpan bytes = stream_;
+    for (uint64_t size = 0; (size = get_item_size(bytes)) <= bytes.size(); bytes = bytes.subspan(size)) {
+      if (!restore_item(bytes.first(size))) return false;
+    }
+    stream_.erase(stream_.begin(), stream_.end() - bytes.size());
+    return true;
+  }
+
+  bool restore_item(ByteSpan item) {
+    switch (load_object<CheckpointTag>(item)) {
+      case CheckpointTag::kSegment:
+        return restore_segment(item);
+      case CheckpointTag::kZone:
+        return state_.zones.restore_zone(load_object<CheckpointZone>(item));
+      case CheckpointTag::kRecord: {
+        const std::string_view text = to_text(item.subspan(sizeof(CheckpointRecord)));
+        const uint32_t key_size = load_object<CheckpointRecord>(item).key_size_bytes;
+        state_.map.apply_record(std::string(text.substr(0, key_size)), std::string(text.substr(key_size)));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool restore_segment(ByteSpan item) {
+    const auto header = load_object<CheckpointSegment>(item);
+    if (state_.map.find_segment(header.id) != nullptr) return false;
+    Segment& segment = state_.map.get_or_create_segment(header.id);
+    std::vector<Leaf> leaves(header.leaf_count);
+    item = item.subspan(sizeof(header));
+    uint32_t end_block = 0;
+    for (Leaf& leaf : leaves) {
+      leaf = load_object<Leaf>(item);
+      item = item.subspan(sizeof(leaf));
+      if (leaf.first_block < end_block || leaf.end_block <= leaf.first_block ||
+          leaf.end_block > kMaxSegmentBlockCount || leaf.extent_count == 0 ||
+          leaf.extent_count > kExtentsPerPage || !is_valid_slot(leaf.get_sector())) {
+        return false;
+      }
+      end_block = leaf.end_block;
+      segment.max_version = std::max(segment.max_version, leaf.max_version);
+    }
+    state_.map.install_leaves(segment, std::move(leaves), header.data_block_count);
+    for (; !item.empty(); item = item.subspan(sizeof(BlockRun))) {
+      const auto run = load_object<BlockRun>(item);
+      if (run.block_count == 0 || uint64_t{run.first_block} + run.block_count > kMaxSegmentBlockCount)
+        return false;
+      state_.map.restore_unsettled(segment, {run, state_.environment.get_time()});
+    }
+    return true;
+  }
+
+  StoreState& state_;
+  Drive& drive_;
+  uint32_t checksum_;
+  Sector next_sector_;
+  uint64_t window_offset_ = 0;
+  Buffer window_;
+  std::vector<std::byte> stream_;  // Starts with an item that is incomplete.
+};
+
+}  // namespace
+
+Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, SlotWriter& writer,
+                                           const SegmentList& segments) {
+  for (const Sector sector : state.checkpoint_sectors) state.zones.remove_reference(sector);
+  StreamWriter stream(state, writer);
+
+  std::vector<BlockRun> unsettled;
+  for (const auto& segment : segments) {
+    unsettled.clear();
+    for (auto cursor = segment->unsettled.find(0); cursor.is_valid(); cursor.advance()) {
+      unsettled.push_back(cursor->run);
+    }
+    if (segment->leaves.empty() && unsettled.empty()) continue;
+    const CheckpointSegment header{.data_block_count = segment->merged_block_count,
+                                   .id = segment->id,
+                                   .leaf_count = static_cast<uint32_t>(segment->leaves.size()),
+                                   .unsettled_count = static_cast<uint32_t>(unsettled.size())};
+    co_await stream.append(get_object_bytes(header));
+    co_await stream.append(std::as_bytes(std::span(segment->leaves)));
+    co_await stream.append(std::as_bytes(std::span(unsettled)));
+    co_await pacer.add_work((20 + unsettled.size()) * kExtentCost);
+  }
+
+  const auto& records = state.map.get_records();
+  for (auto record = records.begin(); record != records.end();) {
+    const auto [key, value] = *record;
+    const CheckpointRecord header{.key_size_bytes = static_cast<uint32_t>(key.size()),
+                                  .value_size_bytes = static_cast<uint32_t>(value.size())};
+    co_await stream.append(get_object_bytes(header));
+    co_await stream.append(to_bytes(key));
+    co_await stream.append(to_bytes(value));
+    co_await pacer.add_work(30 * kExtentCost);
+    record = records.upper_bound(key);
+  }
+
+  for (uint32_t index = 1; index < state.zones.get_zone_limit(); ++index) {
+    const ZoneAllocator::Zone& zone = state.zones.get_zone(index);
+    if (zone.state == ZoneState::kUnbacked) continue;
+    const CheckpointZone saved{.zone = index,
+                               .log_block_count = zone.state == ZoneState::kEvacuating ? 0U : zone.live_count,
+                               .used_slots = zone.used_slots};
+    co_await stream.append(get_object_bytes(saved));
+    co_await pacer.add_work(4 * kExtentCost);
+  }
+  co_return co_await stream.finish();
+}
+
+Task<Status> read_checkpoint(StoreState& state, Drive& drive) {
+  CheckpointReader reader(state, drive);
+  co_return co_await reader.restore();
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,19 @@
+// Saves and restores what a store keeps in memory: the leaves, the unsettled runs, the records and the zones.
+#pragma once
+
+#include <vector>
+
+#include "store/slot_writer.h"
+
+namespace twinblock::store {
+
+// Returns the slots of the new checkpoint, in order. The unsettled runs and the records are saved as they are
+// at the time, not as they were at the snapshot: replaying the log over them gives the same result, provided
+// that the log is durable up to this point before the checkpoint is used.
+Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, SlotWriter& writer,
+                                           const SegmentList& segments);
+
+// Restores the checkpoint that the superblock names. Fails with kDataLoss if it is damaged.
+Task<Status> read_checkpoint(StoreState& state, Drive& drive);
+
+}  // namespace twinblock::store

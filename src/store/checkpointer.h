@@ -1,0 +1,26 @@
+// Writes one checkpoint: merges the log tail into the map pages, reclaims log zones and moves the log start.
+#pragma once
+
+#include "store/pacer.h"
+
+namespace twinblock::store {
+
+class Checkpointer {
+ public:
+  explicit Checkpointer(StoreState& state) : state_(state), pacer_(state) {}
+
+  // With `is_space_short`, evacuates as much as fits. Returns whether it freed more space than it used.
+  // A failure is recorded in the drive. Precondition: the invariant of the space budget holds.
+  Task<bool> write_next_checkpoint(bool is_space_short);
+
+ private:
+  // Marks the log zones with the fewest live blocks, and returns an upper bound of the blocks to move.
+  Task<std::optional<uint64_t>> select_zones_to_evacuate(bool is_space_short);
+  Task<Status> write_superblocks(const LogPosition& log_start, Sector checkpoint_sector);
+  Task<uint64_t> release_freed_space();
+
+  StoreState& state_;
+  Pacer pacer_;
+};
+
+}  // namespace twinblock::store

@@ -1,0 +1,86 @@
+#include "store/disk_format.h"
+
+#include "base/checksum.h"
+
+namespace twinblock::store {
+namespace {
+
+uint32_t compute_superblock_checksum(Superblock superblock) {
+  superblock.checksum = 0;
+  return compute_crc32c(get_object_bytes(superblock));
+}
+
+bool is_power_of_two_between(uint32_t value, uint32_t minimum, uint32_t maximum) {
+  return std::has_single_bit(value) && value >= minimum && value <= maximum;
+}
+
+bool has_valid_fields(const Superblock& superblock) {
+  const Geometry& geometry = superblock.geometry;
+  const LogPosition& log = superblock.log_start;
+  return is_power_of_two_between(geometry.zone_size_bytes, kMinZoneSize, kMaxZoneSize) &&
+         is_power_of_two_between(geometry.write_unit_bytes, kSectorSize, kBlockSize) &&
+         geometry.get_zone_offset(geometry.zone_count) <= kMaxDriveSize &&
+         geometry.is_valid_zone(geometry.log_zone_count) && geometry.is_valid_zone(log.zone) &&
+         geometry.is_valid_zone(log.next_zone) && log.zone != log.next_zone && log.record_sequence != 0 &&
+         log.offset_bytes <= geometry.zone_size_bytes && log.offset_bytes % geometry.write_unit_bytes == 0 &&
+         superblock.drive_uuid.back() == 0 && superblock.cluster_id.back() == 0;
+}
+
+}  // namespace
+
+bool Geometry::is_valid_block(Sector sector) const {
+  const uint64_t offset_bytes = get_offset_bytes(sector);
+  return to_integer(sector) < get_zone_offset(zone_count) / kSectorSize && offset_bytes >= zone_size_bytes &&
+         (offset_bytes & (write_unit_bytes - 1)) == 0 &&
+         (offset_bytes & (zone_size_bytes - 1)) + kBlockSize <= zone_size_bytes;
+}
+
+bool Extent::is_valid(const Geometry& geometry) const {
+  if (has_data()) return first_block < kMaxSegmentBlockCount && geometry.is_valid_block(get_sector());
+  return payload != 0 && uint64_t{first_block} + payload <= kMaxSegmentBlockCount;
+}
+
+Buffer encode_superblock(Superblock superblock) {
+  superblock.checksum = compute_superblock_checksum(superblock);
+  Buffer bytes(kBlockSize);
+  std::ranges::fill(bytes, std::byte{});
+  std::ranges::copy(get_object_bytes(superblock), bytes.begin());
+  return bytes;
+}
+
+Result<Superblock> decode_superblock(ByteSpan bytes) {
+  const auto superblock = load_object<Superblock>(bytes);
+  if (superblock.magic != Superblock::kMagic) return Status(ErrorCode::kDataLoss, "no Twinblock superblock");
+  if (superblock.format_version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "disk format version {} is not supported (expected {})",
+                      superblock.format_version, kFormatVersion);
+  }
+  if (superblock.checksum != compute_superblock_checksum(superblock) || !has_valid_fields(superblock)) {
+    return Status(ErrorCode::kDataLoss, "the superblock is damaged");
+  }
+  return superblock;
+}
+
+uint32_t compute_record_checksum(const RecordHeader& header, std::span<const LogEntry> entries) {
+  return compute_crc32c(std::as_bytes(entries),
+                        compute_crc32c(get_object_bytes(header).subspan(sizeof(header.checksum))));
+}
+
+void encode_record(const Geometry& geometry, RecordHeader header, std::span<const LogEntry> entries,
+                   Buffer& record) {
+  const size_t data_end = record.size();
+  header.entry_count = entries.size();
+  header.data_block_count = (data_end - geometry.write_unit_bytes) / kBlockSize;
+  const ByteSpan entry_bytes = std::as_bytes(entries);
+  header.checksum = compute_record_checksum(header, entries);
+
+  record.resize(get_record_size(geometry, header.entry_count, header.data_block_count));
+  const size_t head_size = std::min(entry_bytes.size(), geometry.write_unit_bytes - sizeof(header));
+  std::byte* end = std::ranges::copy(get_object_bytes(header), record.data()).out;
+  end = std::ranges::copy(entry_bytes.first(head_size), end).out;
+  std::fill(end, record.data() + geometry.write_unit_bytes, std::byte{});
+  end = std::ranges::copy(entry_bytes.subspan(head_size), record.data() + data_end).out;
+  std::fill(end, record.end(), std::byte{});
+}
+
+}  // namespace twinblock::store

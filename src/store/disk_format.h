@@ -1,0 +1,225 @@
+// The structures on the drive, little-endian. docs/store-format.md describes them byte by byte.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "protocol/block_run.h"
+
+namespace twinblock::store {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kSectorsPerBlock = kBlockSize / kSectorSize;
+constexpr uint32_t kMinZoneSize = 64 << 10;
+constexpr uint32_t kMaxZoneSize = 1 << 20;
+constexpr uint32_t kMaxSlotsPerZone = kMaxZoneSize / kBlockSize;
+constexpr uint64_t kMinDriveSize = 2 << 20;
+constexpr uint64_t kMaxDriveSize = uint64_t{kSectorSize} << 40;
+
+// A drive address, in sectors of 512 bytes.
+enum class Sector : uint64_t {};
+
+constexpr uint64_t get_offset_bytes(Sector sector) { return to_integer(sector) * kSectorSize; }
+constexpr Sector get_sector_at(uint64_t offset_bytes) { return Sector{offset_bytes / kSectorSize}; }
+constexpr uint64_t divide_rounding_up(uint64_t value, uint64_t divisor) {
+  return (value + divisor - 1) / divisor;
+}
+constexpr uint64_t round_up(uint64_t value, uint64_t power_of_two) {
+  return (value + power_of_two - 1) & ~(power_of_two - 1);
+}
+
+// Zone 0 holds the superblocks. Every other zone is free, holds log records, or is an array of 4 KiB slots.
+struct Geometry {
+  uint32_t zone_size_bytes = 0;
+  uint32_t zone_count = 0;
+  uint32_t log_zone_count = 0;  // Never used for slots.
+  uint32_t write_unit_bytes = 0;
+
+  uint32_t get_slots_per_zone() const { return zone_size_bytes / kBlockSize; }
+  uint64_t get_zone_offset(uint32_t zone) const { return uint64_t{zone} * zone_size_bytes; }
+  uint32_t get_zone(Sector sector) const {
+    return get_offset_bytes(sector) >> std::countr_zero(zone_size_bytes);
+  }
+  bool is_valid_zone(uint64_t zone) const { return zone != 0 && zone < zone_count; }
+  // Whether 4 KiB at `sector` are aligned and lie inside one zone.
+  bool is_valid_block(Sector sector) const;
+};
+
+// Where the next log record is expected: at `offset_bytes` of `zone`, or else at the start of `next_zone`.
+struct LogPosition {
+  uint64_t record_sequence = 0;
+  uint64_t commit_sequence = 0;  // Of the preceding record.
+  uint32_t zone = 0;
+  uint32_t offset_bytes = 0;
+  uint32_t next_zone = 0;
+  uint32_t padding = 0;
+};
+
+struct Superblock {
+  static constexpr std::array<char, 16> kMagic{"twinblock store"};
+  static constexpr size_t kCopyCount = 2;  // At the start of the first and the second 4 KiB of the drive.
+  static constexpr size_t kIdentifierSize = 128;
+
+  std::array<char, 16> magic = kMagic;
+  uint32_t format_version = kFormatVersion;
+  uint32_t checksum = 0;
+  // Random per format, so that neither user data nor an earlier store passes for a log record.
+  uint64_t salt = 0;
+  Geometry geometry;
+  uint64_t generation = 0;
+  Sector checkpoint_sector{};  // 0 before the first checkpoint.
+  LogPosition log_start;
+  std::array<char, kIdentifierSize> drive_uuid{};
+  std::array<char, kIdentifierSize> cluster_id{};
+};
+static_assert(sizeof(Superblock) == 352);
+
+Buffer encode_superblock(Superblock superblock);
+// Fails with kUnsupportedVersion or kDataLoss.
+Result<Superblock> decode_superblock(ByteSpan bytes);
+
+// The stored form of a BlockRun.
+struct Extent {
+  uint64_t first_block : 20 = 0;
+  uint64_t payload : 40 = 0;    // The sector of the data, or the block count of an extent without data.
+  uint64_t entry_kind : 4 = 0;  // An EntryKind in the log, otherwise 0.
+  Version version;
+  uint32_t checksum = 0;
+  uint32_t flags : 8 = 0;
+  uint32_t applied_epoch : 24 = 0;
+
+  static Extent from_run(const BlockRun& run, Sector sector = {}) {
+    return {.first_block = run.first_block,
+            .payload = run.has_data() ? to_integer(sector) : run.block_count,
+            .version = run.version,
+            .checksum = run.checksum,
+            .flags = run.flags,
+            .applied_epoch = run.applied_epoch};
+  }
+  BlockRun to_run() const {
+    return {get_first_block(), get_end_block() - get_first_block(), version, checksum, flags, applied_epoch};
+  }
+  bool has_data() const { return (flags & ~kRunUnsettled) == 0; }
+  bool is_never_written() const { return flags == kRunZero && version == Version{}; }
+  Sector get_sector() const { return Sector{payload}; }
+  uint32_t get_first_block() const { return first_block; }
+  uint32_t get_end_block() const { return first_block + (has_data() ? 1 : payload); }
+  // Precondition: the range is not empty and lies inside the extent.
+  Extent get_slice(uint32_t slice_first_block, uint32_t slice_end_block) const {
+    Extent slice = *this;
+    slice.first_block = slice_first_block;
+    if (!has_data()) slice.payload = slice_end_block - slice_first_block;
+    return slice;
+  }
+  bool is_valid(const Geometry& geometry) const;
+};
+static_assert(sizeof(Extent) == 32);
+
+constexpr uint32_t kExtentsPerPage = kBlockSize / sizeof(Extent);
+// Of every map page but the last of its segment.
+constexpr uint32_t kMinExtentsPerPage = kExtentsPerPage / 2;
+
+// Describes one map page: a slot of sorted extents.
+struct Leaf {
+  uint64_t sector : 40 = 0;
+  uint64_t first_block : 24 = 0;
+  uint32_t end_block : 24 = 0;
+  uint32_t extent_count : 8 = 0;
+  uint32_t checksum = 0;  // Of the extents.
+  Version max_version;
+
+  Sector get_sector() const { return Sector{sector}; }
+};
+static_assert(sizeof(Leaf) == 32);
+
+enum class EntryKind : uint8_t {
+  kWrite = 1,
+  kSettle,
+  kDeleteSegment,
+  kPutRecord,  // The version holds the sizes of the key and the value, which fill the following entries.
+  kEraseRecord,
+};
+
+struct LogEntry {
+  SegmentId segment;
+  Extent extent;
+
+  EntryKind get_kind() const { return static_cast<EntryKind>(extent.entry_kind); }
+};
+static_assert(sizeof(LogEntry) == 48);
+
+// Counts `entry` and the entries after it that hold its key and value.
+inline uint64_t get_entry_length(const LogEntry& entry) {
+  if (entry.get_kind() < EntryKind::kPutRecord) return 1;
+  const Version& sizes = entry.extent.version;
+  return 1 + divide_rounding_up(sizes.major + sizes.minor, sizeof(LogEntry));
+}
+
+// A record is one write unit with this header and the first entries, then the data blocks, then the other
+// entries. The address of a block is therefore known before the record is complete.
+struct RecordHeader {
+  uint32_t checksum = 0;  // Of the rest of the header and all entries.
+  uint32_t next_zone = 0;
+  uint64_t salt = 0;
+  uint64_t record_sequence = 0;
+  uint64_t commit_sequence = 0;  // Counts only the records that hold more than settle entries.
+  uint32_t entry_count = 0;
+  uint32_t data_block_count = 0;
+};
+static_assert(sizeof(RecordHeader) == 40);
+
+constexpr uint64_t get_record_size(const Geometry& geometry, uint64_t entry_count,
+                                   uint64_t data_block_count) {
+  return round_up(sizeof(RecordHeader) + entry_count * sizeof(LogEntry), geometry.write_unit_bytes) +
+         data_block_count * kBlockSize;
+}
+
+uint32_t compute_record_checksum(const RecordHeader& header, std::span<const LogEntry> entries);
+// Writes the header and the entries around the data blocks that `record` holds after its first write unit.
+void encode_record(const Geometry& geometry, RecordHeader header, std::span<const LogEntry> entries,
+                   Buffer& record);
+
+// A checkpoint is a byte stream in a chain of slots, each of which starts with this header.
+struct CheckpointPageHeader {
+  uint32_t checksum = 0;  // Of the rest of the page, continued from that of the previous page.
+  uint32_t payload_size_bytes = 0;
+  Sector next_sector{};  // 0 in the last page.
+};
+constexpr uint32_t kCheckpointPayloadSize = kBlockSize - sizeof(CheckpointPageHeader);
+
+enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone };
+
+// Followed by its leaves, then its unsettled runs.
+struct CheckpointSegment {
+  CheckpointTag tag = CheckpointTag::kSegment;
+  uint32_t data_block_count = 0;
+  SegmentId id;
+  uint32_t leaf_count = 0;
+  uint32_t unsettled_count = 0;
+};
+
+// Followed by the key and the value.
+struct CheckpointRecord {
+  CheckpointTag tag = CheckpointTag::kRecord;
+  uint32_t key_size_bytes = 0;
+  uint32_t value_size_bytes = 0;
+};
+
+using SlotBitmap = std::array<uint64_t, kMaxSlotsPerZone / 64>;
+
+// Written for each zone that has file system space.
+struct CheckpointZone {
+  CheckpointTag tag = CheckpointTag::kZone;
+  uint32_t zone = 0;
+  uint32_t log_block_count = 0;  // Blocks in log records that the map pages refer to.
+  uint32_t padding = 0;
+  SlotBitmap used_slots{};
+};
+
+}  // namespace twinblock::store

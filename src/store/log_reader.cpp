@@ -1,0 +1,156 @@
+#include "store/log_reader.h"
+
+#include "base/checksum.h"
+#include "base/simulation_hooks.h"
+
+namespace twinblock::store {
+namespace {
+
+class LogReader {
+ public:
+  LogReader(Drive& drive, const Superblock& superblock)
+      : drive_(drive), superblock_(superblock), geometry_(superblock.geometry) {}
+
+  Task<Result<LogPosition>> replay(std::function<Status(const LogRecord&)> apply) {
+    LogPosition end = superblock_.log_start;
+    // A record is applied only once it has a successor, which proves that it was completely written.
+    std::optional<LogRecord> last;
+    while (true) {
+      const LogPosition position = last ? get_position_after(*last) : end;
+      auto record = co_await read_record(position);
+      if (!record.is_ok()) co_return record.get_status();
+      if (!record->has_value()) {
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_no_later_record(position));
+        break;
+      }
+      if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
+      end = position;
+      last = std::move(*record);
+    }
+    if (last) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(last->zone));
+      if (has_intact_data(*last)) {
+        // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(
+            geometry_.get_zone_offset(last->zone) + last->offset_bytes,
+            ByteSpan(zone_bytes_).subspan(last->offset_bytes, last->size_bytes)));
+        TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
+        end = get_position_after(*last);
+      } else {
+        mark_coverage("store_torn_record");
+      }
+    }
+    // A later write must not complete the remains of a torn record.
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await erase_header(end.zone, end.offset_bytes));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await erase_header(end.next_zone, 0));
+    co_return end;
+  }
+
+ private:
+  static LogPosition get_position_after(const LogRecord& record) {
+    return {.record_sequence = record.header.record_sequence + 1,
+            .commit_sequence = record.header.commit_sequence,
+            .zone = record.zone,
+            .offset_bytes = record.offset_bytes + record.size_bytes,
+            .next_zone = record.header.next_zone};
+  }
+
+  Task<Status> load_zone(uint32_t zone) {
+    if (zone == loaded_zone_) co_return Status();
+    loaded_zone_ = zone;
+    zone_bytes_.resize(geometry_.zone_size_bytes);
+    co_return co_await drive_.read(geometry_.get_zone_offset(zone), zone_bytes_);
+  }
+
+  std::optional<LogRecord> decode_loaded_record(uint32_t offset_bytes) const {
+    auto record = decode_record(superblock_, ByteSpan(zone_bytes_).subspan(offset_bytes));
+    if (record) {
+      record->zone = loaded_zone_;
+      record->offset_bytes = offset_bytes;
+    }
+    return record;
+  }
+
+  Task<Result<std::optional<LogRecord>>> read_record(LogPosition position) {
+    for (const uint32_t zone : {position.zone, position.next_zone}) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
+      auto record = decode_loaded_record(zone == position.zone ? position.offset_bytes : 0);
+      if (record && record->header.record_sequence == position.record_sequence) co_return std::move(record);
+    }
+    co_return std::optional<LogRecord>();
+  }
+
+  Task<Status> check_no_later_record(LogPosition position) {
+    for (const uint32_t zone : {position.next_zone, position.zone}) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
+      for (uint32_t offset = 0; offset < geometry_.zone_size_bytes; offset += geometry_.write_unit_bytes) {
+        const auto record = decode_loaded_record(offset);
+        if (!record || record->header.record_sequence <= position.record_sequence) continue;
+        mark_coverage("store_log_damaged");
+        co_return make_error(ErrorCode::kDataLoss,
+                             "drive {}: log record {} is damaged, and record {} follows it",
+                             drive_.get_path(), position.record_sequence, record->header.record_sequence);
+      }
+    }
+    co_return Status();
+  }
+
+  bool has_intact_data(const LogRecord& record) const {
+    const ByteSpan data = ByteSpan(zone_bytes_)
+                              .subspan(record.offset_bytes + geometry_.write_unit_bytes,
+                                       record.header.data_block_count * kBlockSize);
+    size_t offset = 0;
+    for (size_t index = 0; index < record.entries.size(); index += get_entry_length(record.entries[index])) {
+      const LogEntry& entry = record.entries[index];
+      if (entry.get_kind() != EntryKind::kWrite || !entry.extent.has_data()) continue;
+      if (offset == data.size()) return false;
+      if (compute_crc32c(data.subspan(offset, kBlockSize)) != entry.extent.checksum) return false;
+      offset += kBlockSize;
+    }
+    return true;
+  }
+
+  Task<Status> erase_header(uint32_t zone, uint32_t offset_bytes) {
+    if (offset_bytes == geometry_.zone_size_bytes) co_return Status();
+    Buffer zeros(kBlockSize);
+    std::ranges::fill(zeros, std::byte{});
+    co_return co_await drive_.write_durably(geometry_.get_zone_offset(zone) + offset_bytes,
+                                            ByteSpan(zeros).first(geometry_.write_unit_bytes));
+  }
+
+  Drive& drive_;
+  const Superblock& superblock_;
+  const Geometry geometry_;
+  uint32_t loaded_zone_ = 0;
+  Buffer zone_bytes_;
+};
+
+}  // namespace
+
+std::optional<LogRecord> decode_record(const Superblock& superblock, ByteSpan bytes) {
+  const Geometry& geometry = superblock.geometry;
+  if (bytes.size() < geometry.write_unit_bytes) return std::nullopt;
+  const auto header = load_object<RecordHeader>(bytes);
+  const uint64_t size_bytes = get_record_size(geometry, header.entry_count, header.data_block_count);
+  if (header.salt != superblock.salt || size_bytes > bytes.size() ||
+      !geometry.is_valid_zone(header.next_zone)) {
+    return std::nullopt;
+  }
+  LogRecord record{.header = header, .size_bytes = static_cast<uint32_t>(size_bytes)};
+  record.entries.resize(header.entry_count);
+  const MutableByteSpan entry_bytes = std::as_writable_bytes(std::span(record.entries));
+  const size_t head_size = std::min(entry_bytes.size(), geometry.write_unit_bytes - sizeof(header));
+  std::copy_n(bytes.begin() + sizeof(header), head_size, entry_bytes.begin());
+  std::copy_n(bytes.begin() + geometry.write_unit_bytes + header.data_block_count * kBlockSize,
+              entry_bytes.size() - head_size, entry_bytes.begin() + head_size);
+  if (header.checksum != compute_record_checksum(header, record.entries)) return std::nullopt;
+  return record;
+}
+
+Task<Result<LogPosition>> replay_log(Drive& drive, const Superblock& superblock,
+                                     std::function<Status(const LogRecord&)> apply) {
+  LogReader reader(drive, superblock);
+  co_return co_await reader.replay(std::move(apply));
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,29 @@
+// Reads the log tail during recovery.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "io/drive.h"
+#include "store/disk_format.h"
+
+namespace twinblock::store {
+
+struct LogRecord {
+  RecordHeader header;
+  uint32_t zone = 0;
+  uint32_t offset_bytes = 0;
+  uint32_t size_bytes = 0;
+  std::vector<LogEntry> entries;
+};
+
+// Returns the record at the start of `bytes`, if its header and entries are intact.
+std::optional<LogRecord> decode_record(const Superblock& superblock, ByteSpan bytes);
+
+// Calls `apply` for each record after the checkpoint except a torn last one, makes that result durable, and
+// returns the end of the log. Fails with kDataLoss if a record before the last is unreadable.
+Task<Result<LogPosition>> replay_log(Drive& drive, const Superblock& superblock,
+                                     std::function<Status(const LogRecord&)> apply);
+
+}  // namespace twinblock::store

@@ -1,0 +1,183 @@
+#include "store/log_writer.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::store {
+
+LogWriter::LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator& zones,
+                     const Superblock& superblock)
+    : environment_(environment),
+      drive_(drive),
+      zones_(zones),
+      geometry_(superblock.geometry),
+      salt_(superblock.salt),
+      commits_(environment) {}
+
+void LogWriter::start(const LogPosition& position, uint64_t tail_bytes) {
+  position_ = position;
+  appended_sequence_ = requested_sequence_ = durable_sequence_ = position.record_sequence - 1;
+  durable_commit_sequence_ = position.commit_sequence;
+  tail_bytes_ = tail_bytes;
+  is_last_record_unconfirmed_ = tail_bytes > 0;
+}
+
+uint64_t LogWriter::get_open_record_size() const {
+  if (open_record_ == nullptr) return 0;
+  return get_record_size(geometry_, open_record_->entries.size(), open_record_->header.data_block_count);
+}
+
+bool LogWriter::fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const {
+  return open_record_ != nullptr &&
+         position_.offset_bytes + get_record_size(geometry_, open_record_->entries.size() + entry_count,
+                                                  open_record_->header.data_block_count + data_block_count) <=
+             geometry_.zone_size_bytes;
+}
+
+bool LogWriter::fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const {
+  return position_.offset_bytes + get_open_record_size() +
+             get_record_size(geometry_, entry_count, data_block_count) <=
+         geometry_.zone_size_bytes;
+}
+
+uint32_t LogWriter::count_required_zones(uint64_t entry_count, uint64_t data_block_count) const {
+  if (fits_in_new_record(entry_count, data_block_count)) return 0;
+  // Each zone loses up to a header, padding and the space of a block that did not fit.
+  return divide_rounding_up(get_record_size(geometry_, entry_count, data_block_count),
+                            geometry_.zone_size_bytes - 3 * kBlockSize);
+}
+
+LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_count) {
+  if (fits_in_open_record(entry_count, data_block_count)) return *open_record_;
+  close_record();
+  if (!fits_in_new_record(entry_count, data_block_count)) {
+    tail_bytes_ += geometry_.zone_size_bytes - position_.offset_bytes;
+    position_.zone = std::exchange(position_.next_zone, zones_.allocate_log_zone());
+    position_.offset_bytes = 0;
+  }
+  records_.push_back(spare_record_ ? std::move(spare_record_) : std::make_unique<Record>(environment_));
+  Record& record = *records_.back();
+  record.header = {
+      .next_zone = position_.next_zone, .salt = salt_, .record_sequence = position_.record_sequence};
+  record.offset_bytes = geometry_.get_zone_offset(position_.zone) + position_.offset_bytes;
+  record.bytes.reserve(2 * kBlockSize);
+  record.bytes.resize(geometry_.write_unit_bytes);
+  record.entries.clear();
+  record.has_change = false;
+  open_record_ = &record;
+  return record;
+}
+
+void LogWriter::close_record() {
+  if (open_record_ == nullptr) return;
+  Record& record = *std::exchange(open_record_, nullptr);
+  position_.commit_sequence += record.has_change;
+  record.header.commit_sequence = position_.commit_sequence;
+  encode_record(geometry_, record.header, record.entries, record.bytes);
+  ++position_.record_sequence;
+  position_.offset_bytes += record.bytes.size();
+  tail_bytes_ += record.bytes.size();
+  is_last_record_unconfirmed_ = record.has_change;
+  request_commit(record);
+}
+
+void LogWriter::request_commit(Record& record) {
+  if (record.header.record_sequence <= requested_sequence_) return;
+  requested_sequence_ = record.header.record_sequence;
+  if (commits_.is_empty()) environment_.schedule_when_idle(commit_callback_);
+}
+
+void LogWriter::append(std::span<const LogEntry> entries) {
+  Record& record = reserve(entries.size(), 0);
+  record.entries.insert(record.entries.end(), entries.begin(), entries.end());
+  record.has_change = true;
+  appended_sequence_ = record.header.record_sequence;
+  request_commit(record);
+}
+
+void LogWriter::append_block(LogEntry& entry, ByteSpan data) {
+  Record& record = reserve(1, 1);
+  entry.extent.payload = to_integer(get_sector_at(record.offset_bytes + record.bytes.size()));
+  record.bytes.append(data);
+  ++record.header.data_block_count;
+  ++queued_block_count_;
+  append({&entry, 1});
+}
+
+void LogWriter::append_lazily(const LogEntry& entry) {
+  if (fits_in_open_record(1, 0) || fits_in_new_record(1, 0)) reserve(1, 0).entries.push_back(entry);
+}
+
+void LogWriter::commit_lazy_entries() {
+  if (open_record_ != nullptr) {
+    request_commit(*open_record_);
+  } else if (is_last_record_unconfirmed_ && (fits_in_new_record(0, 0) || zones_.get_free_zone_count() > 1)) {
+    request_commit(reserve(0, 0));
+  }
+}
+
+LogPosition LogWriter::begin_new_tail() {
+  close_record();
+  tail_bytes_ = 0;
+  return position_;
+}
+
+uint64_t LogWriter::find_pending_write(const BlockRange& range) const {
+  for (auto record = records_.rbegin(); record != records_.rend(); ++record) {
+    for (const LogEntry& entry : (*record)->entries) {
+      if (entry.segment == range.segment && entry.get_kind() == EntryKind::kWrite &&
+          entry.extent.get_first_block() < range.get_end_block() &&
+          entry.extent.get_end_block() > range.first_block) {
+        return (*record)->header.record_sequence;
+      }
+    }
+  }
+  return 0;
+}
+
+Waiter LogWriter::wait_for_record(uint64_t record_sequence) {
+  Record& record = *records_[record_sequence - durable_sequence_ - 1];
+  return record.waiters.wait();
+}
+
+Task<Status> LogWriter::wait_until_durable(uint64_t record_sequence) {
+  if (!is_durable(record_sequence) && drive_.get_failure().is_ok()) co_await wait_for_record(record_sequence);
+  co_return drive_.get_failure();
+}
+
+void LogWriter::notify_failure() {
+  for (const auto& record : records_) record->waiters.notify_all();
+}
+
+void LogWriter::start_commits() {
+  if (commits_.is_empty() && drive_.get_failure().is_ok()) commits_.spawn(write_records());
+}
+
+Task<> LogWriter::write_records() {
+  do {
+    Record& record = *records_.front();
+    if (&record == open_record_) close_record();
+    const TimePoint start = environment_.get_time();
+    if (is_rule_enabled("sync")) {
+      if (!(co_await drive_.write_durably(record.offset_bytes, record.bytes)).is_ok()) co_return;
+    } else {
+      const DriveWrite write{record.offset_bytes, record.bytes};
+      if (!(co_await drive_.write({&write, 1})).is_ok()) co_return;
+    }
+    complete_record(environment_.get_time() - start);
+  } while (!records_.empty() && records_.front().get() != open_record_);
+  // The open record keeps growing until the shard is idle.
+  if (requested_sequence_ > durable_sequence_) environment_.schedule_when_idle(commit_callback_);
+}
+
+void LogWriter::complete_record(Duration latency) {
+  Record& record = *records_.front();
+  durable_sequence_ = record.header.record_sequence;
+  durable_commit_sequence_ = record.header.commit_sequence;
+  queued_block_count_ -= record.header.data_block_count;
+  commit_latencies_.record(latency);
+  record.waiters.notify_all();
+  spare_record_ = std::move(records_.front());
+  records_.pop_front();
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,98 @@
+// Group commit. Entries collect in the open record, which is written with one durable write when the shard
+// becomes idle. One record is in flight at a time, so only the last record of the log can be torn.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/latency_histogram.h"
+#include "io/task_scope.h"
+#include "store/disk_format.h"
+#include "store/store_drive.h"
+#include "store/zone_allocator.h"
+
+namespace twinblock::store {
+
+class LogWriter {
+ public:
+  LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator& zones, const Superblock& superblock);
+
+  // Continues the log after recovery.
+  void start(const LogPosition& position, uint64_t tail_bytes);
+
+  // An upper bound of the free zones that appending this much takes.
+  uint32_t count_required_zones(uint64_t entry_count, uint64_t data_block_count) const;
+  // Precondition of both: the required zones are free. The entries of one call share a record.
+  void append(std::span<const LogEntry> entries);
+  // Sets the sector of `entry`.
+  void append_block(LogEntry& entry, ByteSpan data);
+  // Waits for the next commit instead of causing one. Dropped if it needs a new zone.
+  void append_lazily(const LogEntry& entry);
+  // Commits the lazy entries, in a record whose existence also proves that its predecessor is not torn.
+  void commit_lazy_entries();
+  // Ends the open record and starts to count a new tail, whose start it returns.
+  LogPosition begin_new_tail();
+
+  // Of the last record with an entry that is not lazy.
+  uint64_t get_appended_sequence() const { return appended_sequence_; }
+  bool is_durable(uint64_t record_sequence) const { return record_sequence <= durable_sequence_; }
+  // Returns the last record that is not yet durable and writes to `range`, or 0.
+  uint64_t find_pending_write(const BlockRange& range) const;
+  // Precondition: the record is not durable and the drive has not failed. Resumes when either changes.
+  [[nodiscard]] Waiter wait_for_record(uint64_t record_sequence);
+  Task<Status> wait_until_durable(uint64_t record_sequence);
+  // Precondition: get_queued_bytes() is not 0.
+  [[nodiscard]] Waiter wait_for_next_commit() { return wait_for_record(durable_sequence_ + 1); }
+  void notify_failure();
+
+  uint64_t get_tail_bytes() const { return tail_bytes_ + get_open_record_size(); }
+  // Of the data blocks that are not yet durable.
+  uint64_t get_queued_bytes() const { return queued_block_count_ * kBlockSize; }
+  uint64_t get_commit_sequence() const { return durable_commit_sequence_; }
+  const LatencyHistogram& get_commit_latencies() const { return commit_latencies_; }
+
+ private:
+  struct Record {
+    explicit Record(Environment& environment) : waiters(environment) {}
+
+    RecordHeader header;
+    uint64_t offset_bytes = 0;
+    Buffer bytes;
+    std::vector<LogEntry> entries;
+    bool has_change = false;
+    WaitQueue waiters;
+  };
+
+  uint64_t get_open_record_size() const;
+  bool fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const;
+  bool fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const;
+  Record& reserve(uint64_t entry_count, uint64_t data_block_count);
+  void close_record();
+  void request_commit(Record& record);
+  void start_commits();
+  Task<> write_records();
+  void complete_record(Duration latency);
+
+  Environment& environment_;
+  StoreDrive& drive_;
+  ZoneAllocator& zones_;
+  const Geometry geometry_;
+  const uint64_t salt_;
+  LogPosition position_;                         // Of the open record, or else of the next one.
+  std::deque<std::unique_ptr<Record>> records_;  // Not yet durable. Only the last can be open.
+  std::unique_ptr<Record> spare_record_;
+  Record* open_record_ = nullptr;
+  uint64_t appended_sequence_ = 0;
+  uint64_t requested_sequence_ = 0;
+  uint64_t durable_sequence_ = 0;
+  uint64_t durable_commit_sequence_ = 0;
+  uint64_t queued_block_count_ = 0;
+  uint64_t tail_bytes_ = 0;
+  bool is_last_record_unconfirmed_ = false;
+  LatencyHistogram commit_latencies_;
+  Callback commit_callback_{[this] { start_commits(); }};
+  TaskScope commits_;
+};
+
+}  // namespace twinblock::store

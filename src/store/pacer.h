@@ -1,0 +1,62 @@
+// Cuts the work of a checkpoint into slices, between which the shard serves requests.
+#pragma once
+
+#include "store/store_state.h"
+
+namespace twinblock::store {
+
+// Work is counted in estimated CPU time instead of being measured, which keeps it deterministic.
+constexpr Duration kExtentCost = 10ns;
+constexpr Duration kPageCost = 1us;
+constexpr Duration kBlockIoCost = 1us;
+
+class Pacer {
+ public:
+  explicit Pacer(StoreState& state) : state_(state) {}
+
+  // The checkpoint should finish this much work before the new log tail reaches `tail_limit_bytes`.
+  void start(Duration expected_work, uint64_t tail_limit_bytes) {
+    expected_work_ = std::max(expected_work, kSlice);
+    tail_limit_bytes_ = tail_limit_bytes;
+    completed_work_ = {};
+    slice_end_ = kSlice;
+  }
+
+  // Counts `work`, and suspends if it completes a slice.
+  auto add_work(Duration work) {
+    struct Awaiter {
+      bool await_ready() const { return !is_slice_complete; }
+      void await_suspend(std::coroutine_handle<> handle) { waiter.await_suspend(handle); }
+      void await_resume() const {}
+
+      bool is_slice_complete;
+      Waiter waiter;
+    };
+    completed_work_ += work;
+    const bool is_slice_complete = completed_work_ >= slice_end_;
+    if (is_slice_complete) slice_end_ = completed_work_ + get_slice_length();
+    const TimePoint deadline = is_slice_complete ? state_.environment.get_time() : kNoDeadline;
+    return Awaiter{is_slice_complete, sleep_until(state_.environment, deadline)};
+  }
+
+ private:
+  static constexpr Duration kSlice = 8us;
+  static constexpr int kMaxSliceFactor = 64;
+
+  // Slices grow while the checkpoint is behind the log, so that writes slow down before they have to stop.
+  Duration get_slice_length() const {
+    if (state_.space_changes.has_waiters()) return kSlice * kMaxSliceFactor;
+    const double tail_fraction = static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_;
+    const double work_fraction = std::min(1.0, 1.0 * completed_work_ / expected_work_);
+    const double lag = std::clamp(tail_fraction - work_fraction, 0.0, 1.0);
+    return kSlice * static_cast<int>(1 + lag * (kMaxSliceFactor - 1));
+  }
+
+  StoreState& state_;
+  Duration expected_work_ = kSlice;
+  uint64_t tail_limit_bytes_ = 1;
+  Duration completed_work_{};
+  Duration slice_end_ = kSlice;
+};
+
+}  // namespace twinblock::store

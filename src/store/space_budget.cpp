@@ -1,0 +1,121 @@
+#include "store/space_budget.h"
+
+namespace twinblock::store {
+namespace {
+
+// Holds the largest write, the zones that the log keeps open, and the margins of the space classes.
+constexpr uint64_t kMinLogZoneCount = 20;
+constexpr uint64_t kMinTailBytes = 4 << 20;
+// A checkpoint rewrites up to all map pages, so the tail holds this many blocks for each of them.
+constexpr uint64_t kTailBlocksPerPage = 32;
+
+}  // namespace
+
+Result<Geometry> compute_geometry(uint64_t drive_size_bytes, uint32_t alignment_bytes,
+                                  uint64_t log_size_bytes) {
+  if (drive_size_bytes < kMinDriveSize || drive_size_bytes > kMaxDriveSize) {
+    return make_error(ErrorCode::kInvalidArgument, "drive size {} is outside the range of {} to {} bytes",
+                      drive_size_bytes, kMinDriveSize, kMaxDriveSize);
+  }
+  if (log_size_bytes > drive_size_bytes / 2) {
+    return make_error(ErrorCode::kInvalidArgument, "log size {} exceeds half of the drive size {}",
+                      log_size_bytes, drive_size_bytes);
+  }
+  Geometry geometry{.write_unit_bytes = alignment_bytes};
+  geometry.zone_size_bytes =
+      std::clamp<uint64_t>(std::bit_floor(drive_size_bytes / 512), kMinZoneSize, kMaxZoneSize);
+  geometry.zone_count = drive_size_bytes / geometry.zone_size_bytes;
+  if (log_size_bytes == 0) log_size_bytes = drive_size_bytes / 32;
+  geometry.log_zone_count = std::max(kMinLogZoneCount, log_size_bytes / geometry.zone_size_bytes);
+  return geometry;
+}
+
+SpaceBudget::SpaceBudget(const Geometry& geometry, const StoreOptions& options, const BlockMap& map,
+                         const ZoneAllocator& zones)
+    : geometry_(geometry),
+      options_(options),
+      map_(map),
+      zones_(zones),
+      slots_per_zone_(geometry.get_slots_per_zone()) {
+  const uint64_t slot_count = (geometry.zone_count - 1 - geometry.log_zone_count) * slots_per_zone_;
+  metadata_allowance_ = std::min(slot_count / 28 + 48, slot_count / 2);
+  repair_block_count_ = std::min(slot_count / 128 + 16, slot_count / 4);
+  capacity_block_count_ = slot_count - metadata_allowance_ - repair_block_count_;
+}
+
+uint64_t SpaceBudget::get_metadata_bound(uint64_t added_entry_count) const {
+  // An operation adds at most one segment.
+  const uint64_t segment_count = map_.get_segment_count_bound() + std::min<uint64_t>(added_entry_count, 1);
+  const uint64_t page_count =
+      (map_.get_extent_count_bound() + 2 * added_entry_count) / kMinExtentsPerPage + segment_count;
+  const uint64_t checkpoint_bytes = page_count * sizeof(Leaf) + segment_count * sizeof(CheckpointSegment) +
+                                    map_.get_unsettled_count() * sizeof(BlockRun) + map_.get_record_bytes() +
+                                    added_entry_count * 2 * sizeof(BlockRun) +
+                                    zones_.get_zone_limit() * sizeof(CheckpointZone);
+  return page_count + checkpoint_bytes / kCheckpointPayloadSize + 2;
+}
+
+uint64_t SpaceBudget::get_used_block_count() const {
+  return map_.get_block_count_bound() + std::max(2 * get_metadata_bound(0), metadata_allowance_) -
+         metadata_allowance_;
+}
+
+bool SpaceBudget::has_capacity(uint64_t added_block_count, WriteClass write_class) const {
+  return get_used_block_count() + added_block_count <=
+         capacity_block_count_ + (write_class == WriteClass::kRepair ? repair_block_count_ : 0);
+}
+
+int64_t SpaceBudget::get_spare_slot_count(const SpaceRequest& request) const {
+  uint64_t margin = to_integer(request.space_class) * slots_per_zone_;
+  if (request.space_class == SpaceClass::kData) {
+    // Working space for evacuation.
+    margin += std::clamp(map_.get_block_count_bound() / 64, slots_per_zone_,
+                         geometry_.log_zone_count * slots_per_zone_ / 8);
+  }
+  return static_cast<int64_t>(zones_.get_free_slot_count() + metadata_slot_count) -
+         static_cast<int64_t>(2 * get_metadata_bound(request.entry_count) + reserved_slot_count + margin);
+}
+
+bool SpaceBudget::has_room(const SpaceRequest& request, uint32_t log_zone_count) const {
+  if (log_zone_count > 0 && zones_.get_free_zone_count() < log_zone_count + to_integer(request.space_class)) {
+    return false;
+  }
+  return get_spare_slot_count(request) >= static_cast<int64_t>(log_zone_count * slots_per_zone_);
+}
+
+int64_t SpaceBudget::get_spare_zone_count() const {
+  const int64_t spare_slot_count = get_spare_slot_count({.space_class = SpaceClass::kData});
+  return std::min<int64_t>(spare_slot_count >> std::countr_zero(slots_per_zone_),
+                           int64_t{zones_.get_free_zone_count()} - to_integer(SpaceClass::kData));
+}
+
+uint64_t SpaceBudget::get_evacuation_limit() const {
+  const int64_t slot_zone_limit = geometry_.zone_count - 1 - geometry_.log_zone_count;
+  const int64_t slot_count = (slot_zone_limit - zones_.get_slot_zone_count()) * slots_per_zone_ +
+                             zones_.get_hole_count() + metadata_slot_count - 2 * get_metadata_bound(0);
+  return std::max<int64_t>(0, std::min(slot_count, get_spare_slot_count({SpaceClass::kWithoutData})));
+}
+
+uint64_t SpaceBudget::get_garbage_limit(uint64_t live_log_block_count) const {
+  const uint64_t log_slot_count = (geometry_.zone_count - 1 - zones_.get_slot_zone_count()) * slots_per_zone_;
+  const uint64_t unavailable_count = live_log_block_count + get_metadata_bound(0);
+  const uint64_t spare_count = log_slot_count - std::min(log_slot_count, unavailable_count);
+  // Garbage makes reclaim cheap, but a sparse file grows by it.
+  return std::min(spare_count / 2, std::max(map_.get_block_count_bound(), kMinTailBytes / kBlockSize));
+}
+
+uint64_t SpaceBudget::get_tail_limit_bytes() const {
+  uint64_t limit = std::max(kMinTailBytes, metadata_slot_count * kTailBlocksPerPage * kBlockSize);
+  const uint64_t slot_count = (geometry_.zone_count - 1) * slots_per_zone_;
+  const uint64_t spare_count = std::min(slot_count - std::min(slot_count, get_used_block_count()),
+                                        slot_count - zones_.get_slot_zone_count() * slots_per_zone_);
+  limit = std::min(limit, spare_count * kBlockSize / 6);
+  if (options_.log_size_bytes != 0) limit = std::min(limit, options_.log_size_bytes / 2);
+  return std::max<uint64_t>(limit, geometry_.zone_size_bytes);
+}
+
+uint64_t SpaceBudget::get_write_count_limit() const {
+  return std::max<uint64_t>(options_.cache_size_bytes / 256, 1024) + map_.get_block_count_bound() / 80;
+}
+
+}  // namespace twinblock::store

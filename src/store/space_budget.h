@@ -1,0 +1,70 @@
+// Decides what fits on the drive, and how much space the log may take before it is reclaimed.
+//
+// Every admitted entry keeps this invariant: the free slots and the metadata slots together can hold two
+// checkpoints of the largest possible size. A checkpoint can therefore always be written.
+#pragma once
+
+#include "store/block_map.h"
+#include "store/block_store.h"
+#include "store/zone_allocator.h"
+
+namespace twinblock::store {
+
+// Each class leaves some space to the classes before it, which can free space.
+enum class SpaceClass : uint8_t { kControl, kWithoutData, kData };
+
+struct SpaceRequest {
+  SpaceClass space_class = SpaceClass::kControl;
+  uint64_t entry_count = 0;
+  uint64_t data_block_count = 0;
+};
+
+// Fails with kInvalidArgument if the drive is too small, or too small for the log.
+Result<Geometry> compute_geometry(uint64_t drive_size_bytes, uint32_t alignment_bytes,
+                                  uint64_t log_size_bytes);
+
+class SpaceBudget {
+ public:
+  SpaceBudget(const Geometry& geometry, const StoreOptions& options, const BlockMap& map,
+              const ZoneAllocator& zones);
+
+  uint64_t get_capacity_block_count() const { return capacity_block_count_; }
+  // Data, and metadata in excess of its allowance. An upper bound.
+  uint64_t get_used_block_count() const;
+  bool has_capacity(uint64_t added_block_count, WriteClass write_class) const;
+
+  // Whether the request keeps the invariant, if it makes the log take `log_zone_count` more zones.
+  bool has_room(const SpaceRequest& request, uint32_t log_zone_count) const;
+  // False only if a restart finds the file system fuller than it was.
+  bool can_write_checkpoint() const { return zones_.get_free_slot_count() >= get_metadata_bound(0); }
+  // How many more zones are free than a data write needs. Negative if it would have to wait.
+  int64_t get_spare_zone_count() const;
+  // How many blocks a checkpoint that starts now can move into slots.
+  uint64_t get_evacuation_limit() const;
+  // How many blocks of garbage the log zones may hold after a checkpoint.
+  uint64_t get_garbage_limit(uint64_t live_log_block_count) const;
+  // The size of the log tail at which a checkpoint starts. At twice that, writes wait for it.
+  uint64_t get_tail_limit_bytes() const;
+  // The same for the number of writes in the tail, which bounds the memory of the overlays.
+  uint64_t get_write_count_limit() const;
+
+  // Slots that the running checkpoint still needs for evacuated blocks.
+  uint64_t reserved_slot_count = 0;
+  // Slots that hold the map pages and the checkpoint, including freed ones that are not yet reusable.
+  uint64_t metadata_slot_count = 0;
+
+ private:
+  uint64_t get_metadata_bound(uint64_t added_entry_count) const;
+  int64_t get_spare_slot_count(const SpaceRequest& request) const;
+
+  const Geometry geometry_;
+  const StoreOptions options_;
+  const BlockMap& map_;
+  const ZoneAllocator& zones_;
+  const uint64_t slots_per_zone_;
+  uint64_t metadata_allowance_ = 0;
+  uint64_t repair_block_count_ = 0;
+  uint64_t capacity_block_count_ = 0;
+};
+
+}  // namespace twinblock::store

@@ -1,0 +1,199 @@
+#include "store/space_manager.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::store {
+namespace {
+
+constexpr uint64_t kMaxQueuedBytes = 4 << 20;
+constexpr Duration kPeriod = 100ms;
+constexpr int kIdlePeriodCount = 10;
+// The first checkpoint after a write can free nothing and still show what the next one can evacuate.
+constexpr uint64_t kMaxFutileCheckpointCount = 2;
+
+}  // namespace
+
+SpaceManager::SpaceManager(StoreState& state)
+    : state_(state),
+      checkpointer_(state),
+      checkpoint_requests_(state.environment),
+      backing_requests_(state.environment),
+      backing_results_(state.environment),
+      tasks_(state.environment) {}
+
+void SpaceManager::start() {
+  update_limits();
+  tasks_.spawn(write_checkpoints());
+  tasks_.spawn(back_zones());
+  if (state_.log.get_tail_bytes() > 0) {
+    state_.environment.arm_timer(periodic_timer_, state_.environment.get_time() + kPeriod);
+  }
+}
+
+void SpaceManager::update_limits() {
+  tail_limit_bytes_ = state_.budget.get_tail_limit_bytes();
+  write_count_limit_ = state_.budget.get_write_count_limit();
+}
+
+bool SpaceManager::has_room(const SpaceRequest& request) const {
+  return state_.budget.has_room(
+      request, state_.log.count_required_zones(request.entry_count, request.data_block_count));
+}
+
+bool SpaceManager::is_tail_above(uint64_t limit_factor) const {
+  return state_.log.get_tail_bytes() > limit_factor * tail_limit_bytes_ ||
+         state_.map.get_active_changes().write_count > limit_factor * write_count_limit_;
+}
+
+bool SpaceManager::can_append(const SpaceRequest& request) const {
+  // An epoch change does not wait for a checkpoint.
+  const bool is_throttled = request.space_class != SpaceClass::kControl &&
+                            (state_.log.get_queued_bytes() >= kMaxQueuedBytes || is_tail_above(2));
+  return !is_throttled && has_room(request);
+}
+
+Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
+  std::optional<uint64_t> first_checkpoint;
+  while (state_.drive.get_failure().is_ok() && !can_append(request)) {
+    if (state_.log.get_queued_bytes() >= kMaxQueuedBytes) {
+      co_await state_.log.wait_for_next_commit();
+      continue;
+    }
+    if (has_room(request)) {
+      if (started_checkpoint_count_ == finished_checkpoint_count_) request_checkpoint();
+    } else {
+      if (state_.zones.has_unbacked_zone()) {
+        blocked_requests_.push_back(request);
+        backing_requests_.notify_all();
+        co_await backing_results_.wait();
+        if (!state_.zones.is_backing_exhausted() || has_room(request)) continue;
+      }
+      if (!first_checkpoint) first_checkpoint = finished_checkpoint_count_;
+      if (futile_checkpoint_count_ >= kMaxFutileCheckpointCount &&
+          (finished_checkpoint_count_ > *first_checkpoint + 1 || state_.log.get_tail_bytes() == 0)) {
+        mark_coverage("store_out_of_room");
+        co_return make_error(ErrorCode::kNoSpace, "{} is full",
+                             (state_.zones.is_backing_exhausted() ? "the file system of drive " : "drive ") +
+                                 state_.drive.get_path());
+      }
+      is_space_short_ = true;
+      request_checkpoint();
+    }
+    ++state_.counters.space_wait_count;
+    if (state_.drive.get_failure().is_ok()) co_await state_.space_changes.wait();
+  }
+  co_return state_.drive.get_failure();
+}
+
+Task<Status> SpaceManager::wait_for_checkpoint() {
+  const uint64_t required_count = started_checkpoint_count_ + 1;
+  request_checkpoint();
+  while (state_.drive.get_failure().is_ok() && finished_checkpoint_count_ < required_count) {
+    co_await state_.space_changes.wait();
+  }
+  co_return state_.drive.get_failure();
+}
+
+void SpaceManager::request_checkpoint() {
+  is_checkpoint_requested_ = true;
+  checkpoint_requests_.notify_all();
+}
+
+void SpaceManager::notify_append() {
+  idle_period_count_ = 0;
+  if (!periodic_timer_.is_armed()) {
+    state_.environment.arm_timer(periodic_timer_, state_.environment.get_time() + kPeriod);
+  }
+  if (checkpoint_requests_.has_waiters() &&
+      (is_tail_above(1) || should_inject_fault("store_early_checkpoint"))) {
+    request_checkpoint();
+  }
+  if (known_free_zone_count_ != state_.zones.get_free_zone_count()) {
+    known_free_zone_count_ = state_.zones.get_free_zone_count();
+    if (is_backing_due()) backing_requests_.notify_all();
+  }
+}
+
+// A checkpoint frees the space of discards, and shortens the next restart. Its fixed cost follows the number
+// of leaves, so it is not worth writing for a few entries.
+bool SpaceManager::is_idle_checkpoint_due() const {
+  const BlockMap::ChangeCounters& changes = state_.map.get_active_changes();
+  const uint64_t min_count = state_.map.get_leaf_count() / 16;
+  return changes.removed_block_count > min_count ||
+         (idle_period_count_ >= kIdlePeriodCount && changes.write_count > min_count + kExtentsPerPage);
+}
+
+void SpaceManager::run_periodic_work() {
+  if (!state_.drive.get_failure().is_ok()) return;
+  state_.log.commit_lazy_entries();
+  const TimePoint now = state_.environment.get_time();
+  ++idle_period_count_;
+  const bool is_due = is_idle_checkpoint_due();
+  if (is_due && checkpoint_requests_.has_waiters() && now >= next_idle_checkpoint_time_) request_checkpoint();
+  if (is_due || idle_period_count_ < kIdlePeriodCount)
+    state_.environment.arm_timer(periodic_timer_, now + kPeriod);
+}
+
+Task<> SpaceManager::write_checkpoints() {
+  while (state_.drive.get_failure().is_ok()) {
+    while (!is_checkpoint_requested_) co_await checkpoint_requests_.wait();
+    // After a restart, the zones that keep the invariant of the budget have to be backed again.
+    while (!state_.budget.has_room({}, 0) && co_await state_.zones.back_zone()) {
+    }
+    const TimePoint start = state_.environment.get_time();
+    is_checkpoint_requested_ = false;
+    const bool is_space_short = std::exchange(is_space_short_, false);
+    ++started_checkpoint_count_;
+    bool has_freed_space = false;
+    if (state_.budget.can_write_checkpoint()) {
+      has_freed_space = co_await checkpointer_.write_next_checkpoint(is_space_short);
+    }
+    futile_checkpoint_count_ = has_freed_space || !is_space_short ? 0 : futile_checkpoint_count_ + 1;
+    ++finished_checkpoint_count_;
+    update_limits();
+    state_.space_changes.notify_all();
+    const TimePoint end = state_.environment.get_time();
+    next_idle_checkpoint_time_ = end + std::max<Duration>(1s, 10 * (end - start));
+    backing_requests_.notify_all();
+    if (is_tail_above(1) && futile_checkpoint_count_ == 0 && state_.budget.can_write_checkpoint()) {
+      is_checkpoint_requested_ = true;
+    }
+  }
+}
+
+// Enough that the log and the next evacuation do not wait for the file to grow.
+int64_t SpaceManager::get_spare_zone_target() const {
+  return 1 + std::min<int64_t>(state_.zones.get_backed_zone_count() / 16, 32);
+}
+
+bool SpaceManager::is_backing_due() const {
+  return state_.zones.has_unbacked_zone() && !state_.zones.is_backing_exhausted() &&
+         state_.budget.get_spare_zone_count() < get_spare_zone_target();
+}
+
+Task<> SpaceManager::back_zones() {
+  while (true) {
+    if (blocked_requests_.empty()) co_await backing_requests_.wait();
+    while (!blocked_requests_.empty() || is_backing_due()) {
+      std::erase_if(blocked_requests_, [&](const SpaceRequest& request) { return has_room(request); });
+      if (blocked_requests_.empty()) {
+        backing_results_.notify_all();
+        co_await sleep_for(state_.environment, {});
+        if (!is_backing_due()) continue;
+      }
+      if (co_await state_.zones.back_zone()) continue;
+      blocked_requests_.clear();
+      backing_results_.notify_all();
+    }
+    // Space that the next tails would take again is kept.
+    const int64_t kept_count = 2 * get_spare_zone_target() +
+                               4 * tail_limit_bytes_ / state_.geometry.zone_size_bytes +
+                               state_.map.get_block_count_bound() / 2 / state_.geometry.get_slots_per_zone();
+    while (blocked_requests_.empty() && state_.budget.get_spare_zone_count() > kept_count) {
+      co_await state_.zones.unback_zone();
+      co_await sleep_for(state_.environment, 1ms);
+    }
+  }
+}
+
+}  // namespace twinblock::store

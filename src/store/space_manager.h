@@ -1,0 +1,59 @@
+// Admits log entries, and runs the background work that makes room for them: checkpoints, and growing and
+// shrinking a sparse file. An idle store has no timer.
+#pragma once
+
+#include "store/checkpointer.h"
+
+namespace twinblock::store {
+
+class SpaceManager {
+ public:
+  explicit SpaceManager(StoreState& state);
+
+  // Call once, after recovery.
+  void start();
+
+  // Whether the request can be appended to the log now.
+  bool can_append(const SpaceRequest& request) const;
+  // Returns once can_append(request) holds. Fails with kNoSpace if reclaiming cannot make room.
+  Task<Status> wait_for_room(SpaceRequest request);
+  // Waits for a checkpoint that includes all entries so far.
+  Task<Status> wait_for_checkpoint();
+  // Call after appending to the log.
+  void notify_append();
+
+ private:
+  bool has_room(const SpaceRequest& request) const;
+  bool is_tail_above(uint64_t limit_factor) const;
+  bool is_idle_checkpoint_due() const;
+  int64_t get_spare_zone_target() const;
+  void update_limits();
+  void request_checkpoint();
+  void run_periodic_work();
+  Task<> write_checkpoints();
+  Task<> back_zones();
+  bool is_backing_due() const;
+
+  StoreState& state_;
+  Checkpointer checkpointer_;
+  uint64_t tail_limit_bytes_ = 0;
+  uint64_t write_count_limit_ = 0;
+  uint32_t known_free_zone_count_ = UINT32_MAX;
+  uint64_t started_checkpoint_count_ = 0;
+  uint64_t finished_checkpoint_count_ = 0;
+  // Consecutive checkpoints that tried to make room and freed nothing.
+  uint64_t futile_checkpoint_count_ = 0;
+  bool is_checkpoint_requested_ = false;
+  bool is_space_short_ = false;
+  std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
+  TimePoint next_idle_checkpoint_time_;
+  int idle_period_count_ = 0;
+  WaitQueue checkpoint_requests_;
+  WaitQueue backing_requests_;
+  WaitQueue backing_results_;
+  Callback periodic_callback_{[this] { run_periodic_work(); }};
+  Timer periodic_timer_{periodic_callback_};
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock::store

@@ -1,0 +1,106 @@
+#include "store/store_drive.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinblock::store {
+namespace {
+
+// Awaits a task and records whether it completed without suspending.
+struct ObservedTask {
+  Task<Status> task;
+  bool& is_synchronous;
+
+  bool await_ready() { return is_synchronous = task.await_ready(); }
+  void await_suspend(std::coroutine_handle<> caller) { task.await_suspend(caller); }
+  Status await_resume() { return task.await_resume(); }
+};
+
+}  // namespace
+
+struct StoreDrive::ReadBatch {
+  ReadBatch(Environment& environment, size_t size_bytes) : data(size_bytes), completion(environment) {}
+
+  Buffer data;
+  size_t outstanding_count = 0;
+  WaitQueue completion;
+};
+
+std::optional<TimePoint> StoreDrive::get_oldest_io_start() const {
+  if (outstanding_.empty()) return std::nullopt;
+  return outstanding_.front().start;
+}
+
+Task<Buffer> StoreDrive::read_blocks(SectorList sectors) {
+  const auto batch = std::make_shared<ReadBatch>(environment_, sectors.size() * kBlockSize);
+  for (size_t first = 0, end = 1; first < sectors.size(); first = end++) {
+    while (end < sectors.size() &&
+           to_integer(sectors[end]) == to_integer(sectors[end - 1]) + kSectorsPerBlock) {
+      ++end;
+    }
+    ++batch->outstanding_count;
+    const auto data = MutableByteSpan(batch->data).subspan(first * kBlockSize, (end - first) * kBlockSize);
+    reads_.spawn(read_into_batch(batch, sectors[first], data));
+  }
+  if (batch->outstanding_count > 0) co_await batch->completion.wait();
+  co_return std::move(batch->data);
+}
+
+Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data) {
+  const OutstandingIo io(*this);
+  ++counters_.read_count;
+  counters_.read_bytes += data.size();
+  if (!(co_await drive_.read(get_offset_bytes(sector), data)).is_ok()) {
+    // One retry per block, so that a bad sector or a transient error does not damage its neighbours.
+    for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+      const MutableByteSpan block = data.subspan(offset, kBlockSize);
+      const Status status = co_await drive_.read(get_offset_bytes(sector) + offset, block);
+      if (status.is_ok()) continue;
+      spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
+                   status);
+      std::ranges::fill(block, std::byte{});
+    }
+  }
+  if (--batch->outstanding_count == 0) batch->completion.notify_all();
+}
+
+Task<Status> StoreDrive::write_durably(uint64_t offset_bytes, ByteSpan data) {
+  if (!failure_.is_ok()) co_return failure_;
+  const OutstandingIo io(*this);
+  counters_.written_bytes += data.size();
+  co_return record_result(co_await ObservedTask{drive_.write_durably(offset_bytes, data), is_synchronous_});
+}
+
+Task<Status> StoreDrive::write(std::span<const DriveWrite> writes) {
+  if (!failure_.is_ok()) co_return failure_;
+  for (const DriveWrite& write : writes) counters_.written_bytes += write.data.size();
+  co_return record_result(co_await track_io(drive_.write(writes)));
+}
+
+Task<Status> StoreDrive::sync() {
+  if (!failure_.is_ok()) co_return failure_;
+  co_return record_result(co_await track_io(drive_.sync()));
+}
+
+Task<Status> StoreDrive::allocate(uint64_t offset_bytes, uint64_t size_bytes) {
+  return track_io(drive_.allocate(offset_bytes, size_bytes));
+}
+
+Task<Status> StoreDrive::deallocate(uint64_t offset_bytes, uint64_t size_bytes) {
+  return track_io(drive_.deallocate(offset_bytes, size_bytes));
+}
+
+Task<Status> StoreDrive::track_io(Task<Status> io) {
+  const OutstandingIo outstanding(*this);
+  co_return co_await io;
+}
+
+Status StoreDrive::record_result(const Status& status) {
+  if (!status.is_ok() && failure_.is_ok()) {
+    failure_ = make_error(ErrorCode::kIoError, "drive {} failed: {}", get_path(), status);
+    spdlog::error("{}", failure_);
+    on_failure_();
+  }
+  return failure_;
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,69 @@
+// The drive as an open store uses it: counts the IO, and fails for good after the first failed write.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <functional>
+#include <optional>
+
+#include "io/drive.h"
+#include "io/task_scope.h"
+#include "store/disk_format.h"
+
+namespace twinblock::store {
+
+using SectorList = boost::container::small_vector<Sector, 4>;
+
+class StoreDrive {
+ public:
+  struct Counters {
+    uint64_t read_count = 0;
+    uint64_t read_bytes = 0;
+    uint64_t written_bytes = 0;
+  };
+
+  StoreDrive(Environment& environment, Drive& drive, std::function<void()> on_failure)
+      : environment_(environment), drive_(drive), on_failure_(std::move(on_failure)), reads_(environment) {}
+
+  const std::string& get_path() const { return drive_.get_path(); }
+  const Counters& get_counters() const { return counters_; }
+  const Status& get_failure() const { return failure_; }
+  std::optional<TimePoint> get_oldest_io_start() const;
+  // Whether the last durable write completed without suspending. Such a drive runs its IO on this thread, so
+  // background work uses small batches to bound the delay, instead of large ones to hide it.
+  bool is_synchronous() const { return is_synchronous_; }
+
+  // Reads 4 KiB at each sector, in parallel. A block that stays unreadable is returned as zeros, for the
+  // caller's checksum to reject. Cancellation does not wait for the drive.
+  Task<Buffer> read_blocks(SectorList sectors);
+  Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data);
+  Task<Status> write(std::span<const DriveWrite> writes);
+  Task<Status> sync();
+  // Errors of these two do not fail the store.
+  Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes);
+  Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes);
+  // Returns the first failure, or success if there is none and `status` is success.
+  Status record_result(const Status& status);
+
+ private:
+  struct OutstandingIo : AutoUnlinkHook {
+    explicit OutstandingIo(StoreDrive& drive) : start(drive.environment_.get_time()) {
+      drive.outstanding_.push_back(*this);
+    }
+    TimePoint start;
+  };
+  struct ReadBatch;
+
+  Task<> read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data);
+  Task<Status> track_io(Task<Status> io);
+
+  Environment& environment_;
+  Drive& drive_;
+  std::function<void()> on_failure_;
+  Counters counters_;
+  Status failure_;
+  bool is_synchronous_ = false;
+  IntrusiveList<OutstandingIo> outstanding_;
+  TaskScope reads_;
+};
+
+}  // namespace twinblock::store

@@ -1,0 +1,126 @@
+#include "store/store_recovery.h"
+
+#include "store/checkpoint_stream.h"
+#include "store/log_reader.h"
+
+namespace twinblock::store {
+namespace {
+
+class LogReplayer {
+ public:
+  explicit LogReplayer(StoreState& state)
+      : state_(state),
+        zone_(state.superblock.log_start.zone),
+        next_zone_(state.superblock.log_start.next_zone) {}
+
+  bool start() { return state_.zones.restore_tail_zone(zone_) && state_.zones.restore_tail_zone(next_zone_); }
+  uint64_t get_tail_bytes() const { return tail_bytes_; }
+
+  Status apply_record(const LogRecord& record) {
+    bool is_valid = true;
+    if (record.zone != zone_) {
+      zone_ = record.zone;
+      next_zone_ = record.header.next_zone;
+      is_valid = state_.zones.restore_tail_zone(next_zone_);
+    }
+    is_valid = is_valid && record.header.next_zone == next_zone_;
+    tail_bytes_ += record.size_bytes;
+    for (std::span entries = record.entries; is_valid && !entries.empty();) {
+      const uint64_t length = get_entry_length(entries.front());
+      is_valid = length <= entries.size() && apply_entry(entries.front(), entries.subspan(1, length - 1));
+      if (is_valid) entries = entries.subspan(length);
+    }
+    if (is_valid) return {};
+    return make_error(ErrorCode::kDataLoss, "drive {}: log record {} is invalid", state_.drive.get_path(),
+                      record.header.record_sequence);
+  }
+
+ private:
+  bool apply_entry(const LogEntry& entry, std::span<const LogEntry> continuation) {
+    const Extent& extent = entry.extent;
+    switch (entry.get_kind()) {
+      case EntryKind::kWrite:
+        if (!extent.is_valid(state_.geometry)) return false;
+        if (extent.has_data()) {
+          if (state_.geometry.get_zone(extent.get_sector()) != zone_) return false;
+          state_.zones.add_unmerged_block(extent.get_sector());
+        }
+        state_.map.apply_write(state_.map.get_or_create_segment(entry.segment), extent, open_time_);
+        state_.map.mark_block_count_inexact();
+        return true;
+      case EntryKind::kSettle:
+        if (!extent.is_valid(state_.geometry)) return false;
+        if (Segment* segment = state_.map.find_segment(entry.segment)) {
+          state_.map.apply_settle(*segment, extent.to_run());
+        }
+        return true;
+      case EntryKind::kDeleteSegment:
+        state_.map.apply_delete(entry.segment);
+        return true;
+      case EntryKind::kPutRecord:
+      case EntryKind::kEraseRecord: {
+        const std::string_view text = to_text(std::as_bytes(continuation));
+        if (extent.version.major > text.size()) return false;
+        std::optional<std::string> value;
+        if (entry.get_kind() == EntryKind::kPutRecord)
+          value = text.substr(extent.version.major, extent.version.minor);
+        state_.map.apply_record(std::string(text.substr(0, extent.version.major)), std::move(value));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  StoreState& state_;
+  const TimePoint open_time_ = state_.environment.get_time();
+  uint32_t zone_;
+  uint32_t next_zone_;
+  uint64_t tail_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<Superblock>> read_superblock(Drive& drive) {
+  if (drive.get_size_bytes() < kMinDriveSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "drive {} has {} bytes; the minimum is {}",
+                         drive.get_path(), drive.get_size_bytes(), kMinDriveSize);
+  }
+  // Enough to see the signatures of partition tables and common file systems.
+  Buffer bytes(128 << 10);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.read(0, bytes));
+  std::optional<Superblock> newest;
+  Status error;
+  for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
+    const Result<Superblock> decoded = decode_superblock(ByteSpan(bytes).subspan(copy * kBlockSize));
+    if (!decoded.is_ok() && error.get_code() != ErrorCode::kUnsupportedVersion) error = decoded.get_status();
+    if (decoded.is_ok() && (!newest || decoded->generation > newest->generation)) newest = *decoded;
+  }
+  if (newest) co_return *newest;
+  if (std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{}; })) {
+    co_return make_error(ErrorCode::kNotFound, "drive {} is blank", drive.get_path());
+  }
+  co_return make_error(error.get_code(), "drive {}: {}", drive.get_path(), error);
+}
+
+Task<Status> recover_store(StoreState& state, Drive& drive) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_checkpoint(state, drive));
+  LogReplayer replayer(state);
+  if (!replayer.start()) {
+    co_return make_error(ErrorCode::kDataLoss, "drive {}: the log start is in use", drive.get_path());
+  }
+  const Result<LogPosition> end = co_await replay_log(
+      drive, state.superblock, [&](const LogRecord& record) { return replayer.apply_record(record); });
+  if (!end.is_ok()) co_return end.get_status();
+  state.zones.finish_restore();
+  state.log.start(*end, replayer.get_tail_bytes());
+
+  // The other copy may be older, and refer to space that is about to be reused. A superblock fits in one
+  // sector, so rewriting the intact copy cannot tear it.
+  const Buffer bytes = encode_superblock(state.superblock);
+  for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await state.drive.write_durably(copy * kBlockSize, bytes));
+  }
+  co_return Status();
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,66 @@
+// The parts of an open store that its operations, its checkpoints and its recovery share.
+#pragma once
+
+#include <functional>
+
+#include "store/block_map.h"
+#include "store/log_writer.h"
+#include "store/operation_order.h"
+#include "store/space_budget.h"
+
+namespace twinblock::store {
+
+struct StoreCounters {
+  uint64_t written_block_count = 0;
+  uint64_t evacuated_block_count = 0;
+  uint64_t written_page_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t space_wait_count = 0;
+  uint64_t damaged_block_count = 0;
+  uint64_t damaged_page_count = 0;
+};
+
+struct StoreState {
+  StoreState(Environment& shard, Drive& device, const Superblock& loaded, const StoreOptions& options)
+      : environment(shard),
+        superblock(loaded),
+        geometry(loaded.geometry),
+        drive(shard, device, [this] { notify_failure(); }),
+        zones(shard, drive, geometry),
+        pages(drive, geometry, options.cache_size_bytes,
+              [this](const BlockRange& range) { report_damage(range); }),
+        budget(geometry, options, map, zones),
+        log(shard, drive, zones, loaded),
+        pins(shard),
+        space_changes(shard) {}
+
+  Environment& environment;
+  Superblock superblock;
+  const Geometry geometry;
+  StoreDrive drive;
+  ZoneAllocator zones;
+  PageReader pages;
+  BlockMap map;
+  SpaceBudget budget;
+  LogWriter log;
+  Operation::List operations;
+  AddressPins pins;
+  WaitQueue space_changes;
+  std::vector<Sector> checkpoint_sectors;
+  uint64_t last_delete_sequence = 0;  // The log record of the last deletion of a segment.
+  StoreCounters counters;
+  std::function<void(GroupId)> damage_callback;
+
+ private:
+  void notify_failure() {
+    log.notify_failure();
+    space_changes.notify_all();
+  }
+  void report_damage(const BlockRange& range) {
+    ++counters.damaged_page_count;
+    for (Operation& operation : operations) operation.has_damaged_metadata |= operation.overlaps(range);
+    if (damage_callback) damage_callback(range.segment.group_id);
+  }
+};
+
+}  // namespace twinblock::store

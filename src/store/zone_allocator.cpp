@@ -1,0 +1,211 @@
+#include "store/zone_allocator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::store {
+namespace {
+
+// Slots leave this many zones to the log, as long as there are holes.
+constexpr uint32_t kMinFreeZoneCount = 4;
+
+uint32_t count_slots(const SlotBitmap& bitmap) {
+  uint32_t count = 0;
+  for (const uint64_t word : bitmap) count += std::popcount(word);
+  return count;
+}
+
+uint32_t find_clear_slot(const SlotBitmap& bitmap) {
+  size_t index = 0;
+  while (bitmap[index] == UINT64_MAX) ++index;
+  return index * 64 + std::countr_one(bitmap[index]);
+}
+
+void set_slot(SlotBitmap& bitmap, uint32_t slot) { bitmap[slot / 64] |= uint64_t{1} << slot % 64; }
+
+}  // namespace
+
+uint32_t ZoneAllocator::get_slot_index(Sector sector) const {
+  return (get_offset_bytes(sector) & (geometry_.zone_size_bytes - 1)) / kBlockSize;
+}
+
+ZoneAllocator::Zone& ZoneAllocator::get_restored_zone(uint32_t zone) {
+  if (zone >= zones_.size()) zones_.resize(zone + 1);
+  return zones_[zone];
+}
+
+bool ZoneAllocator::restore_zone(const CheckpointZone& saved) {
+  const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
+  if (!geometry_.is_valid_zone(saved.zone) || saved.log_block_count > slots_per_zone) return false;
+  Zone& zone = get_restored_zone(saved.zone);
+  const uint32_t used_count = count_slots(saved.used_slots);
+  if (zone.state != ZoneState::kUnbacked || used_count > slots_per_zone) return false;
+  zone.live_count = saved.log_block_count;
+  zone.used_slots = saved.used_slots;
+  zone.state = used_count > 0 ? ZoneState::kSlots : zone.live_count > 0 ? ZoneState::kLog : ZoneState::kFree;
+  return used_count == 0 || zone.live_count == 0;
+}
+
+bool ZoneAllocator::restore_slot(Sector sector) {
+  Zone& zone = get_restored_zone(geometry_.get_zone(sector));
+  if (zone.state == ZoneState::kLog) return false;
+  zone.state = ZoneState::kSlots;
+  set_slot(zone.used_slots, get_slot_index(sector));
+  return count_slots(zone.used_slots) <= geometry_.get_slots_per_zone();
+}
+
+bool ZoneAllocator::restore_tail_zone(uint32_t zone_index) {
+  if (!geometry_.is_valid_zone(zone_index)) return false;
+  Zone& zone = get_restored_zone(zone_index);
+  if (zone.state == ZoneState::kSlots || zone.state == ZoneState::kLogTail) return false;
+  zone.state = ZoneState::kLogTail;
+  tail_zones_.push_back(zone_index);
+  return true;
+}
+
+void ZoneAllocator::finish_restore() {
+  // The file may have become sparse since the checkpoint, so every free zone is backed again before its use.
+  // Those that had space go first, because that succeeds on a full file system.
+  std::vector<uint32_t> formerly_backed;
+  for (uint32_t index = zones_.size() - 1; index > 0; --index) {
+    Zone& zone = zones_[index];
+    if (zone.state == ZoneState::kUnbacked) unbacked_zones_.push_back(index);
+    if (zone.state == ZoneState::kFree) {
+      zone.state = ZoneState::kUnbacked;
+      formerly_backed.push_back(index);
+    }
+    if (zone.state != ZoneState::kSlots) continue;
+    ++slot_zone_count_;
+    zone.reserved_count = geometry_.get_slots_per_zone();
+    release_freed_space(index);
+  }
+  unbacked_zones_.insert(unbacked_zones_.end(), formerly_backed.begin(), formerly_backed.end());
+}
+
+Task<bool> ZoneAllocator::back_zone() {
+  const auto permit = co_await backing_lock_.acquire();
+  if (!has_unbacked_zone()) co_return false;
+  if (unbacked_zones_.empty()) {
+    unbacked_zones_.push_back(zones_.size());
+    zones_.emplace_back();
+  }
+  const uint32_t zone = unbacked_zones_.back();
+  const Status status = co_await drive_.allocate(geometry_.get_zone_offset(zone), geometry_.zone_size_bytes);
+  if (!status.is_ok() && !is_backing_exhausted_) {
+    mark_coverage("store_file_system_full");
+    spdlog::warn("drive {} cannot grow: {}", drive_.get_path(), status);
+  }
+  is_backing_exhausted_ = !status.is_ok();
+  if (is_backing_exhausted_) co_return false;
+  unbacked_zones_.pop_back();
+  free_zone(zone);
+  co_return true;
+}
+
+Task<> ZoneAllocator::unback_zone() {
+  const auto permit = co_await backing_lock_.acquire();
+  if (free_zones_.empty()) co_return;
+  const uint32_t zone = take_free_zone(ZoneState::kUnbacked);
+  unbacked_zones_.push_back(zone);
+  // A drive that cannot deallocate merely keeps the space.
+  std::ignore = co_await drive_.deallocate(geometry_.get_zone_offset(zone), geometry_.zone_size_bytes);
+}
+
+uint32_t ZoneAllocator::take_free_zone(ZoneState state) {
+  TWINBLOCK_CHECK(!free_zones_.empty());
+  const uint32_t zone = free_zones_.back();
+  free_zones_.pop_back();
+  zones_[zone].state = state;
+  return zone;
+}
+
+void ZoneAllocator::free_zone(uint32_t zone) {
+  zones_[zone] = {.state = ZoneState::kFree};
+  free_zones_.push_back(zone);
+}
+
+uint32_t ZoneAllocator::allocate_log_zone() {
+  return tail_zones_.emplace_back(take_free_zone(ZoneState::kLogTail));
+}
+
+void ZoneAllocator::truncate_tail() {
+  for (; tail_zones_.size() > 2; tail_zones_.pop_front()) zones_[tail_zones_.front()].state = ZoneState::kLog;
+}
+
+uint32_t ZoneAllocator::open_slot_zone(SlotUse use) {
+  const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
+  const bool can_take_zone = get_free_zone_count() > kMinFreeZoneCount &&
+                             slot_zone_count_ + 1 + 2 * geometry_.log_zone_count < geometry_.zone_count;
+  if (!zones_by_hole_count_.empty()) {
+    const auto emptiest = std::prev(zones_by_hole_count_.end());
+    // Scattered holes cost one device write each, so they are filled only when space is short.
+    if (!can_take_zone || emptiest->first >= slots_per_zone / 2) {
+      return zones_by_hole_count_.extract(emptiest).value().second;
+    }
+  } else if (hole_count_ > 0 && !can_take_zone) {
+    return std::exchange(open_slot_zones_[1 - to_integer(use)], 0);
+  }
+  if (free_zones_.empty()) return 0;
+  ++slot_zone_count_;
+  hole_count_ += slots_per_zone;
+  return take_free_zone(ZoneState::kSlots);
+}
+
+std::optional<Sector> ZoneAllocator::allocate_slot(SlotUse use) {
+  uint32_t& open_zone = open_slot_zones_[to_integer(use)];
+  if (open_zone == 0) open_zone = open_slot_zone(use);
+  if (open_zone == 0) return std::nullopt;
+  Zone& zone = zones_[open_zone];
+  const uint32_t slot = find_clear_slot(zone.reserved_slots);
+  set_slot(zone.reserved_slots, slot);
+  set_slot(zone.used_slots, slot);
+  ++zone.reserved_count;
+  --hole_count_;
+  const Sector sector = get_sector_at(geometry_.get_zone_offset(open_zone) + slot * kBlockSize);
+  if (get_zone_hole_count(zone) == 0) open_zone = 0;
+  return sector;
+}
+
+void ZoneAllocator::remove_reference(Sector sector) {
+  const ZoneState state = get_state(sector);
+  if (state == ZoneState::kUnbacked) return;
+  Zone& zone = zones_[geometry_.get_zone(sector)];
+  if (state == ZoneState::kSlots) {
+    const uint32_t slot = get_slot_index(sector);
+    zone.used_slots[slot / 64] &= ~(uint64_t{1} << slot % 64);
+  } else if (zone.live_count > 0) {
+    --zone.live_count;
+  }
+}
+
+uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
+  Zone& zone = zones_[index];
+  const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
+  // An evacuated zone still counts the blocks of damaged map pages, which nothing refers to any more.
+  if (zone.state == ZoneState::kEvacuating || (zone.state == ZoneState::kLog && zone.live_count == 0)) {
+    free_zone(index);
+    return slots_per_zone;
+  }
+  if (zone.state == ZoneState::kLog) zone.unmerged_count = 0;
+  if (zone.state != ZoneState::kSlots) return 0;
+
+  const uint32_t used_count = count_slots(zone.used_slots);
+  const uint32_t released_count = zone.reserved_count - used_count;
+  if (released_count == 0) return 0;
+  zones_by_hole_count_.erase({get_zone_hole_count(zone), index});
+  std::ranges::replace(open_slot_zones_, index, 0U);
+  zone.reserved_slots = zone.used_slots;
+  zone.reserved_count = used_count;
+  hole_count_ += released_count;
+  if (used_count > 0) {
+    zones_by_hole_count_.emplace(get_zone_hole_count(zone), index);
+  } else {
+    hole_count_ -= slots_per_zone;
+    --slot_zone_count_;
+    free_zone(index);
+  }
+  return released_count;
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,111 @@
+// Owns the space of the drive: which zones are free, in the log or hold slots, and what is live in each.
+//
+// References change only while a checkpoint is built, and freed space is reusable only once that checkpoint
+// is durable, so the previous checkpoint and its log tail stay intact until then.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "store/disk_format.h"
+#include "store/store_drive.h"
+
+namespace twinblock::store {
+
+enum class ZoneState : uint8_t {
+  kUnbacked,  // Free, and possibly a hole in a sparse file.
+  kFree,
+  kLogTail,     // Needed for replay.
+  kLog,         // Holds records of which only some data blocks are still live.
+  kEvacuating,  // A log zone whose live blocks the running checkpoint moves into slots.
+  kSlots,
+};
+
+// Map pages are short-lived and evacuated data is not, so each fills zones of its own.
+enum class SlotUse : uint8_t { kMetadata, kData };
+
+class ZoneAllocator {
+ public:
+  struct Zone {
+    ZoneState state = ZoneState::kUnbacked;
+    uint16_t live_count = 0;      // Blocks of a log zone that the map pages refer to.
+    uint16_t unmerged_count = 0;  // Blocks of a log zone that no checkpoint has merged yet.
+    uint16_t reserved_count = 0;
+    SlotBitmap used_slots{};
+    SlotBitmap reserved_slots{};  // Used, or freed since the last checkpoint.
+  };
+
+  ZoneAllocator(Environment& environment, StoreDrive& drive, const Geometry& geometry)
+      : drive_(drive), geometry_(geometry), backing_lock_(environment, 1), zones_(1) {}
+
+  // Zones from this index on have not been used.
+  uint32_t get_zone_limit() const { return zones_.size(); }
+  const Zone& get_zone(uint32_t zone) const { return zones_[zone]; }
+  uint32_t get_free_zone_count() const { return free_zones_.size(); }
+  uint32_t get_slot_zone_count() const { return slot_zone_count_; }
+  uint32_t get_backed_zone_count() const { return zones_.size() - 1 - unbacked_zones_.size(); }
+  uint64_t get_hole_count() const { return hole_count_; }
+  uint64_t get_free_slot_count() const {
+    return hole_count_ + uint64_t{get_free_zone_count()} * geometry_.get_slots_per_zone();
+  }
+
+  // Recovery. These return false if the argument contradicts what is already known.
+  bool restore_zone(const CheckpointZone& saved);
+  bool restore_slot(Sector sector);
+  bool restore_tail_zone(uint32_t zone);
+  void finish_restore();
+
+  bool has_unbacked_zone() const { return get_backed_zone_count() + 1 < geometry_.zone_count; }
+  // Whether the last attempt to get space from the file system failed.
+  bool is_backing_exhausted() const { return is_backing_exhausted_; }
+  // Makes one more zone free. Returns false if there is none, or the file system is full.
+  Task<bool> back_zone();
+  // Returns the space of one free zone to the file system.
+  Task<> unback_zone();
+
+  // Precondition: a zone is free.
+  uint32_t allocate_log_zone();
+  void add_unmerged_block(Sector sector) { ++zones_[geometry_.get_zone(sector)].unmerged_count; }
+  // Moves all of the tail but its current and next zone out of it, for a checkpoint that covers them.
+  void truncate_tail();
+  void mark_evacuating(uint32_t zone) { zones_[zone].state = ZoneState::kEvacuating; }
+  bool is_evacuating(Sector sector) const { return get_state(sector) == ZoneState::kEvacuating; }
+
+  std::optional<Sector> allocate_slot(SlotUse use);
+  void add_log_reference(Sector sector) { ++zones_[geometry_.get_zone(sector)].live_count; }
+  void remove_reference(Sector sector);
+
+  // After a checkpoint is durable: makes what it freed in one zone reusable, and returns how many slots.
+  uint32_t release_freed_space(uint32_t zone);
+
+ private:
+  ZoneState get_state(Sector sector) const {
+    const uint32_t zone = geometry_.get_zone(sector);
+    return zone < zones_.size() ? zones_[zone].state : ZoneState::kUnbacked;
+  }
+  uint32_t get_slot_index(Sector sector) const;
+  uint32_t get_zone_hole_count(const Zone& zone) const {
+    return geometry_.get_slots_per_zone() - zone.reserved_count;
+  }
+  Zone& get_restored_zone(uint32_t zone);
+  uint32_t take_free_zone(ZoneState state);
+  uint32_t open_slot_zone(SlotUse use);
+  void free_zone(uint32_t zone);
+
+  StoreDrive& drive_;
+  const Geometry geometry_;
+  Semaphore backing_lock_;
+  std::deque<Zone> zones_;
+  std::vector<uint32_t> unbacked_zones_;  // Below the zone limit; the last is backed first.
+  std::vector<uint32_t> free_zones_;      // The last is used first, while it may still be in a cache.
+  std::deque<uint32_t> tail_zones_;
+  std::set<std::pair<uint32_t, uint32_t>> zones_by_hole_count_;  // Slot zones with holes that are not open.
+  std::array<uint32_t, 2> open_slot_zones_{};                    // By SlotUse.
+  uint32_t slot_zone_count_ = 0;
+  uint64_t hole_count_ = 0;
+  bool is_backing_exhausted_ = false;
+};
+
+}  // namespace twinblock::store
