@@ -1,0 +1,1 @@
+twinblock_add_library(frontend twinblock_config twinblock_topology twinblock_uring PkgConfig::liburing)

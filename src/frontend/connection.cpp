@@ -1,0 +1,155 @@
+#include "frontend/connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinblock {
+namespace {
+
+// For a peer that does not read its last replies.
+constexpr Duration kCloseTimeout = 30s;
+constexpr Duration kDrainPollInterval = 1ms;
+
+}  // namespace
+
+Connection::Connection(Environment& environment, std::unique_ptr<Stream> stream)
+    : environment_(environment),
+      stream_(std::move(stream)),
+      state_changes_(environment),
+      requests_(environment) {
+  environment_.arm_timer(close_timer_, environment_.get_time() + kHandshakeTimeout);
+}
+
+Connection::RequestGuard::RequestGuard(Connection& connection, size_t size_bytes)
+    : connection_(connection), size_bytes_(size_bytes) {
+  ++connection_.request_count_;
+  connection_.request_bytes_ += size_bytes_;
+}
+
+Connection::RequestGuard::~RequestGuard() {
+  --connection_.request_count_;
+  connection_.request_bytes_ -= size_bytes_;
+  connection_.update_state();
+}
+
+size_t Connection::on_receive(ByteSpan bytes) {
+  size_t offset = 0;
+  while (!is_closed() && !is_paused_ && offset < bytes.size()) {
+    if (!has_capacity()) {
+      pause_receiving();
+      break;
+    }
+    const size_t consumed_bytes = handle_message(bytes.subspan(offset));
+    if (consumed_bytes == 0) break;
+    offset += consumed_bytes;
+  }
+  return offset;
+}
+
+bool Connection::has_capacity() const {
+  return request_count_ < kMaxRequestCount &&
+         request_bytes_ + stream_->get_queued_bytes() + deferred_input_.size() < kMaxBufferedBytes;
+}
+
+bool Connection::is_idle() const {
+  return request_count_ == 0 && (is_closed() || (stream_->get_queued_bytes() == 0 && !has_partial_request()));
+}
+
+void Connection::update_state() {
+  if (is_closed()) return;
+  if (is_closing_) {
+    if (request_count_ == 0 && stream_->get_queued_bytes() == 0) environment_.schedule(close_callback_);
+  } else if (is_paused_ && has_capacity()) {
+    is_paused_ = false;
+    stream_->set_receiving(true);
+  }
+}
+
+void Connection::pause_receiving() {
+  is_paused_ = true;
+  if (!is_closed()) stream_->set_receiving(false);
+}
+
+void Connection::defer_message(ByteSpan message) { deferred_input_ += to_text(message); }
+
+void Connection::close_after_replies() {
+  is_closing_ = true;
+  pause_receiving();
+  environment_.arm_timer(close_timer_, environment_.get_time() + kCloseTimeout);
+  update_state();
+}
+
+void Connection::close() {
+  if (is_closed()) return;
+  stream_.reset();
+  state_changes_.notify_all();
+  handle_close();
+}
+
+ConnectionSet::~ConnectionSet() {
+  // Requests use members of the derived classes, which are destroyed before Connection's own.
+  for (const auto& connection : connections_) connection->stream_.reset();
+  for (const auto& connection : connections_) connection->requests_.cancel_all();
+}
+
+void ConnectionSet::add(std::unique_ptr<Connection> connection) {
+  if (connections_.size() >= kMaxConnectionCount) {
+    spdlog::warn("refused a connection: the limit is {} connections", kMaxConnectionCount);
+    return;
+  }
+  lifetimes_.spawn(run_connection(std::move(connection)));
+}
+
+Task<> ConnectionSet::run_connection(std::unique_ptr<Connection> owned_connection) {
+  Connection& connection = *owned_connection;
+  const auto position = connections_.insert(connections_.end(), std::move(owned_connection));
+  connection.stream_->set_handler(connection);
+  while (!connection.is_closed()) co_await connection.state_changes_.wait();
+  co_await connection.requests_.wait_for_all();
+  connections_.erase(position);
+  removals_.notify_all();
+}
+
+void ConnectionSet::close_connections(const Export& exported) {
+  for (const auto& connection : connections_) {
+    if (connection->get_export() == &exported) connection->close();
+  }
+}
+
+Task<> ConnectionSet::wait_for_closed_connections(const Export& exported) {
+  const auto is_closed = [&](const auto& connection) {
+    return connection->get_export() == &exported && connection->is_closed();
+  };
+  while (std::ranges::any_of(connections_, is_closed)) co_await removals_.wait();
+}
+
+void ConnectionSet::begin_drain() {
+  for (const auto& connection : connections_) connection->is_draining_ = true;
+}
+
+Connection* ConnectionSet::find_busy_connection() const {
+  const auto found = std::ranges::find_if_not(connections_, &Connection::is_idle);
+  return found == connections_.end() ? nullptr : found->get();
+}
+
+Task<> ConnectionSet::wait_until_drained(TimePoint deadline) {
+  while (Connection* connection = find_busy_connection()) {
+    Environment& environment = connection->environment_;
+    if (environment.get_time() >= deadline) connection->close();
+    co_await sleep_for(environment, kDrainPollInterval);
+  }
+}
+
+std::vector<SuspendedConnection> ConnectionSet::suspend_connections() {
+  std::vector<SuspendedConnection> suspended;
+  for (const auto& connection : connections_) {
+    pb::ConnectionState state;
+    if (connection->is_closed() || connection->is_closing_ || !connection->save_state(state)) continue;
+    state.set_unread_input(connection->deferred_input_);
+    connection->pause_receiving();
+    suspended.push_back({std::move(connection->stream_), std::move(state)});
+  }
+  for (const auto& connection : connections_) connection->close();
+  return suspended;
+}
+
+}  // namespace twinblock

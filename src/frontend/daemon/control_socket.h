@@ -1,0 +1,20 @@
+// Both ends of the daemon's control socket. Its file permissions are its access control.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "frontend/connection.h"
+
+namespace twinblock {
+
+// Adds the exports that the request concerns to the reply.
+using DaemonRequestHandler = std::function<Task<Status>(const pb::DaemonRequest&, pb::DaemonReply&)>;
+
+std::unique_ptr<Connection> make_control_connection(Environment& environment, std::unique_ptr<Stream> stream,
+                                                    DaemonRequestHandler handler);
+
+// Blocks until the reply arrives. Fails with kUnavailable if no daemon answers, or with the daemon's error.
+Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory, pb::DaemonRequest request);
+
+}  // namespace twinblock

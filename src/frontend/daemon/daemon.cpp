@@ -1,0 +1,201 @@
+#include "frontend/daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "config/files.h"
+#include "frontend/daemon/control_socket.h"
+#include "frontend/daemon/saved_state.h"
+#include "frontend/nbd/nbd_connection.h"
+#include "frontend/ublk/ublk_device.h"
+#include "topology/names.h"
+
+namespace twinblock {
+namespace {
+
+// The kernel closes the sockets of a process that used io_uring some time after its end.
+constexpr Duration kListenTimeout = 2s;
+
+bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
+  return std::ranges::count(frontends, frontend) > 0;
+}
+
+}  // namespace
+
+Daemon::Daemon(UringEnvironment& environment, ClientNode& node, DaemonOptions options)
+    : environment_(environment),
+      options_(std::move(options)),
+      registry_(environment, node, options_.allowed_host_nqn, [this] { return save_state(); }),
+      control_connections_(environment) {}
+
+Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
+  // Hosts reconnect to the port that they know, so a port that the kernel chose is kept.
+  if (!previous_state.exports().empty() || previous_state.is_drained()) {
+    registry_.get_nvme_server().set_address(previous_state.nvme_address());
+  }
+  co_await registry_.resume(previous_state);
+  Status first_error;
+  TaskScope attachments(environment_);
+  for (const pb::DaemonAttachRequest& request : options_.initial_exports) {
+    if (previous_state.is_drained() || registry_.has_export(request.volume_name())) continue;
+    attachments.spawn(attach_initial_export(request, first_error));
+  }
+  co_await attachments.wait_for_all();
+  TWINBLOCK_CO_RETURN_IF_ERROR(first_error);
+
+  std::vector<int> frontends;
+  if (!options_.nbd_socket_path.empty()) frontends.push_back(pb::FRONTEND_NBD);
+  if (!options_.nvme_address.empty()) frontends.push_back(pb::FRONTEND_NVME_TCP);
+  for (const pb::ExportRecord& record : registry_.get_records()) {
+    frontends.insert(frontends.end(), record.frontends().begin(), record.frontends().end());
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listeners(std::move(frontends)));
+  if (options_.state_directory.empty()) co_return {};
+  co_return co_await open_listener(
+      control_listener_, "unix:" + get_control_socket_path(options_.state_directory).string(),
+      [this](std::unique_ptr<Stream> stream) {
+        control_connections_.add(make_control_connection(environment_, std::move(stream),
+                                                         std::bind_front(&Daemon::handle_request, this)));
+      });
+}
+
+Task<> Daemon::attach_initial_export(pb::DaemonAttachRequest request, Status& first_error) {
+  apply_default_frontends(request);
+  const Status status = co_await registry_.attach(request);
+  if (status.is_ok() || !first_error.is_ok()) co_return;
+  first_error = make_error(status.get_code(), "cannot attach volume {}: {}", request.volume_name(), status);
+}
+
+Task<Status> Daemon::stop() {
+  co_await close_listeners();
+  co_return co_await registry_.detach_all();
+}
+
+Task<pb::DaemonState> Daemon::suspend() {
+  co_await close_listeners();
+  pb::DaemonState state;
+  co_await registry_.suspend(state);
+  state.MergeFrom(get_state());
+  co_return state;
+}
+
+pb::DaemonState Daemon::get_state() const {
+  pb::DaemonState state;
+  state.set_format_version(kDaemonFormatVersion);
+  state.set_node_name(options_.node_name);
+  state.set_nvme_address(registry_.get_nvme_server().get_address());
+  for (pb::ExportRecord& record : registry_.get_records()) *state.add_exports() = std::move(record);
+  return state;
+}
+
+Status Daemon::save_state() const {
+  return options_.state_directory.empty() ? Status() : write_state_file(options_.state_directory, get_state());
+}
+
+void Daemon::apply_default_frontends(pb::DaemonAttachRequest& request) const {
+  if (!request.frontends().empty()) return;
+  if (!options_.nbd_socket_path.empty()) request.add_frontends(pb::FRONTEND_NBD);
+  if (!options_.nvme_address.empty()) request.add_frontends(pb::FRONTEND_NVME_TCP);
+  if (request.frontends().empty()) {
+    request.add_frontends(is_existing_path(kUblkControlPath) ? pb::FRONTEND_UBLK : pb::FRONTEND_NBD);
+  }
+}
+
+std::string Daemon::get_nbd_socket_path() const {
+  if (!options_.nbd_socket_path.empty()) return options_.nbd_socket_path;
+  return options_.state_directory / "nbd.sock";
+}
+
+// The NBD socket comes last, because scripts take its existence as the sign that the node is ready.
+Task<Status> Daemon::open_listeners(std::vector<int> frontends) {
+  if (nvme_listener_ == nullptr && contains_frontend(frontends, pb::FRONTEND_NVME_TCP)) {
+    NvmeServer& server = registry_.get_nvme_server();
+    std::string address = options_.nvme_address.empty() ? kDefaultNvmeAddress : options_.nvme_address;
+    if (address.ends_with(":0") && !server.get_address().empty()) address = server.get_address();
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await open_listener(nvme_listener_, address, std::bind_front(&NvmeServer::accept_connection, &server)));
+    server.set_address(nvme_listener_->get_address());
+    spdlog::info("NVMe/TCP listens on {} for the host {}", server.get_address(), options_.allowed_host_nqn);
+    TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
+  }
+  if (nbd_listener_ == nullptr && contains_frontend(frontends, pb::FRONTEND_NBD)) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await open_listener(nbd_listener_, "unix:" + get_nbd_socket_path(), [this](std::unique_ptr<Stream> stream) {
+          registry_.get_nbd_connections().add(
+              std::make_unique<NbdConnection>(environment_, std::move(stream), registry_.get_nbd_exports()));
+        }));
+    spdlog::info("NBD listens on {}", get_nbd_socket_path());
+  }
+  co_return {};
+}
+
+Task<Status> Daemon::open_listener(std::unique_ptr<Listener>& listener, std::string address,
+                                   Network::AcceptCallback callback) {
+  const TimePoint deadline = environment_.get_time() + kListenTimeout;
+  while (listener == nullptr) {
+    Result<std::unique_ptr<Listener>> result = environment_.get_network().listen(address, callback);
+    if (result.is_ok()) {
+      listener = std::move(*result);
+    } else if (environment_.get_time() > deadline) {
+      co_return result.get_status();
+    } else {
+      co_await sleep_for(environment_, 10ms);
+    }
+  }
+  co_return {};
+}
+
+Task<> Daemon::close_listeners() {
+  control_listener_.reset();
+  control_connections_.begin_drain();
+  co_await control_connections_.wait_until_drained(kNoDeadline);
+  nbd_listener_.reset();
+  nvme_listener_.reset();
+}
+
+Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply) {
+  reply.set_node_name(options_.node_name);
+  switch (request.command_case()) {
+    case pb::DaemonRequest::kAttach:
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await handle_attach(request.attach()));
+      *reply.add_exports() = describe_export(request.attach().volume_name());
+      co_return {};
+    case pb::DaemonRequest::kDetach:
+      co_return co_await registry_.detach(request.detach().volume_name(), request.detach().force());
+    case pb::DaemonRequest::kList:
+      for (const pb::ExportRecord& record : registry_.get_records()) {
+        *reply.add_exports() = describe_export(record.volume_name());
+      }
+      co_return {};
+    case pb::DaemonRequest::kRestart:
+      TWINBLOCK_CO_RETURN_IF_ERROR(options_.request_restart());
+      control_listener_.reset();  // The next reply on this socket comes from the new process.
+      co_return {};
+    default:
+      co_return make_error(ErrorCode::kInvalidArgument, "the daemon does not know the requested command");
+  }
+}
+
+Task<Status> Daemon::handle_attach(pb::DaemonAttachRequest request) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume name", request.volume_name()));
+  apply_default_frontends(request);
+  const auto& frontends = request.frontends();
+  if (contains_frontend(frontends, pb::FRONTEND_UBLK) && contains_frontend(frontends, pb::FRONTEND_NBD_DEVICE)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "an export cannot have both ublk and nbd-device");
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listeners({frontends.begin(), frontends.end()}));
+  co_return co_await registry_.attach(std::move(request));
+}
+
+pb::ExportDescription Daemon::describe_export(const std::string& volume_name) const {
+  pb::ExportDescription description = registry_.describe_export(volume_name);
+  if (registry_.get_nbd_exports().contains(volume_name)) {
+    description.set_nbd_socket_path(std::filesystem::absolute(get_nbd_socket_path()));
+  }
+  if (!description.subsystem_nqn().empty()) {
+    description.set_nvme_address(registry_.get_nvme_server().get_address());
+    description.set_host_nqn(options_.allowed_host_nqn);
+  }
+  return description;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "frontend/daemon/export_registry.h"
+
+namespace twinblock {
+
+constexpr const char* kDefaultNvmeAddress = "127.0.0.1:4420";
+
+struct DaemonOptions {
+  std::string node_name;
+  // Empty: no control socket, and nothing is resumed after a crash.
+  std::filesystem::path state_directory;
+  // If one of these two is empty, its listener opens on a default address when an export first needs it.
+  std::string nbd_socket_path;
+  std::string nvme_address;
+  std::string allowed_host_nqn;
+  std::vector<pb::DaemonAttachRequest> initial_exports;
+  // Called for a restart request. If it succeeds, the caller must then call Daemon::suspend.
+  std::function<Status()> request_restart;
+};
+
+// The process behind `twinblock serve`: its listeners, its control requests and its saved state.
+class Daemon {
+ public:
+  Daemon(UringEnvironment& environment, ClientNode& node, DaemonOptions options);
+
+  // Resumes `previous_state`, attaches the initial exports that it lacks, and only then opens the listeners.
+  Task<Status> start(const pb::DaemonState& previous_state);
+  // Removes the devices and detaches all volumes. Precondition: start() has completed or was cancelled.
+  Task<Status> stop();
+  // Completes all started IO and keeps the attachments. Returns the state for the next process.
+  Task<pb::DaemonState> suspend();
+
+ private:
+  pb::DaemonState get_state() const;
+  Status save_state() const;
+  Task<> attach_initial_export(pb::DaemonAttachRequest request, Status& first_error);
+  void apply_default_frontends(pb::DaemonAttachRequest& request) const;
+  Task<Status> open_listeners(std::vector<int> frontends);
+  Task<Status> open_listener(std::unique_ptr<Listener>& listener, std::string address,
+                             Network::AcceptCallback callback);
+  Task<> close_listeners();
+  std::string get_nbd_socket_path() const;
+
+  Task<Status> handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply);
+  Task<Status> handle_attach(pb::DaemonAttachRequest request);
+  pb::ExportDescription describe_export(const std::string& volume_name) const;
+
+  UringEnvironment& environment_;
+  DaemonOptions options_;
+  ExportRegistry registry_;
+  ConnectionSet control_connections_;
+  std::unique_ptr<Listener> nbd_listener_;
+  std::unique_ptr<Listener> nvme_listener_;
+  std::unique_ptr<Listener> control_listener_;
+};
+
+}  // namespace twinblock

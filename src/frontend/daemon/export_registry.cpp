@@ -1,0 +1,279 @@
+#include "frontend/daemon/export_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "frontend/nbd/nbd_connection.h"
+#include "frontend/nbd/nbd_device.h"
+#include "frontend/nvme_tcp/identify.h"
+#include "frontend/ublk/ublk_device.h"
+
+namespace twinblock {
+namespace {
+
+// The kernel holds the IO meanwhile, which is better than failing it because the managers are unreachable.
+constexpr Duration kResumeTimeout = 24h;
+// Longer than the IO timeout, so it only concerns peers that stop in the middle of a request or reply.
+constexpr Duration kDrainTimeout = 15s;
+constexpr uint64_t kMaxInstanceId = (1ULL << 48) - 1;
+
+bool has_frontend(const pb::ExportRecord& record, pb::Frontend frontend) {
+  return std::ranges::count(record.frontends(), frontend) > 0;
+}
+
+uint64_t draw_instance_id() {
+  std::random_device source;
+  return std::uniform_int_distribution<uint64_t>(1, kMaxInstanceId)(source);
+}
+
+Status make_changing_error(std::string_view volume_name) {
+  return make_error(ErrorCode::kBusy, "volume {} is being attached or detached", volume_name);
+}
+
+}  // namespace
+
+std::string ExportRegistry::Entry::get_failure() const {
+  if (!record.failure().empty() || exported == nullptr || exported->get_status().is_ok()) return record.failure();
+  return std::string(exported->get_status().get_message());
+}
+
+ExportRegistry::ExportRegistry(UringEnvironment& environment, ClientNode& node, std::string allowed_host_nqn,
+                               std::function<Status()> save_state)
+    : environment_(environment),
+      node_(node),
+      save_state_(std::move(save_state)),
+      nbd_connections_(environment),
+      nvme_server_(environment, nvme_exports_, std::move(allowed_host_nqn)),
+      resizes_(environment) {}
+
+std::vector<pb::ExportRecord> ExportRegistry::get_records() const {
+  std::vector<pb::ExportRecord> records;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.record.attachment_id() == 0) continue;
+    pb::ExportRecord& record = records.emplace_back(entry.record);
+    record.set_failure(entry.get_failure());
+    record.clear_device_index();
+    if (entry.device != nullptr && entry.device->get_index()) record.set_device_index(*entry.device->get_index());
+  }
+  return records;
+}
+
+pb::ExportDescription ExportRegistry::describe_export(const std::string& volume_name) const {
+  const Entry& entry = entries_.at(volume_name);
+  pb::ExportDescription description;
+  description.set_volume_name(volume_name);
+  description.set_mode(entry.record.mode());
+  description.set_failure(entry.get_failure());
+  if (entry.exported != nullptr) description.set_size_bytes(entry.exported->get_size_bytes());
+  if (entry.device != nullptr && entry.device->get_index()) description.set_device_path(entry.device->get_path());
+  if (nvme_exports_.contains(volume_name)) description.set_subsystem_nqn(nvme::get_subsystem_nqn(*entry.exported));
+  return description;
+}
+
+Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request) {
+  const auto [position, is_new] = entries_.try_emplace(request.volume_name());
+  Entry& entry = position->second;
+  if (entry.is_changing) co_return make_changing_error(request.volume_name());
+  if (!is_new && entry.get_failure().empty()) {
+    co_return make_error(ErrorCode::kAlreadyExists, "volume {} is already attached", request.volume_name());
+  }
+  entry.is_changing = true;
+  if (!is_new) {
+    if (const Status status = co_await close_export(entry); !status.is_ok()) {
+      spdlog::warn("cannot detach the failed export {}: {}", request.volume_name(), status);
+    }
+  }
+  entry.record.Clear();
+  entry.record.set_volume_name(request.volume_name());
+  entry.record.set_mode(request.mode());
+  *entry.record.mutable_frontends() = request.frontends();
+  entry.record.set_instance_id(draw_instance_id());
+  Status status = co_await open_export(entry, request.preempt());
+  if (!status.is_ok()) {
+    std::ignore = co_await close_export(entry);
+    entries_.erase(position);
+    std::ignore = save_state_();
+    co_return status;
+  }
+  entry.is_changing = false;
+  spdlog::info("attached volume {}", request.volume_name());
+  co_return {};
+}
+
+Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options) {
+  options.volume_name = entry.record.volume_name();
+  options.mode = entry.record.mode();
+  Result<std::unique_ptr<Attachment>> attachment = co_await node_.attach(std::move(options));
+  if (!attachment.is_ok()) co_return attachment.get_status();
+  entry.record.set_attachment_id(to_integer((*attachment)->get_id()));
+  entry.exported = std::make_shared<Export>(std::move(*attachment), entry.record.instance_id());
+  co_return save_state_();
+}
+
+Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_attachment(entry, {.preempt = preempt}));
+  entry.device = make_device(entry.record);
+  if (entry.device != nullptr) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await entry.device->create(entry.exported));
+    TWINBLOCK_CO_RETURN_IF_ERROR(save_state_());
+  }
+  publish_export(entry);
+  co_return {};
+}
+
+std::unique_ptr<KernelDevice> ExportRegistry::make_device(const pb::ExportRecord& record) {
+  const auto index = record.has_device_index() ? std::optional(record.device_index()) : std::nullopt;
+  if (has_frontend(record, pb::FRONTEND_UBLK)) return make_ublk_device(environment_, record.instance_id(), index);
+  if (!has_frontend(record, pb::FRONTEND_NBD_DEVICE)) return nullptr;
+  return make_nbd_device(environment_, nbd_connections_, record.instance_id(), index);
+}
+
+void ExportRegistry::publish_export(Entry& entry) {
+  const std::string& name = entry.record.volume_name();
+  if (has_frontend(entry.record, pb::FRONTEND_NBD)) nbd_exports_[name] = entry.exported;
+  if (has_frontend(entry.record, pb::FRONTEND_NVME_TCP)) nvme_exports_[name] = entry.exported;
+  entry.exported->set_resize_callback([this, &entry] { handle_resize(entry); });
+}
+
+void ExportRegistry::handle_resize(Entry& entry) {
+  nvme_server_.report_events();
+  if (entry.device != nullptr) resizes_.spawn(entry.device->update_size(entry.exported->get_size_bytes()));
+}
+
+Task<Status> ExportRegistry::close_export(Entry& entry) {
+  nbd_exports_.erase(entry.record.volume_name());
+  nvme_exports_.erase(entry.record.volume_name());
+  if (entry.exported != nullptr) entry.exported->set_resize_callback({});
+  Status status;
+  if (entry.device != nullptr) {
+    co_await resizes_.wait_for_all();
+    status = co_await entry.device->remove();
+    entry.device.reset();
+  }
+  if (const std::shared_ptr<Export> exported = std::move(entry.exported)) {
+    nbd_connections_.close_connections(*exported);
+    nvme_server_.get_connections().close_connections(*exported);
+    if (Status detach_status = co_await exported->detach(); status.is_ok()) status = std::move(detach_status);
+  }
+  co_return status;
+}
+
+Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
+  const auto position = entries_.find(volume_name);
+  if (position == entries_.end()) {
+    co_return make_error(ErrorCode::kNotFound, "volume {} is not attached to this daemon", volume_name);
+  }
+  Entry& entry = position->second;
+  if (std::exchange(entry.is_changing, true)) co_return make_changing_error(volume_name);
+  if (!force && entry.device != nullptr && co_await entry.device->is_in_use()) {
+    entry.is_changing = false;
+    co_return make_error(ErrorCode::kBusy, "{} is in use: unmount it, or pass --force", entry.device->get_path());
+  }
+  entry.record.set_failure("the volume was being detached");
+  const Status status = co_await close_export(entry);
+  entries_.erase(position);
+  TWINBLOCK_CO_RETURN_IF_ERROR(save_state_());
+  if (status.is_ok()) spdlog::info("detached volume {}", volume_name);
+  co_return status;
+}
+
+Task<> ExportRegistry::detach_and_record_error(std::string volume_name, Status& first_error) {
+  const Status status = co_await detach(volume_name, true);
+  if (status.is_ok() || !first_error.is_ok()) co_return;
+  first_error = make_error(status.get_code(), "cannot detach volume {}: {}", volume_name, status);
+}
+
+// Precondition: no attach, detach or resume is running. They may have been cancelled.
+Task<Status> ExportRegistry::detach_all() {
+  std::vector<std::string> names;
+  for (auto& [name, entry] : entries_) {
+    entry.is_changing = false;
+    names.push_back(name);
+  }
+  Status first_error;
+  TaskScope detachments(environment_);
+  for (const std::string& name : names) detachments.spawn(detach_and_record_error(name, first_error));
+  co_await detachments.wait_for_all();
+  co_return first_error;
+}
+
+Task<> ExportRegistry::resume(const pb::DaemonState& state) {
+  for (const pb::ExportRecord& record : state.exports()) {
+    entries_[record.volume_name()] = {.record = record, .device = make_device(record)};
+  }
+  TaskScope resumptions(environment_);
+  for (auto& [name, entry] : entries_) resumptions.spawn(resume_export(entry, state.is_drained()));
+  co_await resumptions.wait_for_all();
+  for (const bool selects_admin_queues : {true, false}) {
+    for (const pb::ConnectionState& connection : state.connections()) {
+      if (connection.nvme().has_controller() == selects_admin_queues) resume_connection(connection);
+    }
+  }
+}
+
+Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
+  if (!is_planned_restart && entry.record.mode() == pb::ATTACHMENT_MODE_SHARED && entry.record.failure().empty()) {
+    entry.record.set_failure("the daemon crashed, and a shared volume does not resume");
+  }
+  // The attachment of a failed export is resumed too, because only its holder can detach it.
+  const Status status = co_await recover_export(entry, is_planned_restart);
+  if (status.is_ok()) {
+    publish_export(entry);
+    spdlog::info("resumed volume {}", entry.record.volume_name());
+  } else {
+    if (entry.record.failure().empty()) entry.record.set_failure(std::string(status.get_message()));
+    spdlog::error("export {} stays failed until `twinblock attach {}`: {}", entry.record.volume_name(),
+                  entry.record.volume_name(), entry.record.failure());
+    std::ignore = co_await close_export(entry);
+  }
+  std::ignore = save_state_();
+}
+
+Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restart) {
+  const AttachmentId previous_id{entry.record.attachment_id()};
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await open_attachment(entry, {.attach_timeout = kResumeTimeout, .resumed_attachment_id = previous_id}));
+  if (!entry.record.failure().empty()) co_return ErrorCode::kFenced;
+  if (entry.device == nullptr) co_return {};
+  const Status status = co_await entry.device->recover(entry.exported, is_planned_restart);
+  co_return status.get_code() == ErrorCode::kNotFound ? co_await entry.device->create(entry.exported) : status;
+}
+
+void ExportRegistry::resume_connection(const pb::ConnectionState& state) {
+  std::unique_ptr<Stream> stream = environment_.adopt_socket(state.file_descriptor(), to_bytes(state.unread_input()));
+  if (state.has_nvme()) {
+    nvme_server_.resume_connection(std::move(stream), state.nvme());
+  } else if (const auto found = entries_.find(state.nbd().volume_name());
+             found != entries_.end() && found->second.exported != nullptr) {
+    nbd_connections_.add(std::make_unique<NbdConnection>(environment_, std::move(stream), found->second.exported));
+  }
+}
+
+Task<> ExportRegistry::suspend(pb::DaemonState& state) {
+  for (auto& [name, entry] : entries_) {
+    if (entry.exported != nullptr) entry.exported->set_resize_callback({});
+  }
+  co_await resizes_.wait_for_all();
+  const std::array connection_sets{&nbd_connections_, &nvme_server_.get_connections()};
+  for (ConnectionSet* connections : connection_sets) connections->begin_drain();
+  TaskScope drains(environment_);
+  for (auto& [name, entry] : entries_) {
+    if (entry.device != nullptr) drains.spawn(entry.device->drain());
+  }
+  const TimePoint deadline = environment_.get_time() + kDrainTimeout;
+  co_await drains.wait_for_all();
+  for (ConnectionSet* connections : connection_sets) {
+    co_await connections->wait_until_drained(deadline);
+    for (SuspendedConnection& connection : connections->suspend_connections()) {
+      const Result<ReleasedSocket> socket = co_await environment_.release_socket(std::move(connection.stream));
+      if (!socket.is_ok()) continue;
+      connection.state.set_file_descriptor(socket->file_descriptor);
+      connection.state.mutable_unread_input()->append(to_text(socket->unread_input));
+      *state.add_connections() = std::move(connection.state);
+    }
+  }
+  state.set_is_drained(true);
+}
+
+}  // namespace twinblock

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/client_node.h"
+#include "frontend/connection.h"
+#include "frontend/kernel_device.h"
+#include "frontend/nvme_tcp/server.h"
+
+namespace twinblock {
+
+// The exports of a node, with their attachments, devices and connections. Rule F3 is implemented here:
+//
+// - An export continues in a new process only by resuming its attachment, which the manager refuses if anyone
+//   has fenced it. After a crash, a shared export does not continue at all.
+// - An export that cannot continue stays listed as failed. Its device is removed, which fails the IO that the
+//   kernel holds, and no front end offers it. Only attach() replaces it, under a new instance id.
+class ExportRegistry {
+ public:
+  // `save_state` is called before an attachment is used, and after each other change of get_records().
+  ExportRegistry(UringEnvironment& environment, ClientNode& node, std::string allowed_host_nqn,
+                 std::function<Status()> save_state);
+
+  const ExportTable& get_nbd_exports() const { return nbd_exports_; }
+  ConnectionSet& get_nbd_connections() { return nbd_connections_; }
+  NvmeServer& get_nvme_server() { return nvme_server_; }
+  const NvmeServer& get_nvme_server() const { return nvme_server_; }
+  std::vector<pb::ExportRecord> get_records() const;
+  // Fills in everything but the addresses. Precondition: the export exists.
+  pb::ExportDescription describe_export(const std::string& volume_name) const;
+  bool has_export(const std::string& volume_name) const { return entries_.contains(volume_name); }
+
+  Task<Status> attach(pb::DaemonAttachRequest request);
+  // Fails with kBusy if the export's device is mounted, unless `force` is set.
+  Task<Status> detach(std::string volume_name, bool force);
+  Task<Status> detach_all();
+
+  // Continues the exports and connections of the previous process.
+  Task<> resume(const pb::DaemonState& state);
+  // Completes all started IO, and adds the open connections to `state`. The registry is unusable afterwards.
+  Task<> suspend(pb::DaemonState& state);
+
+ private:
+  struct Entry {
+    pb::ExportRecord record;
+    std::shared_ptr<Export> exported;  // Null if the export failed before this process had it.
+    std::unique_ptr<KernelDevice> device;
+    bool is_changing = false;
+
+    std::string get_failure() const;
+  };
+
+  Task<Status> open_attachment(Entry& entry, AttachOptions options);
+  Task<Status> open_export(Entry& entry, bool preempt);
+  Task<> resume_export(Entry& entry, bool is_planned_restart);
+  Task<Status> recover_export(Entry& entry, bool is_planned_restart);
+  Task<Status> close_export(Entry& entry);
+  Task<> detach_and_record_error(std::string volume_name, Status& first_error);
+  void publish_export(Entry& entry);
+  void handle_resize(Entry& entry);
+  std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record);
+  void resume_connection(const pb::ConnectionState& state);
+
+  UringEnvironment& environment_;
+  ClientNode& node_;
+  std::function<Status()> save_state_;
+  std::map<std::string, Entry> entries_;
+  ExportTable nbd_exports_;
+  ExportTable nvme_exports_;
+  ConnectionSet nbd_connections_;
+  NvmeServer nvme_server_;
+  TaskScope resizes_;
+};
+
+}  // namespace twinblock

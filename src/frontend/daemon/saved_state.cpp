@@ -1,0 +1,104 @@
+#include "frontend/daemon/saved_state.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/time.h"
+#include "config/files.h"
+
+namespace twinblock {
+namespace {
+
+constexpr const char* kStateDescriptorVariable = "TWINBLOCK_RESTART_STATE_FD";
+constexpr const char* kStateFileName = "exports.state";
+// For a process that has just been killed to release the lock.
+constexpr Duration kLockTimeout = 5s;
+
+void set_close_on_exec(const pb::DaemonState& state, bool closes_on_exec) {
+  for (const pb::ConnectionState& connection : state.connections()) {
+    fcntl(connection.file_descriptor(), F_SETFD, closes_on_exec ? FD_CLOEXEC : 0);
+  }
+}
+
+Result<pb::DaemonState> parse_state(const FileDescriptor& file, std::string_view source) {
+  pb::DaemonState state;
+  if (!state.ParseFromFileDescriptor(file.get())) {
+    return make_error(ErrorCode::kDataLoss, "{} is damaged", source);
+  }
+  if (state.format_version() != kDaemonFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "{} has format version {}, but this program reads {}",
+                      source, state.format_version(), kDaemonFormatVersion);
+  }
+  set_close_on_exec(state, true);
+  return state;
+}
+
+}  // namespace
+
+std::filesystem::path get_default_state_directory() {
+  if (const char* directory = std::getenv("TWINBLOCK_STATE_DIRECTORY")) return directory;
+  const char* runtime_directory = std::getenv("XDG_RUNTIME_DIR");
+  return std::filesystem::path(geteuid() != 0 && runtime_directory != nullptr ? runtime_directory : "/run") /
+         "twinblock";
+}
+
+std::filesystem::path get_control_socket_path(const std::filesystem::path& state_directory) {
+  return state_directory / "control.sock";
+}
+
+Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_directory) {
+  TWINBLOCK_RETURN_IF_ERROR(create_private_directory(state_directory));
+  FileDescriptor directory(open(state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open()) return make_system_error(errno, "open " + state_directory.string());
+  const TimePoint deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kBusy, "another daemon uses the state directory {}", state_directory.string());
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return directory;
+}
+
+Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state) {
+  TWINBLOCK_CHECK(!state.is_drained());
+  return write_file(state_directory / kStateFileName, state.SerializeAsString());
+}
+
+Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_directory) {
+  if (const char* variable = std::getenv(kStateDescriptorVariable)) {
+    const FileDescriptor memory(static_cast<int>(std::strtol(variable, nullptr, 10)));
+    unsetenv(kStateDescriptorVariable);
+    return parse_state(memory, "the state of the previous process");
+  }
+  if (state_directory.empty()) return pb::DaemonState();
+  const std::filesystem::path path = state_directory / kStateFileName;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.is_open()) return parse_state(file, path.string());
+  if (errno == ENOENT) return pb::DaemonState();
+  return make_system_error(errno, "open " + path.string());
+}
+
+Status restart_process(const std::filesystem::path& executable, const pb::DaemonState& state) {
+  const FileDescriptor memory(memfd_create("twinblock-restart", 0));
+  if (!memory.is_open() || !state.SerializeToFileDescriptor(memory.get()) ||
+      lseek(memory.get(), 0, SEEK_SET) != 0) {
+    return make_system_error(errno, "store the state for the next process");
+  }
+  setenv(kStateDescriptorVariable, std::to_string(memory.get()).c_str(), 1);
+  set_close_on_exec(state, false);
+
+  std::vector<std::string> arguments;
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  execv(executable.c_str(), pointers.data());
+  return make_system_error(errno, "execute " + executable.string());
+}
+
+}  // namespace twinblock

@@ -1,0 +1,91 @@
+#include "frontend/export.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinblock {
+namespace {
+
+Task<Status> complete_with(Status status) { co_return status; }
+
+}  // namespace
+
+Export::Export(std::unique_ptr<Attachment> attachment, uint64_t instance_id)
+    : attachment_(std::move(attachment)), instance_id_(instance_id), reported_size_bytes_(get_size_bytes()) {
+  attachment_->set_change_callback([this] { handle_attachment_change(); });
+  handle_attachment_change();
+}
+
+void Export::handle_attachment_change() {
+  if (attachment_->is_fenced()) fail("the attachment was fenced");
+  if (std::exchange(reported_size_bytes_, get_size_bytes()) != get_size_bytes() && resize_callback_) {
+    resize_callback_();
+  }
+}
+
+void Export::fail(std::string_view cause) {
+  if (!status_.is_ok()) return;
+  status_ = Status(ErrorCode::kFenced, std::string(cause));
+  spdlog::error("export {} fails all IO until it is attached again: {}", get_name(), cause);
+}
+
+Status Export::check_range(uint64_t offset_bytes, uint64_t size_bytes) const {
+  if ((offset_bytes | size_bytes) % kSectorSize != 0) return ErrorCode::kInvalidArgument;
+  const uint64_t volume_size_bytes = get_size_bytes();
+  if (offset_bytes > volume_size_bytes || size_bytes > volume_size_bytes - offset_bytes) {
+    return ErrorCode::kOutOfRange;
+  }
+  return {};
+}
+
+Status Export::check_read(uint64_t offset_bytes, uint64_t size_bytes) const {
+  return status_.is_ok() ? check_range(offset_bytes, size_bytes) : status_;
+}
+
+Status Export::check_write(uint64_t offset_bytes, uint64_t size_bytes) const {
+  return is_read_only() ? ErrorCode::kReadOnly : check_read(offset_bytes, size_bytes);
+}
+
+// These return the attachment's task instead of awaiting it, which saves a coroutine frame per IO.
+Task<Status> Export::read(uint64_t offset_bytes, MutableByteSpan data) {
+  Status status = check_read(offset_bytes, data.size());
+  if (!status.is_ok() || data.empty()) return complete_with(std::move(status));
+  return attachment_->read(offset_bytes, data);
+}
+
+Task<Status> Export::write(uint64_t offset_bytes, ByteSpan data) {
+  Status status = check_write(offset_bytes, data.size());
+  if (!status.is_ok() || data.empty()) return complete_with(std::move(status));
+  return attachment_->write(offset_bytes, data);
+}
+
+Task<Status> Export::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+  Status status = check_write(offset_bytes, size_bytes);
+  if (!status.is_ok() || size_bytes == 0) return complete_with(std::move(status));
+  return attachment_->write_zeroes(offset_bytes, size_bytes);
+}
+
+Task<Status> Export::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
+  Status status = check_write(offset_bytes, data.size());
+  if (!status.is_ok()) return complete_with(std::move(status));
+  return attachment_->compare_and_write(offset_bytes, expected, data);
+}
+
+Task<Status> Export::flush() { return status_.is_ok() ? attachment_->flush() : complete_with(status_); }
+
+Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest request) {
+  if (!status_.is_ok()) co_return status_;
+  co_return co_await attachment_->change_reservation(std::move(request));
+}
+
+Task<Status> Export::detach() {
+  if (status_.is_ok()) status_ = Status(ErrorCode::kFenced, "the volume was detached");
+  const Status status = co_await attachment_->detach();
+  co_return status.get_code() == ErrorCode::kFenced ? Status() : status;
+}
+
+std::shared_ptr<Export> find_working_export(const ExportTable& exports, std::string_view name) {
+  const auto found = exports.find(name);
+  return found != exports.end() && found->second->get_status().is_ok() ? found->second : nullptr;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "client/attachment.h"
+
+namespace twinblock {
+
+// An attachment as the front ends see it. A connection or device stays bound to the Export that it was opened
+// on, and a failed Export never works again, so nothing that a kernel retries lands after a fence (F3).
+class Export {
+ public:
+  Export(std::unique_ptr<Attachment> attachment, uint64_t instance_id);
+
+  const std::string& get_name() const { return get_volume().name(); }
+  const pb::VolumeRecord& get_volume() const { return attachment_->get_volume_state().volume(); }
+  uint64_t get_size_bytes() const { return get_volume().size_bytes(); }
+  uint64_t get_instance_id() const { return instance_id_; }
+  bool is_read_only() const { return attachment_->get_mode() == pb::ATTACHMENT_MODE_READ_ONLY; }
+  bool is_shared() const { return attachment_->get_mode() == pb::ATTACHMENT_MODE_SHARED; }
+  // kFenced, with the cause, once the export has failed.
+  const Status& get_status() const { return status_; }
+
+  // Fails all future IO. Only the first `cause` is kept.
+  void fail(std::string_view cause);
+  void set_resize_callback(std::function<void()> callback) { resize_callback_ = std::move(callback); }
+  // Fails with kInvalidArgument if the range is not sector-aligned, or with kOutOfRange.
+  Status check_range(uint64_t offset_bytes, uint64_t size_bytes) const;
+
+  // As in Attachment, except that an empty range is allowed.
+  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data);
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data);
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
+  Task<Status> flush();
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
+  Task<Status> detach();
+
+ private:
+  void handle_attachment_change();
+  Status check_read(uint64_t offset_bytes, uint64_t size_bytes) const;
+  Status check_write(uint64_t offset_bytes, uint64_t size_bytes) const;
+
+  std::unique_ptr<Attachment> attachment_;
+  uint64_t instance_id_;
+  uint64_t reported_size_bytes_;
+  Status status_;
+  std::function<void()> resize_callback_;
+};
+
+// By volume name.
+using ExportTable = std::map<std::string, std::shared_ptr<Export>, std::less<>>;
+
+// Returns null if `exports` has no working export `name`.
+std::shared_ptr<Export> find_working_export(const ExportTable& exports, std::string_view name);
+
+}  // namespace twinblock

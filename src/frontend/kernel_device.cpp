@@ -1,0 +1,34 @@
+#include "frontend/kernel_device.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace twinblock {
+namespace {
+
+constexpr int kRequestTimeoutMs = 2000;
+
+}  // namespace
+
+Task<bool> KernelDevice::is_in_use() const {
+  bool is_busy = false;
+  co_await environment_.run_blocking([&, path = get_path()] {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC);
+    is_busy = descriptor < 0 && errno == EBUSY;
+    if (descriptor >= 0) close(descriptor);
+  });
+  co_return is_busy;
+}
+
+Task<> KernelDevice::shorten_request_timeout() const {
+  co_await environment_.run_blocking([path = fmt::format("/sys/block/{}/queue/io_timeout", get_name())] {
+    if (!(std::ofstream(path) << kRequestTimeoutMs << std::flush)) {
+      spdlog::warn("cannot write {}: IO may stall for 30 s when the daemon restarts", path);
+    }
+  });
+}
+
+}  // namespace twinblock

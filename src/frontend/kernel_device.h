@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "frontend/export.h"
+#include "uring/uring_environment.h"
+
+namespace twinblock {
+
+// A Linux block device that this process serves. The device outlives the object and the process: the kernel
+// holds its IO until another process recovers or removes it. It is marked with the export's instance id, so a
+// device index that has been reused is never touched.
+class KernelDevice {
+ public:
+  virtual ~KernelDevice() = default;
+
+  // Empty until the device has been created.
+  std::optional<uint32_t> get_index() const { return index_; }
+  std::string get_path() const { return "/dev/" + get_name(); }
+
+  virtual Task<Status> create(std::shared_ptr<Export> exported) = 0;
+  // Continues the device of an earlier process. Fails with kNotFound if it no longer exists.
+  virtual Task<Status> recover(std::shared_ptr<Export> exported, bool is_planned_restart) = 0;
+  // Fails the IO that the kernel holds. Succeeds if the device no longer exists.
+  virtual Task<Status> remove() = 0;
+  // Starts no further request, and completes the started ones.
+  virtual Task<> drain() = 0;
+  virtual Task<> update_size(uint64_t size_bytes) = 0;
+  // Whether a file system or another exclusive user has the device open.
+  Task<bool> is_in_use() const;
+
+ protected:
+  KernelDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)
+      : environment_(environment), instance_id_(instance_id), index_(index) {}
+
+  // As under /dev and /sys/block.
+  virtual std::string get_name() const = 0;
+  // Both drivers requeue the requests of a dead process only when the block layer's timeout expires, and
+  // otherwise just restart that timer. This shortens it from 30 s.
+  Task<> shorten_request_timeout() const;
+
+  UringEnvironment& environment_;
+  uint64_t instance_id_;
+  std::optional<uint32_t> index_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,253 @@
+#include "frontend/nbd/nbd_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+namespace twinblock {
+namespace {
+
+using nbd::big_uint16_t;
+using nbd::big_uint32_t;
+
+constexpr size_t kMaxOptionSizeBytes = 64 << 10;
+
+nbd::ExportDetails get_export_details(const Export& exported) {
+  return {.size_bytes = exported.get_size_bytes(), .flags = get_nbd_transmission_flags(exported)};
+}
+
+// The payload of kOptionInfo and kOptionGo: a name and a list of info types, each after its length.
+std::optional<std::string_view> parse_requested_name(ByteSpan payload) {
+  if (payload.size() < sizeof(big_uint32_t)) return std::nullopt;
+  const size_t name_length = load_object<big_uint32_t>(payload);
+  payload = payload.subspan(sizeof(big_uint32_t));
+  if (payload.size() < name_length + sizeof(big_uint16_t)) return std::nullopt;
+  const size_t info_count = load_object<big_uint16_t>(payload.subspan(name_length));
+  if (payload.size() != name_length + (1 + info_count) * sizeof(big_uint16_t)) return std::nullopt;
+  return to_text(payload.first(name_length));
+}
+
+bool is_valid_request(const nbd::Request& request) {
+  const bool has_only_fua = (request.flags & ~nbd::kFlagFua) == 0;
+  switch (request.command) {
+    case nbd::kRead:
+    case nbd::kWrite:
+      return has_only_fua && request.size_bytes <= kMaxIoSizeBytes;
+    case nbd::kFlush:
+    case nbd::kTrim:
+      return has_only_fua;
+    case nbd::kWriteZeroes:
+      return (request.flags & ~(nbd::kFlagFua | nbd::kFlagNoHole | nbd::kFlagFastZero)) == 0;
+    default:
+      return false;
+  }
+}
+
+nbd::Error to_nbd_error(ErrorCode code, uint16_t command) {
+  switch (code) {
+    case ErrorCode::kOk:
+      return nbd::kSuccess;
+    case ErrorCode::kInvalidArgument:
+      return nbd::kInvalid;
+    case ErrorCode::kOutOfRange:
+      return command == nbd::kWrite || command == nbd::kWriteZeroes ? nbd::kNoSpace : nbd::kInvalid;
+    case ErrorCode::kNoSpace:
+      return nbd::kNoSpace;
+    case ErrorCode::kReadOnly:
+    case ErrorCode::kReservationConflict:
+      return nbd::kNotPermitted;
+    default:
+      return nbd::kIoError;
+  }
+}
+
+}  // namespace
+
+uint16_t get_nbd_transmission_flags(const Export& exported) {
+  const uint16_t write_flags = nbd::kSendFua | nbd::kSendTrim | nbd::kSendWriteZeroes | nbd::kSendFastZero;
+  return nbd::kHasFlags | nbd::kSendFlush | nbd::kCanMultiConnect |
+         (exported.is_read_only() ? uint16_t{nbd::kReadOnly} : write_flags);
+}
+
+NbdConnection::NbdConnection(Environment& environment, std::unique_ptr<Stream> stream,
+                             const ExportTable& exports)
+    : Connection(environment, std::move(stream)), exports_(&exports) {
+  send(get_object_bytes(nbd::Greeting{}));
+}
+
+NbdConnection::NbdConnection(Environment& environment, std::unique_ptr<Stream> stream,
+                             std::shared_ptr<Export> exported)
+    : Connection(environment, std::move(stream)), export_(std::move(exported)) {
+  complete_handshake();
+}
+
+bool NbdConnection::save_state(pb::ConnectionState& state) const {
+  if (export_ != nullptr) state.mutable_nbd()->set_volume_name(export_->get_name());
+  return export_ != nullptr;
+}
+
+size_t NbdConnection::handle_message(ByteSpan bytes) {
+  if (export_ != nullptr) return handle_request(bytes);
+  return client_flags_ ? handle_option(bytes) : handle_client_flags(bytes);
+}
+
+size_t NbdConnection::reject_peer(std::string_view reason) {
+  spdlog::warn("closing an NBD connection: {}", reason);
+  close_after_replies();
+  return 0;
+}
+
+size_t NbdConnection::handle_client_flags(ByteSpan bytes) {
+  if (bytes.size() < sizeof(big_uint32_t)) return 0;
+  client_flags_ = load_object<big_uint32_t>(bytes);
+  if ((*client_flags_ & ~uint32_t{nbd::kFixedNewstyle | nbd::kNoZeroes}) != 0) {
+    return reject_peer(fmt::format("unknown client flags {:#x}", *client_flags_));
+  }
+  return sizeof(big_uint32_t);
+}
+
+size_t NbdConnection::handle_option(ByteSpan bytes) {
+  if (bytes.size() < sizeof(nbd::OptionHeader)) return 0;
+  const auto header = load_object<nbd::OptionHeader>(bytes);
+  if (header.magic != nbd::kOptionMagic) return reject_peer("wrong option magic");
+  if (header.size_bytes > kMaxOptionSizeBytes) {
+    return reject_peer(fmt::format("an option exceeds {} bytes", kMaxOptionSizeBytes));
+  }
+  if (bytes.size() < sizeof(header) + header.size_bytes) return 0;
+  const ByteSpan payload = bytes.subspan(sizeof(header), header.size_bytes);
+  switch (header.option) {
+    case nbd::kOptionExportName:
+      handle_export_name(to_text(payload));
+      break;
+    case nbd::kOptionAbort:
+      send_option_reply(header.option, nbd::kReplyAck);
+      close_after_replies();
+      break;
+    case nbd::kOptionList:
+      list_exports(payload);
+      break;
+    case nbd::kOptionInfo:
+    case nbd::kOptionGo:
+      handle_info_or_go(header.option, payload);
+      break;
+    default:
+      send_option_reply(header.option, nbd::kReplyUnsupported);
+  }
+  if (export_ != nullptr) complete_handshake();
+  return sizeof(header) + payload.size();
+}
+
+// The empty name selects the default export, which exists if there is only one.
+std::shared_ptr<Export> NbdConnection::find_export(std::string_view name) const {
+  if (name.empty() && exports_->size() == 1) name = exports_->begin()->first;
+  return find_working_export(*exports_, name);
+}
+
+void NbdConnection::handle_export_name(std::string_view name) {
+  export_ = find_export(name);
+  if (export_ == nullptr) {
+    reject_peer("the requested export does not exist or has failed");
+    return;
+  }
+  send(get_object_bytes(get_export_details(*export_)));
+  if ((*client_flags_ & nbd::kNoZeroes) == 0) send(std::array<std::byte, nbd::kExportNamePaddingBytes>{});
+}
+
+void NbdConnection::handle_info_or_go(uint32_t option, ByteSpan payload) {
+  const std::optional<std::string_view> name = parse_requested_name(payload);
+  if (!name) {
+    send_option_reply(option, nbd::kReplyInvalid, to_bytes("the lengths in the option are inconsistent"));
+    return;
+  }
+  std::shared_ptr<Export> exported = find_export(*name);
+  if (exported == nullptr) {
+    send_option_reply(option, nbd::kReplyUnknownExport, to_bytes("the export does not exist or has failed"));
+    return;
+  }
+  const nbd::ExportInfo export_info{.details = get_export_details(*exported)};
+  const nbd::BlockSizeInfo block_size_info{
+      .minimum_bytes = kSectorSize, .preferred_bytes = kBlockSize, .maximum_bytes = kMaxIoSizeBytes};
+  send_option_reply(option, nbd::kReplyInfo, get_object_bytes(export_info));
+  send_option_reply(option, nbd::kReplyInfo, get_object_bytes(block_size_info));
+  send_option_reply(option, nbd::kReplyAck);
+  if (option == nbd::kOptionGo) export_ = std::move(exported);
+}
+
+void NbdConnection::list_exports(ByteSpan payload) {
+  if (!payload.empty()) {
+    send_option_reply(nbd::kOptionList, nbd::kReplyInvalid, to_bytes("NBD_OPT_LIST takes no data"));
+    return;
+  }
+  for (const auto& [name, exported] : *exports_) {
+    Buffer entry(get_object_bytes(big_uint32_t(name.size())));
+    entry.append(to_bytes(name));
+    send_option_reply(nbd::kOptionList, nbd::kReplyServer, entry);
+  }
+  send_option_reply(nbd::kOptionList, nbd::kReplyAck);
+}
+
+void NbdConnection::send_option_reply(uint32_t option, nbd::OptionReplyType type, ByteSpan payload) {
+  send(get_object_bytes(nbd::OptionReplyHeader{.option = option, .type = type, .size_bytes = payload.size()}));
+  send(payload);
+}
+
+size_t NbdConnection::handle_request(ByteSpan bytes) {
+  if (skipped_payload_bytes_ > 0) {
+    const size_t size_bytes = std::min(bytes.size(), skipped_payload_bytes_);
+    skipped_payload_bytes_ -= size_bytes;
+    if (skipped_payload_bytes_ == 0) send_reply(oversized_request_, nbd::kInvalid);
+    return size_bytes;
+  }
+  if (is_draining()) {
+    pause_receiving();
+    return 0;
+  }
+  if (bytes.size() < sizeof(nbd::Request)) return 0;
+  const auto request = load_object<nbd::Request>(bytes);
+  if (request.magic != nbd::kRequestMagic) return reject_peer("wrong request magic");
+  if (request.command == nbd::kDisconnect) {
+    close_after_replies();
+    return sizeof(request);
+  }
+  const size_t payload_bytes = request.command == nbd::kWrite ? request.size_bytes.value() : 0;
+  if (payload_bytes > kMaxIoSizeBytes) {
+    oversized_request_ = request;
+    skipped_payload_bytes_ = payload_bytes;
+    return sizeof(request);
+  }
+  if (bytes.size() < sizeof(request) + payload_bytes) return 0;
+  if (is_valid_request(request)) {
+    start_request(execute_request(request, bytes.subspan(sizeof(request), payload_bytes)));
+  } else {
+    send_reply(request, nbd::kInvalid);
+  }
+  return sizeof(request) + payload_bytes;
+}
+
+// `payload` is valid only until the first suspension, by which time the attachment has copied it.
+Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
+  Buffer read_data(request.command == nbd::kRead ? request.size_bytes.value() : 0);
+  const RequestGuard guard(*this, payload.size() + read_data.size());
+  Status status;
+  switch (request.command) {
+    case nbd::kRead:
+      status = co_await export_->read(request.offset_bytes, read_data);
+      break;
+    case nbd::kWrite:
+      status = co_await export_->write(request.offset_bytes, payload);
+      break;
+    case nbd::kFlush:
+      status = co_await export_->flush();
+      break;
+    default:  // kFlagNoHole needs no allocation: a volume's space is reserved when it is created.
+      status = co_await export_->write_zeroes(request.offset_bytes, request.size_bytes);
+  }
+  send_reply(request, to_nbd_error(status.get_code(), request.command));
+  if (status.is_ok() && !read_data.empty()) send(read_data);
+}
+
+void NbdConnection::send_reply(const nbd::Request& request, nbd::Error error) {
+  send(get_object_bytes(nbd::Reply{.error = error, .cookie = request.cookie}));
+}
+
+}  // namespace twinblock

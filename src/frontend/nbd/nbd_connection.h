@@ -1,0 +1,46 @@
+#pragma once
+
+#include "frontend/connection.h"
+#include "frontend/nbd/nbd_protocol.h"
+
+namespace twinblock {
+
+uint16_t get_nbd_transmission_flags(const Export& exported);
+
+// The server side of one NBD connection. A write is durable on all replicas before its reply, which is all that
+// FUA, flush and multi-connection require.
+class NbdConnection final : public Connection {
+ public:
+  // Starts with the handshake. `exports` must outlive the connection.
+  NbdConnection(Environment& environment, std::unique_ptr<Stream> stream, const ExportTable& exports);
+  // Starts in the transmission phase.
+  NbdConnection(Environment& environment, std::unique_ptr<Stream> stream, std::shared_ptr<Export> exported);
+
+  const Export* get_export() const override { return export_.get(); }
+
+ private:
+  size_t handle_message(ByteSpan bytes) override;
+  bool has_partial_request() const override { return skipped_payload_bytes_ > 0; }
+  bool save_state(pb::ConnectionState& state) const override;
+  size_t reject_peer(std::string_view reason);
+
+  size_t handle_client_flags(ByteSpan bytes);
+  size_t handle_option(ByteSpan bytes);
+  void handle_export_name(std::string_view name);
+  void handle_info_or_go(uint32_t option, ByteSpan payload);
+  void list_exports(ByteSpan payload);
+  std::shared_ptr<Export> find_export(std::string_view name) const;
+  void send_option_reply(uint32_t option, nbd::OptionReplyType type, ByteSpan payload = {});
+
+  size_t handle_request(ByteSpan bytes);
+  Task<> execute_request(nbd::Request request, ByteSpan payload);
+  void send_reply(const nbd::Request& request, nbd::Error error);
+
+  const ExportTable* exports_ = nullptr;
+  std::optional<uint32_t> client_flags_;
+  std::shared_ptr<Export> export_;
+  size_t skipped_payload_bytes_ = 0;  // What remains of an oversized write.
+  nbd::Request oversized_request_{};
+};
+
+}  // namespace twinblock

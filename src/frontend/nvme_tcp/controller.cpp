@@ -1,0 +1,231 @@
+#include "frontend/nvme_tcp/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "frontend/nvme_tcp/identify.h"
+#include "frontend/nvme_tcp/queue.h"
+#include "frontend/nvme_tcp/server.h"
+
+namespace twinblock {
+namespace {
+
+using nvme::CommandResult;
+
+// CAP: queue size, contiguous queues, a timeout of 15 s, the NVM command set.
+constexpr uint64_t kCapabilities = (nvme::kMaxQueueEntryCount - 1) | 1U << 16 | 30U << 24 | 1ULL << 37;
+constexpr uint32_t kConfigurationEnable = 1;
+constexpr uint32_t kConfigurationShutdown = 3U << 14;
+constexpr uint32_t kStatusShutdownComplete = 2U << 2;
+constexpr Duration kKeepAliveGranularity = 1s;
+
+enum LogPage : uint8_t {
+  kLogErrors = 0x01,
+  kLogHealth = 0x02,
+  kLogFirmwareSlots = 0x03,
+  kLogChangedNamespaces = 0x04,
+  kLogDiscovery = 0x70,
+  kLogReservationNotifications = 0x80,
+};
+constexpr uint32_t kNamespaceChangedNotice = 2 | kLogChangedNamespaces << 16;
+
+enum Feature : uint8_t {
+  kFeatureArbitration = 0x01,
+  kFeaturePowerManagement = 0x02,
+  kFeatureTemperatureThreshold = 0x04,
+  kFeatureErrorRecovery = 0x05,
+  kFeatureQueueCount = 0x07,
+  kFeatureWriteAtomicity = 0x0a,
+  kFeatureEventConfiguration = 0x0b,
+  kFeatureKeepAliveTimeout = 0x0f,
+  kFeatureHostIdentifier = 0x81,
+  kFeatureReservationNotificationMask = 0x82,
+  kFeatureReservationPersistence = 0x83,
+};
+
+}  // namespace
+
+NvmeController::NvmeController(NvmeServer& server, std::shared_ptr<Export> exported,
+                               pb::NvmeControllerState state)
+    : server_(server), export_(std::move(exported)), state_(std::move(state)), keep_alive_expiry_([this] {
+        spdlog::warn("NVMe controller {}: the keep-alive timeout of {} ms expired", get_id(),
+                     state_.keep_alive_timeout_ms());
+        close_queues();
+      }) {
+  restart_keep_alive_timer();
+}
+
+bool NvmeController::is_enabled() const { return (state_.configuration() & kConfigurationEnable) != 0; }
+
+void NvmeController::close_queues(uint16_t first_queue_id) {
+  if (first_queue_id == 0) {
+    keep_alive_timer_.cancel();
+    state_.set_configuration(0);
+  }
+  for (auto entry = queues_.lower_bound(first_queue_id); entry != queues_.end(); ++entry) entry->second->close();
+}
+
+void NvmeController::restart_keep_alive_timer() {
+  const Duration timeout = std::chrono::milliseconds(state_.keep_alive_timeout_ms());
+  Environment& environment = server_.get_environment();
+  environment.arm_timer(keep_alive_timer_,
+                        timeout == 0s ? kNoDeadline : environment.get_time() + timeout + kKeepAliveGranularity);
+}
+
+std::optional<CommandResult> NvmeController::execute_admin_command(const nvme::Command& command) {
+  if (command.opcode == nvme::kFabrics) return access_property(command);
+  if (!is_enabled()) return nvme::kCommandSequenceError;
+  switch (command.opcode) {
+    case nvme::kIdentify:
+      return nvme::identify(command, export_.get(), get_id());
+    case nvme::kGetLogPage:
+      return get_log_page(command);
+    case nvme::kGetFeatures:
+      return get_feature(command);
+    case nvme::kSetFeatures:
+      return set_feature(command);
+    case nvme::kKeepAlive:
+      restart_keep_alive_timer();
+      return nvme::kSuccess;
+    case nvme::kAbort:
+      return CommandResult(nvme::kSuccess, 1);  // The command was not aborted.
+    case nvme::kAsynchronousEventRequest:
+      if (std::cmp_greater_equal(state_.event_request_ids_size(), nvme::kMaxEventRequestCount)) {
+        return nvme::kEventRequestLimitExceeded;
+      }
+      state_.add_event_request_ids(command.command_id);
+      report_events();
+      return std::nullopt;
+    default:
+      return nvme::kInvalidOpcode;
+  }
+}
+
+CommandResult NvmeController::access_property(const nvme::Command& command) {
+  const uint32_t property = command.dword11;
+  if (command.get_fabrics_type() == nvme::kPropertySet) {
+    if (property != nvme::kPropertyConfiguration) return nvme::kInvalidField;
+    state_.set_configuration(command.dword12);
+    if (!is_enabled()) {
+      close_queues(1);
+      state_.clear_event_request_ids();
+    }
+    return nvme::kSuccess;
+  }
+  if (command.get_fabrics_type() != nvme::kPropertyGet) return nvme::kInvalidOpcode;
+  const bool is_shut_down = (state_.configuration() & kConfigurationShutdown) != 0;
+  switch (property) {
+    case nvme::kPropertyCapabilities:
+      return {nvme::kSuccess, kCapabilities};
+    case nvme::kPropertyVersion:
+      return {nvme::kSuccess, nvme::kVersion};
+    case nvme::kPropertyConfiguration:
+      return {nvme::kSuccess, state_.configuration()};
+    case nvme::kPropertyStatus:
+      return {nvme::kSuccess, (is_enabled() ? 1 : 0) | (is_shut_down ? kStatusShutdownComplete : 0)};
+    default:
+      return nvme::kInvalidField;
+  }
+}
+
+CommandResult NvmeController::get_log_page(const nvme::Command& command) {
+  const uint8_t page = command.dword10 & 0xff;
+  if ((page == kLogDiscovery) != (export_ == nullptr)) return nvme::kInvalidLogPage;
+  nvme::StructureBuilder structure(512);
+  CommandResult result;
+  switch (page) {
+    case kLogDiscovery:
+      result = nvme::build_discovery_log(server_.get_exports(), server_.get_address());
+      break;
+    case kLogChangedNamespaces:
+      result = read_change_log((command.dword10 & 1U << 15) != 0);
+      break;
+    case kLogHealth:
+      structure.set<uint8_t>(3, 100);  // Available spare, in percent.
+      result = structure.take_bytes();
+      break;
+    case kLogFirmwareSlots:
+      structure.set<uint8_t>(0, 1);  // The active slot.
+      structure.set_text(8, 8, "1");
+      result = structure.take_bytes();
+      break;
+    case kLogErrors:
+    case kLogReservationNotifications:
+      result = structure.take_bytes();
+      break;
+    default:
+      return nvme::kInvalidLogPage;
+  }
+  const uint64_t offset_bytes = uint64_t{command.dword13} << 32 | command.dword12;
+  if (offset_bytes % sizeof(uint32_t) != 0 || offset_bytes > result.data.size()) return nvme::kInvalidField;
+  return Buffer(ByteSpan(result.data).subspan(offset_bytes));
+}
+
+CommandResult NvmeController::read_change_log(bool retains_event) {
+  nvme::StructureBuilder list(nvme::kIdentifySizeBytes);
+  if (state_.known_size_bytes() != export_->get_size_bytes()) list.set<uint32_t>(0, nvme::kNamespaceId);
+  if (!retains_event) {
+    state_.set_known_size_bytes(export_->get_size_bytes());
+    state_.set_is_resize_reported(false);
+  }
+  return list.take_bytes();
+}
+
+void NvmeController::report_events() {
+  if (export_ == nullptr || state_.known_size_bytes() == export_->get_size_bytes() ||
+      state_.is_resize_reported() || state_.event_request_ids().empty() || !has_queue(0) ||
+      (state_.event_configuration() & nvme::kNamespaceChangeEvents) == 0) {
+    return;
+  }
+  state_.set_is_resize_reported(true);
+  queues_[0]->send_response(*state_.event_request_ids().rbegin(), nvme::kSuccess, kNamespaceChangedNotice);
+  state_.mutable_event_request_ids()->RemoveLast();
+}
+
+CommandResult NvmeController::get_feature(const nvme::Command& command) const {
+  switch (command.dword10 & 0xff) {
+    case kFeatureArbitration:
+    case kFeaturePowerManagement:
+    case kFeatureTemperatureThreshold:
+    case kFeatureErrorRecovery:
+    case kFeatureWriteAtomicity:
+      return nvme::kSuccess;
+    case kFeatureQueueCount:
+      return {nvme::kSuccess, (nvme::kMaxIoQueueCount - 1) << 16 | (nvme::kMaxIoQueueCount - 1)};
+    case kFeatureEventConfiguration:
+      return {nvme::kSuccess, state_.event_configuration()};
+    case kFeatureKeepAliveTimeout:
+      return {nvme::kSuccess, state_.keep_alive_timeout_ms()};
+    case kFeatureHostIdentifier:
+      return Buffer(to_bytes(state_.host_id()));
+    case kFeatureReservationNotificationMask:
+      return {nvme::kSuccess, 0b1110};  // All three notifications are masked.
+    case kFeatureReservationPersistence:
+      return {nvme::kSuccess, 1};
+    default:
+      return nvme::kInvalidField;
+  }
+}
+
+CommandResult NvmeController::set_feature(const nvme::Command& command) {
+  switch (command.dword10 & 0xff) {
+    case kFeatureQueueCount:
+      return get_feature(command);
+    case kFeatureEventConfiguration:
+      state_.set_event_configuration(command.dword11);
+      report_events();
+      return nvme::kSuccess;
+    case kFeatureKeepAliveTimeout:
+      state_.set_keep_alive_timeout_ms(command.dword11);
+      restart_keep_alive_timer();
+      return nvme::kSuccess;
+    case kFeatureHostIdentifier:
+      return nvme::kCommandSequenceError;  // The Connect command has set it.
+    default: {
+      const CommandResult current = get_feature(command);
+      if (current.status != nvme::kSuccess) return current.status;
+      return current.value == command.dword11 ? nvme::kSuccess : nvme::kFeatureNotChangeable;
+    }
+  }
+}
+
+}  // namespace twinblock

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "frontend/export.h"
+#include "frontend/nvme_tcp/io_commands.h"
+#include "io/environment.h"
+#include "protocol/frontend.pb.h"
+
+namespace twinblock {
+
+class NvmeQueue;
+class NvmeServer;
+
+// One association of a host with a subsystem: its properties, admin commands and events. Its queues share
+// ownership. It ends when its admin queue closes or its keep-alive timer expires.
+class NvmeController {
+ public:
+  // `exported` is null for a discovery controller.
+  NvmeController(NvmeServer& server, std::shared_ptr<Export> exported, pb::NvmeControllerState state);
+
+  Export* get_export() const { return export_.get(); }
+  const pb::NvmeControllerState& get_state() const { return state_; }
+  uint16_t get_id() const { return state_.controller_id(); }
+  bool is_enabled() const;
+  // Precondition: this is not a discovery controller.
+  nvme::IoContext get_io_context() const { return {*export_, state_.host_id(), get_id()}; }
+
+  bool has_queue(uint16_t queue_id) const { return queues_.contains(queue_id); }
+  void add_queue(uint16_t queue_id, NvmeQueue& queue) { queues_[queue_id] = &queue; }
+  void remove_queue(uint16_t queue_id) { queues_.erase(queue_id); }
+  void close_queues(uint16_t first_queue_id = 0);
+
+  // Returns nothing for a command that completes later.
+  std::optional<nvme::CommandResult> execute_admin_command(const nvme::Command& command);
+  // Completes an Asynchronous Event Request if the namespace has grown since the host last looked.
+  void report_events();
+
+ private:
+  nvme::CommandResult access_property(const nvme::Command& command);
+  nvme::CommandResult get_log_page(const nvme::Command& command);
+  nvme::CommandResult read_change_log(bool retains_event);
+  nvme::CommandResult get_feature(const nvme::Command& command) const;
+  nvme::CommandResult set_feature(const nvme::Command& command);
+  void restart_keep_alive_timer();
+
+  NvmeServer& server_;
+  std::shared_ptr<Export> export_;
+  pb::NvmeControllerState state_;
+  // A closed queue stays here until its commands have completed, so that its id cannot be reused before.
+  std::map<uint16_t, NvmeQueue*> queues_;
+  Callback keep_alive_expiry_;
+  Timer keep_alive_timer_{keep_alive_expiry_};
+};
+
+}  // namespace twinblock

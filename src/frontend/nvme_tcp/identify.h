@@ -1,0 +1,22 @@
+// The data structures that describe a controller, its namespace and the discoverable subsystems.
+#pragma once
+
+#include "frontend/export.h"
+#include "frontend/nvme_tcp/nvme_protocol.h"
+
+namespace twinblock::nvme {
+
+constexpr size_t kIdentifySizeBytes = 4096;
+constexpr uint32_t kNamespaceChangeEvents = 1U << 8;
+
+// The name contains the export's instance id. A host that reconnects after the user has attached the volume
+// again therefore finds no subsystem, and fails its queued IO instead of replaying it (F3).
+std::string get_subsystem_nqn(const Export& exported);
+
+// `exported` is null for a discovery controller.
+CommandResult identify(const Command& command, const Export* exported, uint16_t controller_id);
+
+// `address` is "HOST:PORT".
+Buffer build_discovery_log(const ExportTable& exports, std::string_view address);
+
+}  // namespace twinblock::nvme

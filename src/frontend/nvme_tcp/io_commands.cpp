@@ -1,0 +1,186 @@
+#include "frontend/nvme_tcp/io_commands.h"
+
+#include <vector>
+
+namespace twinblock::nvme {
+namespace {
+
+StatusCode to_status_code(const Status& status) {
+  switch (status.get_code()) {
+    case ErrorCode::kOk:
+      return kSuccess;
+    case ErrorCode::kInvalidArgument:
+      return kInvalidField;
+    case ErrorCode::kOutOfRange:
+      return kLbaOutOfRange;
+    case ErrorCode::kNoSpace:
+      return kCapacityExceeded;
+    case ErrorCode::kReadOnly:
+      return kNamespaceWriteProtected;
+    case ErrorCode::kReservationConflict:
+      return kReservationConflict;
+    case ErrorCode::kMiscompare:
+      return kCompareFailure;
+    case ErrorCode::kDataLoss:
+      return kUnrecoveredReadError;
+    case ErrorCode::kFenced:
+      return kNamespaceNotReady;
+    default:
+      return kInternalError;
+  }
+}
+
+// Saturates, so that a huge sector number is out of range instead of wrapping around.
+uint64_t to_bytes_saturated(uint64_t sector_count) {
+  return std::min(sector_count, UINT64_MAX / kSectorSize) * kSectorSize;
+}
+uint64_t get_offset_bytes(const Command& command) { return to_bytes_saturated(command.get_first_sector()); }
+uint64_t get_size_bytes(const Command& command) { return to_bytes_saturated(command.get_sector_count()); }
+
+Task<CommandResult> execute_compare(Export& exported, Command command, Buffer expected) {
+  Buffer stored(expected.size());
+  const Status status = co_await exported.read(get_offset_bytes(command), stored);
+  if (!status.is_ok()) co_return to_status_code(status);
+  co_return std::ranges::equal(stored, expected) ? kSuccess : kCompareFailure;
+}
+
+Task<CommandResult> execute_dataset_management(Export& exported, Command command, ByteSpan data) {
+  std::vector<DatasetRange> ranges((command.dword10 & 0xff) + 1);
+  if (data.size() < ranges.size() * sizeof(DatasetRange)) co_return kInvalidSglLength;
+  if ((command.dword11 & kDatasetDeallocate) == 0) co_return kSuccess;  // The other attributes are hints.
+  std::memcpy(ranges.data(), data.data(), ranges.size() * sizeof(DatasetRange));
+  for (const DatasetRange& range : ranges) {
+    const Status status =
+        exported.check_range(to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count));
+    if (!status.is_ok()) co_return to_status_code(status);
+  }
+  for (const DatasetRange& range : ranges) {
+    const Status status =
+        co_await exported.write_zeroes(to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count));
+    if (!status.is_ok()) co_return to_status_code(status);
+  }
+  co_return kSuccess;
+}
+
+pb::ReservationAction find_reservation_action(const Command& command) {
+  static constexpr std::array kRegisterActions{pb::RESERVATION_ACTION_REGISTER,
+                                               pb::RESERVATION_ACTION_UNREGISTER, pb::RESERVATION_ACTION_REPLACE};
+  static constexpr std::array kAcquireActions{pb::RESERVATION_ACTION_ACQUIRE, pb::RESERVATION_ACTION_PREEMPT,
+                                              pb::RESERVATION_ACTION_PREEMPT_AND_ABORT};
+  static constexpr std::array kReleaseActions{pb::RESERVATION_ACTION_RELEASE, pb::RESERVATION_ACTION_CLEAR};
+  std::span<const pb::ReservationAction> actions = kReleaseActions;
+  if (command.opcode == kReservationRegister) actions = kRegisterActions;
+  if (command.opcode == kReservationAcquire) actions = kAcquireActions;
+  const size_t index = command.dword10 & 7;
+  return index < actions.size() ? actions[index] : pb::RESERVATION_ACTION_REPORT;
+}
+
+// Reservations always persist, so the CPTPL field of a Register command has no effect.
+Task<CommandResult> execute_reservation_change(IoContext context, Command command, ByteSpan data) {
+  const bool is_register = command.opcode == kReservationRegister;
+  const bool has_other_key = command.opcode != kReservationRelease;
+  const bool ignores_current_key = (command.dword10 & 8) != 0;
+  const int type = is_register ? 0 : static_cast<int>(command.dword10 >> 8 & 0xff);
+  const pb::ReservationAction action = find_reservation_action(command);
+  if (data.size() < (has_other_key ? 2 : 1) * sizeof(uint64_t)) co_return kInvalidSglLength;
+  if (action == pb::RESERVATION_ACTION_REPORT || !pb::ReservationType_IsValid(type) ||
+      (ignores_current_key && !is_register)) {
+    co_return kInvalidField;
+  }
+  pb::ReservationRequest request;
+  request.set_action(action);
+  request.set_type(static_cast<pb::ReservationType>(type));
+  request.set_current_key(load_object<uint64_t>(data));
+  if (has_other_key) request.set_other_key(load_object<uint64_t>(data.subspan(sizeof(uint64_t))));
+  request.set_ignore_current_key(ignores_current_key);
+  request.set_host_id(std::string(context.host_id));
+  co_return to_status_code((co_await context.exported.change_reservation(std::move(request))).get_status());
+}
+
+Task<CommandResult> execute_reservation_report(IoContext context, Command command) {
+  constexpr size_t kEntrySizeBytes = 64;  // Also the size of the header.
+  // Fabrics hosts have 128-bit identifiers, which only the extended structure can hold.
+  if ((command.dword11 & 1) == 0) co_return kHostIdentifierInconsistent;
+  const Result<pb::Reservation> reservation = co_await context.exported.change_reservation({});
+  if (!reservation.is_ok()) co_return to_status_code(reservation.get_status());
+
+  StructureBuilder report((1 + reservation->registrants_size()) * kEntrySizeBytes);
+  report.set<uint32_t>(0, reservation->generation());
+  report.set<uint8_t>(4, reservation->type());
+  report.set<uint16_t>(5, reservation->registrants_size());
+  report.set<uint8_t>(9, 1);  // PTPLS
+  size_t offset = 0;
+  for (const pb::Registrant& registrant : reservation->registrants()) {
+    offset += kEntrySizeBytes;
+    const std::string_view host_id = registrant.host_id();
+    report.set<uint16_t>(offset, host_id == context.host_id ? context.controller_id : kDynamicControllerId);
+    report.set<uint8_t>(offset + 2, registrant.is_holder() ? 1 : 0);
+    report.set<uint64_t>(offset + 8, registrant.key());
+    report.set_bytes(offset + 16, to_bytes(host_id.substr(0, sizeof(HostId))));
+  }
+  co_return report.take_bytes();
+}
+
+StatusCode check_transfer(const Command& command) {
+  if (command.namespace_id != kNamespaceId) return kInvalidNamespace;
+  if (get_size_bytes(command) > kMaxTransferBytes) return kInvalidField;
+  return get_size_bytes(command) == command.sgl_size_bytes ? kSuccess : kInvalidSglLength;
+}
+
+}  // namespace
+
+bool is_data_modifying(const Command& command) {
+  return command.opcode == kWrite || command.opcode == kWriteZeroes || command.opcode == kDatasetManagement;
+}
+
+Task<CommandResult> execute_io_command(IoContext context, Command command, ByteSpan data) {
+  Export& exported = context.exported;
+  if (command.opcode == kRead || command.opcode == kWrite || command.opcode == kCompare) {
+    if (const StatusCode status = check_transfer(command); status != kSuccess) co_return status;
+  } else if (command.namespace_id != kNamespaceId &&
+             (command.opcode != kFlush || command.namespace_id != kAllNamespaces)) {
+    co_return kInvalidNamespace;
+  }
+  switch (command.opcode) {
+    case kRead: {
+      CommandResult result{Buffer(command.sgl_size_bytes)};
+      result.status = to_status_code(co_await exported.read(get_offset_bytes(command), result.data));
+      co_return result;
+    }
+    case kWrite:
+      co_return to_status_code(co_await exported.write(get_offset_bytes(command), data));
+    case kFlush:
+      co_return to_status_code(co_await exported.flush());
+    case kWriteZeroes:
+      co_return to_status_code(co_await exported.write_zeroes(get_offset_bytes(command), get_size_bytes(command)));
+    case kCompare:
+      co_return co_await execute_compare(exported, command, Buffer(data));
+    case kDatasetManagement:
+      co_return co_await execute_dataset_management(exported, command, data);
+    case kReservationRegister:
+    case kReservationAcquire:
+    case kReservationRelease:
+      co_return co_await execute_reservation_change(context, command, data);
+    case kReservationReport:
+      co_return co_await execute_reservation_report(context, command);
+    default:
+      co_return kInvalidOpcode;
+  }
+}
+
+Task<StatusCode> execute_compare_and_write(Export& exported, Command compare, ByteSpan expected, Command write,
+                                           ByteSpan data) {
+  if (compare.opcode != kCompare || write.opcode != kWrite ||
+      compare.get_first_sector() != write.get_first_sector() ||
+      compare.get_sector_count() != write.get_sector_count()) {
+    co_return kInvalidField;
+  }
+  for (const Command& command : {compare, write}) {
+    if (const StatusCode status = check_transfer(command); status != kSuccess) co_return status;
+  }
+  const uint64_t offset_bytes = get_offset_bytes(write);
+  if (offset_bytes % kBlockSize + data.size() > kBlockSize) co_return kAtomicWriteUnitExceeded;
+  co_return to_status_code(co_await exported.compare_and_write(offset_bytes, expected, data));
+}
+
+}  // namespace twinblock::nvme

@@ -1,0 +1,25 @@
+// Translates the NVM command set to calls on an Export. Data from the host need only be valid until the task
+// first suspends.
+#pragma once
+
+#include "frontend/export.h"
+#include "frontend/nvme_tcp/nvme_protocol.h"
+
+namespace twinblock::nvme {
+
+struct IoContext {
+  Export& exported;
+  std::string_view host_id;
+  uint16_t controller_id;
+};
+
+// Whether executing the command a second time could overwrite another node's data.
+bool is_data_modifying(const Command& command);
+
+Task<CommandResult> execute_io_command(IoContext context, Command command, ByteSpan data);
+
+// Returns the status of the Compare command, or of the Write command if it is not kCompareFailure.
+Task<StatusCode> execute_compare_and_write(Export& exported, Command compare, ByteSpan expected, Command write,
+                                           ByteSpan data);
+
+}  // namespace twinblock::nvme

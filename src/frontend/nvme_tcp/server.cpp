@@ -1,0 +1,124 @@
+#include "frontend/nvme_tcp/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "frontend/nvme_tcp/identify.h"
+#include "frontend/nvme_tcp/queue.h"
+
+namespace twinblock {
+namespace {
+
+constexpr uint16_t kMaxControllerId = 0xffef;
+constexpr size_t kQueueIdOffset = offsetof(nvme::Command, dword10) + 2;
+constexpr size_t kQueueSizeOffset = offsetof(nvme::Command, dword11);
+
+std::string_view get_nqn(const std::array<char, 256>& field) {
+  return {field.data(), strnlen(field.data(), field.size())};
+}
+
+NvmeServer::ConnectResult reject_command_field(size_t offset) {
+  return {nvme::kConnectInvalidParameters, static_cast<uint32_t>(offset)};
+}
+NvmeServer::ConnectResult reject_data_field(size_t offset) { return reject_command_field(1U << 16 | offset); }
+
+}  // namespace
+
+NvmeServer::NvmeServer(Environment& environment, const ExportTable& exports, std::string allowed_host_nqn)
+    : environment_(environment),
+      exports_(exports),
+      allowed_host_nqn_(std::move(allowed_host_nqn)),
+      connections_(environment) {}
+
+void NvmeServer::accept_connection(std::unique_ptr<Stream> stream) {
+  connections_.add(std::make_unique<NvmeQueue>(*this, std::move(stream)));
+}
+
+void NvmeServer::resume_connection(std::unique_ptr<Stream> stream, const pb::NvmeQueueState& state) {
+  std::shared_ptr<NvmeController> controller = find_controller(state.controller_id());
+  if (state.has_controller()) {
+    const std::string& volume_name = state.controller().volume_name();
+    std::shared_ptr<Export> exported = find_working_export(exports_, volume_name);
+    if (exported == nullptr && !volume_name.empty()) return;
+    controller = add_controller(std::move(exported), state.controller());
+  }
+  if (controller == nullptr) return;
+  connections_.add(std::make_unique<NvmeQueue>(*this, std::move(stream), controller, state));
+  controller->report_events();
+}
+
+void NvmeServer::report_events() {
+  for (const auto& entry : controllers_) {
+    if (const std::shared_ptr<NvmeController> controller = entry.second.lock()) controller->report_events();
+  }
+}
+
+Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command, const nvme::ConnectData& data) {
+  const uint16_t queue_id = command.dword10 >> 16;
+  const uint32_t entry_count = (command.dword11 & 0xffff) + 1;
+  if ((command.dword10 & 0xffff) != 0) co_return {nvme::kConnectIncompatibleFormat};
+  if (get_nqn(data.host_nqn) != allowed_host_nqn_) {
+    spdlog::warn("refused an NVMe host whose NQN is not {}", allowed_host_nqn_);
+    co_return {nvme::kConnectInvalidHost};
+  }
+  if (entry_count < 2 || entry_count > nvme::kMaxQueueEntryCount) co_return reject_command_field(kQueueSizeOffset);
+  std::shared_ptr<Export> exported = find_subsystem(get_nqn(data.subsystem_nqn));
+  if (exported == nullptr && get_nqn(data.subsystem_nqn) != nvme::kDiscoveryNqn) {
+    co_return reject_data_field(offsetof(nvme::ConnectData, subsystem_nqn));
+  }
+
+  if (queue_id != 0) {
+    std::shared_ptr<NvmeController> controller = find_controller(data.controller_id);
+    if (controller == nullptr || exported == nullptr || controller->get_export() != exported.get() ||
+        controller->get_state().host_id() != to_text(data.host_id)) {
+      co_return reject_data_field(offsetof(nvme::ConnectData, controller_id));
+    }
+    if (queue_id > nvme::kMaxIoQueueCount) co_return reject_command_field(kQueueIdOffset);
+    if (!controller->is_enabled() || controller->has_queue(queue_id)) co_return {nvme::kCommandSequenceError};
+    co_return {.controller = std::move(controller)};
+  }
+
+  if (data.controller_id != nvme::kDynamicControllerId) {
+    co_return reject_data_field(offsetof(nvme::ConnectData, controller_id));
+  }
+  pb::NvmeControllerState state;
+  if (exported != nullptr) {
+    // A write of a lost connection must not overtake what the host sends after it has reconnected.
+    co_await connections_.wait_for_closed_connections(*exported);
+    state.set_volume_name(exported->get_name());
+    state.set_known_size_bytes(exported->get_size_bytes());
+  }
+  state.set_controller_id(allocate_controller_id());
+  state.set_host_id(std::string(to_text(data.host_id)));
+  state.set_keep_alive_timeout_ms(command.dword12);
+  co_return {.controller = add_controller(std::move(exported), std::move(state))};
+}
+
+std::shared_ptr<NvmeController> NvmeServer::find_controller(uint16_t controller_id) const {
+  const auto found = controllers_.find(controller_id);
+  return found == controllers_.end() ? nullptr : found->second.lock();
+}
+
+std::shared_ptr<Export> NvmeServer::find_subsystem(std::string_view nqn) const {
+  for (const auto& [name, exported] : exports_) {
+    if (exported->get_status().is_ok() && nvme::get_subsystem_nqn(*exported) == nqn) return exported;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<NvmeController> NvmeServer::add_controller(std::shared_ptr<Export> exported,
+                                                           pb::NvmeControllerState state) {
+  std::erase_if(controllers_, [](const auto& entry) { return entry.second.expired(); });
+  auto controller = std::make_shared<NvmeController>(*this, std::move(exported), std::move(state));
+  controllers_[controller->get_id()] = controller;
+  return controller;
+}
+
+uint16_t NvmeServer::allocate_controller_id() {
+  static_assert(ConnectionSet::kMaxConnectionCount < kMaxControllerId);
+  do {
+    last_controller_id_ = last_controller_id_ % kMaxControllerId + 1;
+  } while (find_controller(last_controller_id_) != nullptr);
+  return last_controller_id_;
+}
+
+}  // namespace twinblock

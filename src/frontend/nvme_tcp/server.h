@@ -1,0 +1,51 @@
+#pragma once
+
+#include "frontend/connection.h"
+#include "frontend/nvme_tcp/controller.h"
+
+namespace twinblock {
+
+// The NVMe/TCP port of a node: a discovery subsystem, and one subsystem for each export.
+class NvmeServer {
+ public:
+  struct ConnectResult {
+    nvme::StatusCode status = nvme::kSuccess;
+    uint32_t error_location = 0;  // For kConnectInvalidParameters.
+    std::shared_ptr<NvmeController> controller;
+  };
+
+  // Only the host `allowed_host_nqn` can connect. `exports` must outlive the server.
+  NvmeServer(Environment& environment, const ExportTable& exports, std::string allowed_host_nqn);
+
+  Environment& get_environment() const { return environment_; }
+  const ExportTable& get_exports() const { return exports_; }
+  ConnectionSet& get_connections() { return connections_; }
+  // The "HOST:PORT" that discovery reports.
+  const std::string& get_address() const { return address_; }
+  void set_address(std::string address) { address_ = std::move(address); }
+
+  void accept_connection(std::unique_ptr<Stream> stream);
+  // Continues a connection of the previous process, or closes it if its export is gone. The admin queue of a
+  // controller must be resumed first.
+  void resume_connection(std::unique_ptr<Stream> stream, const pb::NvmeQueueState& state);
+  void report_events();
+
+  // Executes a Connect command.
+  Task<ConnectResult> connect_queue(nvme::Command command, const nvme::ConnectData& data);
+
+ private:
+  std::shared_ptr<NvmeController> find_controller(uint16_t controller_id) const;
+  std::shared_ptr<Export> find_subsystem(std::string_view nqn) const;
+  std::shared_ptr<NvmeController> add_controller(std::shared_ptr<Export> exported, pb::NvmeControllerState state);
+  uint16_t allocate_controller_id();
+
+  Environment& environment_;
+  const ExportTable& exports_;
+  std::string allowed_host_nqn_;
+  std::string address_;
+  std::map<uint16_t, std::weak_ptr<NvmeController>> controllers_;
+  uint16_t last_controller_id_ = 0;
+  ConnectionSet connections_;
+};
+
+}  // namespace twinblock

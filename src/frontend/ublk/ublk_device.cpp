@@ -1,0 +1,162 @@
+#include "frontend/ublk/ublk_device.h"
+
+#include <fcntl.h>
+#include <linux/ublk_cmd.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+
+#include <bit>
+
+#include "frontend/file_descriptor.h"
+#include "frontend/ublk/ublk_queue.h"
+
+namespace twinblock {
+namespace {
+
+// Debian 12's header predates the ioctl encoding of the opcodes, and the asynchronous deletion.
+constexpr uint32_t kGetInformation = _IOR('u', UBLK_CMD_GET_DEV_INFO, ublksrv_ctrl_cmd);
+constexpr uint32_t kAddDevice = _IOWR('u', UBLK_CMD_ADD_DEV, ublksrv_ctrl_cmd);
+constexpr uint32_t kSetParameters = _IOWR('u', UBLK_CMD_SET_PARAMS, ublksrv_ctrl_cmd);
+constexpr uint32_t kStartDevice = _IOWR('u', UBLK_CMD_START_DEV, ublksrv_ctrl_cmd);
+constexpr uint32_t kStartRecovery = _IOWR('u', UBLK_CMD_START_USER_RECOVERY, ublksrv_ctrl_cmd);
+constexpr uint32_t kEndRecovery = _IOWR('u', UBLK_CMD_END_USER_RECOVERY, ublksrv_ctrl_cmd);
+constexpr uint32_t kDeleteDeviceAsynchronously = _IOR('u', 0x14, ublksrv_ctrl_cmd);
+
+constexpr uint32_t kAnyIndex = UINT32_MAX;
+constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
+// For the kernel to notice that the previous process has gone.
+constexpr Duration kQuiesceTimeout = 60s;
+
+ublk_params make_parameters(const Export& exported) {
+  constexpr uint8_t kBlockShift = std::countr_zero(kBlockSize);
+  return {.len = sizeof(ublk_params),
+          .types = UBLK_PARAM_TYPE_BASIC | UBLK_PARAM_TYPE_DISCARD,
+          .basic = {.attrs = exported.is_read_only() ? UBLK_ATTR_READ_ONLY : 0U,
+                    .logical_bs_shift = std::countr_zero(kSectorSize),
+                    .physical_bs_shift = kBlockShift,
+                    .io_opt_shift = kBlockShift,
+                    .io_min_shift = kBlockShift,
+                    .max_sectors = UblkQueue::kMaxRequestBytes / kSectorSize,
+                    .dev_sectors = exported.get_size_bytes() / kSectorSize},
+          .discard = {.discard_granularity = kBlockSize,
+                      .max_discard_sectors = kMaxDiscardSectorCount,
+                      .max_write_zeroes_sectors = kMaxDiscardSectorCount,
+                      .max_discard_segments = 1}};
+}
+
+class UblkDevice final : public KernelDevice {
+ public:
+  UblkDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)
+      : KernelDevice(environment, instance_id, index) {}
+
+  Task<Status> create(std::shared_ptr<Export> exported) override {
+    index_.reset();
+    information_ = {.nr_hw_queues = 1,
+                    .queue_depth = UblkQueue::kDepth,
+                    .max_io_buf_bytes = UblkQueue::kMaxRequestBytes,
+                    .dev_id = kAnyIndex,
+                    .flags = UBLK_F_USER_RECOVERY | UBLK_F_USER_RECOVERY_REISSUE,
+                    .ublksrv_flags = instance_id_};
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("add", kAddDevice, get_object_bytes(information_)));
+    index_ = information_.dev_id;
+    parameters_ = make_parameters(*exported);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("configure", kSetParameters, get_object_bytes(parameters_)));
+    TWINBLOCK_CO_RETURN_IF_ERROR(start_queue(std::move(exported)));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("start", kStartDevice));
+    co_await shorten_request_timeout();
+    co_return {};
+  }
+
+  Task<Status> recover(std::shared_ptr<Export> exported, bool /*is_planned_restart*/) override {
+    const TimePoint deadline = environment_.get_time() + kQuiesceTimeout;
+    while (true) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_information());
+      const int result = co_await submit_command(kStartRecovery, {});
+      // EINVAL: the previous process was killed after it had started a recovery.
+      if (result == 0 || (result == -EINVAL && information_.state == UBLK_S_DEV_QUIESCED)) break;
+      if (result != -EBUSY || environment_.get_time() > deadline) {
+        co_return make_system_error(-result, "recover " + get_path());
+      }
+      co_await sleep_for(environment_, 10ms);
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(start_queue(std::move(exported)));
+    co_return co_await run_command("recover", kEndRecovery);
+  }
+
+  Task<Status> remove() override {
+    Status status = co_await read_information();
+    if (status.is_ok()) status = co_await run_command("delete", kDeleteDeviceAsynchronously);
+    queue_.reset();
+    co_return status.get_code() == ErrorCode::kNotFound ? Status() : status;
+  }
+
+  Task<> drain() override {
+    if (queue_ != nullptr) co_await queue_->drain();
+  }
+
+  Task<> update_size(uint64_t /*size_bytes*/) override {
+    spdlog::warn("{} keeps its size until the volume is detached and attached again", get_path());
+    co_return;
+  }
+
+ private:
+  std::string get_name() const override { return fmt::format("ublkb{}", index_.value_or(0)); }
+
+  Status start_queue(std::shared_ptr<Export> exported) {
+    queue_ = std::make_unique<UblkQueue>(environment_, std::move(exported));
+    return queue_->start(*index_);
+  }
+
+  Task<Status> read_information() {
+    const int result = index_ ? co_await submit_command(kGetInformation, get_object_bytes(information_)) : -ENODEV;
+    if (result == -ENODEV || result == -ENOENT || (result == 0 && information_.ublksrv_flags != instance_id_)) {
+      co_return make_error(ErrorCode::kNotFound, "{} no longer exists", get_path());
+    }
+    co_return result == 0 ? Status() : make_system_error(-result, "query " + get_path());
+  }
+
+  Task<Status> run_command(std::string action, uint32_t opcode, ByteSpan payload = {}) {
+    const int result = co_await submit_command(opcode, payload);
+    if (result >= 0) co_return {};
+    co_return make_system_error(
+        -result, fmt::format("{} a ublk device through {} (this needs root and the module ublk_drv)", action,
+                             kUblkControlPath));
+  }
+
+  // Returns a negative errno value on failure. The kernel may write to `payload`. It runs the command on a worker
+  // thread, so the queue is served meanwhile: starting a device reads its partition table.
+  Task<int> submit_command(uint32_t opcode, ByteSpan payload) {
+    const FileDescriptor control(open(kUblkControlPath, O_RDWR | O_CLOEXEC));
+    if (!control.is_open()) co_return -errno;
+    io_uring ring{};
+    if (const int result = io_uring_queue_init(2, &ring, IORING_SETUP_SQE128); result < 0) co_return result;
+    const std::unique_ptr<io_uring, void (*)(io_uring*)> ring_owner(&ring, io_uring_queue_exit);
+
+    io_uring_sqe* entry = io_uring_get_sqe(&ring);
+    *entry = {.opcode = IORING_OP_URING_CMD, .fd = control.get()};
+    entry->cmd_op = opcode;
+    const ublksrv_ctrl_cmd command{.dev_id = index_.value_or(kAnyIndex),
+                                   .queue_id = UINT16_MAX,
+                                   .len = static_cast<uint16_t>(payload.size()),
+                                   .addr = reinterpret_cast<uintptr_t>(payload.data()),
+                                   .data = {static_cast<uint64_t>(getpid())}};
+    std::memcpy(reinterpret_cast<std::byte*>(entry) + offsetof(io_uring_sqe, cmd), &command, sizeof(command));
+    if (const int result = io_uring_submit(&ring); result < 0) co_return result;
+    io_uring_cqe* completion = nullptr;
+    while (io_uring_peek_cqe(&ring, &completion) != 0) co_await environment_.wait_until_readable(ring.ring_fd);
+    co_return completion->res;
+  }
+
+  ublksrv_ctrl_dev_info information_{};
+  ublk_params parameters_{};
+  std::unique_ptr<UblkQueue> queue_;
+};
+
+}  // namespace
+
+std::unique_ptr<KernelDevice> make_ublk_device(UringEnvironment& environment, uint64_t instance_id,
+                                               std::optional<uint32_t> index) {
+  return std::make_unique<UblkDevice>(environment, instance_id, index);
+}
+
+}  // namespace twinblock

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "frontend/kernel_device.h"
+
+namespace twinblock {
+
+constexpr const char* kUblkControlPath = "/dev/ublk-control";
+
+// /dev/ublkbN, with user recovery. The driver permits recovery only after the serving thread has exited.
+std::unique_ptr<KernelDevice> make_ublk_device(UringEnvironment& environment, uint64_t instance_id,
+                                               std::optional<uint32_t> index);
+
+}  // namespace twinblock

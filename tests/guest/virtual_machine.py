@@ -1,0 +1,85 @@
+"""A QEMU guest under software emulation that runs bash scripts for a test."""
+
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+from typing import Sequence
+
+from guest_image import GuestImage
+
+BOOT_TIMEOUT_SECONDS = 300
+SCRIPT_TIMEOUT_SECONDS = 600
+SCRIPT_PROLOGUE = "set -euo pipefail\nexport PATH=/usr/sbin:/usr/bin TMPDIR=/run\ncd /run\n"
+
+
+class VirtualMachine:
+    """`exchange_directory` is /mnt in the guest. It also receives the console log."""
+
+    def __init__(self, image: GuestImage, exchange_directory: Path, extra_arguments: Sequence[str] = ()):
+        self.exchange_directory = exchange_directory
+        self._script_count = 0
+        exchange_directory.mkdir(parents=True)
+        self._control_socket, guest_socket = socket.socketpair()
+        self._replies = self._control_socket.makefile("r")
+        options = {
+            "-accel": "tcg",
+            "-cpu": "max",
+            "-smp": "2",
+            "-m": "1G",
+            "-display": "none",
+            "-kernel": str(image.kernel),
+            "-initrd": str(image.initramfs),
+            "-append": "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests tsc=reliable no_timer_check",
+            "-serial": f"file:{exchange_directory}/console.log",
+            "-nic": "user,model=virtio-net-pci,ipv6=off",
+            "-chardev": f"socket,id=control,fd={guest_socket.fileno()}",
+        }
+        command = ["qemu-system-x86_64", "-nodefaults", "-no-reboot"]
+        for option in options.items():
+            command += option
+        command += ["-device", "virtio-serial-pci", "-device", "virtserialport,chardev=control"]
+        command += ["-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"]
+        command += ["-virtfs", f"local,path={exchange_directory},mount_tag=exchange,security_model=none"]
+        with guest_socket:
+            self._process = subprocess.Popen([*command, *extra_arguments], pass_fds=[guest_socket.fileno()])
+
+    def wait_until_booted(self) -> None:
+        self._read_exit_status(BOOT_TIMEOUT_SECONDS)
+
+    def run_script(self, script: str) -> str:
+        """Returns the script's stdout and stderr. Raises AssertionError if the exit status is not 0."""
+        self._script_count += 1
+        path = self.exchange_directory / f"script-{self._script_count}"
+        path.with_suffix(".sh").write_text(SCRIPT_PROLOGUE + script + "\n")
+        self._control_socket.sendall(f"{path.name}\n".encode())
+        exit_status = self._read_exit_status(SCRIPT_TIMEOUT_SECONDS)
+        output = path.with_suffix(".out").read_text(errors="replace")
+        assert exit_status == 0, f"exit status {exit_status} from:\n{script}\n{output}\n{self.read_console()}"
+        return output.strip()
+
+    def read_console(self) -> str:
+        return (self.exchange_directory / "console.log").read_text(errors="replace")[-4000:]
+
+    def pause(self) -> None:
+        self._process.send_signal(signal.SIGSTOP)
+        os.waitpid(self._process.pid, os.WUNTRACED)
+
+    def resume(self) -> None:
+        self._process.send_signal(signal.SIGCONT)
+
+    def destroy(self) -> None:
+        self._process.kill()
+        self._process.wait()
+        self._replies.close()
+        self._control_socket.close()
+
+    def _read_exit_status(self, timeout_seconds: float) -> int:
+        self._control_socket.settimeout(timeout_seconds)
+        try:
+            line = self._replies.readline()
+        except TimeoutError:
+            line = ""
+        assert line, f"the guest exited or did not reply within {timeout_seconds} s:\n{self.read_console()}"
+        return int(line)
