@@ -16,9 +16,8 @@ constexpr int kRequestTimeoutMs = 2000;
 Task<bool> KernelDevice::is_in_use() const {
   bool is_busy = false;
   co_await environment_.run_blocking([&, path = get_path()] {
-    const int descriptor = open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC);
-    is_busy = descriptor < 0 && errno == EBUSY;
-    if (descriptor >= 0) close(descriptor);
+    const FileDescriptor device(open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+    is_busy = !device.is_valid() && errno == EBUSY;
   });
   co_return is_busy;
 }

@@ -241,7 +241,7 @@ Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restar
 }
 
 void ExportRegistry::resume_connection(const pb::ConnectionState& state) {
-  std::unique_ptr<Stream> stream = environment_.adopt_socket(state.file_descriptor(), to_bytes(state.unread_input()));
+  std::unique_ptr<Stream> stream = environment_.adopt_socket(FileDescriptor(state.file_descriptor()), to_bytes(state.unread_input()));
   if (state.has_nvme()) {
     nvme_server_.resume_connection(std::move(stream), state.nvme());
   } else if (const auto found = entries_.find(state.nbd().volume_name());
@@ -266,10 +266,10 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
   for (ConnectionSet* connections : connection_sets) {
     co_await connections->wait_until_drained(deadline);
     for (SuspendedConnection& connection : connections->suspend_connections()) {
-      const Result<ReleasedSocket> socket = co_await environment_.release_socket(std::move(connection.stream));
-      if (!socket.is_ok()) continue;
-      connection.state.set_file_descriptor(socket->file_descriptor);
-      connection.state.mutable_unread_input()->append(to_text(socket->unread_input));
+      Result<ReleasedSocket> released = co_await environment_.release_socket(std::move(connection.stream), deadline);
+      if (!released.is_ok()) continue;
+      connection.state.set_file_descriptor(released->socket.release());
+      connection.state.mutable_unread_input()->append(to_text(released->unconsumed_input));
       *state.add_connections() = std::move(connection.state);
     }
   }

@@ -53,7 +53,7 @@ std::filesystem::path get_control_socket_path(const std::filesystem::path& state
 Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_directory) {
   TWINBLOCK_RETURN_IF_ERROR(create_private_directory(state_directory));
   FileDescriptor directory(open(state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_open()) return make_system_error(errno, "open " + state_directory.string());
+  if (!directory.is_valid()) return make_system_error(errno, "open " + state_directory.string());
   const TimePoint deadline = std::chrono::steady_clock::now() + kLockTimeout;
   while (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
     if (std::chrono::steady_clock::now() > deadline) {
@@ -78,14 +78,14 @@ Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_d
   if (state_directory.empty()) return pb::DaemonState();
   const std::filesystem::path path = state_directory / kStateFileName;
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.is_open()) return parse_state(file, path.string());
+  if (file.is_valid()) return parse_state(file, path.string());
   if (errno == ENOENT) return pb::DaemonState();
   return make_system_error(errno, "open " + path.string());
 }
 
 Status restart_process(const std::filesystem::path& executable, const pb::DaemonState& state) {
   const FileDescriptor memory(memfd_create("twinblock-restart", 0));
-  if (!memory.is_open() || !state.SerializeToFileDescriptor(memory.get()) ||
+  if (!memory.is_valid() || !state.SerializeToFileDescriptor(memory.get()) ||
       lseek(memory.get(), 0, SEEK_SET) != 0) {
     return make_system_error(errno, "store the state for the next process");
   }

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/status.h"
-#include "frontend/file_descriptor.h"
+#include "uring/file_descriptor.h"
 #include "protocol/frontend.pb.h"
 
 namespace twinblock {

@@ -7,7 +7,7 @@
 
 #include <fstream>
 
-#include "frontend/file_descriptor.h"
+#include "uring/file_descriptor.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/nbd/netlink.h"
 
@@ -110,7 +110,7 @@ class NbdDevice final : public KernelDevice {
       co_return make_error(ErrorCode::kBusy, "{} still has its previous connection", get_path());
     }
     connections_.add(std::make_unique<NbdConnection>(
-        environment_, environment_.adopt_socket(server_end.release(), {}), std::move(exported)));
+        environment_, environment_.adopt_socket(std::move(server_end)), std::move(exported)));
     co_return {};
   }
 

@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "frontend/file_descriptor.h"
+#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {
@@ -18,7 +18,7 @@ struct MessageHeader {
 Result<NetlinkAttributes> call_family(uint16_t family_id, uint8_t command, const NetlinkAttributes& attributes,
                                       std::string_view description) {
   const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_GENERIC));
-  if (!netlink.is_open()) return make_system_error(errno, description);
+  if (!netlink.is_valid()) return make_system_error(errno, description);
   const auto size_bytes = static_cast<uint32_t>(sizeof(MessageHeader) + attributes.get_bytes().size());
   Buffer message(get_object_bytes(MessageHeader{
       .netlink = {.nlmsg_len = size_bytes, .nlmsg_type = family_id, .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK},

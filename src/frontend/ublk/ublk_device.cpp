@@ -7,7 +7,7 @@
 
 #include <bit>
 
-#include "frontend/file_descriptor.h"
+#include "uring/file_descriptor.h"
 #include "frontend/ublk/ublk_queue.h"
 
 namespace twinblock {
@@ -127,7 +127,7 @@ class UblkDevice final : public KernelDevice {
   // thread, so the queue is served meanwhile: starting a device reads its partition table.
   Task<int> submit_command(uint32_t opcode, ByteSpan payload) {
     const FileDescriptor control(open(kUblkControlPath, O_RDWR | O_CLOEXEC));
-    if (!control.is_open()) co_return -errno;
+    if (!control.is_valid()) co_return -errno;
     io_uring ring{};
     if (const int result = io_uring_queue_init(2, &ring, IORING_SETUP_SQE128); result < 0) co_return result;
     const std::unique_ptr<io_uring, void (*)(io_uring*)> ring_owner(&ring, io_uring_queue_exit);

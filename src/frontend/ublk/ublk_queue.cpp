@@ -38,15 +38,14 @@ UblkQueue::~UblkQueue() {
   for (const MutableByteSpan mapping : {descriptors_, buffers_}) {
     if (!mapping.empty()) munmap(mapping.data(), mapping.size());
   }
-  if (character_device_ >= 0) close(character_device_);
 }
 
 Status UblkQueue::start(uint32_t device_index) {
   const std::string path = fmt::format("/dev/ublkc{}", device_index);
-  character_device_ = open(path.c_str(), O_RDWR | O_CLOEXEC);
-  if (character_device_ < 0) return make_system_error(errno, "open " + path);
+  character_device_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!character_device_.is_valid()) return make_system_error(errno, "open " + path);
   TWINBLOCK_RETURN_IF_ERROR(map_memory(descriptors_, kDepth * sizeof(ublksrv_io_desc), PROT_READ,
-                                       MAP_SHARED | MAP_POPULATE, character_device_));
+                                       MAP_SHARED | MAP_POPULATE, character_device_.get()));
   TWINBLOCK_RETURN_IF_ERROR(map_memory(buffers_, size_t{kDepth} * kMaxRequestBytes, PROT_READ | PROT_WRITE,
                                        MAP_PRIVATE | MAP_ANONYMOUS, -1));
   if (const int result = io_uring_queue_init(kDepth, &ring_, 0); result < 0) {
@@ -114,7 +113,7 @@ Task<> UblkQueue::execute_request(uint16_t tag) {
 void UblkQueue::queue_command(uint32_t opcode, uint16_t tag, int32_t result) {
   io_uring_sqe* entry = io_uring_get_sqe(&ring_);
   TWINBLOCK_CHECK(entry != nullptr);  // Each tag has at most one command.
-  *entry = {.opcode = IORING_OP_URING_CMD, .fd = character_device_};
+  *entry = {.opcode = IORING_OP_URING_CMD, .fd = character_device_.get()};
   entry->cmd_op = opcode;
   entry->user_data = tag;
   const ublksrv_io_cmd command{.tag = tag, .result = result, .addr = reinterpret_cast<uintptr_t>(get_buffer(tag))};

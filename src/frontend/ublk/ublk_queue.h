@@ -35,7 +35,7 @@ class UblkQueue {
   UringEnvironment& environment_;
   std::shared_ptr<Export> export_;
   io_uring ring_{.ring_fd = -1};
-  int character_device_ = -1;
+  FileDescriptor character_device_;
   MutableByteSpan descriptors_;
   MutableByteSpan buffers_;
   Callback submission_{[this] { submit_commands(); }};

@@ -1,0 +1,2 @@
+twinblock_add_fuzzer(nbd twinblock_initiator)
+twinblock_add_fuzzer(nvme_tcp twinblock_initiator)

@@ -1,0 +1,82 @@
+// What the userspace NBD and NVMe/TCP initiators share. They serve tests and measurements.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "io/network.h"
+#include "io/synchronization.h"
+
+namespace twinblock {
+
+// The status of a request whose connection has closed.
+constexpr uint32_t kConnectionLost = UINT32_MAX;
+
+class Initiator : public StreamHandler {
+ public:
+  Initiator(Environment& environment, std::unique_ptr<Stream> stream)
+      : environment_(environment), stream_(std::move(stream)) {
+    stream_->set_handler(*this);
+  }
+
+  // These return the protocol's status, which is 0 for success.
+  virtual Task<uint32_t> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
+  virtual Task<uint32_t> write(uint64_t offset_bytes, ByteSpan data) = 0;
+
+  void send_bytes(ByteSpan bytes) { stream_->send(bytes); }
+  bool is_closed() const { return is_closed_; }
+
+ protected:
+  // Occupies the lowest free request id while it exists.
+  struct PendingRequest {
+    PendingRequest(Initiator& owner, ByteSpan output, MutableByteSpan input)
+        : requests(owner.requests_), output(output), input(input), completion(owner.environment_) {
+      id = std::ranges::find(requests, nullptr) - requests.begin();
+      if (id == requests.size()) requests.push_back(nullptr);
+      requests[id] = this;
+    }
+    ~PendingRequest() { requests[id] = nullptr; }
+
+    std::vector<PendingRequest*>& requests;
+    ByteSpan output;
+    MutableByteSpan input;
+    WaitQueue completion;
+    uint16_t id;
+    uint32_t status = kConnectionLost;
+    uint64_t value = 0;
+  };
+
+  // Returns the number of bytes consumed, or 0 to wait for more.
+  virtual size_t handle_message(ByteSpan bytes) = 0;
+
+  PendingRequest& get_request(size_t id) const {
+    TWINBLOCK_CHECK(id < requests_.size() && requests_[id] != nullptr);
+    return *requests_[id];
+  }
+  void complete_request(size_t id, uint32_t status, uint64_t value = 0) const {
+    PendingRequest& request = get_request(id);
+    request.status = status;
+    request.value = value;
+    request.completion.notify_all();
+  }
+
+ private:
+  size_t on_receive(ByteSpan bytes) override {
+    size_t offset = 0;
+    while (const size_t consumed_bytes = handle_message(bytes.subspan(offset))) offset += consumed_bytes;
+    return offset;
+  }
+  void on_close(const Status& /*status*/) override {
+    is_closed_ = true;
+    for (PendingRequest* request : requests_) {
+      if (request != nullptr) request->completion.notify_all();
+    }
+  }
+
+  Environment& environment_;
+  std::unique_ptr<Stream> stream_;
+  std::vector<PendingRequest*> requests_;
+  bool is_closed_ = false;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <vector>
+
+#include "client/attachment.h"
+#include "io/synchronization.h"
+
+namespace twinblock {
+
+// A volume in memory, for testing the front ends alone. It aborts on a request that breaks Attachment's
+// preconditions, which the front ends must have refused.
+class MemoryAttachment final : public Attachment {
+ public:
+  MemoryAttachment(Environment& environment, const std::string& name, size_t size_bytes, pb::AttachmentMode mode)
+      : environment_(environment), mode_(mode) {
+    state_.mutable_volume()->set_name(name);
+    state_.mutable_volume()->set_uuid("0123456789abcdef");
+    resize(size_bytes);
+  }
+
+  void resize(size_t size_bytes) {
+    content.resize(size_bytes);
+    state_.mutable_volume()->set_size_bytes(size_bytes);
+    if (change_callback_) change_callback_();
+  }
+  void fence() {
+    is_fenced_ = true;
+    change_callback_();
+  }
+
+  AttachmentId get_id() const override { return AttachmentId{1}; }
+  pb::AttachmentMode get_mode() const override { return mode_; }
+  const pb::VolumeState& get_volume_state() const override { return state_; }
+  bool is_fenced() const override { return is_fenced_; }
+  void set_change_callback(std::function<void()> callback) override { change_callback_ = std::move(callback); }
+
+  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
+    co_await sleep_for(environment_, latency);
+    std::ranges::copy(get_range(offset_bytes, data.size()), data.begin());
+    co_return {};
+  }
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data) override {
+    const Buffer copy(data);
+    ++started_write_count;
+    co_await sleep_for(environment_, latency);
+    std::ranges::copy(copy, get_range(offset_bytes, copy.size()).begin());
+    co_return {};
+  }
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override {
+    std::ranges::fill(get_range(offset_bytes, size_bytes), std::byte{0});
+    co_return {};
+  }
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override {
+    TWINBLOCK_CHECK(expected.size() == data.size() && offset_bytes % kBlockSize + data.size() <= kBlockSize);
+    if (!std::ranges::equal(expected, get_range(offset_bytes, data.size()))) co_return ErrorCode::kMiscompare;
+    co_return co_await write(offset_bytes, data);
+  }
+  Task<Status> flush() override { co_return {}; }
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override {
+    last_reservation_request = std::move(request);
+    co_return reservation;
+  }
+  Task<Status> detach() override { co_return {}; }
+
+  std::vector<std::byte> content;
+  Duration latency = 100us;
+  size_t started_write_count = 0;
+  pb::Reservation reservation;
+  pb::ReservationRequest last_reservation_request;
+
+ private:
+  MutableByteSpan get_range(uint64_t offset_bytes, uint64_t size_bytes) {
+    TWINBLOCK_CHECK(size_bytes > 0 && (offset_bytes | size_bytes) % kSectorSize == 0);
+    TWINBLOCK_CHECK(offset_bytes <= content.size() && size_bytes <= content.size() - offset_bytes);
+    return std::span(content).subspan(offset_bytes, size_bytes);
+  }
+
+  Environment& environment_;
+  pb::AttachmentMode mode_;
+  pb::VolumeState state_;
+  bool is_fenced_ = false;
+  std::function<void()> change_callback_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,1 @@
+twinblock_add_test(frontend twinblock_initiator twinblock_sim_environment)

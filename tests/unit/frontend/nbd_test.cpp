@@ -1,0 +1,97 @@
+#include "frontend/nbd/nbd_connection.h"
+#include "initiator/nbd_initiator.h"
+#include "unit/frontend/frontend_fixture.h"
+
+namespace twinblock {
+namespace {
+
+class NbdTest : public FrontendFixture {
+ protected:
+  NbdTest() {
+    start_listener([this](std::unique_ptr<Stream> stream) {
+      connections.add(std::make_unique<NbdConnection>(process, std::move(stream), exports));
+    });
+  }
+
+  std::unique_ptr<NbdInitiator> connect(const std::string& name = "volume") {
+    auto client = open_connection<NbdInitiator>();
+    return run(client->select_export(name)) ? std::move(client) : nullptr;
+  }
+
+  ConnectionSet connections{process};
+  std::vector<std::byte> block = make_random_bytes(kBlockSize);
+};
+
+TEST_F(NbdTest, SelectsAnExportByNameOrAsTheDefault) {
+  EXPECT_NE(connect(""), nullptr);
+  EXPECT_EQ(connect("other"), nullptr);
+  const auto client = connect();
+  const auto data = make_random_bytes(kVolumeSizeBytes - kSectorSize);
+  EXPECT_EQ(run(client->write(kSectorSize, data)), nbd::kSuccess);
+  std::vector<std::byte> result(data.size());
+  EXPECT_EQ(run(connect()->read(kSectorSize, result)), nbd::kSuccess);
+  EXPECT_TRUE(result == data);
+}
+
+TEST_F(NbdTest, InvalidRequestsChangeNothingAndKeepTheConnection) {
+  const auto client = connect();
+  EXPECT_EQ(run(client->write(1, block)), nbd::kInvalid);
+  EXPECT_EQ(run(client->write(0, std::span(block).first(100))), nbd::kInvalid);
+  EXPECT_EQ(run(client->write(kVolumeSizeBytes - kSectorSize, block)), nbd::kNoSpace);
+  EXPECT_EQ(run(client->write(-uint64_t{kSectorSize}, block)), nbd::kNoSpace);
+  EXPECT_EQ(run(client->read(kVolumeSizeBytes, block)), nbd::kInvalid);
+  EXPECT_EQ(run(client->write(0, std::vector(kMaxIoSizeBytes + kSectorSize, std::byte{1}))), nbd::kInvalid);
+  EXPECT_EQ(run(client->execute_request({.command = nbd::kRead, .size_bytes = 0xfffff000})), nbd::kInvalid);
+  EXPECT_EQ(run(client->execute_request({.command = 99})), nbd::kInvalid);
+  EXPECT_EQ(run(client->execute_request({.flags = 0x100, .command = nbd::kWrite, .size_bytes = kBlockSize}, block)),
+            nbd::kInvalid);
+  EXPECT_TRUE(is_volume_zero());
+  EXPECT_EQ(run(client->execute_request({.command = nbd::kFlush})), nbd::kSuccess);
+}
+
+TEST_F(NbdTest, WrongMagicClosesOnlyThatConnection) {
+  const auto other = connect();
+  EXPECT_EQ(run(connect()->execute_request({.magic = 0})), kConnectionLost);
+  EXPECT_EQ(run(other->write(0, block)), nbd::kSuccess);
+}
+
+TEST_F(NbdTest, ReadOnlyExportRefusesChanges) {
+  replace_export(pb::ATTACHMENT_MODE_READ_ONLY);
+  const auto client = connect();
+  EXPECT_EQ(run(client->write(0, block)), nbd::kNotPermitted);
+  EXPECT_EQ(run(client->execute_request({.command = nbd::kTrim, .size_bytes = kBlockSize})), nbd::kNotPermitted);
+  EXPECT_EQ(run(client->read(0, block)), nbd::kSuccess);
+}
+
+TEST_F(NbdTest, ConnectionToAFencedExportStaysFailedAfterANewAttach) {
+  const auto client = connect();
+  volume->fence();
+  EXPECT_EQ(connect(), nullptr);
+  replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  EXPECT_EQ(run(client->write(0, block)), nbd::kIoError);
+  EXPECT_TRUE(is_volume_zero());
+}
+
+TEST_F(NbdTest, BoundsTheRequestsInProgressAndAnswersAllBeforeDisconnecting) {
+  const auto client = connect();
+  volume->latency = 1s;
+  std::vector<std::optional<uint32_t>> results(2 * Connection::kMaxRequestCount);
+  TaskScope writes(process);
+  for (auto& result : results) writes.spawn(store_value(client->write(0, block), result));
+  client->send_bytes(get_object_bytes(nbd::Request{.command = nbd::kDisconnect}));
+  simulation.run_for(500ms);
+  EXPECT_EQ(volume->started_write_count, Connection::kMaxRequestCount);
+  EXPECT_TRUE(simulation.run_until([&] { return client->is_closed() && writes.is_empty(); }, 5s));
+  EXPECT_EQ(std::ranges::count(results, nbd::kSuccess), std::ssize(results));
+}
+
+TEST_F(NbdTest, ClosesAConnectionThatNeverSelectsAnExport) {
+  const auto idle_client = open_connection<NbdInitiator>();
+  const auto client = connect();
+  simulation.run_for(Connection::kHandshakeTimeout + 1s);
+  EXPECT_TRUE(idle_client->is_closed());
+  EXPECT_FALSE(client->is_closed());
+}
+
+}  // namespace
+}  // namespace twinblock
