@@ -1,0 +1,108 @@
+"""The node daemon, and unmodified NBD clients, for the tests of the front ends."""
+
+import contextlib
+import json
+import subprocess
+
+import nbd
+
+from harness.machine import BINARY_DIRECTORY, TWINBLOCK, wait_until
+
+HOST_NQN = "nqn.2027-01.io.twinblock.node:test"
+
+
+def run_program(*command, **options):
+    result = subprocess.run([*map(str, command)], capture_output=True, text=True, **options)
+    assert result.returncode == 0, f"{command}: exit status {result.returncode}\n{result.stdout}\n{result.stderr}"
+    return result.stdout.strip()
+
+
+def connect_nbd(uri):
+    """Returns a libnbd handle that also sends the requests that it knows to be invalid."""
+    handle = nbd.NBD()
+    handle.set_strict_mode(0)
+    handle.connect_uri(uri)
+    return handle
+
+
+def make_fio_command(uri, *arguments):
+    """Random writes, each of which is read back and checked."""
+    return [
+        *"fio --name=verify --ioengine=nbd --rw=randwrite --iodepth=32 --verify=crc32c".split(),
+        *"--verify_fatal=1 --verify_state_save=0".split(),
+        f"--uri={uri}",
+        *arguments,
+    ]
+
+
+def make_nvme_load_command(export, *arguments):
+    return [
+        BINARY_DIRECTORY / "initiator_load",
+        export["nvme_address"],
+        *("--subsystem-nqn", export["subsystem_nqn"], "--host-nqn", export["host_nqn"]),
+        *("--range-bytes", 8 << 20, *arguments),
+    ]
+
+
+class Daemon:
+    """`twinblock serve` with a state directory and both socket front ends."""
+
+    def __init__(self, cluster, node="node-1"):
+        self.cluster = cluster
+        self.node = node
+        self.state_directory = cluster.work_directory / node
+        self.socket_path = cluster.work_directory / f"{node}.sock"
+        self.start()
+
+    def start(self):
+        self.process = self.cluster.spawn(
+            self.node,
+            [TWINBLOCK, "serve", "--node", self.node, "--state-directory", self.state_directory]
+            + ["--nbd", self.socket_path, "--nvme-tcp", "0", "--nvme-host-nqn", HOST_NQN],
+        )
+        wait_until(
+            lambda: self.process.assert_running() or self.run("daemon", "status", check=False).returncode == 0,
+            "the daemon's control socket",
+        )
+
+    def run(self, *arguments, **options):
+        return self.cluster.run(*arguments, state_directory=self.state_directory, **options)
+
+    def attach(self, volume_name, **options):
+        return json.loads(self.run("attach", volume_name, json=True, **options).stdout)
+
+    def get_exports(self):
+        exports = json.loads(self.run("daemon", "status", json=True).stdout)["exports"]
+        return {export["volume"]: export for export in exports}
+
+    def get_uri(self, volume_name):
+        return f"nbd+unix:///{volume_name}?socket={self.socket_path}"
+
+
+@contextlib.contextmanager
+def open_loop_device(cluster, uri):
+    """Yields a block device for the export, on a kernel without the nbd driver."""
+    fuse_directory = cluster.work_directory / "fuse"
+    fuse_directory.mkdir(exist_ok=True)
+    fuse_process = cluster.spawn("nbdfuse", ["nbdfuse", fuse_directory / "disk", uri])
+    try:
+        wait_until(lambda: fuse_process.assert_running() or (fuse_directory / "disk").exists(), "nbdfuse")
+        device = run_program("losetup", "--find", "--show", "--direct-io=on", fuse_directory / "disk")
+        try:
+            yield device
+        finally:
+            run_program("losetup", "--detach", device)
+    finally:
+        subprocess.run(["umount", "--lazy", fuse_directory], check=False)
+        fuse_process.kill()
+
+
+@contextlib.contextmanager
+def mount_filesystem(cluster, device):
+    mount_directory = cluster.work_directory / "mount"
+    mount_directory.mkdir(exist_ok=True)
+    run_program("mount", device, mount_directory)
+    try:
+        yield mount_directory
+    finally:
+        wait_until(lambda: subprocess.run(["umount", mount_directory]).returncode == 0, "umount")

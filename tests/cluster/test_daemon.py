@@ -1,0 +1,119 @@
+"""The node daemon: attach, detach, planned restarts, crashes and fences."""
+
+import subprocess
+import time
+
+import nbd
+import pytest
+
+from frontend_support import Daemon, connect_nbd, make_fio_command, make_nvme_load_command, run_program
+from harness.machine import wait_until
+
+BLOCK = b"x" * 4096
+
+
+def assert_export_is_refused(daemon, export):
+    assert daemon.get_exports()[export["volume"]]["state"] == "failed"
+    with pytest.raises(nbd.Error):
+        connect_nbd(daemon.get_uri(export["volume"]))
+    assert_nvme_connect_fails(export)
+
+
+def assert_nvme_connect_fails(export):
+    result = subprocess.run([*map(str, make_nvme_load_command(export))], capture_output=True, text=True)
+    assert "Connect status 0x182" in result.stderr
+
+
+def test_attach_and_detach_on_a_running_daemon(cluster):
+    daemon = Daemon(cluster)
+    output = daemon.run("attach", cluster.create_volume("first")).stdout
+    assert daemon.get_uri("first") in output and "nvme connect" in output
+    daemon.attach(cluster.create_volume("second"), mode="read-only", frontend="nbd")
+    first, second = connect_nbd(daemon.get_uri("first")), connect_nbd(daemon.get_uri("second"))
+    first.pwrite(BLOCK, 0)
+    assert second.is_read_only() and "subsystem_nqn" not in daemon.get_exports()["second"]
+    for command, cause in ((["attach", "first"], "already"), (["attach", "x"], "x"), (["detach", "x"], "not attached")):
+        result = daemon.run(*command, check=False)
+        assert result.returncode == 1 and cause in result.stderr
+
+    daemon.run("detach", "first")
+    assert list(daemon.get_exports()) == ["second"]
+    assert cluster.show_volume("first")["attachments"] == []
+    with pytest.raises(nbd.Error):
+        first.pwrite(BLOCK, 0)
+    assert second.pread(4096, 0) == bytes(4096)
+
+    assert daemon.process.terminate() == 0
+    daemon.start()
+    assert daemon.get_exports() == {}
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+def test_planned_restarts_under_load_cause_no_io_error(cluster, mode):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("nbd"), mode=mode)
+    commands = [make_fio_command(daemon.get_uri("nbd"), "--size=16M", "--verify_backlog=256", "--time_based", "--runtime=6")]
+    for name, request_bytes in (("in-capsule", 4096), ("requested-data", 256 << 10)):
+        export = daemon.attach(cluster.create_volume(name), mode=mode)
+        options = f"--request-bytes {request_bytes} --queue-depth 16 --read-percent 30 --digests 3 --seconds 6"
+        commands.append(make_nvme_load_command(export, *options.split()))
+    loads = [cluster.spawn("load", command) for command in commands]
+    wait_until(lambda: len(run_program("ss", "-Htn", "dst", export["nvme_address"]).splitlines()) == 4, "NVMe queues")
+    wait_until(lambda: run_program("ss", "-Hx", "src", daemon.socket_path), "the NBD connection")
+    time.sleep(1)  # A restart closes connections that are still negotiating.
+
+    restart_count = 0
+    while any(load.is_running() for load in loads):
+        daemon.run("daemon", "restart")
+        restart_count += 1
+        time.sleep(0.3)
+    assert restart_count >= 2
+    for load in loads:
+        assert load.wait() == 0, load.stdout_path.read_text() + load.stderr_path.read_text()
+    for name in daemon.get_exports():
+        assert len(cluster.show_volume(name)["attachments"]) == 1
+        cluster.verify_volume(name)
+
+
+def test_only_exclusive_and_read_only_exports_resume_after_a_crash(cluster):
+    daemon = Daemon(cluster)
+    exports = {mode: daemon.attach(cluster.create_volume(mode), mode=mode) for mode in ("exclusive", "read-only", "shared")}
+    connect_nbd(daemon.get_uri("exclusive")).pwrite(BLOCK, 100 << 20)
+    daemon.run("daemon", "restart")  # The crash of the next process must not count as planned.
+    for _ in range(2):
+        daemon.process.kill()
+        daemon.start()
+        assert connect_nbd(daemon.get_uri("exclusive")).pread(4096, 100 << 20) == BLOCK
+        run_program(*make_nvme_load_command(exports["exclusive"], "--seconds", 0.1))
+        assert daemon.get_exports()["read-only"] == exports["read-only"]
+        assert_export_is_refused(daemon, exports["shared"])
+        assert cluster.show_volume("shared")["attachments"] == []
+
+    run_program(*make_nvme_load_command(daemon.attach("shared", mode="shared"), "--seconds", 0.1))
+    assert_nvme_connect_fails(exports["shared"])
+
+
+@pytest.mark.parametrize("is_running_during_fence", [True, False])
+def test_fenced_export_stays_failed_until_the_user_attaches(cluster, is_running_during_fence):
+    daemon = Daemon(cluster)
+    export = daemon.attach(cluster.create_volume("volume"))
+    stale_handle = connect_nbd(daemon.get_uri("volume"))
+    if not is_running_during_fence:
+        daemon.process.kill()
+    other = cluster.serve("volume", node="node-2", preempt=True)
+    connect_nbd(other.get_uri()).pwrite(BLOCK, 0)
+    assert other.terminate() == 0
+
+    with pytest.raises(nbd.Error):
+        stale_handle.pwrite(bytes(4096), 0)
+    if is_running_during_fence:
+        daemon.run("daemon", "restart")
+        assert_export_is_refused(daemon, export)
+        daemon.process.kill()
+    daemon.start()
+    assert_export_is_refused(daemon, export)
+
+    daemon.attach("volume")
+    assert_nvme_connect_fails(export)
+    assert connect_nbd(daemon.get_uri("volume")).pread(4096, 0) == BLOCK
