@@ -11,7 +11,7 @@ from guest_image import GuestImage
 
 BOOT_TIMEOUT_SECONDS = 300
 SCRIPT_TIMEOUT_SECONDS = 600
-SCRIPT_PROLOGUE = "set -euo pipefail\nexport PATH=/usr/sbin:/usr/bin TMPDIR=/run\ncd /run\n"
+SCRIPT_PROLOGUE = "set -euo pipefail\nexport PATH=/run/bin:/usr/sbin:/usr/bin TMPDIR=/run\ncd /run\n"
 
 
 class VirtualMachine:

@@ -1,0 +1,40 @@
+"""Fixtures for compute nodes that are QEMU guests. The cluster runs on the host."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+TESTS_DIRECTORY = Path(__file__).resolve().parent.parent
+sys.path += [str(TESTS_DIRECTORY), str(TESTS_DIRECTORY / "cluster")]
+
+from cluster.conftest import cluster, start_cluster, work_directory  # noqa: E402, F401
+from guest_image import build_guest_image  # noqa: E402
+from guest_node import GuestNode  # noqa: E402
+from harness.cluster import CRASH_PATTERN  # noqa: E402
+
+
+@pytest.fixture
+def start_nodes(cluster):  # noqa: F811
+    """Returns a function that boots one or two nodes, each with its daemon running."""
+    image = build_guest_image(cluster.work_directory)
+    nodes = []
+
+    def start(node_count):
+        for index in range(node_count):
+            nodes.append(GuestNode(image, cluster, index))
+        for node in nodes:
+            node.start()
+        return nodes
+
+    yield start
+    for node in nodes:
+        node.destroy()
+        print(f"==== {node.name}", node.read_console(), node.read_daemon_log()[-4000:], sep="\n")
+    for node in nodes:
+        assert not CRASH_PATTERN.search(node.read_daemon_log())
+
+
+@pytest.fixture
+def node(start_nodes):
+    return start_nodes(1)[0]

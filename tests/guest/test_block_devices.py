@@ -1,0 +1,74 @@
+"""ext4 and fio on each kind of kernel device, through failures."""
+
+import json
+import re
+
+import pytest
+
+from frontend_support import connect_nbd
+from harness.machine import wait_until
+
+pytestmark = pytest.mark.parametrize("frontend", ["nvme-tcp", "ublk", "nbd-device"])
+
+FIO_OPTIONS = (
+    "--directory=/media --ioengine=libaio --direct=1 --iodepth=32 --rw=randwrite --size=8M "
+    "--bssplit=4k/80:16k/15:128k/5 --verify=crc32c --verify_fatal=1 --verify_state_save=0"
+)
+
+
+def test_ext4_survives_a_target_kill_and_daemon_restarts(cluster, node, frontend):
+    device = node.attach_device(cluster.create_volume("volume"), frontend)
+    node.run_script(f"mkfs.ext4 -q {device}; mount {device} /media; fio --name=before {FIO_OPTIONS} --do_verify=0")
+    load_options = "--verify_backlog=128 --fsync=64 --time_based --runtime=1h --output-format=json --output=fio.json"
+    node.start_job("fio", f"sh -c 'echo $$ >fio.pid; exec fio --name=during {FIO_OPTIONS} {load_options}'")
+    node.wait_for_writes(device)
+
+    target_id = cluster.get_replica_targets("volume")[0]
+    cluster.kill(target_id)
+    cluster.wait_until_removed(target_id, "volume")
+    node.wait_for_writes(device)
+    node.run_script("twinblock daemon restart")
+    node.wait_for_writes(device)
+    node.signal_daemon("KILL")
+    node.start_daemon()
+    node.wait_for_writes(device)
+
+    node.run_script("kill -INT $(cat fio.pid)")
+    _, log = node.wait_for_job("fio")
+    report = node.run_script("cat fio.json")
+    job = json.loads(report[report.index("{") :])["jobs"][0]
+    assert job["error"] == 0 and job["read"]["total_ios"] > 0, log
+    if frontend != "nvme-tcp":
+        assert "in use" in node.run_script("if twinblock detach volume; then exit 1; fi")
+    node.run_script(f"fio --name=before {FIO_OPTIONS} --verify_only; fstrim /media; umount /media; fsck.ext4 -fn {device}")
+    assert not re.search(r"I/O error|EXT4-fs error|WARNING:", node.run_script("dmesg"))
+    if frontend == "nbd-device":
+        cluster.run("volume", "resize", "volume", size="512M")
+        wait_until(lambda: int(node.run_script(f"blockdev --getsize64 {device}")) == 512 << 20, "the new size")
+    node.run_script(f"twinblock detach volume; ! dd if={device} of=/dev/null count=1 iflag=direct 2>&1 | grep '512 bytes'")
+    cluster.wait_until_healthy()
+    cluster.verify_volume("volume")
+
+
+@pytest.mark.parametrize("signal_name", ["STOP", "KILL"])
+def test_no_write_that_the_kernel_holds_lands_after_a_fence(cluster, node, frontend, signal_name):
+    expected = b"n" * (1 << 20)
+    device = node.attach_device(cluster.create_volume("volume"), frontend)
+    node.start_endless_writer(device, len(expected))
+    node.signal_daemon(signal_name)
+    other = cluster.serve("volume", node="other", preempt=True)
+    connect_nbd(other.get_uri()).pwrite(expected, 0)
+    assert other.terminate() == 0
+    node.run_script("[ ! -e writer.status ]")  # The writes are still queued.
+
+    if signal_name == "STOP":
+        node.signal_daemon("CONT")
+    else:
+        node.start_daemon()
+    wait_until(lambda: '"failed"' in node.run_script("twinblock daemon status --json"), "the export to fail")
+    # Not even a new attachment lets the old writes through.
+    node.attach_export("volume", frontend)
+    assert node.wait_for_job("writer")[0] != 0
+
+    cluster.verify_volume("volume")
+    assert connect_nbd(cluster.serve("volume", node="other", mode="read-only").get_uri()).pread(len(expected), 0) == expected
