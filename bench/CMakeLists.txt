@@ -1,0 +1,5 @@
+add_executable(mirror_floor mirror_floor.cpp)
+target_link_libraries(mirror_floor PRIVATE PkgConfig::isal Threads::Threads)
+
+add_executable(kernel_costs kernel_costs.cpp)
+target_link_libraries(kernel_costs PRIVATE twinblock_uring)

@@ -1,0 +1,132 @@
+"""A temporary local cluster, and `twinblock bench` on it."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+
+@dataclasses.dataclass
+class Variant:
+    """One of the builds or settings that a run alternates between."""
+
+    label: str
+    binary: str
+    environment: dict[str, str]
+
+
+def wait_for_path(path: Path, process: "subprocess.Popen[str]") -> None:
+    while not path.exists():
+        if process.poll() is not None:
+            raise RuntimeError(
+                f"{process.args!r} exited with status {process.returncode} before creating {path}"
+            )
+        time.sleep(0.005)
+
+
+@contextlib.contextmanager
+def start_process(
+    command: list[str], environment: dict[str, str] | None = None
+) -> Iterator["subprocess.Popen[str]"]:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+class LocalCluster:
+    def __init__(self, variant: Variant, directory: Path):
+        self.binary = variant.binary
+        self.directory = directory
+        self.environment = {
+            **os.environ,
+            **variant.environment,
+            "TWINBLOCK_CLUSTER": str(directory / "cluster"),
+        }
+
+    def run(self, arguments: str, *paths: Path) -> str:
+        command = [self.binary, *arguments.split(), *map(str, paths)]
+        return subprocess.run(
+            command, env=self.environment, check=True, stdout=subprocess.PIPE, text=True
+        ).stdout
+
+    def get_status(self) -> Json:
+        status: Json = json.loads(self.run("cluster status --json"))
+        return status
+
+    def get_target_pids(self) -> list[int]:
+        return [target["pid"] for target in self.get_status()["targets"]]
+
+    def run_bench(self, flags: str, on_start: Callable[[], None] = lambda: None) -> Json:
+        """Fails on any IO error, wrong block or difference between copies."""
+        ready_path = self.directory / "ready"
+        ready_path.unlink(missing_ok=True)
+        command = [self.binary, "bench", "--json", "--ready-file", str(ready_path), *flags.split()]
+        with start_process(command, self.environment) as process:
+            wait_for_path(ready_path, process)
+            on_start()
+            output, _ = process.communicate()
+        if process.returncode != 0:
+            raise RuntimeError(f"{command} exited with status {process.returncode}")
+        report: Json = json.loads(output)
+        return report
+
+    @contextlib.contextmanager
+    def serve_volume(self, size: str) -> Iterator[tuple[Path, int]]:
+        """Yields the NBD socket of a new volume named "volume", and the pid of its server."""
+        self.run(f"volume create volume --size {size}")
+        socket_path = self.directory / "nbd.sock"
+        with start_process(
+            [self.binary, "serve", "volume", "--nbd", str(socket_path)], self.environment
+        ) as server:
+            wait_for_path(socket_path, server)
+            yield socket_path, server.pid
+
+
+@contextlib.contextmanager
+def start_cluster(variant: Variant, parent_directory: str, flags: str = "") -> Iterator[LocalCluster]:
+    with tempfile.TemporaryDirectory(prefix="twinblock-bench-", dir=parent_directory) as directory:
+        cluster = LocalCluster(variant, Path(directory))
+        try:
+            cluster.run(f"cluster up {flags}", cluster.directory / "cluster")
+            cluster.run("cluster wait --timeout 60")
+            yield cluster
+        finally:
+            cluster.run("cluster down", cluster.directory / "cluster")
+
+
+@contextlib.contextmanager
+def freeze_process(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def limit_cores(core_count: int) -> Iterator[None]:
+    """Confines the processes that are started inside the block."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:core_count])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Sums the run time of the threads of a process."""
+    return (
+        sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+    )

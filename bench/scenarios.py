@@ -1,0 +1,278 @@
+"""The measurements of docs/performance.md. Each returns its figures by name."""
+
+import dataclasses
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from local_cluster import (
+    Json,
+    LocalCluster,
+    Variant,
+    freeze_process,
+    limit_cores,
+    read_cpu_seconds,
+    start_cluster,
+    start_process,
+    wait_for_path,
+)
+
+DEPTH_1 = "--clients 1 --queue-depth 1"
+DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 2G"
+DEPLOYMENT_LOAD = "--clients 8 --nodes 1200 --volumes 2400 --volume-size 2M --shared-percent 2"
+DEPLOYMENT_RATE = 200_000  # Each write has two replicas, so each of the 4 targets gets 100,000 per second.
+P99_LIMIT_US = 300
+
+
+@dataclasses.dataclass
+class Settings:
+    variant: Variant
+    seconds: float
+    memory_directory: str
+    disk_directory: str
+    mirror_floor: str
+
+
+def select_figures(report: Json, prefix: str, names: str) -> Json:
+    return {f"{prefix}.{name}": report[name] for name in names.split()}
+
+
+def run_mirror_floor(settings: Settings, directory: str, shape: str, mode: str = "") -> Json:
+    command = [settings.mirror_floor, directory, *shape.split(), str(settings.seconds), *mode.split()]
+    report: Json = json.loads(subprocess.check_output(command))
+    return report
+
+
+def run_loads(settings: Settings, cluster_flags: str, names: str, directory: str = "", **loads: str) -> Json:
+    figures = {}
+    with start_cluster(settings.variant, directory or settings.memory_directory, cluster_flags) as cluster:
+        for label, flags in loads.items():
+            figures.update(
+                select_figures(cluster.run_bench(f"--seconds {settings.seconds} {flags}"), label, names)
+            )
+    return figures
+
+
+def measure_efficiency(settings: Settings) -> Json:
+    """B1: write IOPS per core, 4 clients at depth 32 on 4 targets."""
+    names = "iops iops_per_core"
+    floor = select_figures(run_mirror_floor(settings, settings.memory_directory, "4 4 32"), "floor", names)
+    return floor | run_loads(settings, "", names, zipf="", uniform="--distribution uniform")
+
+
+def measure_latency(settings: Settings) -> Json:
+    """B2: latency at depth 1."""
+    names = "p50_us p99_us"
+    floor = select_figures(
+        run_mirror_floor(settings, settings.memory_directory, "1 4 1", "poll"), "floor", names
+    )
+    loads = {
+        "exclusive": DEPTH_1,
+        "shared": f"{DEPTH_1} --mode shared",
+        "read": f"{DEPTH_1} --read-percent 100",
+    }
+    return floor | run_loads(settings, "", names, **loads)
+
+
+def measure_peak(settings: Settings) -> Json:
+    """B3: p99 against offered load on 18 cores, up to the second rate above the limit of 300 us."""
+    curve: list[Json] = []
+    with limit_cores(18), start_cluster(
+        settings.variant, settings.memory_directory, "--targets 9"
+    ) as cluster:
+        rate = 100_000
+        while sum(point["p99_us"] > P99_LIMIT_US for point in curve) < 2:
+            report = cluster.run_bench(f"--seconds {settings.seconds} --clients 9 --rate {rate}")
+            curve.append(
+                {name: report[name] for name in ("iops", "p50_us", "p99_us", "p999_us", "cpu_cores")}
+            )
+            rate += 100_000
+    best_iops = max((point["iops"] for point in curve if point["p99_us"] <= P99_LIMIT_US), default=0)
+    return {"best_iops": best_iops, "curve": curve}
+
+
+def measure_deployment(settings: Settings) -> Json:
+    """B4: 1,200 nodes in an open loop, at the deployment's load per target and at twice that."""
+    figures = {}
+    with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
+        for label, rate in (("nominal", DEPLOYMENT_RATE), ("double", 2 * DEPLOYMENT_RATE)):
+            report = cluster.run_bench(f"--seconds {settings.seconds} {DEPLOYMENT_LOAD} --rate {rate}")
+            figures.update(select_figures(report, label, "iops p50_us p99_us p999_us"))
+            figures[f"{label}.worst_volume_p99_us"] = report["worst_volume"]["p99_us"]
+            figures[f"{label}.target_cores"] = max(report["process_cpu_cores"].values())
+    return figures
+
+
+def measure_disk(settings: Settings) -> Json:
+    """B5: a fresh drive on a real disk."""
+    directory = settings.disk_directory
+    return (
+        select_figures(run_mirror_floor(settings, directory, "4 4 32"), "floor", "iops")
+        | run_loads(settings, "", "iops p99_us", directory, fresh="--distribution uniform --no-prefill")
+        | select_figures(run_mirror_floor(settings, directory, "1 4 1"), "floor_depth_1", "p50_us")
+        | run_loads(settings, "", "p50_us", directory, depth_1=DEPTH_1)
+    )
+
+
+def measure_mixes(settings: Settings) -> Json:
+    """B6: reads, and one volume shared by 8 nodes."""
+    shared = "--mode shared --nodes 8 --volumes 1 --queue-depth 16"
+    return run_loads(settings, "", "iops iops_per_core", read="--read-percent 100", shared=shared)
+
+
+def measure_hot_block(settings: Settings) -> Json:
+    """B7: 64 nodes write one block."""
+    load = "--mode shared --nodes 64 --volumes 1 --volume-size 1M --queue-depth 1 --distribution single-block"
+    names = "iops min_node_operations max_node_operations"
+    return run_loads(settings, "", names, block=load, sector=f"{load} --block-size 512")
+
+
+def kill_target(cluster: LocalCluster, delay_seconds: float) -> None:
+    pid = cluster.get_target_pids()[0]
+    time.sleep(delay_seconds)
+    os.kill(pid, signal.SIGKILL)
+
+
+def measure_rebuild(settings: Settings) -> Json:
+    """B8: one of 8 targets is killed while 64 nodes write one volume."""
+    figures: Json = {}
+
+    def time_rebuild() -> None:
+        kill_target(cluster, 2)
+        start = time.monotonic()
+        time.sleep(0.3)
+        while (status := cluster.get_status())["health"] != "ok" and time.monotonic() < start + 120:
+            time.sleep(0.1)
+        figures["rebuild_seconds"] = round(time.monotonic() - start, 2)
+        copied_bytes = sum(target["recovery_bytes_received"] for target in status["targets"])
+        figures["rebuild_gb_per_second"] = round(copied_bytes / figures["rebuild_seconds"] / 1e9, 2)
+
+    with start_cluster(settings.variant, settings.memory_directory, "--targets 8 --drive-size 8G") as cluster:
+        load = "--mode shared --nodes 64 --volumes 1 --volume-size 16G --rate 50000"
+        report = cluster.run_bench(f"--seconds 10 {load}", time_rebuild)
+    figures["worst_second_p99_us"] = max(interval["p99_us"] for interval in report["intervals"])
+    return figures | {"longest_stall_ms": report["longest_stall_ms"]}
+
+
+def measure_failover(settings: Settings) -> Json:
+    """B9: a target is killed, and one is frozen, at B4's load."""
+
+    def freeze_target() -> None:
+        with freeze_process(cluster.get_target_pids()[0]):
+            time.sleep(5)
+
+    load = f"--seconds 10 --interval 0.1 {DEPLOYMENT_LOAD} --rate {DEPLOYMENT_RATE}"
+    with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
+        killed = cluster.run_bench(load, lambda: kill_target(cluster, 2))
+    with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
+        frozen = cluster.run_bench(load, freeze_target)
+    return {
+        "killed.stall_ms": killed["longest_stall_ms"],
+        "frozen.stall_ms": frozen["longest_stall_ms"],
+        "timeline": killed["intervals"],
+    }
+
+
+def run_fio(settings: Settings, socket_path: Path, label: str) -> Json:
+    def run_job(flags: str) -> Json:
+        uri = f"--uri=nbd+unix:///volume?socket={socket_path}"
+        command = [
+            "fio",
+            "--name=job",
+            "--ioengine=nbd",
+            "--size=1G",
+            "--output-format=json",
+            uri,
+            *flags.split(),
+        ]
+        output = subprocess.check_output(command, text=True)
+        job: Json = json.loads(output[output.index("{") :])["jobs"][0]["write"]
+        return job
+
+    run_job("--rw=write --bs=1M --iodepth=4")
+    load = (
+        f"--rw=randwrite --bs=4k --iodepth=32 --refill_buffers --time_based --runtime={int(settings.seconds)}"
+    )
+    iops = run_job(load)["iops"]
+    p99_ns = run_job(f"{load} --rate_iops=20000 --rate_process=poisson")["clat_ns"]["percentile"]["99.000000"]
+    return {f"{label}.iops": round(iops), f"{label}.p99_us": round(p99_ns / 1000)}
+
+
+def measure_nbd(settings: Settings) -> Json:
+    """B10: fio through NBD, against the unmirrored `nbdkit memory`."""
+    with tempfile.TemporaryDirectory() as directory:
+        socket_path = Path(directory, "nbdkit.sock")
+        with start_process(["nbdkit", "--foreground", "--unix", str(socket_path), "memory", "1G"]) as server:
+            wait_for_path(socket_path, server)
+            figures = run_fio(settings, socket_path, "nbdkit")
+    with start_cluster(settings.variant, settings.memory_directory) as cluster:
+        with cluster.serve_volume("1G") as (socket_path, _):
+            return figures | run_fio(settings, socket_path, "twinblock")
+
+
+def measure_sequential(settings: Settings) -> Json:
+    """B11: 1 MiB sequential IO, and the discard of a 2 TB volume."""
+    load = "--block-size 1M --distribution sequential --queue-depth 4"
+    figures = run_loads(settings, "", "iops cpu_cores", write_1m=load, read_1m=f"{load} --read-percent 100")
+    discard = (
+        "--clients 1 --volumes 1 --volume-size 2TB --no-prefill --distribution uniform --rate 1000 --discard"
+    )
+    return figures | run_loads(settings, "--drive-size 2T", "discard_seconds", volume_2tb=discard)
+
+
+def measure_idle(settings: Settings) -> Json:
+    """B12: percent of a core that an idle target of 10 drives and an idle client use."""
+    with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
+        with cluster.serve_volume("1G") as (_, client_pid):
+            pids = {"target.cpu_percent": cluster.get_target_pids()[0], "client.cpu_percent": client_pid}
+            time.sleep(1)
+            start = {name: read_cpu_seconds(pid) for name, pid in pids.items()}
+            time.sleep(settings.seconds)
+            return {
+                name: round(100 * (read_cpu_seconds(pid) - start[name]) / settings.seconds, 3)
+                for name, pid in pids.items()
+            }
+
+
+def measure_encryption(settings: Settings) -> Json:
+    """The loads of B1 and B2 with and without encryption of block data."""
+    names = "iops iops_per_core p50_us"
+    plain = run_loads(settings, "", names, plain="", plain_depth_1=DEPTH_1)
+    return plain | run_loads(settings, "--encrypt", names, encrypted="", encrypted_depth_1=DEPTH_1)
+
+
+def measure_patterns(settings: Settings) -> Json:
+    """Other sizes and access patterns."""
+    return run_loads(
+        settings,
+        "",
+        "iops p50_us p99_us",
+        append_512=f"{DEPTH_1} --block-size 512 --distribution sequential",
+        page_8k="--block-size 8K",
+        page_16k="--block-size 16K",
+        first_write="--no-prefill --warmup 0 --distribution uniform --volume-size 256M",
+        read_70="--read-percent 70",
+    )
+
+
+SCENARIOS: dict[str, Callable[[Settings], Json]] = {
+    "B1": measure_efficiency,
+    "B2": measure_latency,
+    "B3": measure_peak,
+    "B4": measure_deployment,
+    "B5": measure_disk,
+    "B6": measure_mixes,
+    "B7": measure_hot_block,
+    "B8": measure_rebuild,
+    "B9": measure_failover,
+    "B10": measure_nbd,
+    "B11": measure_sequential,
+    "B12": measure_idle,
+    "encryption": measure_encryption,
+    "patterns": measure_patterns,
+}

@@ -1,0 +1,1 @@
+twinblock_add_test(bench twinblock_bench)
