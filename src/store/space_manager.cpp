@@ -171,6 +171,13 @@ bool SpaceManager::is_backing_due() const {
          state_.budget.get_spare_zone_count() < get_spare_zone_target();
 }
 
+// Space that the next tails would take again is kept.
+bool SpaceManager::is_shrinking_due() const {
+  const uint64_t kept_bytes = 4 * tail_limit_bytes_ + state_.map.get_block_count_bound() * kBlockSize / 2;
+  return state_.budget.get_spare_zone_count() >
+         2 * get_spare_zone_target() + static_cast<int64_t>(kept_bytes / state_.geometry.zone_size_bytes);
+}
+
 Task<> SpaceManager::back_zones() {
   while (true) {
     if (blocked_requests_.empty()) co_await backing_requests_.wait();
@@ -185,11 +192,7 @@ Task<> SpaceManager::back_zones() {
       blocked_requests_.clear();
       backing_results_.notify_all();
     }
-    // Space that the next tails would take again is kept.
-    const int64_t kept_count = 2 * get_spare_zone_target() +
-                               4 * tail_limit_bytes_ / state_.geometry.zone_size_bytes +
-                               state_.map.get_block_count_bound() / 2 / state_.geometry.get_slots_per_zone();
-    while (blocked_requests_.empty() && state_.budget.get_spare_zone_count() > kept_count) {
+    while (blocked_requests_.empty() && is_shrinking_due()) {
       co_await state_.zones.unback_zone();
       co_await sleep_for(state_.environment, 1ms);
     }

@@ -33,6 +33,7 @@ class SpaceManager {
   Task<> write_checkpoints();
   Task<> back_zones();
   bool is_backing_due() const;
+  bool is_shrinking_due() const;
 
   StoreState& state_;
   Checkpointer checkpointer_;

@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED)
+twinblock_add_test(store twinblock_store twinblock_sim_environment rapidcheck)

@@ -1,0 +1,223 @@
+#include "store/disk_format.h"
+#include "unit/store/store_harness.h"
+
+namespace twinblock {
+namespace {
+
+class BlockStoreTest : public testing::Test, public StoreHarness {
+ public:
+  BlockStoreTest() : StoreHarness(16 << 20) {}
+
+  // Leaves blocks 0 to 1,023 with version 10 in map pages, and the cache empty.
+  void write_and_checkpoint() {
+    for (uint32_t block = 0; block < 1024; block += 64) write({block, 64, 10});
+    simulation.run_for(5s);
+    restart();
+  }
+
+  // Flips a bit wherever a sector of the disk starts with `prefix`, and returns how often.
+  int corrupt_sectors(ByteSpan prefix, size_t skipped_bytes = 0) {
+    int count = 0;
+    Buffer page(kBlockSize);
+    for (const uint64_t offset : disk->list_written_pages()) {
+      disk->read_bytes(offset, page);
+      for (size_t start = skipped_bytes; start < kBlockSize; start += kSectorSize) {
+        if (!std::ranges::equal(ByteSpan(page).subspan(start, prefix.size()), prefix)) continue;
+        disk->flip_bit(offset + start);
+        ++count;
+      }
+    }
+    return count;
+  }
+  int corrupt_block(uint32_t block, uint64_t version) {
+    return corrupt_sectors(ByteSpan(make_block(block, version)).first(24));
+  }
+  int corrupt_map_page(uint32_t first_block) {
+    const BlockRun run = WriteRequest(first_block, 1, 10).runs[0];
+    const store::Extent extent = store::Extent::from_run(run);
+    return corrupt_sectors(get_object_bytes(extent).subspan(8), 8);
+  }
+  store::Superblock read_superblock() const {
+    Buffer bytes(kBlockSize);
+    disk->read_bytes(0, bytes);
+    return *store::decode_superblock(bytes);
+  }
+  static Task<> write_ignoring_result(BlockStore& store, WriteRequest request) {
+    std::ignore =
+        co_await store.write(kSegment, to_span(request.runs), request.data, WriteClass::kForeground);
+  }
+};
+
+TEST_F(BlockStoreTest, IdentifiesBlankForeignAndNewerDrives) {
+  EXPECT_EQ(store->get_identity().drive_uuid, "drive-1");
+  EXPECT_EQ(simulation.run_task(read_drive_identity(*drive))->cluster_id, "cluster-1");
+  EXPECT_EQ(simulation.run_task(format_drive(process, *drive, {}, {}, false)).get_code(),
+            ErrorCode::kAlreadyExists);
+  stop();
+  for (const uint64_t offset : {0U, kBlockSize})
+    disk->flip_bit(offset + offsetof(store::Superblock, format_version), 1);
+  EXPECT_EQ(open().get_code(), ErrorCode::kUnsupportedVersion);
+  disk->erase_content();
+  EXPECT_EQ(open().get_code(), ErrorCode::kNotFound);
+  disk->write_bytes(65536, to_bytes("another file system"));
+  EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+  EXPECT_EQ(simulation.run_task(format_drive(process, *drive, {}, {}, false)).get_code(),
+            ErrorCode::kAlreadyExists);
+}
+
+TEST_F(BlockStoreTest, FormattingAgainHidesTheOldLog) {
+  write({0, 4, 1});
+  store.reset();
+  EXPECT_TRUE(simulation.run_task(format_drive(process, *drive, {"drive-2", "cluster-1"}, {}, true)).is_ok());
+  restart();
+  EXPECT_TRUE(read(0, 4).runs.empty());
+}
+
+TEST_F(BlockStoreTest, ConcurrentWritesShareOneDurableWriteAndReadNothing) {
+  write_and_checkpoint();
+  write({0, 1, 11});
+  simulation.run_for(10ms);
+  const sim::DiskStatistics before = disk->statistics;
+  TaskScope tasks(process);
+  // Slightly out of order, as on a shared attachment.
+  for (uint32_t index = 0; index < 4; ++index)
+    tasks.spawn(write_ignoring_result(*store, {index * 200, 1, 20 - index}));
+  simulation.run_task(tasks.wait_for_all());
+  EXPECT_EQ(disk->statistics.write_count, before.write_count + 1);
+  EXPECT_EQ(disk->statistics.read_count, before.read_count);
+  EXPECT_EQ(disk->statistics.sync_count, before.sync_count);
+}
+
+TEST_F(BlockStoreTest, ColdReadTakesTwoDeviceReads) {
+  write_and_checkpoint();
+  const uint64_t initial_count = disk->statistics.read_count;
+  EXPECT_TRUE(has_block(700, 10));
+  EXPECT_EQ(disk->statistics.read_count, initial_count + 2);
+}
+
+TEST_F(BlockStoreTest, MetadataReadStopsAtTheRunLimit) {
+  for (uint32_t block = 0; block < 2560; block += 64) write({block, 64, 1});
+  const RunBuffer result = read(0, kMaxSegmentBlockCount, ReadMode::kMetadata);
+  EXPECT_EQ(result.runs.size(), kMaxRunCount);
+  EXPECT_EQ(result.covered_block_count, kMaxRunCount);
+}
+
+TEST_F(BlockStoreTest, SettlesBecomeDurableWithoutAnotherWrite) {
+  const WriteRequest request(0, 2, 1, kRunUnsettled);
+  write(request);
+  const uint64_t commit_sequence = store->get_statistics().commit_sequence;
+  store->settle(kSegment, to_span(request.runs).first(1));
+  simulation.run_for(300ms);
+  restart();
+  EXPECT_EQ(store->list_unsettled({.group_id = kSegment.group_id}),
+            (std::vector<BlockRange>{{kSegment, 1, 1}}));
+  EXPECT_EQ(store->get_statistics().commit_sequence, commit_sequence);
+}
+
+TEST_F(BlockStoreTest, ListsUnsettledWriteThatWaitsForMetadata) {
+  write_and_checkpoint();
+  TaskScope tasks(process);
+  tasks.spawn(write_ignoring_result(*store, {5, 1, 9, kRunUnsettled}));
+  EXPECT_EQ(store->list_unsettled({.group_id = kSegment.group_id}).size(), 1U);
+  tasks.cancel_all();
+  EXPECT_TRUE(simulation.run_task(store->drain()).is_ok());
+  EXPECT_TRUE(has_block(5, 10));
+}
+
+TEST_F(BlockStoreTest, FailedSyncFailsEveryLaterOperation) {
+  write({0, 1, 1});
+  disk->faults.failing_sync_count = 1;
+  EXPECT_EQ(try_write({1, 1, 2}).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(try_write({2, 1, 3}).get_code(), ErrorCode::kIoError);
+  RunBuffer result;
+  EXPECT_EQ(simulation.run_task(store->read({kSegment, 0, 1}, ReadMode::kData, result)).get_code(),
+            ErrorCode::kIoError);
+  EXPECT_EQ(simulation.run_task(store->put_record("key", "value")).get_code(), ErrorCode::kIoError);
+  restart();
+  EXPECT_TRUE(has_block(0, 1));
+}
+
+TEST_F(BlockStoreTest, ReportsHungDrive) {
+  write({0, 1, 1});
+  disk->faults.is_hung = true;
+  TaskScope tasks(process);
+  tasks.spawn(write_ignoring_result(*store, {1, 1, 2}));
+  simulation.run_for(3s);
+  EXPECT_GT(process.get_time() - store->get_statistics().oldest_drive_io_start.value(), 2s);
+}
+
+TEST_F(BlockStoreTest, DamagedBlockIsReportedAndRepairedByItsOwnVersion) {
+  write_and_checkpoint();
+  ASSERT_EQ(corrupt_block(1, 10), 1);
+  const RunBuffer result = read(0, 3);
+  EXPECT_EQ(result.runs[1].flags, kRunDamaged);
+  EXPECT_EQ(result.runs[1].version.major, 10U);
+  EXPECT_TRUE(std::ranges::equal(ByteSpan(result.data).subspan(kBlockSize), make_block(2, 10)));
+  EXPECT_EQ(write({1, 1, 9}), WriteOutcome::kSuperseded);
+  EXPECT_EQ(write({1, 1, 10}), WriteOutcome::kApplied);
+  EXPECT_TRUE(has_block(1, 10));
+}
+
+TEST_F(BlockStoreTest, TransientReadErrorDamagesNothing) {
+  write_and_checkpoint();
+  disk->faults.failing_read_count = 1;
+  EXPECT_TRUE(has_block(1, 10));
+}
+
+TEST_F(BlockStoreTest, DamagedMapPageMakesItsBlocksSuspect) {
+  write_and_checkpoint();
+  ASSERT_GE(corrupt_map_page(0), 1);
+  int callback_count = 0;
+  store->set_damage_callback([&](GroupId group_id) { callback_count += group_id == kSegment.group_id; });
+  EXPECT_EQ(try_write({3, 1, 5}).get_code(), ErrorCode::kDataLoss);
+  EXPECT_EQ(read(3).runs.at(0).flags, kRunSuspect);
+  EXPECT_TRUE(has_block(1000, 10));
+  write({3, 1, 5});
+  write({4, 1, 0, kRunZero});
+  for (uint32_t block = 2000; block < 2256; block += 64) write({block, 64, 11});
+  simulation.run_for(5s);
+  EXPECT_EQ(callback_count, 1);
+  restart();
+  EXPECT_TRUE(has_block(3, 5));
+  EXPECT_TRUE(read(4).runs.empty());
+  EXPECT_EQ(read(5).runs.at(0).flags, kRunSuspect);
+}
+
+TEST_F(BlockStoreTest, DamagedDataOfTheLastWriteIsNotMistakenForATornWrite) {
+  write({0, 1, 1});
+  write({0, 1, 2});
+  simulation.run_for(300ms);
+  ASSERT_EQ(corrupt_block(0, 2), 1);
+  restart();
+  EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
+}
+
+TEST_F(BlockStoreTest, DamagedLogRecordRefusesToOpen) {
+  write({0, 1, 1});
+  write({1, 1, 2});
+  stop();
+  disk->flip_bit(read_superblock().geometry.get_zone_offset(1) + sizeof(store::RecordHeader));
+  EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+}
+
+TEST_F(BlockStoreTest, SurvivesOneDamagedSuperblockButNotADamagedCheckpoint) {
+  write_and_checkpoint();
+  for (const uint64_t offset : {0U, kBlockSize}) {
+    disk->flip_bit(offset + offsetof(store::Superblock, log_start));
+    restart();
+    EXPECT_TRUE(has_block(0, 10));
+  }
+  disk->flip_bit(store::get_offset_bytes(read_superblock().checkpoint_sector) + 100);
+  EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+}
+
+TEST_F(BlockStoreTest, RejectsOversizedRecordAndUndersizedDrive) {
+  EXPECT_EQ(simulation.run_task(store->put_record("key", std::string(1 << 20, 'x'))).get_code(),
+            ErrorCode::kInvalidArgument);
+  const auto small_disk = simulation.create_disk("small", 1 << 20);
+  EXPECT_EQ(simulation.run_task(format_drive(process, *small_disk->open(process), {}, {}, true)).get_code(),
+            ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace twinblock

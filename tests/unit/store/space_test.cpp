@@ -1,0 +1,145 @@
+#include "unit/store/store_harness.h"
+
+namespace twinblock {
+namespace {
+
+constexpr uint64_t kMiB = 1 << 20;
+
+SegmentId make_segment(uint32_t index) { return {GroupId{1}, index, VolumeId{1}}; }
+
+// Writes blocks 0, 1, ... until the store refuses one, and returns how many it took.
+uint32_t fill_store(StoreHarness& harness, uint64_t version, uint32_t blocks_per_write = 1) {
+  for (uint32_t block = 0;; block += blocks_per_write) {
+    const auto result = harness.try_write({block, blocks_per_write, version});
+    if (result.is_ok()) continue;
+    EXPECT_EQ(result.get_code(), ErrorCode::kNoSpace);
+    return block;
+  }
+}
+
+class FullDrive : public testing::TestWithParam<std::tuple<uint64_t, uint32_t, uint32_t>> {};
+
+TEST_P(FullDrive, HoldsItsCapacityAndKeepsAcceptingOverwrites) {
+  const auto [size_bytes, alignment_bytes, blocks_per_write] = GetParam();
+  StoreHarness harness(size_bytes, {}, alignment_bytes);
+  const uint32_t capacity = harness.store->get_statistics().capacity_bytes / kBlockSize;
+  const uint32_t block_count = fill_store(harness, 1, blocks_per_write);
+  ASSERT_EQ(block_count, capacity / blocks_per_write * blocks_per_write);
+  EXPECT_TRUE(harness.read(block_count, blocks_per_write).runs.empty());
+
+  std::vector<uint64_t> versions(block_count, 1);
+  Random random(1);
+  for (uint64_t version = 2; version < 3 * size_bytes / kBlockSize; ++version) {
+    const uint32_t block = random.draw_below(block_count);
+    harness.write({block, 1, versions[block] = version});
+    if (version % 1777 == 0) harness.restart();
+  }
+  for (uint32_t block = 0; block < block_count; ++block)
+    ASSERT_TRUE(harness.has_block(block, versions[block]));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, FullDrive,
+                         testing::Combine(testing::Values(2 * kMiB, 5 * kMiB, 40 * kMiB),
+                                          testing::Values(512, 4096), testing::Values(1, 64)));
+
+TEST(StoreSpace, FullDriveAcceptsRepairsRecordsAndDiscards) {
+  StoreHarness harness(8 * kMiB);
+  const uint32_t block_count = fill_store(harness, 1);
+  EXPECT_TRUE(harness.try_write({block_count, 8, 2}, kSegment, WriteClass::kRepair).is_ok());
+  EXPECT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
+  EXPECT_EQ(harness.try_write({block_count + 8, 1, 3}).get_code(), ErrorCode::kNoSpace);
+  harness.write({0, 100, 4, kRunZero});
+  EXPECT_EQ(harness.write({block_count + 8, 64, 5}), WriteOutcome::kApplied);
+}
+
+TEST(StoreSpace, FullFileSystemGivesNoSpaceUntilSpaceIsFreed) {
+  StoreHarness harness(64 * kMiB);
+  for (uint32_t block = 0; block < 1000; ++block) harness.write({block, 1, 1});
+  harness.disk->faults.is_full = true;
+  const uint32_t block_count = fill_store(harness, 2);
+  EXPECT_GT(block_count, 0U);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    EXPECT_TRUE(harness.store->get_statistics().failure.is_ok());
+    EXPECT_TRUE(harness.has_block(0, 2));
+    EXPECT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
+    harness.restart();
+  }
+  harness.write({0, 900, 3, kRunZero});
+  harness.write({0, 64, 4});
+  harness.disk->faults.is_full = false;
+  EXPECT_EQ(fill_store(harness, 5), harness.store->get_statistics().capacity_bytes / kBlockSize);
+}
+
+TEST(StoreSpace, ScatteredBlocksOfSparseVolumeFillMostOfTheDrive) {
+  StoreHarness harness(128 * kMiB);
+  Random random(1);
+  uint64_t count = 0;
+  while (harness
+             .try_write({static_cast<uint32_t>(random.draw_below(kMaxSegmentBlockCount)), 1, count + 1},
+                        make_segment(random.draw_below(32)))
+             .is_ok()) {
+    ++count;
+  }
+  EXPECT_GT(count * kBlockSize, 128 * kMiB * 0.91);
+}
+
+TEST(StoreSpace, WriteAmplificationIsBelowThreeAtEightyPercent) {
+  StoreHarness harness(128 * kMiB);
+  const uint32_t block_count = 128 * kMiB * 8 / 10 / kBlockSize;
+  for (uint32_t block = 0; block < block_count; ++block) harness.write({block, 1, 1});
+  Random random(1);
+  uint64_t version = 1;
+  double initial_bytes = 0;
+  for (int pass = 0; pass < 3; ++pass) {
+    initial_bytes = harness.disk->statistics.written_bytes;
+    for (uint32_t count = 0; count < block_count; ++count) {
+      harness.write({static_cast<uint32_t>(random.draw_below(block_count)), 1, ++version});
+    }
+  }
+  EXPECT_LT((harness.disk->statistics.written_bytes - initial_bytes) / block_count / kBlockSize, 3);
+}
+
+TEST(StoreSpace, SparseFileFollowsTheLiveData) {
+  StoreHarness harness(4000'000'000'000);
+  EXPECT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
+  harness.write({0, 1, 1});
+  harness.simulation.run_for(5s);
+  EXPECT_LE(harness.disk->get_allocated_bytes(), 8 * kMiB + 2 * kBlockSize);
+
+  for (uint64_t version = 2; version < 1000; ++version) harness.write({0, 64, version});
+  EXPECT_LE(harness.disk->get_allocated_bytes(), 24 * kMiB);
+  for (uint32_t block = 0; block < 32768; block += 64) harness.write({block, 64, 1000});
+  EXPECT_TRUE(harness.simulation.run_task(harness.store->delete_segments(kSegment.group_id, {})).is_ok());
+  harness.simulation.run_for(5s);
+  EXPECT_EQ(harness.store->get_statistics().used_bytes, 0U);
+  EXPECT_LE(harness.disk->get_allocated_bytes(), 32 * kMiB);
+}
+
+TEST(StoreSpace, DiscardOfTwoTerabytesReadsNothing) {
+  StoreHarness harness(256 * kMiB, {.cache_size_bytes = kBlockSize});
+  for (uint32_t index = 0; index < 1024; ++index) harness.write({index, 8, 1}, make_segment(index));
+  harness.simulation.run_for(5s);
+  harness.restart();
+  const sim::DiskStatistics before = harness.disk->statistics;
+  for (uint32_t index = 0; index < 64; ++index) {
+    harness.write({0, kMaxSegmentBlockCount, 2, kRunZero}, make_segment(index));
+  }
+  EXPECT_EQ(harness.disk->statistics.read_count, before.read_count);
+  for (uint32_t index = 64; index < 1024; ++index) {
+    harness.write({0, kMaxSegmentBlockCount, 2, kRunZero}, make_segment(index));
+  }
+  harness.simulation.run_for(10s);
+  EXPECT_EQ(harness.store->get_statistics().used_bytes, 0U);
+  EXPECT_EQ(harness.read(0, kMaxSegmentBlockCount, ReadMode::kData, make_segment(7)).runs.size(), 1U);
+}
+
+TEST(StoreSpace, IdleStoreHasNoTimer) {
+  StoreHarness harness(8 * kMiB);
+  harness.write({0, 64, 1, kRunUnsettled});
+  harness.write({0, 8, 2, kRunZero});
+  harness.simulation.run_for(5s);
+  EXPECT_EQ(harness.process.get_next_deadline(), kNoDeadline);
+}
+
+}  // namespace
+}  // namespace twinblock

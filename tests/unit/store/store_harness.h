@@ -1,0 +1,107 @@
+// A store on a simulated disk, with blocking wrappers.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "sim_environment/simulation.h"
+#include "store/block_store.h"
+#include "store/metric_values.h"
+
+namespace twinblock {
+
+constexpr SegmentId kSegment{GroupId{1}, 0, VolumeId{1}};
+
+// The content is a function of the block and the version.
+inline Buffer make_block(uint32_t block, uint64_t version) {
+  Buffer data(kBlockSize);
+  std::ranges::fill(data, static_cast<std::byte>(version));
+  for (size_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
+    std::ranges::copy(get_object_bytes(std::array{uint64_t{block}, version, offset}), data.begin() + offset);
+  }
+  return data;
+}
+
+struct WriteRequest {
+  WriteRequest() = default;
+  WriteRequest(uint32_t first_block, uint32_t block_count, uint64_t version, uint8_t flags = 0) {
+    add(first_block, block_count, version, flags);
+  }
+  void add(uint32_t first_block, uint32_t block_count, uint64_t version, uint8_t flags) {
+    BlockRun run{first_block, block_count, {version, 0}, 0, flags, static_cast<uint32_t>(version % 100)};
+    if (!run.has_data()) return runs.push_back(run);
+    for (run.block_count = 1; run.first_block < first_block + block_count; ++run.first_block) {
+      const Buffer block = make_block(run.first_block, version);
+      run.checksum = compute_crc32c(block);
+      runs.push_back(run);
+      data.append(block);
+    }
+  }
+
+  RunList runs;
+  Buffer data;
+};
+
+class StoreHarness {
+ public:
+  explicit StoreHarness(uint64_t size_bytes, StoreOptions store_options = {}, uint32_t alignment_bytes = 512,
+                        uint64_t seed = 1)
+      : simulation(seed),
+        disk(simulation.create_disk("disk", size_bytes, alignment_bytes)),
+        options(store_options) {
+    drive = disk->open(process);
+    EXPECT_TRUE(
+        simulation.run_task(format_drive(process, *drive, {"drive-1", "cluster-1"}, options, false)).is_ok());
+    restart();
+  }
+
+  void stop() {
+    store.reset();
+    drive.reset();
+  }
+  Status open() {
+    stop();
+    drive = disk->open(process);
+    auto opened = simulation.run_task(open_block_store(process, *drive, options));
+    if (opened.is_ok()) store = std::move(*opened);
+    return opened.get_status();
+  }
+  // After a power loss.
+  void restart() {
+    stop();
+    disk->lose_power();
+    const Status status = open();
+    ASSERT_TRUE(status.is_ok()) << status.get_message();
+  }
+
+  Result<WriteOutcome> try_write(const WriteRequest& request, SegmentId segment = kSegment,
+                                 WriteClass write_class = WriteClass::kForeground) {
+    return simulation.run_task(store->write(segment, to_span(request.runs), request.data, write_class));
+  }
+  WriteOutcome write(const WriteRequest& request, SegmentId segment = kSegment) {
+    const Result<WriteOutcome> result = try_write(request, segment);
+    EXPECT_TRUE(result.is_ok()) << result.get_status().get_message();
+    return *result;
+  }
+  RunBuffer read(uint32_t first_block, uint32_t block_count = 1, ReadMode mode = ReadMode::kData,
+                 SegmentId segment = kSegment) {
+    RunBuffer result;
+    EXPECT_TRUE(simulation.run_task(store->read({segment, first_block, block_count}, mode, result)).is_ok());
+    return result;
+  }
+  bool has_block(uint32_t block, uint64_t version, SegmentId segment = kSegment) {
+    const RunBuffer result = read(block, 1, ReadMode::kData, segment);
+    return result.runs.size() == 1 && result.runs[0].version.major == version &&
+           std::ranges::equal(result.data, make_block(block, version));
+  }
+  double get_metric(const std::string& name) const { return store::MetricValues(*store).get(name); }
+
+  sim::Simulation simulation;
+  sim::Process& process = simulation.add_process("target");
+  std::shared_ptr<sim::Disk> disk;
+  StoreOptions options;
+  std::unique_ptr<Drive> drive;
+  std::unique_ptr<BlockStore> store;
+};
+
+}  // namespace twinblock
