@@ -158,8 +158,12 @@ void TargetDrive::store_descriptor(const pb::VolumeState& descriptor) {
 Task<> TargetDrive::write_descriptor(VolumeId volume_id) {
   auto& [descriptor, write_count] = pending_descriptors_.at(volume_id);
   ++write_count;
-  check_result(co_await store_->put_record(make_volume_key(volume_id),
-                                           encode_volume(descriptor, shard_.metadata_revision)));
+  const Status status = co_await store_->put_record(make_volume_key(volume_id),
+                                                    encode_volume(descriptor, shard_.metadata_revision));
+  if (!check_result(status)) {
+    spdlog::error("drive {} did not store the descriptor of volume {}: {}", get_path(), to_integer(volume_id),
+                  status);
+  }
   if (--write_count == 0) pending_descriptors_.erase(volume_id);
 }
 

@@ -1,0 +1,1 @@
+twinblock_add_fuzzer(data_protocol twinblock_target_support)

@@ -1,0 +1,2 @@
+twinblock_add_library(target_support twinblock_target twinblock_sim_environment)
+target_include_directories(twinblock_target_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

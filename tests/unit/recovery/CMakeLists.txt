@@ -1,0 +1,1 @@
+twinblock_add_test(recovery twinblock_target_support)

@@ -1,0 +1,54 @@
+#include "recovery/recovery_throttle.h"
+
+#include <gtest/gtest.h>
+
+#include "sim_environment/simulation.h"
+
+namespace twinblock {
+namespace {
+
+class RecoveryThrottleTest : public testing::Test {
+ protected:
+  // Copies for `duration`, while foreground requests take `latency`. Returns bytes per second.
+  Task<double> measure_rate(Duration duration, Duration latency) {
+    constexpr int64_t kTransferBytes = 128 << 10;
+    double total_bytes = 0;
+    for (const TimePoint end_time = process.get_time() + duration; process.get_time() < end_time;) {
+      co_await throttle.acquire(kTransferBytes, 0);
+      throttle.record_foreground_latency(latency);
+      total_bytes += kTransferBytes;
+    }
+    co_return total_bytes / std::chrono::duration<double>(duration).count();
+  }
+  Task<> record_grant(uint32_t priority, std::vector<uint32_t>& order) {
+    co_await throttle.acquire(1 << 20, priority);
+    order.push_back(priority);
+  }
+
+  sim::Simulation simulation;
+  sim::Process& process = simulation.add_process("target");
+  RecoveryThrottle throttle{process};
+};
+
+TEST_F(RecoveryThrottleTest, FallsToTheFloorAndRecovers) {
+  simulation.run_task(measure_rate(2s, 3ms));
+  EXPECT_NEAR(simulation.run_task(measure_rate(1s, 3ms)) / RecoveryThrottle::kMinimumBytesPerSecond, 1, 0.05);
+  simulation.run_task(measure_rate(3s, 100us));
+  EXPECT_GT(simulation.run_task(measure_rate(1s, 100us)), 1e9);
+}
+
+TEST_F(RecoveryThrottleTest, ToleratesAMediumThatIsSlowWithoutRecovery) {
+  for (int count = 0; count < 10; ++count) throttle.update_baseline(3ms);
+  EXPECT_GT(simulation.run_task(measure_rate(2s, 3ms)), 4 * RecoveryThrottle::kMinimumBytesPerSecond);
+}
+
+TEST_F(RecoveryThrottleTest, GrantsLowerPrioritiesFirst) {
+  std::vector<uint32_t> order;
+  TaskScope tasks(process);
+  for (const uint32_t priority : {2, 0, 1, 0}) tasks.spawn(record_grant(priority, order));
+  simulation.run_for(1s);
+  EXPECT_EQ(order, (std::vector<uint32_t>{0, 0, 1, 2}));
+}
+
+}  // namespace
+}  // namespace twinblock

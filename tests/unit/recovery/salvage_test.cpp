@@ -1,0 +1,62 @@
+#include "unit/recovery/recovery_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+using testing::ElementsAre;
+
+// Target 0 dies after epoch 1. Target 2 replaces it in epoch 2 and copies nothing before target 1 is
+// destroyed.
+class SalvageTest : public RecoveryTest {
+ protected:
+  SalvageTest() {
+    write({0, 1}, make_write(0, take_version(), 'a', 3));
+    crash_target(0);
+    activate_epoch({{1}, {2, 2}});
+    write({1, 2}, make_write(1, take_version(), 'd'), false);
+    write({1, 2}, make_write(2, take_version(), 0));
+    crash_target(1);
+  }
+  const auto& get_lost_ranges() const { return targets[2]->heartbeat.completed_copies(0).lost_ranges(); }
+
+  static constexpr Member kSyncingSource{.target_index = 2, .continuous_since_epoch = 2};
+  static constexpr Member kFormerSource{.target_index = 0, .complete_through_epoch = 1};
+};
+
+TEST_F(SalvageTest, FormerAndSyncingReplicasTogetherLoseNothing) {
+  start_target(0);
+  activate_epoch({kSyncingSource, kFormerSource}, pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(2));
+  EXPECT_TRUE(get_lost_ranges().empty());
+  EXPECT_THAT(read_blocks(2, {0, 1, 2, 3}), ElementsAre("a", "d", "zero", "unwritten"));
+}
+
+TEST_F(SalvageTest, SyncingReplicaAloneProvesOnlyDegradedWrites) {
+  activate_epoch({kSyncingSource}, pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(2));
+  EXPECT_THAT(read_blocks(2, {0, 1, 2, 3}), ElementsAre("lost", "d", "zero", "lost"));
+  ASSERT_EQ(get_lost_ranges().size(), 3);
+  EXPECT_EQ(get_lost_ranges()[0].size_bytes(), kBlockSize);
+  EXPECT_EQ(get_lost_ranges()[1].offset_bytes(), 3 * kBlockSize);
+  EXPECT_EQ(get_lost_ranges()[1].size_bytes(), volume.volume().size_bytes() - 3 * kBlockSize);
+
+  // A replica that missed the salvage cannot prove its block 0 current either.
+  start_target(0);
+  activate_epoch({{2}, {0, 4}});
+  write({0, 2}, make_write(3, take_version(), 'n'));
+  copy_replica(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(read_blocks(0, {0, 1, 3}), ElementsAre("lost", "d", "n"));
+  EXPECT_EQ(read_digest(0), read_digest(2));
+}
+
+TEST_F(SalvageTest, GapBetweenSourcesLosesTheOldBlocks) {
+  start_target(0);
+  activate_epoch({{.target_index = 2, .continuous_since_epoch = 3}, kFormerSource},
+                 pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(2));
+  EXPECT_EQ(read_block(2, 0), "lost");
+}
+
+}  // namespace
+}  // namespace twinblock::test

@@ -1,0 +1,1 @@
+twinblock_add_test(target twinblock_target_support)

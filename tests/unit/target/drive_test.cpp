@@ -1,0 +1,170 @@
+#include "unit/target/target_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+using testing::HasSubstr;
+
+class DriveTest : public TargetTest {
+ protected:
+  bool wait_for_health(pb::DriveHealth health) {
+    const pb::ShardHeartbeat& heartbeat = targets[0]->heartbeat;
+    return simulation.run_until([&] { return heartbeat.drives(0).health() == health; }, 5s);
+  }
+  const pb::DriveReport& get_registered_drive(int index) {
+    return targets[0]->registration.drives(index).report();
+  }
+};
+
+TEST_F(DriveTest, RestartedTargetReportsItsRecordsAndServesNothing) {
+  write({0, 1}, make_write(3, {1, 1}, 'a'));
+  start_target(0);
+  const pb::RegisterShard& registration = targets[0]->registration;
+  ASSERT_EQ(registration.drives(0).replicas_size(), 1);
+  const pb::ReplicaReport& report = registration.drives(0).replicas(0);
+  EXPECT_EQ(report.installed_epoch(), 1);
+  EXPECT_FALSE(report.is_serving());
+  EXPECT_EQ(report.active_record().SerializeAsString(), record.SerializeAsString());
+  ASSERT_EQ(registration.volumes_size(), 2);
+  EXPECT_EQ(registration.volumes(0).state_version(), 0);
+
+  pb::TargetUpdate update;
+  *update.add_activations() = record;
+  update.set_is_volume_inventory_requested(true);
+  send_update(0, update);
+  simulation.run_for(10ms);
+  EXPECT_EQ(get_code(0, make_request(Opcode::kProbe, kWriter)), ErrorCode::kNotReady);
+  ASSERT_EQ(targets[0]->results.volume_inventory_size(), 2);
+  EXPECT_EQ(targets[0]->results.volume_inventory(0).volume().SerializeAsString(),
+            volume.volume().SerializeAsString());
+}
+
+TEST_F(DriveTest, ReportsHungDriveAndItsRecovery) {
+  const uint32_t request_id = start_hanging_write();
+  ASSERT_TRUE(wait_for_health(pb::DRIVE_HEALTH_HUNG));
+  EXPECT_EQ(get_code(0, make_write(1, {1, 2}, 'b')), ErrorCode::kNotReady);
+  targets[0]->disks[0]->faults.is_hung = false;
+  EXPECT_TRUE(wait_for_health(pb::DRIVE_HEALTH_OK));
+  EXPECT_EQ(simulation.run_task(get_client(0, kWriter).receive(request_id)).header.code, ErrorCode::kOk);
+}
+
+TEST_F(DriveTest, PausedProcessIsNotAHungDrive) {
+  start_hanging_write();
+  targets[0]->process->pause();
+  simulation.run_for(30s);
+  targets[0]->process->resume();
+  simulation.run_for(500ms);
+  EXPECT_EQ(targets[0]->heartbeat.drives(0).health(), pb::DRIVE_HEALTH_OK);
+}
+
+TEST_F(DriveTest, AcknowledgesNothingAfterFailedSync) {
+  targets[0]->disks[0]->faults.failing_sync_count = 1;
+  EXPECT_EQ(get_code(0, make_write(0, {1, 1}, 'a')), ErrorCode::kNotReady);
+  EXPECT_TRUE(wait_for_health(pb::DRIVE_HEALTH_FAILED));
+  EXPECT_EQ(get_code(0, make_write(1, {1, 2}, 'b')), ErrorCode::kNotReady);
+  EXPECT_EQ(get_code(0, make_request(Opcode::kProbe, kWriter)), ErrorCode::kNotReady);
+}
+
+TEST_F(DriveTest, IdentifiesClonedBlankMissingAndForeignDrives) {
+  ScriptedTarget& target = *targets[0];
+  target.disks.insert(target.disks.begin(), target.disks[0]->clone());
+  write({0}, make_write(0, {1, 1}, 'a'));
+  target.disks.push_back(simulation.create_disk("blank", 64 << 20));
+  target.options.format_blank_drives = false;
+  target.options.missing_drives = {{"/dev/absent", "no such file"}};
+  start_target(0);
+  EXPECT_THAT(get_registered_drive(0).error_message(), HasSubstr("clone"));
+  EXPECT_EQ(get_registered_drive(0).drive_uuid(), "");
+  EXPECT_EQ(get_registered_drive(1).health(), pb::DRIVE_HEALTH_OK);
+  EXPECT_THAT(get_registered_drive(2).error_message(), HasSubstr("blank"));
+  EXPECT_EQ(get_registered_drive(3).path(), "/dev/absent");
+
+  target.options.cluster_id = "another cluster";
+  const uint64_t write_count = target.disks[1]->statistics.write_count;
+  start_target(0);
+  EXPECT_EQ(get_registered_drive(1).health(), pb::DRIVE_HEALTH_FOREIGN);
+  EXPECT_EQ(target.disks[1]->statistics.write_count, write_count);
+}
+
+TEST_F(DriveTest, RegistersWithoutADriveThatHangsDuringRecovery) {
+  targets[0]->disks[0]->faults.is_hung = true;
+  start_target(0);
+  EXPECT_EQ(get_registered_drive(0).health(), pb::DRIVE_HEALTH_FAILED);
+  targets[0]->disks[0]->faults.is_hung = false;
+  simulation.run_for(1s);
+  EXPECT_EQ(targets[0]->heartbeat.drives(0).health(), pb::DRIVE_HEALTH_FAILED);
+}
+
+TEST_F(DriveTest, DeletedVolumeFreesSpaceAndRejectsItsAttachments) {
+  write({0, 1}, make_write(0, {1, 1}, 'a', 64));
+  simulation.run_for(300ms);
+  const uint64_t used_bytes = targets[0]->heartbeat.drives(0).used_bytes();
+  pb::TargetUpdate update;
+  update.add_deleted_volume_ids(to_integer(kVolumeId));
+  send_update(0, update);
+  simulation.run_for(1s);
+  EXPECT_THAT(targets[0]->results.deleted_volume_ids(), testing::ElementsAre(to_integer(kVolumeId)));
+  EXPECT_LE(targets[0]->heartbeat.drives(0).used_bytes() + 64 * kBlockSize, used_bytes);
+  publish_volume();
+  EXPECT_EQ(get_code(0, make_write(0, {1, 2}, 'b')), ErrorCode::kFenced);
+  start_target(0);
+  EXPECT_EQ(targets[0]->registration.volumes_size(), 1);
+}
+
+TEST_F(DriveTest, DeletesReplicaUnlessItHasANewerEpoch) {
+  write({0, 1}, make_write(0, {1, 1}, 'a'));
+  pb::TargetUpdate update;
+  pb::ReplicaDeletion& deletion = *update.add_replica_deletions();
+  deletion.set_group_id(record.group_id());
+  deletion.set_drive_uuid(record.replicas(0).drive_uuid());
+  deletion.set_epoch(1);
+  activate_epoch({{1}, {0}});
+  send_update(0, update);
+  simulation.run_for(10ms);
+  EXPECT_EQ(read_block(0, 0), "a");
+
+  activate_epoch({{1}});
+  deletion.set_epoch(3);
+  send_update(0, update);
+  activate_epoch({{1}, {0, 4}});
+  EXPECT_EQ(read_block(0, 0), "unwritten");
+
+  deletion.set_epoch(4);
+  send_update(0, update);
+  simulation.run_for(100ms);
+  start_target(0);
+  EXPECT_EQ(targets[0]->registration.drives(0).replicas_size(), 0);
+  EXPECT_EQ(targets[0]->registration.volumes_size(), 0);
+}
+
+TEST_F(DriveTest, BusyConnectionDoesNotStarveAnother) {
+  targets[0]->disks[0]->faults.latency = 2ms;
+  RawClient& busy_client = get_client(0, kWriter);
+  RawRequest other_write = make_request(Opcode::kWrite, kOtherVolumeWriter);
+  other_write.add_run(0, 1, {1, 1}, 'o');
+  constexpr uint32_t kWriteCount = 256;
+  for (uint32_t index = 0; index < kWriteCount; ++index) {
+    busy_client.send(make_write(index % 16 * 64, {1, index + 1}, 'a', 64));
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return busy_client.get_reply_count() >= 32; }));
+  const size_t reply_count = busy_client.get_reply_count();
+  EXPECT_EQ(get_code(0, other_write), ErrorCode::kOk);
+  EXPECT_LE(busy_client.get_reply_count() - reply_count, 24);
+  EXPECT_TRUE(simulation.run_until([&] { return busy_client.get_reply_count() == kWriteCount; }));
+}
+
+TEST_F(DriveTest, StopsReadingFromAPeerThatReadsNoReplies) {
+  write({0, 1}, make_write(0, {1, 1}, 'a', 64));
+  RawClient& client = get_client(0, kWriter);
+  client.get_stream().set_receiving(false);
+  constexpr size_t kReadCount = 200;
+  for (size_t index = 0; index < kReadCount; ++index)
+    client.send(make_request(Opcode::kRead, kWriter, 0, 64));
+  simulation.run_for(1s);
+  EXPECT_LE(targets[0]->heartbeat.read_count(), 32);
+  client.get_stream().set_receiving(true);
+  EXPECT_TRUE(simulation.run_until([&] { return client.get_reply_count() == kReadCount; }));
+}
+
+}  // namespace
+}  // namespace twinblock::test
