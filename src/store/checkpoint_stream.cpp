@@ -1,24 +1,13 @@
 #include "store/checkpoint_stream.h"
 
-#include "base/checksum.h"
-
 namespace twinblock::store {
 namespace {
-
-// Ties the first page to its superblock, so that a page of an older checkpoint is not accepted.
-uint32_t get_initial_checksum(uint64_t salt, uint64_t generation) {
-  return compute_crc32c(get_object_bytes(generation), compute_crc32c(get_object_bytes(salt)));
-}
-
-uint32_t compute_page_checksum(ByteSpan page, uint32_t previous) {
-  return compute_crc32c(page.subspan(sizeof(CheckpointPageHeader::checksum)), previous);
-}
 
 class StreamWriter {
  public:
   StreamWriter(StoreState& state, SlotWriter& writer)
       : writer_(writer),
-        checksum_(get_initial_checksum(state.superblock.salt, state.superblock.generation + 1)),
+        checksum_(get_initial_checkpoint_checksum(state.superblock.salt, state.superblock.generation + 1)),
         sectors_{writer.allocate_slot(SlotUse::kMetadata)} {}
 
   Task<> append(ByteSpan bytes) {
@@ -43,7 +32,7 @@ class StreamWriter {
   void write_page(Sector next_sector) {
     const CheckpointPageHeader header{.payload_size_bytes = payload_size_, .next_sector = next_sector};
     std::ranges::copy(get_object_bytes(header), page_.begin());
-    checksum_ = compute_page_checksum(page_, checksum_);
+    checksum_ = compute_checkpoint_checksum(page_, checksum_);
     std::ranges::copy(get_object_bytes(checksum_), page_.begin());
     writer_.add_page(sectors_.back(), page_);
     sectors_.push_back(next_sector);
@@ -63,7 +52,7 @@ class CheckpointReader {
   CheckpointReader(StoreState& state, Drive& drive)
       : state_(state),
         drive_(drive),
-        checksum_(get_initial_checksum(state.superblock.salt, state.superblock.generation)),
+        checksum_(get_initial_checkpoint_checksum(state.superblock.salt, state.superblock.generation)),
         next_sector_(state.superblock.checkpoint_sector) {}
 
   Task<Status> restore() {
@@ -107,7 +96,7 @@ class CheckpointReader {
     }
     const ByteSpan page = ByteSpan(window_).subspan(offset_bytes - window_offset_, kBlockSize);
     const auto header = load_object<CheckpointPageHeader>(page);
-    checksum_ = compute_page_checksum(page, checksum_);
+    checksum_ = compute_checkpoint_checksum(page, checksum_);
     if (header.checksum != checksum_ || header.payload_size_bytes > kCheckpointPayloadSize) {
       co_return make_damage_error();
     }

@@ -83,4 +83,12 @@ void encode_record(const Geometry& geometry, RecordHeader header, std::span<cons
   std::fill(end, record.end(), std::byte{});
 }
 
+uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation) {
+  return compute_crc32c(get_object_bytes(generation), compute_crc32c(get_object_bytes(salt)));
+}
+
+uint32_t compute_checkpoint_checksum(ByteSpan page, uint32_t previous) {
+  return compute_crc32c(page.subspan(sizeof(CheckpointPageHeader::checksum)), previous);
+}
+
 }  // namespace twinblock::store

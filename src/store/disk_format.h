@@ -193,6 +193,10 @@ struct CheckpointPageHeader {
 };
 constexpr uint32_t kCheckpointPayloadSize = kBlockSize - sizeof(CheckpointPageHeader);
 
+// Ties the first page to its superblock, so that a page of an older checkpoint is not accepted.
+uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation);
+uint32_t compute_checkpoint_checksum(ByteSpan page, uint32_t previous);
+
 enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone };
 
 // Followed by its leaves, then its unsettled runs.

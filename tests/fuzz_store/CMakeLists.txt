@@ -1,0 +1,1 @@
+twinblock_add_fuzzer(store_records twinblock_store twinblock_sim_environment)

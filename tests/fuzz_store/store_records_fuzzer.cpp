@@ -1,0 +1,145 @@
+// Edits the superblock, the checkpoint, a map page or a log record of a used drive, and corrects the
+// checksums so that the edit reaches the parser. The store must refuse the drive or work on it, without
+// crashing.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "base/checksum.h"
+#include "sim_environment/simulation.h"
+#include "store/block_store.h"
+#include "store/log_reader.h"
+
+namespace twinblock::store {
+namespace {
+
+constexpr SegmentId kSegment{GroupId{1}, 0, VolumeId{1}};
+constexpr StoreOptions kOptions{.cache_size_bytes = kBlockSize};
+
+Task<> write_blocks(BlockStore& store, uint32_t block_count, uint64_t version) {
+  const std::vector<std::byte> data(kBlockSize, std::byte{1});
+  for (uint32_t block = 0; block < block_count; ++block) {
+    BlockRun run{block * 2, 1, {version, block}, 0, block % 3 == 0 ? kRunUnsettled : 0U};
+    if (block % 8 == 0) {
+      run.checksum = compute_crc32c(data);
+    } else {
+      run.flags |= kRunZero;
+    }
+    std::ignore = co_await store.write(kSegment, {&run, 1}, run.has_data() ? ByteSpan(data) : ByteSpan(), {});
+    if (block % 2 == 0) store.settle(kSegment, {&run, 1});
+  }
+  std::ignore = co_await store.put_record("key", "value");
+}
+
+Task<> use_store(BlockStore& store) {
+  RunBuffer result;
+  for (const SegmentId& segment : store.list_segments(kSegment.group_id)) {
+    std::ignore = co_await store.read({segment, 0, kMaxSegmentBlockCount}, ReadMode::kData, result);
+  }
+  co_await write_blocks(store, 9, 1);
+  std::ignore = co_await store.mark_unsettled_suspect(kSegment.group_id);
+}
+
+// Holds a checkpoint and a log tail.
+std::shared_ptr<sim::Disk> create_used_disk() {
+  sim::Simulation simulation;
+  sim::Process& process = simulation.add_process("target");
+  std::shared_ptr<sim::Disk> disk = simulation.create_disk("disk", kMinDriveSize);
+  const std::unique_ptr<Drive> drive = disk->open(process);
+  TWINBLOCK_CHECK(
+      simulation.run_task(format_drive(process, *drive, {"drive", "cluster"}, {}, false)).is_ok());
+  auto store = simulation.run_task(open_block_store(process, *drive, kOptions));
+  simulation.run_task(write_blocks(**store, 200, 2));
+  simulation.run_for(5s);
+  simulation.run_task(write_blocks(**store, 9, 3));
+  return disk;
+}
+
+class DiskEditor {
+ public:
+  DiskEditor(sim::Disk& disk, FuzzedDataProvider& input) : disk_(disk), input_(input) {}
+
+  void edit_disk() {
+    Superblock superblock = *decode_superblock(read_bytes(0, kBlockSize));
+    if (input_.ConsumeBool()) edit_log(superblock);
+    edit_checkpoint(superblock);
+    edit_bytes(std::as_writable_bytes(std::span(&superblock, 1)));
+    for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
+      disk_.write_bytes(copy * kBlockSize, encode_superblock(superblock));
+    }
+  }
+
+ private:
+  Buffer read_bytes(uint64_t offset_bytes, size_t size_bytes) const {
+    Buffer bytes(size_bytes);
+    disk_.read_bytes(offset_bytes, bytes);
+    return bytes;
+  }
+
+  void edit_bytes(MutableByteSpan bytes) {
+    while (!bytes.empty() && input_.ConsumeBool()) {
+      bytes[input_.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1)] =
+          std::byte{input_.ConsumeIntegral<uint8_t>()};
+    }
+  }
+
+  void edit_log(const Superblock& superblock) {
+    const Geometry& geometry = superblock.geometry;
+    const uint64_t zone_offset = geometry.get_zone_offset(superblock.log_start.zone);
+    const Buffer zone = read_bytes(zone_offset, geometry.zone_size_bytes);
+    size_t offset = superblock.log_start.offset_bytes;
+    while (std::optional<LogRecord> record = decode_record(superblock, ByteSpan(zone).subspan(offset))) {
+      Buffer bytes(ByteSpan(zone).subspan(
+          offset, geometry.write_unit_bytes + record->header.data_block_count * kBlockSize));
+      edit_bytes(std::as_writable_bytes(std::span(&record->header, 1)));
+      edit_bytes(std::as_writable_bytes(std::span(record->entries)));
+      encode_record(geometry, record->header, record->entries, bytes);
+      edit_bytes(MutableByteSpan(bytes).first(sizeof(RecordHeader)));
+      disk_.write_bytes(zone_offset + offset, bytes);
+      offset += record->size_bytes;
+    }
+  }
+
+  // The checkpoint is one page, and starts with the segment.
+  void edit_checkpoint(const Superblock& superblock) {
+    Buffer page = read_bytes(get_offset_bytes(superblock.checkpoint_sector), kBlockSize);
+    const MutableByteSpan leaf_bytes =
+        MutableByteSpan(page).subspan(sizeof(CheckpointPageHeader) + sizeof(CheckpointSegment));
+    auto leaf = load_object<Leaf>(leaf_bytes);
+    Buffer extents = read_bytes(get_offset_bytes(leaf.get_sector()), leaf.extent_count * sizeof(Extent));
+    edit_bytes(extents);
+    disk_.write_bytes(get_offset_bytes(leaf.get_sector()), extents);
+    leaf.checksum = compute_crc32c(extents);
+    std::ranges::copy(get_object_bytes(leaf), leaf_bytes.begin());
+
+    edit_bytes(page);
+    const uint32_t checksum = compute_checkpoint_checksum(
+        page, get_initial_checkpoint_checksum(superblock.salt, superblock.generation));
+    std::ranges::copy(get_object_bytes(checksum), page.begin());
+    disk_.write_bytes(get_offset_bytes(superblock.checkpoint_sector), page);
+  }
+
+  sim::Disk& disk_;
+  FuzzedDataProvider& input_;
+};
+
+void run_input(FuzzedDataProvider& input) {
+  static const std::shared_ptr<sim::Disk> used_disk = create_used_disk();
+  sim::Simulation simulation;
+  sim::Process& process = simulation.add_process("target");
+  const std::shared_ptr<sim::Disk> disk = simulation.create_disk("disk", kMinDriveSize);
+  disk->restore(*used_disk);
+  DiskEditor(*disk, input).edit_disk();
+  const std::unique_ptr<Drive> drive = disk->open(process);
+  auto store = simulation.run_task(open_block_store(process, *drive, kOptions));
+  if (!store.is_ok()) return;
+  simulation.run_task(use_store(**store));
+  simulation.run_for(2s);
+}
+
+}  // namespace
+}  // namespace twinblock::store
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  twinblock::store::run_input(input);
+  return 0;
+}
