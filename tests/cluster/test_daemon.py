@@ -117,3 +117,14 @@ def test_fenced_export_stays_failed_until_the_user_attaches(cluster, is_running_
     daemon.attach("volume")
     assert_nvme_connect_fails(export)
     assert connect_nbd(daemon.get_uri("volume")).pread(4096, 0) == BLOCK
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1:4420", "[::1]:4420"])
+def test_other_local_users_cannot_connect(cluster, address):
+    server = cluster.serve(cluster.create_volume("volume"), nvme_tcp=address)
+    assert server.socket_path.stat().st_mode & 0o077 == 0
+    host = address.rpartition(":")[0].strip("[]")
+    initialize_request = r"printf '\0\0\200\0\200\0\0\0'; head -c 120 /dev/zero"
+    script = f"exec 3<>/dev/tcp/{host}/4420; ({initialize_request}) >&3; head -c 128 <&3 | wc -c"
+    assert run_program("bash", "-c", script) == "128"
+    assert run_program("bash", "-c", script, user="nobody", cwd="/") == "0"

@@ -25,7 +25,8 @@ Daemon::Daemon(UringEnvironment& environment, ClientNode& node, DaemonOptions op
     : environment_(environment),
       options_(std::move(options)),
       registry_(environment, node, options_.allowed_host_nqn, [this] { return save_state(); }),
-      control_connections_(environment) {}
+      control_connections_(environment),
+ nvme_peer_filter_(std::in_place, environment, std::bind_front(&NvmeServer::accept_connection, &registry_.get_nvme_server())) {}
 
 Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
   // Hosts reconnect to the port that they know, so a port that the kernel chose is kept.
@@ -112,7 +113,7 @@ Task<Status> Daemon::open_listeners(std::vector<int> frontends) {
     std::string address = options_.nvme_address.empty() ? kDefaultNvmeAddress : options_.nvme_address;
     if (address.ends_with(":0") && !server.get_address().empty()) address = server.get_address();
     TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await open_listener(nvme_listener_, address, std::bind_front(&NvmeServer::accept_connection, &server)));
+        co_await open_listener(nvme_listener_, address, std::bind_front(&PeerFilter::accept_connection, &*nvme_peer_filter_)));
     server.set_address(nvme_listener_->get_address());
     spdlog::info("NVMe/TCP listens on {} for the host {}", server.get_address(), options_.allowed_host_nqn);
     TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
@@ -150,6 +151,7 @@ Task<> Daemon::close_listeners() {
   co_await control_connections_.wait_until_drained(kNoDeadline);
   nbd_listener_.reset();
   nvme_listener_.reset();
+  nvme_peer_filter_.reset();
 }
 
 Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "frontend/daemon/export_registry.h"
+#include "frontend/nvme_tcp/peer_filter.h"
 
 namespace twinblock {
 
@@ -50,6 +51,7 @@ class Daemon {
   DaemonOptions options_;
   ExportRegistry registry_;
   ConnectionSet control_connections_;
+  std::optional<PeerFilter> nvme_peer_filter_;
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> nvme_listener_;
   std::unique_ptr<Listener> control_listener_;
