@@ -1,5 +1,5 @@
-// Sends raw bytes, and well-framed PDUs with fuzzed fields, on a new connection, an admin queue and an IO queue.
-// A second controller must keep working whatever they receive.
+// Sends raw bytes, and well-framed PDUs with fuzzed fields, on a new connection, an admin queue and an IO
+// queue. A second controller must keep working whatever they receive.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "frontend/nvme_tcp/identify.h"
@@ -28,8 +28,10 @@ void send_command(FuzzedPeer& peer, nvme::Command command, ByteSpan data, const 
 void connect_queue(NvmeServer& server, FuzzedPeer& peer, const NvmeConnectOptions& options) {
   const nvme::Framing framing{options.digest_flags};
   server.accept_connection(peer.open_stream());
-  send_pdu(peer, nvme::InitializePdu{.header = {.type = nvme::kInitializeRequest}, .digest_flags = options.digest_flags},
-           {}, framing);
+  send_pdu(
+      peer,
+      nvme::InitializePdu{.header = {.type = nvme::kInitializeRequest}, .digest_flags = options.digest_flags},
+      {}, framing);
   send_command(peer, make_connect_command(options), get_object_bytes(make_connect_data(options)), framing);
   if (options.queue_id == 0) send_command(peer, make_enable_command(), {}, framing);
 }
@@ -44,7 +46,7 @@ Object consume_object(FuzzedDataProvider& input) {
 void send_fuzzed_message(FuzzedDataProvider& input, FuzzedPeer& peer, const nvme::Framing& framing) {
   const int kind = input.ConsumeIntegralInRange(0, 2);
   std::vector<std::byte> data(input.PickValueInArray({0, 8, 16, 512, 1024, 4096}));
-  input.ConsumeData(data.data(), std::min<size_t>(data.size(), 32));
+  if (!data.empty()) input.ConsumeData(data.data(), std::min<size_t>(data.size(), 32));
   if (kind == 0) {
     peer.send_bytes(input.ConsumeBytes<std::byte>(input.ConsumeIntegralInRange(1, 256)));
   } else if (kind == 1) {

@@ -7,9 +7,9 @@
 
 #include <fstream>
 
-#include "uring/file_descriptor.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/nbd/netlink.h"
+#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {
@@ -41,13 +41,13 @@ class NbdDevice final : public KernelDevice {
   // A planned restart keeps the socket open, and the daemon continues it like any other connection.
   Task<Status> recover(std::shared_ptr<Export> exported, bool is_planned_restart) override {
     if (!has_own_identifier()) co_return make_error(ErrorCode::kNotFound, "{} is disconnected", get_path());
+    if (is_planned_restart) co_return {};
     const TimePoint deadline = environment_.get_time() + kReconnectTimeout;
-    while (!is_planned_restart) {
+    while (true) {
       const Status status = co_await connect_socket(NBD_CMD_RECONFIGURE, identify_device(), exported);
       if (status.get_code() != ErrorCode::kBusy || environment_.get_time() > deadline) co_return status;
       co_await sleep_for(environment_, 20ms);
     }
-    co_return {};
   }
 
   Task<Status> remove() override {
@@ -88,8 +88,10 @@ class NbdDevice final : public KernelDevice {
     co_return reply;
   }
 
-  // Fails with kBusy if the kernel dropped the new socket, which it does while it considers the old one alive.
-  Task<Status> connect_socket(uint8_t command, NetlinkAttributes attributes, std::shared_ptr<Export> exported) {
+  // Fails with kBusy if the kernel dropped the new socket, which it does while it considers the old one
+  // alive.
+  Task<Status> connect_socket(uint8_t command, NetlinkAttributes attributes,
+                              std::shared_ptr<Export> exported) {
     int descriptors[2];
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors) != 0) {
       co_return make_system_error(errno, "socketpair");
