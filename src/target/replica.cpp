@@ -61,8 +61,6 @@ Task<bool> Replica::store_record() {
   co_return drive_.check_result(co_await drive_.get_store().put_record(make_replica_key(group_id_), value));
 }
 
-Task<> Replica::store_record_in_background() { co_await store_record(); }
-
 void Replica::end_service() {
   is_serving_ = false;
   service_cleanup_.unlink();
@@ -139,8 +137,10 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
     copy_.reset();
     // A former replica has not held its locks throughout (L4).
     if (phase == pb::GROUP_PHASE_SALVAGING) locks_.release_all();
+    const bool is_only_copy = list_other_in_sync_replicas(context).empty();
+    if (has_damage_ && (is_only_copy || phase != pb::GROUP_PHASE_SERVING)) co_await scan_metadata();
     // Another in_sync replica may have what the damage destroyed, so only a merge may declare it lost.
-    const bool has_no_other_source = is_merged_since_damage_ || list_other_in_sync_replicas(context).empty();
+    const bool has_no_other_source = is_merged_since_damage_ || is_only_copy;
     is_damage_unhandled_ = has_damage_ && phase == pb::GROUP_PHASE_SERVING && !has_no_other_source;
     if (has_damage_ && phase == pb::GROUP_PHASE_SERVING && has_no_other_source) {
       const Status status = co_await mark_suspect_blocks_lost(context);
@@ -225,8 +225,24 @@ void Replica::report_damage() {
   suspend();
   is_damage_unhandled_ = true;
   is_merged_since_damage_ = false;
-  if (!std::exchange(has_damage_, true) && is_stored_) tasks_.spawn(store_record_in_background());
+  if (!std::exchange(has_damage_, true) && is_stored_) tasks_.spawn(record_damage());
   shard_.reporter->request_heartbeat();
+}
+
+Task<> Replica::record_damage() {
+  if (co_await store_record()) co_await scan_metadata();
+}
+
+Task<> Replica::scan_metadata() {
+  BlockStore& store = drive_.get_store();
+  for (const SegmentId& segment : store.list_segments(group_id_)) {
+    for (BlockRange range{segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
+      RunBuffer metadata;
+      if (!drive_.check_result(co_await store.read(range, ReadMode::kMetadata, metadata))) co_return;
+      remove_prefix(range, metadata.covered_block_count);
+      co_await sleep_for(shard_.environment, 0s);
+    }
+  }
 }
 
 void Replica::inspect_runs(const SegmentId& segment, RunSpan runs) {

@@ -89,7 +89,9 @@ class Replica {
   void end_service();
   bool is_current(Epoch epoch) const { return is_member_ && epoch == installed_epoch_; }
   Task<bool> store_record();
-  Task<> store_record_in_background();
+  Task<> record_damage();
+  // Makes the store find all damaged metadata of the group now: each later find costs another epoch.
+  Task<> scan_metadata();
   Task<> complete_install(Epoch epoch);
   Task<> complete_activation(pb::GroupRecord record);
   // The durable steps between an activation and serving. Returns false if the drive has failed.
