@@ -27,6 +27,8 @@ class Drive {
   virtual uint64_t get_size_bytes() const = 0;
   // 512 or 4,096.
   virtual uint32_t get_alignment_bytes() const = 0;
+  // Whether IO is a copy on the calling thread, so that a large operation delays every other task.
+  virtual bool is_inline() const { return false; }
 
   virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
   // These bytes, and no others, are durable on completion.
