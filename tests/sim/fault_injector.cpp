@@ -124,6 +124,7 @@ TargetNode& FaultInjector::choose_target() {
 std::vector<TargetNode*> FaultInjector::choose_targets() {
   if (context_.scenario.damage_scope == DamageScope::kOneTarget) return {&choose_target()};
   std::vector<TargetNode*> targets;
+  targets.reserve(cluster_.targets.size());
   for (TargetNode& target : cluster_.targets) targets.push_back(&target);
   return targets;
 }
