@@ -3,7 +3,8 @@
 namespace twinblock::sim {
 namespace {
 
-constexpr uint64_t kDriveSizeBytes = 64 << 20;
+// The workload touches few blocks, so a volume may be larger than its drives.
+constexpr double kOvercommitRatio = 100;
 
 std::string get_manager_address(const std::string& name) { return name + ":7000"; }
 
@@ -32,9 +33,11 @@ void Node::lose_power() {
 
 void ManagerNode::start_program() {
   store_ = metadata_.open(process_);
-  manager_ = std::move(
-      *start_manager(process_, process_.get_network(), *store_,
-                     {.manager_name = get_name(), .listen_address = get_manager_address(get_name())}));
+  manager_ = std::move(*start_manager(process_, process_.get_network(), *store_,
+                                      {.manager_name = get_name(),
+                                       .listen_address = get_manager_address(get_name()),
+                                       .overcommit_ratio = kOvercommitRatio,
+                                       .groups_per_volume = context_.scenario.groups_per_volume}));
 }
 
 void ManagerNode::destroy_program() {
@@ -45,7 +48,8 @@ void ManagerNode::destroy_program() {
 TargetNode::TargetNode(RunContext& context, const std::string& name) : Node(context, name, Role::kTarget) {
   for (size_t index = 0; index < context.scenario.drives_per_target; ++index) {
     disks.push_back(context.simulation.create_disk(fmt::format("{}/drive-{}", name, index + 1),
-                                                   kDriveSizeBytes, context.scenario.alignment_bytes));
+                                                   context.scenario.drive_size_bytes,
+                                                   context.scenario.alignment_bytes));
     disks.back()->faults.latency = context.scenario.disk_latency;
   }
 }
@@ -66,6 +70,7 @@ void TargetNode::start_program() {
                              .incarnation = context_.random(),
                              .shard_count = static_cast<uint32_t>(scenario.shards_per_target),
                              .manager_addresses = list_manager_addresses(scenario),
+                             .store = scenario.store,
                              .format_blank_drives = true};
   if (scenario.damage_scope != DamageScope::kNone) options.scrub_period = 20s;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {

@@ -65,6 +65,11 @@ Scenario draw_scenario(Random& random) {
   scenario.io_timeout = choose_value<Duration>(random, {10s, 10s, 10s, 2s, 300ms});
   scenario.attachment_lifetime = choose_value<Duration>(random, {1s, 5s, 100s, 100s});
   scenario.max_transaction_size = choose_value(random, {1, 2, 128});
+  scenario.drive_size_bytes = choose_value(random, {4 << 20, 8 << 20, 64 << 20});
+  // The small sizes cause frequent checkpoints and metadata reads.
+  scenario.store = {.log_size_bytes = choose_value<uint64_t>(random, {0, 256 << 10}),
+                    .cache_size_bytes = choose_value<uint64_t>(random, {0, 4096})};
+  scenario.groups_per_volume = choose_value(random, {1, 1, 2, 3});
   scenario.alignment_bytes = choose_value(random, {512, 4096});
   scenario.damage_scope =
       choose_value(random, {DamageScope::kNone, DamageScope::kNone, DamageScope::kNone, DamageScope::kNone,

@@ -7,6 +7,7 @@
 
 #include "history/workload.h"
 #include "sim_environment/fabric.h"
+#include "store/block_store.h"
 
 namespace twinblock::sim {
 
@@ -58,7 +59,10 @@ struct Scenario {
   Duration io_timeout{};
   Duration attachment_lifetime{};
   size_t max_transaction_size = 128;
+  uint64_t drive_size_bytes = 0;
   uint32_t alignment_bytes = 512;
+  StoreOptions store;
+  uint32_t groups_per_volume = 1;
   DamageScope damage_scope = DamageScope::kNone;
   size_t fault_count = 0;
   Duration max_fault_interval{};
