@@ -1,0 +1,277 @@
+#include "manager/cluster_state.h"
+
+#include "topology/group_record.h"
+#include "topology/names.h"
+
+namespace twinblock::manager {
+namespace {
+
+template <typename Map, typename Key>
+auto* find_value(Map& map, const Key& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+void reindex_drive(ClusterState& state, Drive& drive) {
+  if (drive.load_key) state.placeable_drives.erase(*drive.load_key);
+  drive.load_key.reset();
+  if (!drive.is_placeable() || drive.stored.capacity_bytes() == 0) return;
+  const double load = static_cast<double>(drive.provisioned_bytes) /
+                      (static_cast<double>(drive.stored.capacity_bytes()) * state.options.overcommit_ratio);
+  // The random part breaks ties, so that equally loaded drives do not always pair up in the same way.
+  drive.load_key = Drive::LoadKey(load, state.environment.get_random()());
+  state.placeable_drives[*drive.load_key] = &drive;
+}
+
+}  // namespace
+
+Holder* Group::find_holder(std::string_view drive_uuid) {
+  return const_cast<Holder*>(std::as_const(*this).find_holder(drive_uuid));
+}
+
+const Holder* Group::find_holder(std::string_view drive_uuid) const {
+  for (const Holder& holder : holders) {
+    if (holder.stored.drive_uuid() == drive_uuid) return &holder;
+  }
+  return nullptr;
+}
+
+bool Group::is_eligible(const Holder& holder) const {
+  if (holder.replica == nullptr || holder.stored.is_rolled_back()) return false;
+  if (active.phase() == pb::GROUP_PHASE_SALVAGING) {
+    return holder.replica == &active.replicas(0) && holder.stored.is_copy_complete();
+  }
+  return is_in_sync(*holder.replica) || holder.stored.is_copy_complete();
+}
+
+int Group::count_running_copies() const {
+  if (active.phase() != pb::GROUP_PHASE_SERVING) return 0;
+  return static_cast<int>(std::ranges::count_if(
+      holders, [](const Holder& holder) { return holder.is_running() && is_in_sync(*holder.replica); }));
+}
+
+bool Group::is_serving() const {
+  if (active.epoch() == 0 || active.phase() != pb::GROUP_PHASE_SERVING || needs_epoch()) return false;
+  return std::ranges::all_of(holders, [&](const Holder& holder) {
+    return holder.replica == nullptr ||
+           (holder.is_running() && holder.progress.activation_confirmed == active.epoch());
+  });
+}
+
+int Volume::get_attachment_index(const Attachment& attachment) const {
+  const auto entry = std::ranges::find(attachments, &attachment);
+  TWINBLOCK_CHECK(entry != attachments.end());
+  return static_cast<int>(entry - attachments.begin());
+}
+
+Target& ClusterState::add_target(const std::string& name) {
+  Target& target = targets[name];
+  target.stored.set_name(name);
+  return target;
+}
+
+Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
+  Drive& drive = drives[uuid];
+  if (drive.target != nullptr) drive.target->drives.erase(uuid);
+  drive.stored.set_uuid(uuid);
+  drive.stored.set_target_name(target.get_name());
+  drive.target = &target;
+  target.drives[uuid] = &drive;
+  return drive;
+}
+
+void ClusterState::remove_drive(Drive& drive) {
+  TWINBLOCK_CHECK(drive.shard == nullptr && !drive.load_key);
+  while (!drive.groups.empty()) remove_holder(*drive.groups.begin()->second, drive);
+  save_drive(drive);
+  const std::string uuid = drive.get_uuid();
+  drive.target->drives.erase(uuid);
+  drives.erase(uuid);
+}
+
+void ClusterState::update_placeability(Drive& drive) {
+  ++capacity_version;
+  reindex_drive(*this, drive);
+}
+
+Group& ClusterState::add_group(GroupId id, uint32_t copy_count) {
+  Group& group = groups[id];
+  group.active.set_group_id(to_integer(id));
+  group.active.set_copy_count(copy_count);
+  return group;
+}
+
+Holder& ClusterState::add_holder(Group& group, Drive& drive) {
+  if (Holder* holder = group.find_holder(drive.get_uuid())) return *holder;
+  Holder& holder = group.holders.emplace_back();
+  holder.stored.set_drive_uuid(drive.get_uuid());
+  holder.drive = &drive;
+  drive.groups[group.get_id()] = &group;
+  return holder;
+}
+
+void ClusterState::remove_holder(Group& group, const Drive& drive) {
+  if (group.move_source == &drive || group.move_destination == &drive) {
+    group.move_source = group.move_destination = nullptr;
+  }
+  std::vector<Group::Charge> charges = group.charges;
+  std::erase_if(charges, [&](const Group::Charge& charge) { return charge.drive == &drive; });
+  set_charges(group, std::move(charges), group.provisioned_bytes);
+  group.find_holder(drive.get_uuid())->drive->groups.erase(group.get_id());
+  group.holders.remove_if([&](const Holder& holder) { return holder.drive == &drive; });
+  save_group(group);
+}
+
+void ClusterState::set_active_record(Group& group, pb::GroupRecord record) {
+  group.active = std::move(record);
+  for (Holder& holder : group.holders) holder.replica = find_replica(group.active, holder.stored.drive_uuid());
+}
+
+void ClusterState::update_charges(Group& group) {
+  std::vector<Group::Charge> charges;
+  for (const pb::Replica& replica : (group.pending ? *group.pending : group.active).replicas()) {
+    Drive* drive = group.find_holder(replica.drive_uuid())->drive;
+    if (drive != group.move_source) charges.push_back({drive, !is_in_sync(replica)});
+  }
+  set_charges(group, std::move(charges), group.provisioned_bytes);
+}
+
+void ClusterState::set_charges(Group& group, std::vector<Group::Charge> charges, uint64_t provisioned_bytes) {
+  const auto apply_charges = [&](int sign) {
+    for (const auto [drive, is_copying] : group.charges) {
+      drive->provisioned_bytes += sign * group.provisioned_bytes;
+      drive->replica_count += sign;
+      drive->incoming_copy_count += is_copying ? sign : 0;
+      reindex_drive(*this, *drive);
+    }
+  };
+  apply_charges(-1);
+  group.charges = std::move(charges);
+  group.provisioned_bytes = provisioned_bytes;
+  apply_charges(1);
+}
+
+void ClusterState::add_provisioned_bytes(Group& group, int64_t size_bytes) {
+  group.provisioned_bytes += size_bytes;
+  for (const Group::Charge& charge : group.charges) {
+    charge.drive->provisioned_bytes += size_bytes;
+    reindex_drive(*this, *charge.drive);
+  }
+}
+
+Volume& ClusterState::add_volume(pb::StoredVolume stored) {
+  auto volume = std::make_shared<Volume>(environment);
+  volume->stored = std::move(stored);
+  volumes[volume->get_id()] = volume;
+  volumes_by_name[volume->get_name()] = volume.get();
+  link_groups(*volume);
+  for (const pb::AttachmentRecord& record : volume->get_state().attachments()) index_attachment(*volume, record);
+  return *volume;
+}
+
+void ClusterState::link_groups(Volume& volume) {
+  for (const pb::VolumeExtent& extent : volume.get_record().extents()) {
+    for (const uint32_t group_id : extent.group_ids()) {
+      Group& group = groups.at(GroupId{group_id});
+      if (group.volumes.emplace(volume.get_id(), &volume).second) volume.groups.push_back(&group);
+    }
+  }
+}
+
+void ClusterState::remove_volume(Volume& volume) {
+  TWINBLOCK_CHECK(volume.attachments.empty());
+  for (const pb::VolumeExtent& extent : volume.get_record().extents()) {
+    for (const uint32_t group_id : extent.group_ids()) {
+      add_provisioned_bytes(groups.at(GroupId{group_id}), -static_cast<int64_t>(get_column_bytes(extent)));
+    }
+  }
+  for (Group* group : volume.groups) {
+    group->volumes.erase(volume.get_id());
+    if (group->volumes.empty()) wake_group(*group);
+  }
+  save_volume(volume);
+  volume.is_deleted = true;
+  volume.changes.notify_all();
+  volumes_by_name.erase(volume.get_name());
+  volumes.erase(volume.get_id());
+}
+
+Attachment& ClusterState::index_attachment(Volume& volume, const pb::AttachmentRecord& record) {
+  const AttachmentId id{record.attachment_id()};
+  Attachment& attachment = attachments[id] =
+      Attachment{.id = id, .volume = &volume, .mode = record.mode(), .last_contact_time = get_time()};
+  volume.attachments.push_back(&attachment);
+  return attachment;
+}
+
+Drive* ClusterState::find_drive(const std::string& uuid) { return find_value(drives, uuid); }
+
+Group* ClusterState::find_group(uint32_t id) { return find_value(groups, GroupId{id}); }
+
+Volume* ClusterState::find_volume(uint64_t id) {
+  const auto* volume = find_value(volumes, VolumeId{id});
+  return volume == nullptr ? nullptr : volume->get();
+}
+
+Result<std::shared_ptr<Volume>> ClusterState::find_volume_by_name(const std::string& name) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_name("volume", name));
+  if (Volume** volume = find_value(volumes_by_name, name)) return (*volume)->shared_from_this();
+  return make_error(ErrorCode::kNotFound, "volume {} does not exist", name);
+}
+
+Attachment* ClusterState::find_attachment(uint64_t id) { return find_value(attachments, AttachmentId{id}); }
+
+void ClusterState::save_cluster() {
+  changes.has_cluster = true;
+  request_round();
+}
+
+void ClusterState::save_target(const Target& target) {
+  changes.targets.insert(target.get_name());
+  request_round();
+}
+
+void ClusterState::save_drive(const Drive& drive) {
+  changes.drives.insert(drive.get_uuid());
+  request_round();
+}
+
+void ClusterState::save_group(Group& group) {
+  changes.groups.insert(group.get_id());
+  request_round();
+}
+
+void ClusterState::save_volume(const Volume& volume) {
+  changes.volumes.insert(volume.get_id());
+  request_round();
+}
+
+void ClusterState::publish_volume(Volume& volume) {
+  volume.stored.mutable_state()->set_state_version(volume.get_version() + 1);
+  save_volume(volume);
+  wake_volume(volume);
+}
+
+void ClusterState::wake_group(const Group& group) {
+  woken_groups.insert(group.get_id());
+  request_round();
+}
+
+void ClusterState::wake_volume(Volume& volume) {
+  volume.needs_reconciliation = true;
+  woken_volumes.insert(volume.get_id());
+  request_round();
+}
+
+uint64_t get_column_bytes(const pb::VolumeExtent& extent) { return extent.column_block_count() * kBlockSize; }
+
+void remember_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count) {
+  if (keys.size() >= max_count) keys.erase(keys.begin());
+  keys.Add(key);
+}
+
+bool contains_key(const google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key) {
+  return key != 0 && std::find(keys.begin(), keys.end(), key) != keys.end();
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,221 @@
+#include "manager/epoch_planner.h"
+
+#include "base/simulation_hooks.h"
+#include "topology/group_record.h"
+
+namespace twinblock::manager {
+namespace {
+
+// A replacement that has come this far is faster to finish than a returned original.
+constexpr double kNearlyCompleteFraction = 0.9;
+
+bool is_nearly_complete(const pb::CopyProgress& copy) {
+  return copy.total_bytes() > 0 && static_cast<double>(copy.compared_bytes()) >=
+                                       kNearlyCompleteFraction * static_cast<double>(copy.total_bytes());
+}
+
+class EpochPlanner {
+ public:
+  EpochPlanner(const Group& group, ClusterState& state, Placement& placement)
+      : group_(group), state_(state), placement_(placement) {
+    record_.set_group_id(group.active.group_id());
+    record_.set_epoch(group.last_epoch + 1);
+    record_.set_copy_count(group.active.copy_count());
+    for (const pb::Replica& replica : group.active.replicas()) {
+      current_holders_.push_back(group.find_holder(replica.drive_uuid()));
+    }
+    for (const Holder& holder : group.holders) ranked_holders_.push_back(&holder);
+    std::ranges::stable_sort(ranked_holders_, std::greater(), [](const Holder* holder) {
+      return std::pair(holder->stored.complete_through_epoch(), holder->stored.was_in_sync());
+    });
+  }
+
+  std::optional<pb::GroupRecord> plan() {
+    const auto is_unknown = [](const Holder* holder) {
+      return holder->drive->availability == Availability::kUnknown;
+    };
+    if (std::ranges::any_of(current_holders_, is_unknown)) return std::nullopt;
+    if (!group_.has_data()) {
+      plan_empty_group();
+    } else if (add_in_sync_replicas()) {
+      if (record_.phase() == pb::GROUP_PHASE_SERVING) add_syncing_replicas();
+    } else if (group_.is_salvage_requested || can_continue_salvage()) {
+      plan_salvage();
+    }
+    if (members_.empty()) return std::nullopt;
+    return std::move(record_);
+  }
+
+ private:
+  bool is_short() const { return std::ssize(members_) < group_.get_copy_count(); }
+
+  bool is_target_used(const Drive& drive) const {
+    return std::ranges::any_of(members_, [&](const Drive* member) { return member->target == drive.target; });
+  }
+
+  // Does nothing if the record is full or the target is used: a drive may have been moved to its mirror's target.
+  pb::Replica* add_replica(Drive& drive, pb::ReplicaState replica_state) {
+    if (is_target_used(drive) || std::ssize(members_) == kMaxReplicaCount) return nullptr;
+    members_.push_back(&drive);
+    pb::Replica& replica = *record_.add_replicas();
+    replica.set_drive_uuid(drive.get_uuid());
+    replica.set_target_name(drive.target->get_name());
+    replica.set_incarnation(drive.stored.incarnation());
+    replica.set_address(drive.shard->address);
+    replica.set_state(replica_state);
+    // E5: the join epoch is renewed when a replica is added, or restarts as syncing.
+    const Holder* holder = group_.find_holder(drive.get_uuid());
+    const bool continues =
+        holder != nullptr && holder->replica != nullptr &&
+        (is_in_sync(replica) || (holder->is_running() && !is_in_sync(*holder->replica)));
+    replica.set_join_epoch(continues ? holder->replica->join_epoch() : record_.epoch());
+    return &replica;
+  }
+
+  // A group without data needs no copy, so any drive is in_sync.
+  void plan_empty_group() {
+    for (const Group::Charge& charge : group_.charges) {
+      if (is_short() && charge.drive->is_placeable()) add_replica(*charge.drive, pb::REPLICA_STATE_IN_SYNC);
+    }
+    add_replacements(pb::REPLICA_STATE_IN_SYNC);
+  }
+
+  std::vector<const Holder*> select_eligible_holders(bool must_be_running, Availability minimum) const {
+    std::vector<const Holder*> holders = current_holders_;
+    std::erase_if(holders, [&](const Holder* holder) {
+      return !group_.is_eligible(*holder) || holder->drive->availability < minimum ||
+             (must_be_running && !holder->is_running());
+    });
+    return holders;
+  }
+
+  // E2 and E4. Returns false if no eligible replica is reachable.
+  bool add_in_sync_replicas() {
+    const bool is_merge_incomplete =
+        group_.active.phase() == pb::GROUP_PHASE_MERGING &&
+        !std::ranges::all_of(current_holders_, [](const Holder* holder) { return holder->stored.is_copy_complete(); });
+    for (const bool must_be_running : {true, false}) {
+      if (must_be_running && is_merge_incomplete) continue;
+      for (const Availability minimum : {Availability::kQuarantined, Availability::kExcluded}) {
+        std::vector<const Holder*> holders = select_eligible_holders(must_be_running, minimum);
+        if (holders.empty()) continue;
+        if (would_lose_damaged_blocks(holders)) continue;
+        if (must_be_running) remove_surplus(holders);
+        for (const Holder* holder : holders) add_replica(*holder->drive, pb::REPLICA_STATE_IN_SYNC);
+        if (!must_be_running && members_.size() > 1 && is_rule_enabled("e4_merge")) {
+          record_.set_phase(pb::GROUP_PHASE_MERGING);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // A damaged replica that serves alone loses the affected blocks for good, so it waits for a better one.
+  bool would_lose_damaged_blocks(const std::vector<const Holder*>& holders) const {
+    return std::ranges::all_of(holders, [](const Holder* holder) { return holder->stored.is_damaged(); }) &&
+           holders.size() < select_eligible_holders(false, Availability::kUnknown).size();
+  }
+
+  void remove_surplus(std::vector<const Holder*>& holders) const {
+    while (std::ssize(holders) > group_.get_copy_count()) {
+      const auto leaving = std::ranges::find(holders, group_.move_source, &Holder::drive);
+      holders.erase(leaving != holders.end() ? leaving : std::prev(holders.end()));
+    }
+  }
+
+  void add_syncing_replicas() {
+    if (!is_short()) {
+      Drive* destination = group_.move_destination;
+      if (destination != nullptr && destination->is_placeable() && can_add(*destination) &&
+          std::ranges::count(members_, group_.move_source) > 0) {
+        add_replica(*destination, pb::REPLICA_STATE_SYNCING);
+      }
+      return;
+    }
+    int missing_count = group_.get_copy_count() - record_.replicas_size();
+    // Current syncing replicas stay until the group is whole: they hold the writes acknowledged while degraded.
+    for (const Holder* holder : current_holders_) {
+      const Availability minimum = holder->is_running() ? Availability::kQuarantined : Availability::kUp;
+      if (holder->drive->availability < minimum || !can_add(*holder->drive)) continue;
+      add_replica(*holder->drive, pb::REPLICA_STATE_SYNCING);
+      if (holder->stored.was_in_sync() || is_nearly_complete(holder->copy)) --missing_count;
+    }
+    // R6: an original that returns has less to catch up than a blank replacement.
+    for (const Holder* holder : ranked_holders_) {
+      const bool is_useful = is_short() || (missing_count > 0 && holder->stored.was_in_sync());
+      if (!is_useful || !holder->drive->is_placeable() || !can_add(*holder->drive)) continue;
+      add_replica(*holder->drive, pb::REPLICA_STATE_SYNCING);
+      if (holder->stored.was_in_sync()) --missing_count;
+    }
+    add_replacements(pb::REPLICA_STATE_SYNCING);
+  }
+
+  bool can_add(const Drive& drive) const { return can_join(drive, members_, state_.get_time()); }
+
+  // E3
+  void add_replacements(pb::ReplicaState replica_state) {
+    while (is_short()) {
+      Drive* drive = placement_.choose_replacement(group_, members_);
+      if (drive == nullptr) break;
+      add_replica(*drive, replica_state);
+    }
+    if (group_.volumes.empty()) return;
+    // Writes stall on one copy, so a flapping or draining drive is better than none.
+    const auto add_last_resort = [&](Drive& drive) {
+      if (members_.size() < 2 && drive.availability >= Availability::kQuarantined) add_replica(drive, replica_state);
+    };
+    for (const Holder* holder : current_holders_) add_last_resort(*holder->drive);
+    for (const Holder* holder : ranked_holders_) add_last_resort(*holder->drive);
+    for (auto entry = state_.drives.begin(); members_.size() < 2 && entry != state_.drives.end(); ++entry) {
+      add_last_resort(entry->second);
+    }
+  }
+
+  // Without a new request, an interrupted salvage waits for all of its sources.
+  bool can_continue_salvage() const {
+    return group_.active.phase() == pb::GROUP_PHASE_SALVAGING &&
+           std::ranges::all_of(current_holders_, [](const Holder* holder) { return holder->drive->is_reachable(); });
+  }
+
+  // R5
+  void plan_salvage() {
+    record_.set_phase(pb::GROUP_PHASE_SALVAGING);
+    for (const Holder* holder : current_holders_) add_salvage_source(*holder);
+    if (group_.is_salvage_requested) {
+      for (const Holder* holder : ranked_holders_) add_salvage_source(*holder);
+    }
+    if (!members_.empty()) return;
+    // Nothing is left: a blank replica marks every block as lost, which makes the volume writable again.
+    if (Drive* drive = placement_.choose_replacement(group_, members_)) add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
+  }
+
+  void add_salvage_source(const Holder& holder) {
+    if (!holder.drive->is_reachable()) return;
+    pb::Replica* replica = add_replica(*holder.drive, pb::REPLICA_STATE_IN_SYNC);
+    if (replica == nullptr) return;
+    pb::SalvageSource& source = *replica->mutable_salvage_source();
+    source.set_complete_through_epoch(holder.stored.complete_through_epoch());
+    if (holder.replica == nullptr || holder.stored.is_rolled_back() || holder.stored.is_damaged()) return;
+    source.set_continuous_since_epoch(group_.active.phase() == pb::GROUP_PHASE_SALVAGING
+                                          ? holder.replica->salvage_source().continuous_since_epoch()
+                                          : holder.replica->join_epoch());
+  }
+
+  const Group& group_;
+  ClusterState& state_;
+  Placement& placement_;
+  std::vector<const Holder*> current_holders_;  // In the order of the active record.
+  std::vector<const Holder*> ranked_holders_;   // All holders, the most complete first.
+  pb::GroupRecord record_;
+  DriveList members_;
+};
+
+}  // namespace
+
+std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& state, Placement& placement) {
+  if (group.last_epoch >= kMaxEpoch) return std::nullopt;
+  return EpochPlanner(group, state, placement).plan();
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,263 @@
+#include "manager/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr Duration kMaxStartupTime = 10s;
+constexpr Duration kRegistrationGap = 300ms;
+constexpr Duration kSuspicionTime = 10s;
+// After this long, most targets are probably gone and the rest must be allowed to rebuild.
+constexpr Duration kMaxIsolationTime = 50s;
+
+constexpr Duration kFailureMemory = 60s;
+constexpr uint32_t kToleratedFailureCount = 2;
+constexpr Duration kMaxBackoff = 32s;
+
+constexpr Duration kReportLifetime = 1500ms;
+// Reports about a target that has only just registered describe its previous state.
+constexpr Duration kReportHoldOff = 2s;
+constexpr size_t kNodesPerRequiredReport = 50;
+constexpr Duration kAgentReportTime = 5s;
+constexpr Duration kBlockedPeerTime = 30s;
+
+constexpr uint64_t kSlowFactor = 10;
+constexpr uint32_t kMinSlowLatencyUs = 2000;
+constexpr Duration kSlowTime = 30s;
+
+void record_failure(FailureHistory& history, TimePoint now) {
+  history.count = now - history.last_time < kFailureMemory ? history.count + 1 : 1;
+  history.last_time = now;
+}
+
+Duration get_backoff(uint32_t exponent) { return std::min<Duration>(1s * (1 << std::min(exponent, 8U)), kMaxBackoff); }
+
+}  // namespace
+
+FailureDetector::FailureDetector(ClusterState& state, Duration startup_timeout)
+    : state_(state), start_time_(state.get_time()), startup_deadline_(start_time_ + startup_timeout) {
+  for (auto& [uuid, drive] : state.drives) drive.stop_deadline = start_time_ + kMaxStopTime;
+  check_startup();
+}
+
+Availability FailureDetector::compute_availability(const Drive& drive) const {
+  const TimePoint now = state_.get_time();
+  if (drive.shard == nullptr) {
+    return state_.is_starting && !drive.has_registered ? Availability::kUnknown : Availability::kDown;
+  }
+  if (drive.shard->is_silent) return now < return_deadline_ ? Availability::kUnknown : Availability::kDown;
+  if (drive.report.health() != pb::DRIVE_HEALTH_OK) return Availability::kDown;
+  if (drive.stored.is_stopping() || now < drive.target->excluded_until) return Availability::kExcluded;
+  return now < drive.quarantined_until ? Availability::kQuarantined : Availability::kUp;
+}
+
+void FailureDetector::update_availability(Drive& drive) {
+  const TimePoint now = state_.get_time();
+  Availability availability = compute_availability(drive);
+  const bool is_reachable = availability >= Availability::kExcluded;
+  if (drive.is_reachable() && !is_reachable) {
+    if (!drive.stored.is_stopping() && !isolation_start_time_) record_failure(drive.failure_history, now);
+    // E4: a later leader needs the last commit sequence to detect a rollback.
+    state_.save_drive(drive);
+  } else if (!drive.is_reachable() && is_reachable && drive.failure_history.count > kToleratedFailureCount &&
+             now - drive.failure_history.last_time < kFailureMemory) {
+    mark_coverage("manager_flapping_drive");
+    drive.quarantined_until = now + get_backoff(drive.failure_history.count - kToleratedFailureCount - 1);
+    availability = compute_availability(drive);
+  }
+  const bool is_changed = std::exchange(drive.availability, availability) != availability;
+  if (!is_changed && drive.is_placeable() == drive.load_key.has_value()) return;
+  state_.update_placeability(drive);
+  for (const auto& [id, group] : drive.groups) state_.wake_group(*group);
+  state_.should_wake_unsettled_groups |= availability >= Availability::kQuarantined;
+  state_.request_round();
+}
+
+void FailureDetector::update_drives(const Shard& shard) {
+  for (Drive* drive : shard.drives) update_availability(*drive);
+}
+
+void FailureDetector::handle_registration(Shard& shard) {
+  const TimePoint now = state_.get_time();
+  shard.last_contact_time = shard.target->registration_time = now;
+  shard.target->is_known_dead = false;
+  startup_deadline_ = std::min(std::max(startup_deadline_, now + kRegistrationGap), start_time_ + kMaxStartupTime);
+  update_drives(shard);
+  check_startup();
+}
+
+void FailureDetector::handle_contact(Shard& shard) {
+  shard.last_contact_time = state_.get_time();
+  if (!std::exchange(shard.is_silent, false)) return;
+  spdlog::info("target {} shard {} is responding again", shard.target->get_name(), shard.index);
+  shard.target->registration_time = shard.last_contact_time;
+  // When the manager itself was cut off, the first target to return must not evict all the others.
+  if (isolation_start_time_ && shard.last_contact_time >= return_deadline_) {
+    return_deadline_ = shard.last_contact_time + state_.options.target_silence_timeout;
+    for (const auto& [id, other_shard] : state_.shards) update_drives(other_shard);
+  }
+  update_drives(shard);
+}
+
+void FailureDetector::handle_unreachable_report(const std::string& reporter,
+                                                const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+  // A node that reaches few targets is itself the problem.
+  if (target_names.size() > 1 && 2 * static_cast<size_t>(target_names.size()) > state_.targets.size()) return;
+  const TimePoint now = state_.get_time();
+  for (const std::string& name : target_names) {
+    const auto entry = state_.targets.find(name);
+    if (entry == state_.targets.end()) continue;
+    Target& target = entry->second;
+    const bool is_reachable = std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); });
+    if (!is_reachable || now < std::max(target.registration_time, target.excluded_until) + kReportHoldOff) continue;
+    target.unreachable_reports[reporter] = now;
+    std::erase_if(target.unreachable_reports, [&](const auto& report) { return now - report.second > kReportLifetime; });
+    if (target.unreachable_reports.size() < std::max<size_t>(2, state_.nodes.size() / kNodesPerRequiredReport)) continue;
+    mark_coverage("manager_unreachable_target");
+    spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", name,
+                 target.unreachable_reports.size());
+    target.unreachable_reports.clear();
+    record_failure(target.unreachable_history, now);
+    target.excluded_until = now + get_backoff(target.unreachable_history.count + 2);
+    for (const auto& [index, shard] : target.shards) update_drives(*shard);
+  }
+}
+
+// A copy or repair between two targets that cannot reach each other never finishes, so they stop being paired.
+void FailureDetector::handle_agent_report(const Shard& shard,
+                                          const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+  const TimePoint now = state_.get_time();
+  for (const std::string& name : target_names) {
+    const auto peer = state_.targets.find(name);
+    if (peer == state_.targets.end() || peer->second.shards.empty()) continue;
+    auto& [first_time, last_time] = agent_reports_[{shard.target->get_name(), name}];
+    if (now - last_time > kReportLifetime || first_time < peer->second.registration_time) first_time = now;
+    last_time = now;
+    TimePoint& blocked_until = shard.target->blocked_peers_until[name];
+    if (now - first_time < kAgentReportTime || now < blocked_until) continue;
+    mark_coverage("manager_blocked_target_pair");
+    spdlog::warn("target {} cannot reach target {}", shard.target->get_name(), name);
+    blocked_until = now + kBlockedPeerTime;
+    state_.should_wake_unsettled_groups = true;
+    state_.request_round();
+  }
+}
+
+void FailureDetector::check_timeouts() {
+  check_startup();
+  check_silence();
+  if (return_deadline_ != TimePoint() && state_.get_time() >= return_deadline_) {
+    return_deadline_ = {};
+    for (const auto& [id, shard] : state_.shards) update_drives(shard);
+  }
+}
+
+void FailureDetector::check_startup() {
+  if (!state_.is_starting) return;
+  const auto has_registered = [](const auto& entry) { return entry.second.has_registered; };
+  if (state_.get_time() < startup_deadline_ && !std::ranges::all_of(state_.drives, has_registered)) return;
+  state_.is_starting = false;
+  check_isolation();
+  for (auto& [uuid, drive] : state_.drives) update_availability(drive);
+  state_.request_round();
+}
+
+void FailureDetector::check_silence() {
+  const Duration timeout = state_.options.target_silence_timeout;
+  const TimePoint now = state_.get_time();
+  size_t late_count = 0;
+  bool has_timeout = false;
+  for (const auto& [id, shard] : state_.shards) {
+    late_count += now - shard.last_contact_time >= timeout / 2 ? 1 : 0;
+    has_timeout |= !shard.is_silent && now - shard.last_contact_time >= timeout;
+  }
+  if (!has_timeout) return;
+  // Heartbeats are not aligned. If most shards are late, they all become silent together, so that no epoch is
+  // proposed to a survivor that is just as unreachable.
+  const Duration limit = 2 * late_count > state_.shards.size() ? timeout / 2 : timeout;
+  for (auto& [id, shard] : state_.shards) {
+    if (shard.is_silent || now - shard.last_contact_time < limit) continue;
+    spdlog::warn("target {} shard {} is silent", shard.target->get_name(), shard.index);
+    shard.is_silent = true;
+  }
+  check_isolation();
+  for (const auto& [id, shard] : state_.shards) {
+    if (shard.is_silent) update_drives(shard);
+  }
+}
+
+void FailureDetector::check_isolation() {
+  const size_t silent_count = std::ranges::count_if(state_.targets, [](const auto& entry) {
+    const Target& target = entry.second;
+    return !target.is_known_dead &&
+           std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_silent; });
+  });
+  if (state_.is_starting || 2 * silent_count <= state_.targets.size()) {
+    isolation_start_time_.reset();
+    return;
+  }
+  if (!isolation_start_time_) isolation_start_time_ = state_.get_time();
+  if (state_.get_time() - *isolation_start_time_ < kMaxIsolationTime) suspect_self("most targets are silent");
+}
+
+void FailureDetector::suspect_self(std::string_view reason) {
+  if (!state_.is_suspicious()) {
+    mark_coverage("manager_self_suspicion");
+    spdlog::warn("deferring copies and automatic fences: {}", reason);
+  }
+  state_.suspicious_until = state_.get_time() + kSuspicionTime;
+}
+
+void FailureDetector::check_drives(Duration interval) {
+  const TimePoint now = state_.get_time();
+  check_isolation();
+  check_slow_drives(interval);
+  for (auto& [uuid, drive] : state_.drives) {
+    if (drive.stored.is_stopping() && now >= drive.stop_deadline) {
+      drive.stored.set_is_stopping(false);
+      state_.save_drive(drive);
+      state_.should_wake_unsettled_groups = true;
+    }
+    update_availability(drive);
+  }
+  std::erase_if(agent_reports_, [&](const auto& report) { return now - report.second.second > kReportLifetime; });
+  for (auto& [name, target] : state_.targets) {
+    const auto is_expired = [&](const auto& peer) { return peer.second != TimePoint() && now >= peer.second; };
+    if (std::erase_if(target.blocked_peers_until, is_expired) == 0) continue;
+    state_.should_wake_unsettled_groups = true;
+    state_.request_round();
+  }
+}
+
+void FailureDetector::check_slow_drives(Duration interval) {
+  std::vector<uint32_t> latencies_us;
+  bool is_draining_slow_drive = false;
+  for (const auto& [uuid, drive] : state_.drives) {
+    is_draining_slow_drive |= drive.stored.is_slow() && drive.replica_count > 0;
+    if (drive.is_placeable() && drive.report.mean_commit_latency_us() > 0) {
+      latencies_us.push_back(drive.report.mean_commit_latency_us());
+    }
+  }
+  if (latencies_us.size() < 2) return;
+  const auto median = latencies_us.begin() + (std::ssize(latencies_us) - 1) / 2;
+  std::ranges::nth_element(latencies_us, median);
+  const uint64_t limit_us = std::max<uint64_t>(kSlowFactor * *median, kMinSlowLatencyUs);
+  for (auto& [uuid, drive] : state_.drives) {
+    const uint32_t latency_us = drive.report.mean_commit_latency_us();
+    if (!drive.is_placeable() || latency_us == 0) continue;
+    drive.slow_duration = latency_us >= limit_us ? drive.slow_duration + interval : Duration();
+    if (drive.slow_duration < kSlowTime || std::exchange(is_draining_slow_drive, true)) continue;
+    mark_coverage("manager_slow_drive");
+    spdlog::warn("draining drive {:?} of target {}: its commits take {} us, against a median of {} us",
+                 drive.stored.path(), drive.target->get_name(), latency_us, *median);
+    drive.slow_duration = {};
+    drive.stored.set_is_draining(true);
+    drive.stored.set_is_slow(true);
+    state_.save_drive(drive);
+  }
+}
+
+}  // namespace twinblock::manager

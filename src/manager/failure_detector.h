@@ -1,0 +1,45 @@
+// Decides the availability of each drive, and when the manager should distrust its own view. Nothing here
+// affects safety (G6). See journal/failure-detection.md.
+#pragma once
+
+#include "manager/cluster_state.h"
+
+namespace twinblock::manager {
+
+class FailureDetector {
+ public:
+  // Drives that have not registered after `startup_timeout` are down.
+  FailureDetector(ClusterState& state, Duration startup_timeout);
+
+  // Call after any change to the session, health or flags of the drive.
+  void update_availability(Drive& drive);
+  void handle_registration(Shard& shard);
+  void handle_contact(Shard& shard);
+  void handle_unreachable_report(const std::string& reporter,
+                                 const google::protobuf::RepeatedPtrField<std::string>& target_names);
+  void handle_agent_report(const Shard& shard, const google::protobuf::RepeatedPtrField<std::string>& target_names);
+  // Call every tick.
+  void check_timeouts();
+  // Call about once a second.
+  void check_drives(Duration interval);
+  // Defers copying and automatic fencing.
+  void suspect_self(std::string_view reason);
+
+ private:
+  Availability compute_availability(const Drive& drive) const;
+  void update_drives(const Shard& shard);
+  void check_startup();
+  void check_silence();
+  void check_isolation();
+  void check_slow_drives(Duration interval);
+
+  ClusterState& state_;
+  TimePoint start_time_;
+  TimePoint startup_deadline_;
+  std::optional<TimePoint> isolation_start_time_;  // Set while most targets are silent.
+  TimePoint return_deadline_;                      // Until then, silent targets count as unknown.
+  // By reporting target and unreachable target: when the reports began, and the latest.
+  std::map<std::pair<std::string, std::string>, std::pair<TimePoint, TimePoint>> agent_reports_;
+};
+
+}  // namespace twinblock::manager

@@ -1,0 +1,350 @@
+#include "manager/group_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "manager/epoch_planner.h"
+#include "topology/group_record.h"
+
+namespace twinblock::manager {
+namespace {
+
+// A full copy waits this long, in case the lost target only restarts.
+constexpr Duration kCopyDelay = 1s;
+// R6. When no replica stayed up, the group waits briefly for all of them. It then serves with a replacement,
+// whose full copy waits longer.
+constexpr Duration kColdStartEpochDelay = 2s;
+constexpr Duration kColdStartCopyDelay = 30s;
+constexpr uint32_t kMovePriority = 100;
+
+bool have_same_replicas(const pb::GroupRecord& first, const pb::GroupRecord& second) {
+  const auto get_fields = [](const pb::Replica& replica) {
+    return std::tuple(std::string_view(replica.drive_uuid()), replica.incarnation(), replica.state(),
+                      replica.join_epoch());
+  };
+  return first.phase() == second.phase() &&
+         std::ranges::equal(first.replicas(), second.replicas(), {}, get_fields, get_fields);
+}
+
+bool is_pending_epoch_valid(const Group& group) {
+  return group.pending && !group.is_epoch_requested &&
+         std::ranges::all_of(group.pending->replicas(), [&](const pb::Replica& replica) {
+           const Drive& drive = *group.find_holder(replica.drive_uuid())->drive;
+           return drive.is_reachable() && drive.stored.incarnation() == replica.incarnation();
+         });
+}
+
+bool has_lost_replica(const Group& group) {
+  return std::ranges::any_of(group.holders,
+                             [](const Holder& holder) { return holder.replica != nullptr && !holder.is_running(); });
+}
+
+bool is_whole(const Group& group) {
+  return !group.needs_epoch() && group.count_running_copies() == group.active.replicas_size() &&
+         group.active.replicas_size() >= group.get_copy_count();
+}
+
+// A replica reports damage until it receives an activation that resynchronizes it.
+bool is_resynchronization_in_flight(const Group& group, const Holder& holder) {
+  return holder.progress.activation_sent == group.active.epoch() &&
+         holder.progress.activation_confirmed != group.active.epoch() &&
+         (holder.replica->join_epoch() == group.active.epoch() || group.count_running_copies() <= 1);
+}
+
+// Updates what salvage may assume about a holder when `next` replaces the active record.
+void update_history(const Group& group, const pb::GroupRecord& next, Holder& holder) {
+  pb::StoredHolder& stored = holder.stored;
+  const bool acknowledged_writes = group.active.phase() == pb::GROUP_PHASE_SERVING && is_writable(group.active);
+  if (group.is_eligible(holder)) {
+    stored.set_was_in_sync(true);
+    stored.set_complete_through_epoch(next.epoch() - 1);
+  } else if (group.active.phase() == pb::GROUP_PHASE_SALVAGING) {
+    if (next.phase() != pb::GROUP_PHASE_SALVAGING) stored.set_complete_through_epoch(0);
+  } else if (!acknowledged_writes && stored.complete_through_epoch() != 0 &&
+             stored.complete_through_epoch() + 1 == group.active.epoch()) {
+    stored.set_complete_through_epoch(next.epoch() - 1);
+  }
+  stored.set_is_copy_complete(false);
+  stored.set_is_rolled_back(false);
+  stored.set_is_damaged(false);
+}
+
+std::string describe_record(const pb::GroupRecord& record) {
+  std::string text = pb::GroupPhase_Name(record.phase());
+  for (const pb::Replica& replica : record.replicas()) {
+    text += fmt::format(" {}:{}", replica.target_name(), is_in_sync(replica) ? "in_sync" : "syncing");
+  }
+  return text;
+}
+
+}  // namespace
+
+void GroupReconciler::visit_holders(const Shard& shard, uint32_t group_id,
+                                    const std::function<void(Group&, Holder&)>& visit) {
+  Group* group = state_.find_group(group_id);
+  if (group == nullptr) return;
+  for (Holder& holder : group->holders) {
+    if (holder.drive->shard == &shard) visit(*group, holder);
+  }
+}
+
+void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
+  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, uint32_t HolderProgress::* field) {
+    visit_holders(shard, entry.group_id(), [&](Group& group, Holder& holder) {
+      holder.progress.*field = std::max(holder.progress.*field, entry.epoch());
+      state_.wake_group(group);
+    });
+  };
+  for (const pb::GroupEpoch& entry : result.installs()) confirm_epoch(entry, &HolderProgress::install_confirmed);
+  for (const pb::GroupEpoch& entry : result.activations()) {
+    confirm_epoch(entry, &HolderProgress::activation_confirmed);
+  }
+}
+
+void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat) {
+  for (const pb::CopyProgress& copy : heartbeat.copies()) {
+    visit_holders(shard, copy.group_id(), [&](Group& /*group*/, Holder& holder) { holder.copy = copy; });
+  }
+  for (const pb::CopyComplete& completion : heartbeat.completed_copies()) {
+    visit_holders(shard, completion.group_id(), [&](Group& group, Holder& holder) {
+      if (completion.epoch() != group.active.epoch() || !holder.is_running() || holder.stored.is_copy_complete()) {
+        return;
+      }
+      holder.stored.set_is_copy_complete(true);
+      if (group.active.phase() == pb::GROUP_PHASE_SALVAGING) {
+        group.lost_ranges.assign(completion.lost_ranges().begin(), completion.lost_ranges().end());
+      }
+      state_.wake_group(group);
+    });
+  }
+  for (const pb::EpochRequest& request : heartbeat.epoch_requests()) {
+    visit_holders(shard, request.group_id(), [&](Group& group, Holder& holder) {
+      if (request.epoch() < group.active.epoch() || holder.replica == nullptr) return;
+      if (request.is_damaged() && is_resynchronization_in_flight(group, holder)) return;
+      if (request.is_damaged() ? holder.stored.is_damaged() : group.needs_epoch()) return;
+      if (request.is_damaged()) {
+        mark_coverage("manager_damaged_replica");
+        holder.stored.set_is_damaged(true);
+        if (!is_in_sync(*holder.replica)) holder.stored.set_is_copy_complete(false);
+        state_.save_group(group);
+      }
+      group.is_epoch_requested = true;
+      state_.wake_group(group);
+    });
+  }
+}
+
+void GroupReconciler::wake_due_groups() {
+  auto& timers = state_.group_timers;
+  for (; !timers.empty() && timers.begin()->first <= state_.get_time(); timers.erase(timers.begin())) {
+    state_.wake_group(state_.groups.at(timers.begin()->second));
+  }
+}
+
+void GroupReconciler::reconcile_woken_groups() {
+  if (std::exchange(state_.should_wake_unsettled_groups, false)) {
+    state_.woken_groups.insert(state_.unsettled_groups.begin(), state_.unsettled_groups.end());
+  }
+  if (state_.woken_groups.empty()) return;
+  for (const GroupId id : std::exchange(state_.woken_groups, {})) reconcile(state_.groups.at(id));
+  state_.group_changes.notify_all();
+}
+
+void GroupReconciler::reconcile(Group& group) {
+  if (is_pending_epoch_valid(group) && install_pending_epoch(group)) activate_pending_epoch(group);
+  if (!is_pending_epoch_valid(group)) update_plan(group);
+  if (!group.needs_epoch() && group.active.epoch() != 0) {
+    publish_active_epoch(group);
+    permit_copies(group);
+    if (is_whole(group) && group.is_serving()) delete_former_replicas(group);
+  }
+  update_health(group);
+  for (const auto& [id, volume] : group.volumes) {
+    if (volume->needs_reconciliation) state_.wake_volume(*volume);
+  }
+}
+
+bool GroupReconciler::should_wait_for_cold_start(Group& group) {
+  bool has_restarted_replica = false;
+  bool has_absent_replica = false;
+  for (const Holder& holder : group.holders) {
+    if (!group.is_eligible(holder)) continue;
+    if (holder.is_running()) return false;
+    (holder.drive->is_reachable() ? has_restarted_replica : has_absent_replica) = true;
+  }
+  if (!has_restarted_replica || !has_absent_replica) return false;
+  if (!group.cold_start_time) {
+    group.cold_start_time = state_.get_time();
+    state_.wake_group_at(group, *group.cold_start_time + kColdStartEpochDelay);
+  }
+  if (state_.get_time() < *group.cold_start_time + kColdStartEpochDelay) return true;
+  group.copy_start_time = *group.cold_start_time + kColdStartCopyDelay;
+  return false;
+}
+
+void GroupReconciler::update_plan(Group& group) {
+  if (group.pending) {
+    mark_coverage("manager_abandoned_epoch");
+    ++state_.abandoned_epoch_count;
+    group.pending.reset();
+  }
+  if (should_wait_for_cold_start(group)) return;
+  std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
+  if (!record) return;
+  if (group.move_source != nullptr && (find_replica(*record, group.move_source->get_uuid()) == nullptr ||
+                                       find_replica(*record, group.move_destination->get_uuid()) == nullptr ||
+                                       record->replicas_size() <= group.get_copy_count())) {
+    group.move_source = group.move_destination = nullptr;
+    state_.save_group(group);
+    state_.update_charges(group);
+  }
+  if (group.needs_epoch() || !have_same_replicas(*record, group.active)) {
+    propose_epoch(group, std::move(*record));
+  } else {
+    group.is_salvage_requested = false;
+  }
+}
+
+void GroupReconciler::propose_epoch(Group& group, pb::GroupRecord record) {
+  spdlog::debug("group {} proposes epoch {}: {}", record.group_id(), record.epoch(), describe_record(record));
+  for (const pb::Replica& replica : record.replicas()) {
+    state_.add_holder(group, *state_.find_drive(replica.drive_uuid()));
+  }
+  if (has_lost_replica(group)) {
+    group.copy_start_time = std::max(group.copy_start_time, state_.get_time() + kCopyDelay);
+  }
+  group.last_epoch = record.epoch();
+  group.pending = std::move(record);
+  group.is_epoch_requested = false;
+  state_.update_charges(group);
+  state_.save_group(group);
+  install_pending_epoch(group);
+}
+
+bool GroupReconciler::install_pending_epoch(Group& group) {
+  const uint32_t epoch = group.pending->epoch();
+  bool is_confirmed = true;
+  for (const pb::Replica& replica : group.pending->replicas()) {
+    Holder& holder = *group.find_holder(replica.drive_uuid());
+    if (holder.progress.install_confirmed == epoch) continue;
+    is_confirmed = false;
+    if (std::exchange(holder.progress.install_sent, epoch) != epoch) {
+      *outbox_.get_update(*holder.drive->shard).add_installs() = *group.pending;
+    }
+  }
+  return is_confirmed;
+}
+
+void GroupReconciler::activate_pending_epoch(Group& group) {
+  pb::GroupRecord record = *std::exchange(group.pending, std::nullopt);
+  spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
+  if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
+  if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
+  if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.active)) {
+    group.last_outage_time = state_.get_time();
+  }
+  for (Holder& holder : group.holders) {
+    update_history(group, record, holder);
+    const pb::Replica* replica = find_replica(record, holder.stored.drive_uuid());
+    if (replica != nullptr && holder.replica != nullptr && replica->join_epoch() == holder.replica->join_epoch()) {
+      continue;
+    }
+    holder.copy.Clear();
+    if (replica == nullptr) continue;
+    // The shard may have dropped these states with an earlier replica, and the drive has to store them.
+    for (const auto& [id, volume] : group.volumes) volume->shard_versions[holder.drive->shard->id].sent = 0;
+  }
+  state_.set_active_record(group, std::move(record));
+  group.is_missing = group.is_salvage_requested = false;
+  group.cold_start_time.reset();
+  ++state_.activated_epoch_count;
+  state_.save_group(group);
+  outbox_.notify_subscribers(group);
+}
+
+void GroupReconciler::publish_active_epoch(Group& group) {
+  const uint32_t epoch = group.active.epoch();
+  for (Holder& holder : group.holders) {
+    Shard* shard = holder.drive->shard;
+    if (shard == nullptr || (holder.replica != nullptr && !holder.is_running())) continue;
+    const bool needs_activation = std::exchange(holder.progress.activation_sent, epoch) != epoch;
+    if (holder.replica != nullptr && (!std::exchange(holder.progress.has_volume_states, true) || needs_activation)) {
+      // E1: the activation carries every revocation committed before it.
+      for (const auto& [id, volume] : group.volumes) outbox_.send_volume(*shard, *volume);
+    }
+    if (needs_activation) *outbox_.get_update(*shard).add_activations() = group.active;
+  }
+}
+
+void GroupReconciler::permit_copies(Group& group) {
+  std::vector<Holder*> syncing_holders;
+  bool is_original_stopping = false;
+  for (Holder& holder : group.holders) {
+    if (holder.is_running() && !is_in_sync(*holder.replica)) syncing_holders.push_back(&holder);
+    is_original_stopping |=
+        holder.replica == nullptr && holder.stored.was_in_sync() && holder.drive->stored.is_stopping();
+  }
+  const int copy_count = group.count_running_copies();
+  if (syncing_holders.empty() || copy_count == 0) return;
+  if (state_.is_suspicious()) {
+    state_.wake_group_at(group, state_.suspicious_until);
+    return;
+  }
+  // Only as many copy as the group lacks, originals first. The others just receive writes.
+  std::ranges::stable_sort(syncing_holders, std::greater(),
+                           [](const Holder* holder) { return holder->stored.was_in_sync(); });
+  const size_t missing_count = std::max(group.get_copy_count() - copy_count, 1);
+  if (syncing_holders.size() > missing_count) syncing_holders.resize(missing_count);
+  for (Holder* holder : syncing_holders) {
+    if (!holder->stored.was_in_sync() && group.move_source == nullptr) {
+      if (is_original_stopping) continue;
+      if (state_.get_time() < group.copy_start_time) {
+        state_.wake_group_at(group, group.copy_start_time);
+        continue;
+      }
+    }
+    if (std::exchange(holder->progress.copy_permitted, group.active.epoch()) == group.active.epoch()) continue;
+    pb::CopyPermission& permission = *outbox_.get_update(*holder->drive->shard).add_copy_permissions();
+    permission.set_group_id(group.active.group_id());
+    permission.set_epoch(group.active.epoch());
+    permission.set_priority(copy_count < group.get_copy_count() ? copy_count : kMovePriority);
+  }
+}
+
+// A drive that misses the deletion reports the replica when it registers again, and so becomes a holder again.
+void GroupReconciler::delete_former_replicas(Group& group) {
+  for (auto next = group.holders.begin(); next != group.holders.end();) {
+    const Holder& holder = *next++;
+    if (holder.replica != nullptr) continue;
+    if (Shard* shard = holder.drive->shard) {
+      pb::ReplicaDeletion& deletion = *outbox_.get_update(*shard).add_replica_deletions();
+      deletion.set_group_id(group.active.group_id());
+      deletion.set_drive_uuid(holder.stored.drive_uuid());
+      deletion.set_epoch(group.active.epoch());
+    }
+    state_.remove_holder(group, *holder.drive);
+  }
+}
+
+void GroupReconciler::update_health(Group& group) {
+  const auto is_available = [&](const Holder& holder) {
+    return group.is_eligible(holder) && holder.drive->is_reachable();
+  };
+  if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
+    group.health = Health::kOk;
+  } else if (std::ranges::any_of(group.holders, is_available)) {
+    group.health = Health::kDegraded;
+  } else if (!group.has_data() && group.pending) {
+    // A new group is not a fault while its first epoch is being installed.
+    group.health = group.pending->replicas_size() >= group.get_copy_count() ? Health::kOk : Health::kDegraded;
+  } else {
+    group.health = Health::kUnavailable;
+  }
+  if (is_whole(group)) {
+    state_.unsettled_groups.erase(group.get_id());
+  } else {
+    state_.unsettled_groups.insert(group.get_id());
+  }
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,46 @@
+// Drives each group towards the record that plan_epoch() gives it (E1):
+//
+//   commit the epoch number -> install on every named replica -> commit as active -> publish
+//
+// Level-triggered: an event only records a fact and wakes the group, and reconcile() works out what is due.
+// A pending epoch is abandoned as soon as one of its replicas is lost, and by every new leader.
+#pragma once
+
+#include "manager/cluster_state.h"
+#include "manager/outbox.h"
+#include "manager/placement.h"
+
+namespace twinblock::manager {
+
+class GroupReconciler {
+ public:
+  GroupReconciler(ClusterState& state, Placement& placement, Outbox& outbox)
+      : state_(state), placement_(placement), outbox_(outbox) {}
+
+  void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
+  void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
+  void wake_due_groups();
+  void reconcile_woken_groups();
+
+ private:
+  // Calls `visit` for each holder of the group on the shard.
+  void visit_holders(const Shard& shard, uint32_t group_id, const std::function<void(Group&, Holder&)>& visit);
+
+  void reconcile(Group& group);
+  bool should_wait_for_cold_start(Group& group);
+  void update_plan(Group& group);
+  void propose_epoch(Group& group, pb::GroupRecord record);
+  // Returns whether every replica has confirmed.
+  bool install_pending_epoch(Group& group);
+  void activate_pending_epoch(Group& group);
+  void publish_active_epoch(Group& group);
+  void permit_copies(Group& group);
+  void delete_former_replicas(Group& group);
+  void update_health(Group& group);
+
+  ClusterState& state_;
+  Placement& placement_;
+  Outbox& outbox_;
+};
+
+}  // namespace twinblock::manager

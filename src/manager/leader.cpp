@@ -1,0 +1,289 @@
+#include "manager/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/task_scope.h"
+#include "manager/cluster_status.h"
+#include "manager/group_reconciler.h"
+#include "manager/maintenance_service.h"
+#include "manager/node_service.h"
+#include "manager/target_registry.h"
+#include "manager/volume_service.h"
+
+namespace twinblock::manager {
+namespace {
+
+// Bounds the size of a commit, and so the time for which a failover can wait behind requests.
+constexpr int kMaxRequestsPerRound = 256;
+constexpr size_t kMaxOutstandingRequestCount = 1 << 18;
+constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
+constexpr int kMaxRevokedSerialCount = 50000;
+constexpr Duration kPauseThreshold = 1s;
+// Time for a target to connect and prove the metadata stale.
+constexpr Duration kStalenessDetectionTime = 3s;
+
+class Leader final : public TermHandler {
+ public:
+  Leader(const TermContext& context, std::unique_ptr<ClusterState> state)
+      : context_(context),
+        owned_state_(std::move(state)),
+        state_(*owned_state_),
+        revoked_serials_(state_.revoked_serials.values().begin(), state_.revoked_serials.values().end()) {}
+
+  Task<Status> run() override {
+    tasks_.spawn(run_ticks());
+    for (;;) {
+      while (!std::exchange(state_.has_work, false)) co_await state_.work.wait();
+      if (state_.cluster.is_stale()) co_return co_await save_staleness();
+      groups_.reconcile_woken_groups();
+      volumes_.reconcile_woken_volumes();
+      std::vector<Mutation> mutations = take_mutations(state_);
+      MessageBatch batch = outbox_.take_batch();
+      admit_waiting_requests();
+      if (!mutations.empty()) {
+        const TimePoint start_time = context_.environment.get_time();
+        mutation_count_ += mutations.size();
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
+        commit_latencies_.record(context_.environment.get_time() - start_time);
+      }
+      for (auto& [callback, reply] : batch.replies) callback(std::move(reply));
+      for (const auto& [id, message] : batch.messages) context_.sessions.send(id, message);
+      // A commit need not suspend, and the network must be polled between the rounds of a backlog.
+      if (admission_.has_waiters()) co_await sleep_for(context_.environment, Duration::zero());
+    }
+  }
+
+  bool is_leading() const override { return true; }
+  bool is_revoked(const PeerIdentity& peer) const override { return revoked_serials_.contains(peer.certificate_serial); }
+
+  Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
+                        ReplyCallback callback) override {
+    if (message.has_register_shard()) return targets_.register_shard(id, peer.name, message.register_shard());
+    if (message.has_register_node()) return attachments_.register_node(id, peer, message.register_node());
+    // Messages that precede the registration were meant for an earlier term.
+    if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {
+      handle_shard_message(shard->second, message);
+    } else if (const auto node = state_.nodes.find(id); node != state_.nodes.end()) {
+      handle_node_message(node->second, message, std::move(callback));
+    }
+    return {};
+  }
+
+  void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request, ReplyCallback callback) override {
+    const bool needs_admission = !request.has_get_status();
+    tasks_.spawn(serve_request(format_principal(peer), needs_admission, answer_admin_request(peer, std::move(request)),
+                               std::move(callback)));
+  }
+
+  void handle_close(SessionId id, bool is_closed_by_peer) override {
+    if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {
+      targets_.unregister_shard(shard->second, is_closed_by_peer);
+    } else if (const auto node = state_.nodes.find(id); node != state_.nodes.end()) {
+      attachments_.unregister_node(node->second, is_closed_by_peer);
+    }
+  }
+
+  void collect_metrics(MetricsSink& sink) const override {
+    collect_cluster_metrics(state_, sink);
+    sink.add_histogram("twinblock_manager_commit_seconds", "Latency of metadata commits in this term.", {},
+                       commit_latencies_);
+    sink.add_counter("twinblock_manager_committed_records_total", "Metadata records written in this term.", {},
+                     static_cast<double>(mutation_count_));
+    sink.add_gauge("twinblock_manager_outstanding_requests", "Requests that have not been answered yet.", {},
+                   static_cast<double>(outstanding_request_count_));
+  }
+
+ private:
+  Task<Status> save_staleness() {
+    std::vector<Mutation> mutations{encode_cluster(state_.cluster)};
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
+    co_return Status(ErrorCode::kDataLoss, "the metadata is older than the drives");
+  }
+
+  Task<> run_ticks() {
+    for (uint64_t tick = 1;; ++tick) {
+      co_await sleep_for(context_.environment, kTickInterval);
+      if (state_.clock.record_tick() > kPauseThreshold) detector_.suspect_self("this process was paused");
+      detector_.check_timeouts();
+      groups_.wake_due_groups();
+      volumes_.retry_failed_repairs();
+      if (outbox_.has_delayed_deltas()) state_.request_round();
+      if (tick % 2 == 0) maintenance_.start_moves();
+      if (tick % 5 == 0) attachments_.fence_silent_attachments();
+      if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
+      if (tick % 20 == 0) targets_.save_progress();
+    }
+  }
+
+  void handle_shard_message(Shard& shard, pb::ControlMessage& message) {
+    detector_.handle_contact(shard);
+    if (message.has_shard_heartbeat()) {
+      groups_.handle_heartbeat(shard, message.shard_heartbeat());
+      attachments_.handle_heartbeat(message.shard_heartbeat());
+      targets_.handle_heartbeat(shard, std::move(*message.mutable_shard_heartbeat()));
+    } else if (message.has_target_update_result()) {
+      groups_.handle_update_result(shard, message.target_update_result());
+      volumes_.handle_update_result(shard, message.target_update_result());
+      attachments_.handle_update_result(message.target_update_result());
+    }
+  }
+
+  void handle_node_message(Node& node, pb::ControlMessage& message, ReplyCallback callback) {
+    node.last_contact_time = state_.get_time();
+    const auto serve = [&](Task<Result<pb::ControlMessage>> request) {
+      tasks_.spawn(serve_request(node.principal, true, std::move(request), std::move(callback)));
+    };
+    if (message.has_node_report()) {
+      detector_.handle_unreachable_report(node.name, message.node_report().unreachable_targets());
+    } else if (message.has_attach_request()) {
+      serve(node_service_.attach_volume(node.id, message.attach_request()));
+    } else if (message.has_detach_request()) {
+      serve(node_service_.detach_volume(node.id, message.detach_request()));
+    } else if (message.has_reservation_request()) {
+      serve(node_service_.change_reservation(node.id, message.reservation_request()));
+    }
+  }
+
+  void admit_waiting_requests() {
+    if (state_.is_starting) return;
+    for (admitted_count_ = 0; admitted_count_ < kMaxRequestsPerRound && admission_.has_waiters(); ++admitted_count_) {
+      admission_.notify_one();
+    }
+    if (admitted_count_ > 0) state_.request_round();
+  }
+
+  Task<> serve_request(std::string principal, bool needs_admission, Task<Result<pb::ControlMessage>> request,
+                       ReplyCallback callback) {
+    if (outstanding_request_count_ >= kMaxOutstandingRequestCount ||
+        request_counts_[principal] >= kMaxOutstandingRequestsPerPeer) {
+      outbox_.send_reply(std::move(callback),
+                         make_error_reply({ErrorCode::kBusy, "the manager has too many outstanding requests"}));
+      co_return;
+    }
+    ++outstanding_request_count_;
+    ++request_counts_[principal];
+    // Until the targets have registered, the metadata may turn out to be stale.
+    if (needs_admission && (state_.is_starting || admission_.has_waiters() || ++admitted_count_ > kMaxRequestsPerRound)) {
+      state_.request_round();
+      co_await admission_.wait();
+    }
+    auto reply = co_await request;
+    --outstanding_request_count_;
+    if (--request_counts_[principal] == 0) request_counts_.erase(principal);
+    outbox_.send_reply(std::move(callback), reply.is_ok() ? std::move(*reply) : make_error_reply(reply.get_status()));
+  }
+
+  Task<Result<pb::ControlMessage>> answer_admin_request(PeerIdentity peer, pb::AdminRequest request) {
+    // The health of the groups must reflect every event so far.
+    if (!request.has_create_volume()) groups_.reconcile_woken_groups();
+    auto reply = co_await execute_admin_request(peer, request);
+    if (!reply.is_ok()) co_return reply.get_status();
+    pb::ControlMessage message;
+    *message.mutable_admin_reply() = std::move(*reply);
+    co_return message;
+  }
+
+  Task<Result<pb::AdminReply>> execute_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request) {
+    const uint64_t key = request.idempotency_key();
+    switch (request.command_case()) {
+      case pb::AdminRequest::kGetStatus:
+        co_return get_status();
+      case pb::AdminRequest::kCreateVolume:
+        co_return co_await volume_service_.create_volume(request.create_volume(), key);
+      case pb::AdminRequest::kListVolumes:
+        co_return volume_service_.list_volumes();
+      case pb::AdminRequest::kShowVolume:
+        co_return volume_service_.show_volume(request.show_volume().name());
+      case pb::AdminRequest::kUpdateVolume:
+        co_return co_await volume_service_.update_volume(request.update_volume());
+      case pb::AdminRequest::kDeleteVolume:
+        co_return volume_service_.delete_volume(request.delete_volume().name(), key);
+      case pb::AdminRequest::kFenceNode:
+        co_return co_await volume_service_.fence_node(request.fence_node(), key);
+      case pb::AdminRequest::kSalvageVolume:
+        co_return co_await volume_service_.salvage_volume(request.salvage_volume().name());
+      case pb::AdminRequest::kChangeTarget:
+        co_return co_await maintenance_.change_target(request.change_target());
+      case pb::AdminRequest::kRebalance:
+        co_return maintenance_.start_rebalance();
+      case pb::AdminRequest::kRevokeCredential:
+        co_return revoke_credential(peer, request.revoke_credential().certificate_serial());
+      case pb::AdminRequest::kRecoverMetadata:
+        co_return co_await confirm_current_metadata();
+      default:
+        co_return Status(ErrorCode::kInvalidArgument, "the administrative command is unknown to this manager");
+    }
+  }
+
+  pb::AdminReply get_status() const {
+    pb::AdminReply reply;
+    *reply.mutable_status() = build_cluster_status(state_);
+    reply.mutable_status()->set_pending_move_count(maintenance_.count_pending_moves());
+    return reply;
+  }
+
+  Result<pb::AdminReply> revoke_credential(const PeerIdentity& peer, uint64_t serial) {
+    if (serial == 0 || serial == peer.certificate_serial) {
+      return Status(ErrorCode::kInvalidArgument, "the serial number to revoke is 0, or that of the credential in use");
+    }
+    if (state_.revoked_serials.values_size() >= kMaxRevokedSerialCount) {
+      return make_error(ErrorCode::kNoSpace, "the limit of {} revoked credentials is reached", kMaxRevokedSerialCount);
+    }
+    if (revoked_serials_.insert(serial).second) {
+      state_.revoked_serials.add_values(serial);
+      state_.changes.has_revocations = true;
+      for (auto& [id, shard] : state_.shards) outbox_.send_revocations(shard);
+      for (auto& [id, node] : state_.nodes) {
+        node.needs_revocations = true;
+        outbox_.send_delta(node);
+      }
+    }
+    pb::AdminReply reply;
+    reply.set_message("the credential is revoked");
+    return reply;
+  }
+
+  // If a target proves the metadata stale meanwhile, the term ends and the request reaches MetadataRecovery.
+  Task<pb::AdminReply> confirm_current_metadata() {
+    co_await sleep_until(context_.environment, start_time_ + kStalenessDetectionTime);
+    pb::AdminReply reply;
+    reply.set_message(fmt::format("the metadata is current, with {} volumes: none of the {} connected target shards "
+                                  "knows anything newer",
+                                  state_.volumes.size(), state_.shards.size()));
+    co_return reply;
+  }
+
+  TermContext context_;
+  std::unique_ptr<ClusterState> owned_state_;
+  ClusterState& state_;
+  std::set<uint64_t> revoked_serials_;
+  TimePoint start_time_ = context_.environment.get_time();
+  Outbox outbox_{state_};
+  Placement placement_{state_};
+  FailureDetector detector_{state_, context_.startup_timeout};
+  GroupReconciler groups_{state_, placement_, outbox_};
+  VolumeReconciler volumes_{state_, outbox_};
+  TargetRegistry targets_{state_, detector_, outbox_, context_.sessions};
+  AttachmentRegistry attachments_{state_, detector_, volumes_, outbox_};
+  NodeService node_service_{state_, attachments_, volumes_, outbox_};
+  VolumeService volume_service_{state_, placement_, attachments_, volumes_, outbox_};
+  MaintenanceService maintenance_{state_, placement_, detector_};
+
+  WaitQueue admission_{context_.environment};
+  int admitted_count_ = 0;
+  size_t outstanding_request_count_ = 0;
+  std::map<std::string, size_t> request_counts_;  // By principal.
+  LatencyHistogram commit_latencies_;
+  uint64_t mutation_count_ = 0;
+  TaskScope tasks_{context_.environment};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context, const MetadataSnapshot& snapshot) {
+  auto state = std::make_unique<ClusterState>(context.environment, context.options);
+  TWINBLOCK_RETURN_IF_ERROR(load_state(snapshot, *state));
+  return std::make_unique<Leader>(context, std::move(state));
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,27 @@
+// One term of leadership. Work proceeds in rounds:
+//
+//   reconcile what events have woken -> commit the changed records -> send the messages of the round
+//
+// Events that arrive during a commit form the next round, so the batches grow with the load.
+#pragma once
+
+#include <memory>
+
+#include "manager/metadata_codec.h"
+#include "manager/metadata_store.h"
+#include "manager/term_handler.h"
+
+namespace twinblock::manager {
+
+struct TermContext {
+  Environment& environment;
+  const ManagerOptions& options;
+  MetadataStore& store;
+  SessionTable& sessions;
+  Duration startup_timeout;  // How long targets need to register with a new leader.
+};
+
+// Fails if the snapshot cannot be decoded.
+Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context, const MetadataSnapshot& snapshot);
+
+}  // namespace twinblock::manager

@@ -1,0 +1,367 @@
+// The part of a manager that outlives its terms: connections, authorization, audit and leader election.
+#include "manager/manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/task_scope.h"
+#include "manager/authorization.h"
+#include "manager/leader.h"
+#include "manager/metadata_recovery.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr Duration kSweepInterval = 1s;
+// Counted in sweeps and not in time, so that a pause of this process closes no connection.
+constexpr int kMaxIdleSweepCount = 15;
+constexpr size_t kMaxSessionCount = 65536;
+constexpr Duration kRetryDelay = 200ms;
+// Peers connect to a standby in advance, but need this long to notice that a manager has started.
+constexpr Duration kReconnectTime = 2500ms;
+// A client's claim of a higher term counts only this soon after the start, so a client cannot depose leaders.
+constexpr Duration kClientTermTrustTime = 10s;
+constexpr uint64_t kMaxReportedTerm = uint64_t{1} << 56;
+
+struct TrafficCounters {
+  uint64_t sent_messages = 0;  // Without pings.
+  uint64_t received_messages = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+};
+
+class ManagerServer final : public Manager, private SessionTable {
+ public:
+  ManagerServer(Environment& environment, MetadataStore& store, ManagerOptions options)
+      : environment_(environment), store_(store), options_(std::move(options)) {}
+
+  ~ManagerServer() override {
+    tasks_.cancel_all();
+    fail_local_calls();
+  }
+
+  Status start(Network& network) {
+    auto listener = network.listen(options_.listen_address,
+                                   [this](std::unique_ptr<Stream> stream) { accept_stream(std::move(stream)); });
+    if (!listener.is_ok()) return listener.get_status();
+    listener_ = std::move(*listener);
+    tasks_.spawn(run_terms());
+    tasks_.spawn(close_idle_sessions());
+    return {};
+  }
+
+  bool is_leader() const override { return handler_ && handler_->is_leading(); }
+
+  Task<Result<pb::AdminReply>> execute_admin_request(PeerIdentity peer, pb::AdminRequest request) override {
+    const auto call = std::make_shared<LocalCall>(environment_);
+    std::erase_if(local_calls_, [](const std::weak_ptr<LocalCall>& other) { return other.expired(); });
+    local_calls_.push_back(call);
+    dispatch_admin_request(peer, std::move(request), [weak_call = std::weak_ptr(call)](pb::ControlMessage reply) {
+      if (const auto live_call = weak_call.lock()) live_call->complete(std::move(reply));
+    });
+    while (!call->reply) co_await call->completion.wait();
+    if (call->reply->has_error()) co_return decode_error(call->reply->error());
+    co_return std::move(*call->reply->mutable_admin_reply());
+  }
+
+  void collect_metrics(MetricsSink& sink) const override {
+    sink.add_gauge("twinblock_manager_leader", "1 if this manager leads.", {}, is_leader() ? 1 : 0);
+    sink.add_gauge("twinblock_manager_metadata_stale", "1 if the metadata has to be recovered.", {},
+                   handler_ && !is_leader() ? 1 : 0);
+    sink.add_gauge("twinblock_manager_term", "The term of this manager, or 0 on a standby.", {}, static_cast<double>(term_));
+    sink.add_gauge("twinblock_manager_sessions", "Open control connections.", {}, static_cast<double>(sessions_.size()));
+    sink.add_counter("twinblock_manager_refusals_total", "Messages refused for lack of permission.", {},
+                     static_cast<double>(refusal_count_));
+    std::map<Role, TrafficCounters> totals = traffic_;
+    for (const auto& [id, session] : sessions_) session->add_byte_counts(totals[session->get_peer().role]);
+    for (const auto& [role, counters] : totals) {
+      for (const auto& [direction, message_count, byte_count] :
+           {std::tuple("sent", counters.sent_messages, counters.sent_bytes),
+            std::tuple("received", counters.received_messages, counters.received_bytes)}) {
+        const MetricsSink::Labels labels{{"role", std::string(get_role_name(role))}, {"direction", direction}};
+        sink.add_counter("twinblock_manager_control_messages_total", "Control messages other than pings, by peer role.",
+                         labels, static_cast<double>(message_count));
+        sink.add_counter("twinblock_manager_control_bytes_total", "Bytes of all control messages, by peer role.", labels,
+                         static_cast<double>(byte_count));
+      }
+    }
+    if (handler_) handler_->collect_metrics(sink);
+  }
+
+ private:
+  struct LocalCall {
+    explicit LocalCall(Environment& environment) : completion(environment) {}
+    void complete(pb::ControlMessage message) {
+      if (!reply) reply = std::move(message);
+      completion.notify_all();
+    }
+
+    WaitQueue completion;
+    std::optional<pb::ControlMessage> reply;
+  };
+
+  struct Session final : ControlChannel::Handler {
+    Session(ManagerServer& owner, SessionId session_id, std::unique_ptr<Stream> stream)
+        : server(owner), id(session_id), channel(owner.environment_, std::move(stream), *this) {}
+
+    void on_message(pb::ControlMessage& message) override {
+      // Handling the message can destroy this session.
+      ManagerServer& owner = server;
+      const SessionId session_id = id;
+      if (const Status status = owner.handle_message(*this, message); !status.is_ok()) owner.close(session_id, status);
+    }
+    void on_close(const Status& /*status*/) override { server.remove_session(*this, true); }
+
+    const PeerIdentity& get_peer() const { return channel.get_peer(); }
+    void add_byte_counts(TrafficCounters& counters) const {
+      counters.sent_bytes += channel.get_sent_bytes();
+      counters.received_bytes += channel.get_received_bytes();
+    }
+
+    ManagerServer& server;
+    SessionId id;
+    ControlChannel channel;
+    bool has_hello = false;
+    int idle_sweep_count = 0;
+  };
+
+  void accept_stream(std::unique_ptr<Stream> stream) {
+    if (sessions_.size() >= kMaxSessionCount) return;
+    const SessionId id{++last_session_id_};
+    sessions_[id] = std::make_unique<Session>(*this, id, std::move(stream));
+  }
+
+  void send(SessionId id, const pb::ControlMessage& message) override {
+    const auto entry = sessions_.find(id);
+    if (entry == sessions_.end()) return;
+    if (!message.has_ping()) ++traffic_[entry->second->get_peer().role].sent_messages;
+    entry->second->channel.send(message);
+  }
+
+  void close(SessionId id, const Status& reason) override {
+    const auto entry = sessions_.find(id);
+    if (entry == sessions_.end()) return;
+    spdlog::info("closing the connection of {}: {}", format_principal(entry->second->get_peer()), reason);
+    send(id, make_error_reply(reason));
+    remove_session(*entry->second, false);
+  }
+
+  void remove_session(Session& session, bool is_closed_by_peer) {
+    const SessionId id = session.id;
+    session.add_byte_counts(traffic_[session.get_peer().role]);
+    sessions_.erase(id);
+    if (handler_) handler_->handle_close(id, is_closed_by_peer);
+  }
+
+  Task<> close_idle_sessions() {
+    for (;;) {
+      co_await sleep_for(environment_, kSweepInterval);
+      for (auto next = sessions_.begin(); next != sessions_.end();) {
+        Session& session = *(next++)->second;
+        // No error message: the peer would take it for a refusal, and reconnect slowly.
+        if (++session.idle_sweep_count > kMaxIdleSweepCount) remove_session(session, false);
+      }
+    }
+  }
+
+  void record_audit_event(const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result) {
+    if (result.get_code() == ErrorCode::kPermissionDenied) ++refusal_count_;
+    if (options_.audit_callback) options_.audit_callback(peer, request, result);
+  }
+
+  Status check_revocation(const PeerIdentity& peer) const {
+    if (!handler_ || !handler_->is_revoked(peer)) return {};
+    return make_error(ErrorCode::kPermissionDenied, "credential {} has been revoked", format_principal(peer));
+  }
+
+  Status handle_message(Session& session, pb::ControlMessage& message) {
+    const PeerIdentity& peer = session.get_peer();
+    if (!message.has_ping()) ++traffic_[peer.role].received_messages;
+    Status permission = check_revocation(peer);
+    if (permission.is_ok()) permission = authorize_message(peer, message);
+    if (!permission.is_ok()) {
+      record_audit_event(peer, message.admin_request(), permission);
+      // The leader's reply ends a call at once, even if a standby still accepts the credential.
+      if (message.request_id() != 0) make_reply_callback(session.id, message.request_id())(make_error_reply(permission));
+      return permission;
+    }
+    if (message.has_hello()) return handle_hello(session, message.hello());
+    if (!session.has_hello) return {ErrorCode::kInvalidArgument, "the first control message must be Hello"};
+    session.idle_sweep_count = 0;
+    if (message.has_ping()) send(session.id, message);
+    ReplyCallback callback = make_reply_callback(session.id, message.request_id());
+    if (message.has_admin_request()) {
+      dispatch_admin_request(peer, std::move(*message.mutable_admin_request()), std::move(callback));
+      return {};
+    }
+    if (!handler_) return {};
+    if (message.request_id() != 0) callback = audit_refusals(peer, std::move(callback));
+    return handler_->handle_message(session.id, peer, message, std::move(callback));
+  }
+
+  Status handle_hello(Session& session, const pb::Hello& hello) {
+    if (hello.protocol_version() != kControlProtocolVersion) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "control protocol version {} is not supported; this manager supports version {}",
+                        hello.protocol_version(), kControlProtocolVersion);
+    }
+    session.has_hello = true;
+    // Either this manager has been deposed, or the store has lost the terms with the metadata.
+    const bool is_trusted =
+        session.get_peer().role != Role::kClient || environment_.get_time() < start_time_ + kClientTermTrustTime;
+    if (is_trusted && hello.highest_term() < kMaxReportedTerm) {
+      highest_reported_term_ = std::max(highest_reported_term_, hello.highest_term());
+    }
+    if (term_ != 0 && highest_reported_term_ > term_) end_term("a peer has followed a later term");
+    send_leadership(session.id);
+    return {};
+  }
+
+  ReplyCallback make_reply_callback(SessionId id, uint64_t request_id) {
+    if (request_id == 0) return [](const pb::ControlMessage& /*reply*/) {};
+    return [this, id, request_id](pb::ControlMessage reply) {
+      reply.set_request_id(request_id);
+      send(id, reply);
+    };
+  }
+
+  ReplyCallback audit_refusals(const PeerIdentity& peer, ReplyCallback callback) {
+    return [this, peer, callback = std::move(callback)](pb::ControlMessage reply) {
+      if (reply.error().code() == to_integer(ErrorCode::kPermissionDenied)) {
+        record_audit_event(peer, {}, decode_error(reply.error()));
+      }
+      callback(std::move(reply));
+    };
+  }
+
+  void dispatch_admin_request(const PeerIdentity& peer, pb::AdminRequest request, ReplyCallback callback) {
+    Status status = check_revocation(peer);
+    if (status.is_ok()) status = authorize_admin_request(peer, request);
+    if (!status.is_ok()) {
+      record_audit_event(peer, request, status);
+    } else if (!handler_) {
+      status = make_error(ErrorCode::kNotLeader, "manager {} is not the leader", options_.manager_name);
+    }
+    if (!status.is_ok()) return callback(make_error_reply(status));
+    if (!is_query(request)) {
+      callback = [this, peer, request, callback = std::move(callback)](pb::ControlMessage reply) {
+        record_audit_event(peer, request, reply.has_error() ? decode_error(reply.error()) : Status());
+        callback(std::move(reply));
+      };
+    }
+    handler_->handle_admin_request(peer, std::move(request), std::move(callback));
+  }
+
+  void send_leadership(SessionId id) {
+    pb::ControlMessage message;
+    message.mutable_leadership()->set_term(handler_ ? term_ : 0);
+    send(id, message);
+  }
+
+  void broadcast_leadership() {
+    for (const auto& [id, session] : sessions_) {
+      if (session->has_hello) send_leadership(id);
+    }
+  }
+
+  void fail_local_calls() {
+    for (const std::weak_ptr<LocalCall>& weak_call : std::exchange(local_calls_, {})) {
+      const auto call = weak_call.lock();
+      if (call) call->complete(make_error_reply({ErrorCode::kNotLeader, "the leader changed during the request"}));
+    }
+  }
+
+  void end_term(std::string_view reason) {
+    if (!std::exchange(is_term_over_, true)) spdlog::warn("term {} ends: {}", term_, reason);
+    term_end_.notify_all();
+  }
+
+  Task<> run_terms() {
+    for (;;) {
+      term_ = co_await store_.acquire_leadership(highest_reported_term_ + 1);
+      is_term_over_ = highest_reported_term_ > term_;
+      has_term_failed_ = false;
+      if (!is_term_over_) {
+        TaskScope term_tasks(environment_);
+        term_tasks.spawn(watch_leadership());
+        term_tasks.spawn(serve_term());
+        while (!is_term_over_) co_await term_end_.wait();
+      }
+      term_ = 0;
+      if (std::exchange(handler_, nullptr)) broadcast_leadership();
+      fail_local_calls();
+      if (has_term_failed_) co_await sleep_for(environment_, kRetryDelay);
+    }
+  }
+
+  Task<> watch_leadership() {
+    co_await store_.wait_until_deposed();
+    end_term("this manager has been deposed");
+  }
+
+  Task<> serve_term() {
+    Status status = co_await create_handler();
+    if (status.is_ok()) {
+      spdlog::info("manager {} begins term {}", options_.manager_name, term_);
+      broadcast_leadership();
+      status = co_await handler_->run();
+    }
+    has_term_failed_ = !status.is_ok();
+    end_term(status.is_ok() ? "the metadata has been recovered" : status.get_message());
+  }
+
+  Task<Status> create_handler() {
+    const auto snapshot = co_await store_.load_all();
+    if (!snapshot.is_ok()) co_return snapshot.get_status();
+    const Duration startup_timeout =
+        std::max(options_.target_silence_timeout, start_time_ + kReconnectTime - environment_.get_time());
+    const TermContext context{environment_, options_, store_, *this, std::min(startup_timeout, 10 * kReconnectTime)};
+    const auto cluster = decode_cluster(*snapshot);
+    if (cluster.get_code() == ErrorCode::kUnsupportedVersion) co_return cluster.get_status();
+    if (cluster.is_ok() && !cluster->is_stale()) {
+      auto leader = create_leader(context, *snapshot);
+      if (leader.is_ok()) {
+        handler_ = std::move(*leader);
+        co_return Status();
+      }
+      spdlog::error("{}", leader.get_status());
+    }
+    handler_ = create_metadata_recovery(context, *snapshot, cluster.is_ok() ? *cluster : pb::StoredCluster());
+    co_return Status();
+  }
+
+  Environment& environment_;
+  MetadataStore& store_;
+  ManagerOptions options_;
+  TimePoint start_time_ = environment_.get_time();
+  std::unique_ptr<Listener> listener_;
+  uint64_t last_session_id_ = 0;
+  std::map<SessionId, std::unique_ptr<Session>> sessions_;
+  std::vector<std::weak_ptr<LocalCall>> local_calls_;
+  std::map<Role, TrafficCounters> traffic_;  // Bytes are added when a session ends.
+  uint64_t refusal_count_ = 0;
+
+  uint64_t term_ = 0;
+  uint64_t highest_reported_term_ = 0;
+  bool is_term_over_ = false;
+  bool has_term_failed_ = false;
+  WaitQueue term_end_{environment_};
+  std::unique_ptr<TermHandler> handler_;
+  TaskScope tasks_{environment_};
+};
+
+}  // namespace
+}  // namespace twinblock::manager
+
+namespace twinblock {
+
+Result<std::unique_ptr<Manager>> start_manager(Environment& environment, Network& control_network, MetadataStore& store,
+                                               ManagerOptions options) {
+  if (!(options.overcommit_ratio > 0)) {
+    return make_error(ErrorCode::kInvalidArgument, "overcommit ratio {} is not positive", options.overcommit_ratio);
+  }
+  auto server = std::make_unique<manager::ManagerServer>(environment, store, std::move(options));
+  TWINBLOCK_RETURN_IF_ERROR(server->start(control_network));
+  return server;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,50 @@
+// Collects the messages of one round, merged into one per peer. The leader sends them after the round's commit.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "manager/cluster_state.h"
+
+namespace twinblock::manager {
+
+using ReplyCallback = std::function<void(pb::ControlMessage)>;
+
+struct MessageBatch {
+  std::vector<std::pair<ReplyCallback, pb::ControlMessage>> replies;
+  // To send after the replies, because a delta may be newer than the reply that subscribes to it.
+  std::vector<std::pair<SessionId, pb::ControlMessage>> messages;
+};
+
+class Outbox {
+ public:
+  explicit Outbox(ClusterState& state) : state_(state) {}
+
+  pb::TargetUpdate& get_update(Shard& shard);
+  // Does nothing if the shard has been sent this version.
+  void send_volume(Shard& shard, Volume& volume);
+  void send_revocations(Shard& shard);
+
+  // Call after a change to the unsent delta of `node`.
+  void send_delta(Node& node);
+  void notify_subscribers(const Group& group);
+  void notify_subscribers(const Volume& volume);
+  bool has_delayed_deltas() const { return !pending_nodes_.empty(); }
+
+  void send_reply(ReplyCallback callback, pb::ControlMessage reply);
+
+  // Call after take_mutations(), which sets the revision that the batch carries.
+  MessageBatch take_batch();
+
+ private:
+  pb::TopologyDelta take_delta(Node& node);
+  void fill_revocations(pb::CredentialRevocations& revocations) const;
+
+  ClusterState& state_;
+  std::set<SessionId> pending_shards_;
+  std::set<SessionId> pending_nodes_;
+  MessageBatch batch_;
+};
+
+}  // namespace twinblock::manager

@@ -1,0 +1,21 @@
+// NVMe reservations (NVM Express Base Specification, "Reservations"), with a node name in place of a host.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "protocol/node_control.pb.h"
+
+namespace twinblock::manager {
+
+constexpr int kMaxRegistrantCount = 1024;
+
+// Applies the request of `node_name` to the reservation and to the access of each attachment. Fails with
+// kReservationConflict or kInvalidArgument, and then changes nothing.
+Status apply_reservation_request(const std::string& node_name, const pb::ReservationRequest& request,
+                                 pb::VolumeState& state);
+
+// Derives can_read and can_write, and raises access_generation if write access is lost.
+void update_access(const pb::Reservation& reservation, pb::AttachmentRecord& attachment);
+
+}  // namespace twinblock::manager

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/metrics_sink.h"
+#include "io/network.h"
+#include "io/task.h"
+#include "manager/outbox.h"
+#include "protocol/control_channel.h"
+
+namespace twinblock::manager {
+
+// The manager's connections. They outlive its terms.
+class SessionTable {
+ public:
+  virtual ~SessionTable() = default;
+  // Both do nothing if the session has ended.
+  virtual void send(SessionId id, const pb::ControlMessage& message) = 0;
+  // Calls TermHandler::handle_close before it returns.
+  virtual void close(SessionId id, const Status& reason) = 0;
+};
+
+// What a manager does during one term: lead, or wait for the metadata to be recovered.
+class TermHandler {
+ public:
+  virtual ~TermHandler() = default;
+
+  // Returns when the term has to end.
+  virtual Task<Status> run() = 0;
+  virtual bool is_leading() const = 0;
+  virtual bool is_revoked(const PeerIdentity& peer) const = 0;
+  // The peer's role may send this kind of message. An error closes the session.
+  virtual Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
+                                ReplyCallback callback) = 0;
+  // The request is authorized. The callback is dropped if the term ends first.
+  virtual void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request, ReplyCallback callback) = 0;
+  virtual void handle_close(SessionId id, bool is_closed_by_peer) = 0;
+  virtual void collect_metrics(MetricsSink& sink) const = 0;
+};
+
+inline pb::ControlMessage make_error_reply(const Status& status) {
+  pb::ControlMessage reply;
+  *reply.mutable_error() = encode_error(status);
+  return reply;
+}
+
+}  // namespace twinblock::manager
