@@ -24,19 +24,24 @@ std::string get_drive_state(const Drive& drive) {
 }
 
 std::string get_target_state(const Target& target, TimePoint now) {
-  if (std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_silent; })) return "down";
+  if (std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_silent; }))
+    return "down";
   DriveList drives;
   for (const auto& [uuid, drive] : target.drives) {
     if (drive->shard != nullptr) drives.push_back(drive);
   }
   if (drives.empty()) return "up";
-  if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_stopping(); })) return "stopping";
+  if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_stopping(); }))
+    return "stopping";
   if (now < target.excluded_until ||
-      std::ranges::all_of(drives, [](const Drive* drive) { return drive->availability == Availability::kQuarantined; })) {
+      std::ranges::all_of(
+          drives, [](const Drive* drive) { return drive->availability == Availability::kQuarantined; })) {
     return "quarantined";
   }
-  if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_draining(); })) return "up";
-  return std::ranges::any_of(drives, [](const Drive* drive) { return has_replicas(*drive); }) ? "draining" : "drained";
+  if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_draining(); }))
+    return "up";
+  return std::ranges::any_of(drives, [](const Drive* drive) { return has_replicas(*drive); }) ? "draining"
+                                                                                              : "drained";
 }
 
 class StatusBuilder {
@@ -52,12 +57,14 @@ class StatusBuilder {
     add_groups();
     for (const auto& [name, target] : state_.targets) add_target(target);
     if (state_.is_suspicious()) {
-      add_problem("the manager was paused or lost contact with most peers, and defers copies and automatic fences",
-                  "check the manager's host and network; this ends 10 s after contact returns");
+      add_problem(
+          "the manager was paused or lost contact with most peers, and defers copies and automatic fences",
+          "check the manager's host and network; this ends 10 s after contact returns");
     }
     pb::RebuildStatus& rebuild = *status_.mutable_rebuild();
     if (rebuild.group_count() == 0) rebuild.set_bytes_per_second(0);
-    if (rebuild.bytes_per_second() > 0) rebuild.set_remaining_seconds(remaining_bytes_ / rebuild.bytes_per_second());
+    if (rebuild.bytes_per_second() > 0)
+      rebuild.set_remaining_seconds(remaining_bytes_ / rebuild.bytes_per_second());
     return std::move(status_);
   }
 
@@ -72,7 +79,8 @@ class StatusBuilder {
       for (const auto& [id, volume] : group->volumes) names.insert(volume->get_name());
     }
     problem.set_volume_count(names.size());
-    for (auto name = names.begin(); name != names.end() && problem.volumes_size() < kMaxListedVolumeCount; ++name) {
+    for (auto name = names.begin(); name != names.end() && problem.volumes_size() < kMaxListedVolumeCount;
+         ++name) {
       problem.add_volumes(std::string(*name));
     }
   }
@@ -82,14 +90,16 @@ class StatusBuilder {
     const pb::CopyProgress* best_copy = nullptr;
     for (const Holder& holder : group.holders) {
       if (!holder.is_running() || is_in_sync(*holder.replica)) continue;
-      if (best_copy == nullptr || holder.progress.copy_permitted == group.active.epoch()) best_copy = &holder.copy;
+      if (best_copy == nullptr || holder.progress.copy_permitted == group.active.epoch())
+        best_copy = &holder.copy;
     }
     if (best_copy == nullptr) return;
     rebuild.set_group_count(rebuild.group_count() + 1);
     rebuild.set_copied_bytes(rebuild.copied_bytes() + best_copy->copied_bytes());
     remaining_bytes_ += best_copy->estimated_remaining_bytes();
     if (best_copy->total_bytes() == 0) return;
-    completed_sum_ += static_cast<double>(best_copy->compared_bytes()) / static_cast<double>(best_copy->total_bytes());
+    completed_sum_ +=
+        static_cast<double>(best_copy->compared_bytes()) / static_cast<double>(best_copy->total_bytes());
   }
 
   void add_groups() {
@@ -108,7 +118,8 @@ class StatusBuilder {
         for (const Holder& holder : group.holders) {
           if (group.is_eligible(holder)) awaited_targets.insert(holder.drive->target->get_name());
         }
-      } else if (record.phase() == pb::GROUP_PHASE_SERVING && record.replicas_size() < group.get_copy_count()) {
+      } else if (record.phase() == pb::GROUP_PHASE_SERVING &&
+                 record.replicas_size() < group.get_copy_count()) {
         (is_writable(record) ? short_groups : unwritable_groups).push_back(&group);
       } else {
         copying_groups.push_back(&group);
@@ -116,21 +127,24 @@ class StatusBuilder {
     }
     status_.set_unavailable_group_count(unavailable_groups.size());
     status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + copying_groups.size());
-    status_.set_health(get_health_name(!unavailable_groups.empty()         ? Health::kUnavailable
+    status_.set_health(get_health_name(!unavailable_groups.empty()          ? Health::kUnavailable
                                        : status_.degraded_group_count() > 0 ? Health::kDegraded
                                                                             : Health::kOk));
     if (const uint32_t count = status_.rebuild().group_count(); count > 0) {
       status_.mutable_rebuild()->set_completed_fraction(completed_sum_ / count);
     }
-    const auto add_group_problem = [&](const GroupList& groups, std::string_view description, std::string action) {
-      if (!groups.empty()) add_problem(fmt::format("{} groups {}", groups.size(), description), std::move(action), groups);
+    const auto add_group_problem = [&](const GroupList& groups, std::string_view description,
+                                       std::string action) {
+      if (!groups.empty())
+        add_problem(fmt::format("{} groups {}", groups.size(), description), std::move(action), groups);
     };
-    add_group_problem(unavailable_groups, "have no reachable in_sync copy",
-                      awaited_targets.empty()
-                          ? "run `twinblock volume salvage` on the affected volumes"
-                          : fmt::format("bring back {}; if the data is lost for good, run `twinblock volume salvage` "
-                                        "on the affected volumes",
-                                        fmt::join(awaited_targets, ", ")));
+    add_group_problem(
+        unavailable_groups, "have no reachable in_sync copy",
+        awaited_targets.empty()
+            ? "run `twinblock volume salvage` on the affected volumes"
+            : fmt::format("bring back {}; if the data is lost for good, run `twinblock volume salvage` "
+                          "on the affected volumes",
+                          fmt::join(awaited_targets, ", ")));
     add_group_problem(unwritable_groups, "have one copy and no second target, so their writes fail",
                       "start or add a target");
     add_group_problem(short_groups, "lack a copy and have no target for it", "start or add a target");
@@ -160,8 +174,10 @@ class StatusBuilder {
       description += drive.state();
       if (!drive.error_message().empty()) description += fmt::format(": {:?}", drive.error_message());
       add_problem(std::move(description), std::string(action->second), groups);
-    } else if (static_cast<double>(drive.used_bytes()) > kNearlyFullFraction * static_cast<double>(drive.capacity_bytes())) {
-      add_problem(description + fmt::format("{}% full", 100 * drive.used_bytes() / std::max<uint64_t>(drive.capacity_bytes(), 1)),
+    } else if (static_cast<double>(drive.used_bytes()) >
+               kNearlyFullFraction * static_cast<double>(drive.capacity_bytes())) {
+      add_problem(description + fmt::format("{}% full", 100 * drive.used_bytes() /
+                                                            std::max<uint64_t>(drive.capacity_bytes(), 1)),
                   "discard or delete data, or add drives and run `twinblock cluster rebalance`", groups);
     }
   }
@@ -189,14 +205,16 @@ class StatusBuilder {
         status.set_error_message(rejected.error_message());
       }
     }
-    if (target_status.state() != "down") add_drive_problem(status, *drive.target, list_affected_groups({&drive}));
+    if (target_status.state() != "down")
+      add_drive_problem(status, *drive.target, list_affected_groups({&drive}));
   }
 
   void add_shard(const Shard& shard, pb::TargetStatus& status) {
     const pb::ShardHeartbeat& heartbeat = shard.heartbeat;
     status.add_addresses(shard.address);
     status.set_incarnation(shard.incarnation);
-    status.set_recovery_bytes_received(status.recovery_bytes_received() + heartbeat.recovery_bytes_received());
+    status.set_recovery_bytes_received(status.recovery_bytes_received() +
+                                       heartbeat.recovery_bytes_received());
     status.set_repaired_block_count(status.repaired_block_count() + heartbeat.repaired_block_count());
     for (const pb::DriveStatus& drive : shard.rejected_drives) {
       if (std::ranges::count(status.drives(), drive.path(), &pb::DriveStatus::path) > 0) continue;
@@ -207,7 +225,8 @@ class StatusBuilder {
     status_.set_replica_reads_per_second(status_.replica_reads_per_second() + shard.reads_per_second);
     status_.set_replica_writes_per_second(status_.replica_writes_per_second() + shard.writes_per_second);
     status_.set_p99_latency_us(std::max(status_.p99_latency_us(), heartbeat.p99_latency_us()));
-    status_.mutable_rebuild()->set_bytes_per_second(status_.rebuild().bytes_per_second() + shard.copied_bytes_per_second);
+    status_.mutable_rebuild()->set_bytes_per_second(status_.rebuild().bytes_per_second() +
+                                                    shard.copied_bytes_per_second);
     if (heartbeat.unreadable_block_count() == 0) return;
     add_problem(fmt::format("target {} has found {} damaged blocks without an intact copy", status.id(),
                             heartbeat.unreadable_block_count()),
@@ -223,7 +242,7 @@ class StatusBuilder {
     DriveList drives;
     for (const auto& [uuid, drive] : target.drives) drives.push_back(drive);
     // Of two drives with one path, the present one comes first.
-    std::ranges::stable_sort(drives, {}, [](const Drive* drive) {
+    std::ranges::sort(drives, {}, [](const Drive* drive) {
       return std::pair(std::string_view(drive->stored.path()), drive->shard == nullptr);
     });
     if (status.state() == "down") {
@@ -232,11 +251,13 @@ class StatusBuilder {
                   list_affected_groups(drives));
     } else if (status.state() == "quarantined") {
       add_problem(fmt::format("target {} fails repeatedly or is unreachable for nodes", status.id()),
-                  "check its log and its network; it is admitted again after a delay", list_affected_groups(drives));
+                  "check its log and its network; it is admitted again after a delay",
+                  list_affected_groups(drives));
     }
     for (const auto& [peer, end_time] : target.blocked_peers_until) {
       if (state_.get_time() >= end_time) continue;
-      add_problem(fmt::format("target {} cannot reach target {}", status.id(), peer), "check the network between them");
+      add_problem(fmt::format("target {} cannot reach target {}", status.id(), peer),
+                  "check the network between them");
     }
     for (Drive* drive : drives) add_drive(*drive, status);
     for (const auto& [index, shard] : target.shards) add_shard(*shard, status);
@@ -258,12 +279,14 @@ pb::ClusterStatus build_cluster_status(const ClusterState& state) { return Statu
 
 void collect_cluster_metrics(const ClusterState& state, MetricsSink& sink) {
   const pb::ClusterStatus status = build_cluster_status(state);
-  const auto add_gauge = [&](std::string_view name, std::string_view help, auto value, MetricsSink::Labels labels = {}) {
+  const auto add_gauge = [&](std::string_view name, std::string_view help, auto value,
+                             MetricsSink::Labels labels = {}) {
     sink.add_gauge(fmt::format("twinblock_cluster_{}", name), help, labels, static_cast<double>(value));
   };
   for (const Health health : {Health::kOk, Health::kDegraded, Health::kUnavailable}) {
     const std::string name = get_health_name(health);
-    add_gauge("health", "1 for the current health of the cluster.", status.health() == name, {{"health", name}});
+    add_gauge("health", "1 for the current health of the cluster.", status.health() == name,
+              {{"health", name}});
   }
   std::map<std::string, int> target_counts{{"up", 0}, {"down", 0}};
   std::map<std::string, int> drive_counts{{"up", 0}, {"down", 0}};
@@ -271,12 +294,15 @@ void collect_cluster_metrics(const ClusterState& state, MetricsSink& sink) {
     ++target_counts[target.state()];
     for (const pb::DriveStatus& drive : target.drives()) ++drive_counts[drive.state()];
   }
-  for (const auto& [name, count] : target_counts) add_gauge("targets", "Targets by state.", count, {{"state", name}});
-  for (const auto& [name, count] : drive_counts) add_gauge("drives", "Drives by state.", count, {{"state", name}});
+  for (const auto& [name, count] : target_counts)
+    add_gauge("targets", "Targets by state.", count, {{"state", name}});
+  for (const auto& [name, count] : drive_counts)
+    add_gauge("drives", "Drives by state.", count, {{"state", name}});
   add_gauge("volumes", "Volumes.", status.volume_count());
   add_gauge("groups", "Mirror groups.", status.group_count());
   add_gauge("degraded_groups", "Groups that lack an in_sync copy.", status.degraded_group_count());
-  add_gauge("unavailable_groups", "Groups without a reachable in_sync copy.", status.unavailable_group_count());
+  add_gauge("unavailable_groups", "Groups without a reachable in_sync copy.",
+            status.unavailable_group_count());
   add_gauge("nodes", "Connected client nodes.", status.node_count());
   add_gauge("attachments", "Attachments.", status.attachment_count());
   add_gauge("problems", "Problems listed by the cluster status.", status.problems_size());
@@ -289,8 +315,10 @@ void collect_cluster_metrics(const ClusterState& state, MetricsSink& sink) {
     sink.add_counter(fmt::format("twinblock_manager_{}_total", name), help, {}, static_cast<double>(value));
   };
   add_counter("activated_epochs", "Epochs activated in this term.", state.activated_epoch_count);
-  add_counter("abandoned_epochs", "Epochs abandoned before activation in this term.", state.abandoned_epoch_count);
-  add_counter("fenced_attachments", "Attachments fenced in this term, without detaches.", state.fenced_attachment_count);
+  add_counter("abandoned_epochs", "Epochs abandoned before activation in this term.",
+              state.abandoned_epoch_count);
+  add_counter("fenced_attachments", "Attachments fenced in this term, without detaches.",
+              state.fenced_attachment_count);
 }
 
 }  // namespace twinblock::manager

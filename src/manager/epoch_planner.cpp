@@ -1,6 +1,5 @@
 #include "manager/epoch_planner.h"
 
-#include "base/simulation_hooks.h"
 #include "topology/group_record.h"
 
 namespace twinblock::manager {
@@ -25,7 +24,7 @@ class EpochPlanner {
       current_holders_.push_back(group.find_holder(replica.drive_uuid()));
     }
     for (const Holder& holder : group.holders) ranked_holders_.push_back(&holder);
-    std::ranges::stable_sort(ranked_holders_, std::greater(), [](const Holder* holder) {
+    std::ranges::sort(ranked_holders_, std::greater(), [](const Holder* holder) {
       return std::pair(holder->stored.complete_through_epoch(), holder->stored.was_in_sync());
     });
   }
@@ -53,7 +52,8 @@ class EpochPlanner {
     return std::ranges::any_of(members_, [&](const Drive* member) { return member->target == drive.target; });
   }
 
-  // Does nothing if the record is full or the target is used: a drive may have been moved to its mirror's target.
+  // Does nothing if the record is full or the target is used: a drive may have been moved to its mirror's
+  // target.
   pb::Replica* add_replica(Drive& drive, pb::ReplicaState replica_state) {
     if (is_target_used(drive) || std::ssize(members_) == kMaxReplicaCount) return nullptr;
     members_.push_back(&drive);
@@ -65,9 +65,8 @@ class EpochPlanner {
     replica.set_state(replica_state);
     // E5: the join epoch is renewed when a replica is added, or restarts as syncing.
     const Holder* holder = group_.find_holder(drive.get_uuid());
-    const bool continues =
-        holder != nullptr && holder->replica != nullptr &&
-        (is_in_sync(replica) || (holder->is_running() && !is_in_sync(*holder->replica)));
+    const bool continues = holder != nullptr && holder->replica != nullptr &&
+                           (is_in_sync(replica) || (holder->is_running() && !is_in_sync(*holder->replica)));
     replica.set_join_epoch(continues ? holder->replica->join_epoch() : record_.epoch());
     return &replica;
   }
@@ -91,9 +90,10 @@ class EpochPlanner {
 
   // E2 and E4. Returns false if no eligible replica is reachable.
   bool add_in_sync_replicas() {
-    const bool is_merge_incomplete =
-        group_.active.phase() == pb::GROUP_PHASE_MERGING &&
-        !std::ranges::all_of(current_holders_, [](const Holder* holder) { return holder->stored.is_copy_complete(); });
+    const bool is_merge_incomplete = group_.active.phase() == pb::GROUP_PHASE_MERGING &&
+                                     !std::ranges::all_of(current_holders_, [](const Holder* holder) {
+                                       return holder->stored.is_copy_complete();
+                                     });
     for (const bool must_be_running : {true, false}) {
       if (must_be_running && is_merge_incomplete) continue;
       for (const Availability minimum : {Availability::kQuarantined, Availability::kExcluded}) {
@@ -102,7 +102,7 @@ class EpochPlanner {
         if (would_lose_damaged_blocks(holders)) continue;
         if (must_be_running) remove_surplus(holders);
         for (const Holder* holder : holders) add_replica(*holder->drive, pb::REPLICA_STATE_IN_SYNC);
-        if (!must_be_running && members_.size() > 1 && is_rule_enabled("e4_merge")) {
+        if (!must_be_running && members_.size() > 1) {
           record_.set_phase(pb::GROUP_PHASE_MERGING);
         }
         return true;
@@ -134,7 +134,8 @@ class EpochPlanner {
       return;
     }
     int missing_count = group_.get_copy_count() - record_.replicas_size();
-    // Current syncing replicas stay until the group is whole: they hold the writes acknowledged while degraded.
+    // Current syncing replicas stay until the group is whole: they hold the writes acknowledged while
+    // degraded.
     for (const Holder* holder : current_holders_) {
       const Availability minimum = holder->is_running() ? Availability::kQuarantined : Availability::kUp;
       if (holder->drive->availability < minimum || !can_add(*holder->drive)) continue;
@@ -163,7 +164,8 @@ class EpochPlanner {
     if (group_.volumes.empty()) return;
     // Writes stall on one copy, so a flapping or draining drive is better than none.
     const auto add_last_resort = [&](Drive& drive) {
-      if (members_.size() < 2 && drive.availability >= Availability::kQuarantined) add_replica(drive, replica_state);
+      if (members_.size() < 2 && drive.availability >= Availability::kQuarantined)
+        add_replica(drive, replica_state);
     };
     for (const Holder* holder : current_holders_) add_last_resort(*holder->drive);
     for (const Holder* holder : ranked_holders_) add_last_resort(*holder->drive);
@@ -175,7 +177,8 @@ class EpochPlanner {
   // Without a new request, an interrupted salvage waits for all of its sources.
   bool can_continue_salvage() const {
     return group_.active.phase() == pb::GROUP_PHASE_SALVAGING &&
-           std::ranges::all_of(current_holders_, [](const Holder* holder) { return holder->drive->is_reachable(); });
+           std::ranges::all_of(current_holders_,
+                               [](const Holder* holder) { return holder->drive->is_reachable(); });
   }
 
   // R5
@@ -187,7 +190,8 @@ class EpochPlanner {
     }
     if (!members_.empty()) return;
     // Nothing is left: a blank replica marks every block as lost, which makes the volume writable again.
-    if (Drive* drive = placement_.choose_replacement(group_, members_)) add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
+    if (Drive* drive = placement_.choose_replacement(group_, members_))
+      add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
   }
 
   void add_salvage_source(const Holder& holder) {

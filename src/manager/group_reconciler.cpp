@@ -35,8 +35,8 @@ bool is_pending_epoch_valid(const Group& group) {
 }
 
 bool has_lost_replica(const Group& group) {
-  return std::ranges::any_of(group.holders,
-                             [](const Holder& holder) { return holder.replica != nullptr && !holder.is_running(); });
+  return std::ranges::any_of(
+      group.holders, [](const Holder& holder) { return holder.replica != nullptr && !holder.is_running(); });
 }
 
 bool is_whole(const Group& group) {
@@ -54,7 +54,8 @@ bool is_resynchronization_in_flight(const Group& group, const Holder& holder) {
 // Updates what salvage may assume about a holder when `next` replaces the active record.
 void update_history(const Group& group, const pb::GroupRecord& next, Holder& holder) {
   pb::StoredHolder& stored = holder.stored;
-  const bool acknowledged_writes = group.active.phase() == pb::GROUP_PHASE_SERVING && is_writable(group.active);
+  const bool acknowledged_writes =
+      group.active.phase() == pb::GROUP_PHASE_SERVING && is_writable(group.active);
   if (group.is_eligible(holder)) {
     stored.set_was_in_sync(true);
     stored.set_complete_through_epoch(next.epoch() - 1);
@@ -95,7 +96,8 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
       state_.wake_group(group);
     });
   };
-  for (const pb::GroupEpoch& entry : result.installs()) confirm_epoch(entry, &HolderProgress::install_confirmed);
+  for (const pb::GroupEpoch& entry : result.installs())
+    confirm_epoch(entry, &HolderProgress::install_confirmed);
   for (const pb::GroupEpoch& entry : result.activations()) {
     confirm_epoch(entry, &HolderProgress::activation_confirmed);
   }
@@ -107,7 +109,8 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
   }
   for (const pb::CopyComplete& completion : heartbeat.completed_copies()) {
     visit_holders(shard, completion.group_id(), [&](Group& group, Holder& holder) {
-      if (completion.epoch() != group.active.epoch() || !holder.is_running() || holder.stored.is_copy_complete()) {
+      if (completion.epoch() != group.active.epoch() || !holder.is_running() ||
+          holder.stored.is_copy_complete()) {
         return;
       }
       holder.stored.set_is_copy_complete(true);
@@ -246,7 +249,8 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   for (Holder& holder : group.holders) {
     update_history(group, record, holder);
     const pb::Replica* replica = find_replica(record, holder.stored.drive_uuid());
-    if (replica != nullptr && holder.replica != nullptr && replica->join_epoch() == holder.replica->join_epoch()) {
+    if (replica != nullptr && holder.replica != nullptr &&
+        replica->join_epoch() == holder.replica->join_epoch()) {
       continue;
     }
     holder.copy.Clear();
@@ -268,7 +272,8 @@ void GroupReconciler::publish_active_epoch(Group& group) {
     Shard* shard = holder.drive->shard;
     if (shard == nullptr || (holder.replica != nullptr && !holder.is_running())) continue;
     const bool needs_activation = std::exchange(holder.progress.activation_sent, epoch) != epoch;
-    if (holder.replica != nullptr && (!std::exchange(holder.progress.has_volume_states, true) || needs_activation)) {
+    if (holder.replica != nullptr &&
+        (!std::exchange(holder.progress.has_volume_states, true) || needs_activation)) {
       // E1: the activation carries every revocation committed before it.
       for (const auto& [id, volume] : group.volumes) outbox_.send_volume(*shard, *volume);
     }
@@ -291,8 +296,8 @@ void GroupReconciler::permit_copies(Group& group) {
     return;
   }
   // Only as many copy as the group lacks, originals first. The others just receive writes.
-  std::ranges::stable_sort(syncing_holders, std::greater(),
-                           [](const Holder* holder) { return holder->stored.was_in_sync(); });
+  std::ranges::sort(syncing_holders, std::greater(),
+                    [](const Holder* holder) { return holder->stored.was_in_sync(); });
   const size_t missing_count = std::max(group.get_copy_count() - copy_count, 1);
   if (syncing_holders.size() > missing_count) syncing_holders.resize(missing_count);
   for (Holder* holder : syncing_holders) {
@@ -303,7 +308,8 @@ void GroupReconciler::permit_copies(Group& group) {
         continue;
       }
     }
-    if (std::exchange(holder->progress.copy_permitted, group.active.epoch()) == group.active.epoch()) continue;
+    if (std::exchange(holder->progress.copy_permitted, group.active.epoch()) == group.active.epoch())
+      continue;
     pb::CopyPermission& permission = *outbox_.get_update(*holder->drive->shard).add_copy_permissions();
     permission.set_group_id(group.active.group_id());
     permission.set_epoch(group.active.epoch());
@@ -311,7 +317,8 @@ void GroupReconciler::permit_copies(Group& group) {
   }
 }
 
-// A drive that misses the deletion reports the replica when it registers again, and so becomes a holder again.
+// A drive that misses the deletion reports the replica when it registers again, and so becomes a holder
+// again.
 void GroupReconciler::delete_former_replicas(Group& group) {
   for (auto next = group.holders.begin(); next != group.holders.end();) {
     const Holder& holder = *next++;

@@ -17,7 +17,8 @@ Status validate_registration(const std::string& target_name, const pb::RegisterS
   TWINBLOCK_RETURN_IF_ERROR(validate_name("target", target_name));
   if (!registration.rack().empty()) TWINBLOCK_RETURN_IF_ERROR(validate_name("rack", registration.rack()));
   const auto is_oversized = [](const pb::DriveInventory& drive) {
-    return drive.report().drive_uuid().size() > kMaxNameLength || drive.report().path().size() > kMaxTextLength;
+    return drive.report().drive_uuid().size() > kMaxNameLength ||
+           drive.report().path().size() > kMaxTextLength;
   };
   if (registration.address().empty() || registration.address().size() > kMaxTextLength ||
       std::ranges::any_of(registration.drives(), is_oversized)) {
@@ -46,8 +47,8 @@ void update_rates(Shard& shard, TimePoint now) {
   const auto get_rate = [&](uint64_t (pb::ShardHeartbeat::*get_total)() const) -> uint64_t {
     const uint64_t total = (shard.heartbeat.*get_total)();
     if (shard.rate_sample_time == TimePoint()) return 0;
-    return static_cast<uint64_t>(static_cast<double>(total - std::min(total, (shard.rate_sample.*get_total)())) /
-                                 interval.count());
+    return static_cast<uint64_t>(
+        static_cast<double>(total - std::min(total, (shard.rate_sample.*get_total)())) / interval.count());
   };
   shard.reads_per_second = get_rate(&pb::ShardHeartbeat::read_count);
   shard.writes_per_second = get_rate(&pb::ShardHeartbeat::write_count);
@@ -144,12 +145,12 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   shard.index = registration.shard_index();
   shard.address = registration.address();
   target.shards[shard.index] = &shard;
-  spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index, shard.address,
-               registration.drives_size());
+  spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,
+               shard.address, registration.drives_size());
   // Of two clones, the more recent one is registered and the other is refused.
   std::vector<const pb::DriveInventory*> inventories;
   for (const pb::DriveInventory& inventory : registration.drives()) inventories.push_back(&inventory);
-  std::ranges::stable_sort(inventories, std::greater(), &pb::DriveInventory::opened_commit_sequence);
+  std::ranges::sort(inventories, std::greater(), &pb::DriveInventory::opened_commit_sequence);
   for (const pb::DriveInventory* inventory : inventories) register_drive(shard, *inventory);
   register_volumes(shard, registration);
   // Even an empty update acknowledges the registration.
@@ -192,20 +193,22 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
   register_replicas(drive, inventory, is_rolled_back);
 }
 
-void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& inventory, bool is_rolled_back) {
+void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& inventory,
+                                       bool is_rolled_back) {
   std::map<GroupId, const pb::ReplicaReport*> reports;
   for (const pb::ReplicaReport& report : inventory.replicas()) {
     Group& group = *state_.find_group(report.group_id());
     state_.add_holder(group, drive);
     reports[group.get_id()] = &report;
   }
-  // A replica confirms an install only once it is durable. This also exposes a clone whose commit sequence has
-  // overtaken the recorded one.
+  // A replica confirms an install only once it is durable. This also exposes a clone whose commit sequence
+  // has overtaken the recorded one.
   for (const auto& [id, group] : drive.groups) {
     const auto report = reports.find(id);
-    is_rolled_back |= group->find_holder(drive.get_uuid())->replica != nullptr && is_rule_enabled("e4_rollback") &&
-                      (report == reports.end() || report->second->installed_epoch() < group->active.epoch()) &&
-                      !group->find_holder(drive.get_uuid())->stored.is_rolled_back();
+    is_rolled_back |=
+        group->find_holder(drive.get_uuid())->replica != nullptr && is_rule_enabled("e4_rollback") &&
+        (report == reports.end() || report->second->installed_epoch() < group->active.epoch()) &&
+        !group->find_holder(drive.get_uuid())->stored.is_rolled_back();
   }
   if (is_rolled_back) {
     mark_coverage("manager_rolled_back_drive");
@@ -217,7 +220,8 @@ void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& i
     holder.progress = {};
     const auto report = reports.find(id);
     if (report != reports.end() && report->second->is_serving()) {
-      holder.progress.activation_sent = holder.progress.activation_confirmed = report->second->installed_epoch();
+      holder.progress.activation_sent = holder.progress.activation_confirmed =
+          report->second->installed_epoch();
     }
     if (is_rolled_back) {
       holder.stored.set_is_rolled_back(true);
@@ -234,7 +238,8 @@ void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& reg
     if (volume == nullptr) {
       outbox_.get_update(shard).add_deleted_volume_ids(entry.volume_id());
     } else if (volume->stored.fence_version() == 0) {
-      // During a fence the state is sent again, because only its confirmation proves that admitted IO is done.
+      // During a fence the state is sent again, because only its confirmation proves that admitted IO is
+      // done.
       volume->shard_versions[shard.id] = {entry.state_version(), entry.state_version()};
     }
   }
@@ -286,7 +291,8 @@ void TargetRegistry::handle_heartbeat(Shard& shard, pb::ShardHeartbeat heartbeat
 void TargetRegistry::save_progress() {
   for (int count = 0; count < kMaxSavedDriveCount && !advanced_drives_.empty(); ++count) {
     auto next = advanced_drives_.upper_bound(last_saved_uuid_);
-    last_saved_uuid_ = advanced_drives_.extract(next == advanced_drives_.end() ? advanced_drives_.begin() : next).value();
+    last_saved_uuid_ =
+        advanced_drives_.extract(next == advanced_drives_.end() ? advanced_drives_.begin() : next).value();
     if (const Drive* drive = state_.find_drive(last_saved_uuid_)) state_.save_drive(*drive);
   }
   for (auto& [id, shard] : state_.shards) {

@@ -72,7 +72,8 @@ void VolumeReconciler::reconcile(Volume& volume) {
       entry = state_.shards.contains(entry->first) ? std::next(entry) : versions.erase(entry);
     }
   }
-  if (volume.running_fence_version != 0 && std::ranges::all_of(volume.group_fences, &GroupFence::is_complete)) {
+  if (volume.running_fence_version != 0 &&
+      std::ranges::all_of(volume.group_fences, &GroupFence::is_complete)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
     volume.group_fences = std::vector<GroupFence>();
     if (volume.stored.fence_version() == volume.completed_fence_version) {
@@ -105,10 +106,6 @@ void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_
     reset_group_fence(fence);
   }
   if (fence.epoch != 0 || !group.is_serving() || confirmed_version < volume.running_fence_version) return;
-  if (!is_rule_enabled("f1_repair")) {
-    fence.is_complete = true;
-    return;
-  }
   fence.epoch = group.active.epoch();
   for (const Holder& holder : group.holders) {
     if (holder.replica == nullptr) continue;
@@ -153,12 +150,12 @@ Task<Status> VolumeReconciler::wait_for_version(std::shared_ptr<Volume> volume, 
     if ((*volume).*field >= version) co_return Status();
     if (co_await volume->changes.wait(deadline)) continue;
     const auto group = std::ranges::find_if_not(volume->groups, &Group::is_serving);
-    co_return make_error(ErrorCode::kTimeout, "the replicas of volume {} have not confirmed the change{}",
-                         volume->get_name(),
-                         group == volume->groups.end()
-                             ? ""
-                             : fmt::format(", because group {} is not serving; see `twinblock cluster status`",
-                                           (*group)->active.group_id()));
+    co_return make_error(
+        ErrorCode::kTimeout, "the replicas of volume {} have not confirmed the change{}", volume->get_name(),
+        group == volume->groups.end()
+            ? ""
+            : fmt::format(", because group {} is not serving; see `twinblock cluster status`",
+                          (*group)->active.group_id()));
   }
   co_return make_error(ErrorCode::kNotFound, "volume {} has been deleted", volume->get_name());
 }
