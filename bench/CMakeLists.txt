@@ -3,3 +3,5 @@ target_link_libraries(mirror_floor PRIVATE PkgConfig::isal Threads::Threads)
 
 add_executable(kernel_costs kernel_costs.cpp)
 target_link_libraries(kernel_costs PRIVATE twinblock_uring)
+
+add_subdirectory(store)

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from frontends import compare_frontends
 from local_cluster import (
     Json,
     LocalCluster,
@@ -260,6 +261,12 @@ def measure_patterns(settings: Settings) -> Json:
     )
 
 
+def measure_frontends(settings: Settings) -> Json:
+    """NBD and NVMe/TCP under one load generator, beside the library."""
+    with start_cluster(settings.variant, settings.memory_directory) as cluster:
+        return compare_frontends(cluster, settings.seconds)
+
+
 SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B1": measure_efficiency,
     "B2": measure_latency,
@@ -274,5 +281,6 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B11": measure_sequential,
     "B12": measure_idle,
     "encryption": measure_encryption,
+    "frontends": measure_frontends,
     "patterns": measure_patterns,
 }

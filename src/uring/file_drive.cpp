@@ -81,6 +81,7 @@ class FileDrive final : public Drive {
   const std::string& get_path() const override { return path_; }
   uint64_t get_size_bytes() const override { return properties_.size_bytes; }
   uint32_t get_alignment_bytes() const override { return properties_.alignment_bytes; }
+  bool is_inline() const override { return properties_.is_in_memory; }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     return transfer(Transfer::kRead, offset_bytes, data);
