@@ -43,19 +43,36 @@ Object consume_object(FuzzedDataProvider& input) {
   return object;
 }
 
+// Random bytes rarely pass the checks of the namespace and the data pointer, so these fields are mostly
+// valid.
+nvme::Command consume_plausible_command(FuzzedDataProvider& input) {
+  const uint32_t sector_count = input.PickValueInArray({1, 2, 8});
+  return {.opcode = input.ConsumeIntegralInRange<uint8_t>(0, nvme::kKeepAlive),
+          .flags = input.ConsumeIntegralInRange<uint8_t>(nvme::kNotFused, nvme::kFusedSecond),
+          .namespace_id = nvme::kNamespaceId,
+          .sgl_size_bytes = sector_count * kSectorSize,
+          .sgl_type = nvme::kSglTransport,
+          .dword10 = input.ConsumeIntegral<uint8_t>(),
+          .dword11 = input.ConsumeIntegralInRange<uint32_t>(0, 4),
+          .dword12 = sector_count - 1};
+}
+
 void send_fuzzed_message(FuzzedDataProvider& input, FuzzedPeer& peer, const nvme::Framing& framing) {
-  const int kind = input.ConsumeIntegralInRange(0, 2);
+  const int kind = input.ConsumeIntegralInRange(0, 4);
   std::vector<std::byte> data(input.PickValueInArray({0, 8, 16, 512, 1024, 4096}));
-  if (!data.empty()) input.ConsumeData(data.data(), std::min<size_t>(data.size(), 32));
+  if (!data.empty()) input.ConsumeData(data.data(), std::min<size_t>(data.size(), 16));
   if (kind == 0) {
     peer.send_bytes(input.ConsumeBytes<std::byte>(input.ConsumeIntegralInRange(1, 256)));
   } else if (kind == 1) {
     send_command(peer, consume_object<nvme::Command>(input), data, framing);
-  } else {
-    auto pdu = consume_object<nvme::TransferPdu>(input);
-    pdu.header = {.type = nvme::kHostData};
-    pdu.size_bytes = data.size();
+  } else if (kind == 2) {
+    const nvme::TransferPdu pdu{.header = {.type = nvme::kHostData},
+                                .transfer_tag = input.ConsumeIntegralInRange<uint16_t>(0, 3),
+                                .offset_bytes = input.ConsumeIntegralInRange<uint32_t>(0, 1) * kSectorSize,
+                                .size_bytes = static_cast<uint32_t>(data.size())};
     send_pdu(peer, pdu, data, framing);
+  } else {
+    send_command(peer, consume_plausible_command(input), data, framing);
   }
 }
 
