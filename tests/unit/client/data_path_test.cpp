@@ -1,0 +1,126 @@
+#include "unit/client/client_fixture.h"
+
+namespace twinblock {
+namespace {
+
+constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
+constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
+
+TEST_F(ClientTest, ExclusiveWriteIsOneRequestPerReplicaAndSettlesLazily) {
+  Client& client = attach(kExclusive);
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  simulation_.run_for(50ms);
+  EXPECT_EQ(requests_.size(), 2);
+  ASSERT_EQ(write_bytes(client, kBlockSize, make_bytes(2)), ErrorCode::kOk);
+  EXPECT_EQ(count_requests(Opcode::kSettle), 2);
+  simulation_.run_for(110ms);
+  EXPECT_EQ(count_requests(Opcode::kSettle), 4);
+  EXPECT_EQ(requests_.size(), 8);
+}
+
+TEST_F(ClientTest, SharedWritesShareATokenUnlessTheyOverlap) {
+  Client& client = attach(kShared);
+  for (const uint64_t block : {0, 1, 2, 3, 3}) start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
+  for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_EQ(count_requests(Opcode::kToken), 2);
+  EXPECT_EQ(count_requests(Opcode::kProbe), 2);
+}
+
+TEST_F(ClientTest, ConcurrentSectorWritesOfOneAttachmentAllLand) {
+  for (const auto mode : {kExclusive, kShared}) {
+    Client& client = attach(mode);
+    start_io(client.volume->write(0, make_bytes(100 + mode)));
+    if (mode == kShared) wait_for(statuses_.back());  // Only an exclusive attachment orders it locally.
+    Bytes expected = make_bytes(100 + mode);
+    for (size_t sector = 0; sector < 7; ++sector) {
+      const Bytes data = make_bytes(10 * mode + sector, kSectorSize);
+      start_io(client.volume->write(sector * kSectorSize, data));
+      std::ranges::copy(data, expected.begin() + sector * kSectorSize);
+    }
+    for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+    EXPECT_TRUE(read_bytes(client, 0) == expected);
+    EXPECT_EQ(wait_for(start_io(client.volume->detach())), ErrorCode::kOk);
+  }
+}
+
+TEST_F(ClientTest, WriteCopiesItsBufferBeforeSuspending) {
+  Client& client = attach(kShared);
+  Bytes data = make_bytes(1, 4 << 20);
+  const PendingStatus& status = start_io(client.volume->write(kSectorSize, data));
+  std::ranges::fill(data, std::byte{2});
+  ASSERT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(client, kSectorSize, data.size()) == make_bytes(1, data.size()));
+}
+
+TEST_F(ClientTest, DiscardsTerabytesAndKeepsNeighbouringSectors) {
+  constexpr uint64_t kSize = uint64_t{1} << 41;
+  create_volume("large", kSize);
+  Client& client = attach(kExclusive, 10s, "large");
+  for (const uint64_t offset : {uint64_t{0}, kSize / 3 / kBlockSize * kBlockSize, kSize - kBlockSize}) {
+    ASSERT_EQ(write_bytes(client, offset, make_bytes(1)), ErrorCode::kOk);
+  }
+  ASSERT_EQ(wait_for(start_io(client.volume->write_zeroes(kSectorSize, kSize - 2 * kSectorSize))), ErrorCode::kOk);
+  EXPECT_LT(count_requests(Opcode::kWrite), 2200);
+  EXPECT_TRUE(read_bytes(client, 0, kSectorSize) == make_bytes(1, kSectorSize));
+  EXPECT_TRUE(read_bytes(client, kSectorSize) == make_bytes(0));
+  EXPECT_TRUE(read_bytes(client, kSize - kSectorSize, kSectorSize) == make_bytes(1, kSectorSize));
+  const VerificationReport report = verify_copies("large");
+  EXPECT_EQ(report.compared_block_count, 2);
+  EXPECT_EQ(report.differing_block_count, 0);
+}
+
+TEST_F(ClientTest, CancelledUpdateReleasesItsBlockLock) {
+  Client& first = attach(kShared);
+  Client& second = attach(kShared);
+  start_io(first.volume->write(0, make_bytes(1, kSectorSize)));
+  simulation_.run_until([this] { return count_requests(Opcode::kLock) == 2; });
+  tasks_.cancel_all();
+  const Duration start_time = simulation_.get_elapsed_time();
+  EXPECT_EQ(write_bytes(second, 0, make_bytes(2, kSectorSize)), ErrorCode::kOk);
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 10ms);
+}
+
+TEST_F(ClientTest, FollowsAResize) {
+  Client& client = attach(kExclusive);
+  int change_count = 0;
+  client.volume->set_change_callback([&change_count] { ++change_count; });
+  constexpr uint64_t kSize = uint64_t{1} << 41;
+  EXPECT_EQ(write_bytes(client, kSize - kBlockSize, make_bytes(1)), ErrorCode::kOutOfRange);
+  pb::UpdateVolume update;
+  update.set_size_bytes(kSize);
+  update_volume(update);
+  EXPECT_EQ(change_count, 1);
+  EXPECT_EQ(write_bytes(client, kSize - (1 << 20), make_bytes(1, 1 << 20)), ErrorCode::kOk);
+}
+
+TEST_F(ClientTest, AttachmentsShareTheIopsLimit) {
+  Client& client = attach(kShared);
+  attach(kShared);
+  pb::UpdateVolume update;
+  update.set_iops_limit(20);
+  update_volume(update);
+  const Duration start_time = simulation_.get_elapsed_time();
+  for (uint64_t block = 0; block < 150; ++block) start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
+  // Longer than the IO timeout, which must not count the wait.
+  for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_NEAR((simulation_.get_elapsed_time() - start_time) / 1.0s, 15, 0.3);
+}
+
+TEST_F(ClientTest, EnforcesTheBandwidthLimit) {
+  Client& client = attach(kExclusive);
+  pb::UpdateVolume update;
+  update.set_bytes_per_second_limit(1 << 20);
+  update_volume(update);
+  const Duration start_time = simulation_.get_elapsed_time();
+  for (int index = 0; index < 17; ++index) EXPECT_EQ(read_bytes(client, 0, 256 << 10).size(), 256 << 10);
+  EXPECT_NEAR((simulation_.get_elapsed_time() - start_time) / 1.0s, 4, 0.2);
+}
+
+TEST_F(ClientTest, IdleNodeSendsNothingToTargets) {
+  attach(kShared);
+  simulation_.run_for(30s);
+  EXPECT_TRUE(requests_.empty());
+}
+
+}  // namespace
+}  // namespace twinblock
