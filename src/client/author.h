@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/io_context.h"
+#include "client/written_block_cache.h"
 #include "io/task_scope.h"
 
 namespace twinblock {
@@ -15,6 +16,7 @@ struct Author {
   Requester requester;
   bool is_exclusive = false;
   uint64_t last_lock_id = 0;
+ WrittenBlockCache written_blocks;
   TaskScope background_tasks;  // Token rounds and unlocks, which outlive a cancelled IO.
 };
 

@@ -23,16 +23,19 @@ VersionedWrite::VersionedWrite(const BlockRange& blocks, ByteSpan stable_data)
   }
 }
 
+bool apply_update(const BlockUpdate& update, MutableByteSpan block) {
+  const MutableByteSpan destination = block.subspan(update.offset_bytes);
+  if (!update.expected.empty() && std::memcmp(destination.data(), update.expected.data(), update.expected.size()) != 0) {
+    return false;
+  }
+  std::ranges::copy(update.data, destination.begin());
+  return true;
+}
+
 Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& block) {
   block.resize(kBlockSize);
   TWINBLOCK_RETURN_IF_ERROR(copy_read_result(base, update.range, 0, block));
-  std::byte* const destination = block.data() + update.offset_bytes;
-  if (!update.expected.empty() &&
-      std::memcmp(destination, update.expected.data(), update.expected.size()) != 0) {
-    return ErrorCode::kMiscompare;
-  }
-  std::ranges::copy(update.data, destination);
-  return {};
+  return apply_update(update, block) ? ErrorCode::kOk : ErrorCode::kMiscompare;
 }
 
 Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range) {

@@ -27,6 +27,8 @@ struct BlockUpdate {
   ByteSpan data;
 };
 
+// Returns false, and changes nothing, on a miscompare.
+bool apply_update(const BlockUpdate& update, MutableByteSpan block);
 // Sets `block` to `base` with the update applied. Fails with kMiscompare or kDataLoss.
 Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& block);
 

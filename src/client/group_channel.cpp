@@ -64,7 +64,8 @@ Task<Status> GroupChannel::write_unlocked(const IoContext& io, BlockRange range,
   if (needs_local_lock && !local_lock.emplace(local_locks_, io, range, false).is_granted()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
   }
-  VersionedWrite write(range, data);
+  author_.written_blocks.invalidate_range(range);
+ VersionedWrite write(range, data);
   if (has_exclusive_token()) {
     write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
   } else {
@@ -94,12 +95,19 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
   if (!author_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
 
-  const ReadKind kind = is_rule_enabled("exclusive_read") ? ReadKind::kGrant : ReadKind::kProbed;
-  RunBuffer base;
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, *group_, update.range, kind, base));
-  Buffer block;
-  TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
-  co_return co_await write_unlocked(io, update.range, block, false);
+  // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
+  Buffer block = author_.written_blocks.take_block(update.range);
+  if (block.empty() || !apply_update(update, block)) {
+    const ReadKind kind = is_rule_enabled("exclusive_read") ? ReadKind::kGrant : ReadKind::kProbed;
+    RunBuffer base;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, *group_, update.range, kind, base));
+    TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
+  } else {
+    mark_coverage("client_cached_base");
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_unlocked(io, update.range, block, false));
+  author_.written_blocks.add_block(update.range, std::move(block));
+  co_return Status();
 }
 
 Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {

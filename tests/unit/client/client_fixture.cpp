@@ -21,7 +21,7 @@ void ClientTest::SetUp() {
   }
   simulation_.run_for(2s);
   create_volume("data", 16 << 20);
-  fabric_.send_observer = std::bind_front(&ClientTest::record_requests, this);
+  fabric_.send_observer = [this](const sim::Process& source, const sim::Process& destination, ByteSpan bytes, bool /*is_from_initiator*/) { record_requests(source, destination, bytes); };
 }
 
 void ClientTest::record_requests(const sim::Process& source, const sim::Process& destination, ByteSpan bytes) {

@@ -43,6 +43,17 @@ TEST_F(ClientTest, ConcurrentSectorWritesOfOneAttachmentAllLand) {
   }
 }
 
+TEST_F(ClientTest, ExclusiveAppendsReadTheirBlockOnceUnlessItIsOverwritten) {
+  Client& client = attach(kExclusive);
+  for (size_t sector = 0; sector < 4; ++sector) {
+    ASSERT_EQ(write_bytes(client, sector * kSectorSize, make_bytes(1, kSectorSize)), ErrorCode::kOk);
+  }
+  EXPECT_EQ(count_requests(Opcode::kRead), 2);
+  ASSERT_EQ(wait_for(start_io(client.volume->write_zeroes(0, 1 << 20))), ErrorCode::kOk);
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(2, kSectorSize)), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(client, kSectorSize) == make_bytes(0));
+}
+
 TEST_F(ClientTest, WriteCopiesItsBufferBeforeSuspending) {
   Client& client = attach(kShared);
   Bytes data = make_bytes(1, 4 << 20);

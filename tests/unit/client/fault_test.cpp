@@ -199,8 +199,9 @@ TEST_F(ClientTest, ReadRestoresADamagedCopyAndFailsWithoutAnIntactOne) {
 }
 
 Task<Status> write_until_stopped(Attachment& volume, const bool& is_stopping) {
-  for (uint8_t value = 0; !is_stopping; ++value) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await volume.write(0, make_bytes(value, 4 * kBlockSize)));
+  uint8_t value = 0;
+ while (!is_stopping) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await volume.write(0, make_bytes(++value, 4 * kBlockSize)));
   }
   co_return Status();
 }
