@@ -20,7 +20,7 @@ TEST_P(HalfWrittenBlockTest, ValueThatWasReadSurvivesTheLossOfItsReplica) {
   ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
   requests_.clear();
   const PendingStatus& status = start_io(writer.volume->write(0, make_bytes(2)));
-  simulation_.run_until([this] { return count_requests(Opcode::kProbe) == 1; });
+  simulation_.run_until([this] { return count_requests(Opcode::kWrite) == 2; });
   fabric_.stall_connections(writer.process, other.process, 1h);
   ASSERT_EQ(wait_for(status), ErrorCode::kTimeout);
 
@@ -31,7 +31,8 @@ TEST_P(HalfWrittenBlockTest, ValueThatWasReadSurvivesTheLossOfItsReplica) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Readers, HalfWrittenBlockTest,
-                         testing::Combine(testing::Values(kShared, pb::ATTACHMENT_MODE_READ_ONLY), testing::Values(0, 1)));
+                         testing::Combine(testing::Values(kShared, pb::ATTACHMENT_MODE_READ_ONLY),
+                                          testing::Values(0, 1)));
 
 TEST_F(ClientTest, IslandServesNothing) {
   Target& isolated = get_replica_target(0);
@@ -54,10 +55,9 @@ TEST_F(ClientTest, FailedWriteInTheNetworkDoesNotOverwriteALaterPartialWrite) {
   Client& slow = attach(kShared, 50ms);
   Client& fast = attach(kShared);
   const PendingStatus& status = start_io(slow.volume->write(0, make_bytes(1)));
-  simulation_.run_until([this] { return count_requests(Opcode::kProbe) == 1; });
+  simulation_.run_until([this] { return count_requests(Opcode::kWrite) == 2; });
   for (const Target& target : targets_) fabric_.stall_connections(slow.process, target.process, 200ms);
   ASSERT_EQ(wait_for(status), ErrorCode::kTimeout);
-  ASSERT_EQ(count_requests(Opcode::kWrite), 2);
   ASSERT_EQ(write_bytes(fast, 0, make_bytes(2, kSectorSize)), ErrorCode::kOk);
   simulation_.run_for(3s);
   EXPECT_TRUE(read_bytes(fast, 0, kSectorSize) == make_bytes(2, kSectorSize));
@@ -72,7 +72,8 @@ TEST_F(ClientTest, FailoverDialsTheDeadTargetAtMostThreeTimesAndKeepsOtherConnec
   ASSERT_EQ(wait_for(status), ErrorCode::kOk);
   EXPECT_LT(simulation_.get_elapsed_time() - start_time, 500ms);
   const auto attempt_counts = client.node->get_statistics().connection_attempt_counts;
-  for (const auto& [name, count] : attempt_counts) EXPECT_LE(count, name == victim.process.get_name() ? 1 + 3 : 1) << name;
+  for (const auto& [name, count] : attempt_counts)
+    EXPECT_LE(count, name == victim.process.get_name() ? 1 + 3 : 1) << name;
   simulation_.run_for(60s);
   EXPECT_EQ(client.node->get_statistics().connection_attempt_counts, attempt_counts);
 }
@@ -113,7 +114,8 @@ TEST_F(ClientTest, RefusesAnotherTargetOnTheAddressOfAReplica) {
   victim.shard.reset();
   sim::Process& other = simulation_.add_process("target-9", Role::kTarget);
   std::vector<std::unique_ptr<Stream>> streams;
-  const auto listener = other.get_network().listen(victim.process.get_name() + ":7100",
+  const auto listener = other.get_network().listen(
+      victim.process.get_name() + ":7100",
       [&streams](std::unique_ptr<Stream> stream) { streams.push_back(std::move(stream)); });
   ASSERT_TRUE(listener.is_ok());
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kTimeout);
@@ -149,7 +151,8 @@ TEST_F(ClientTest, FrozenTargetHasABoundedBacklog) {
   Client& client = attach(kExclusive, 20ms);
   manager_process_.pause();
   frozen.process.pause();
-  for (int index = 0; index < 100; ++index) ASSERT_EQ(write_bytes(client, 0, make_bytes(1, 128 << 10)), ErrorCode::kTimeout);
+  for (int index = 0; index < 100; ++index)
+    ASSERT_EQ(write_bytes(client, 0, make_bytes(1, 128 << 10)), ErrorCode::kTimeout);
   const uint64_t written_bytes = frozen.disk->statistics.written_bytes;
   frozen.process.resume();
   simulation_.run_for(500ms);
@@ -180,7 +183,8 @@ TEST_F(ClientTest, ReadRestoresADamagedCopyAndFailsWithoutAnIntactOne) {
   Target& first = get_replica_target(0);
   Target& second = get_replica_target(1);
   Client& client = attach(kExclusive);
-  for (uint8_t block = 0; block < 3; ++block) ASSERT_EQ(write_bytes(client, block * kBlockSize, make_bytes(1 + block)), ErrorCode::kOk);
+  for (uint8_t block = 0; block < 3; ++block)
+    ASSERT_EQ(write_bytes(client, block * kBlockSize, make_bytes(1 + block)), ErrorCode::kOk);
   simulation_.run_for(5s);
   damage_blocks(first, 1);
   damage_blocks(second, 2);
@@ -200,7 +204,7 @@ TEST_F(ClientTest, ReadRestoresADamagedCopyAndFailsWithoutAnIntactOne) {
 
 Task<Status> write_until_stopped(Attachment& volume, const bool& is_stopping) {
   uint8_t value = 0;
- while (!is_stopping) {
+  while (!is_stopping) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await volume.write(0, make_bytes(++value, 4 * kBlockSize)));
   }
   co_return Status();
