@@ -146,9 +146,11 @@ void WireMonitor::observe_request(const DataRequest& request) {
   const BlockRun& run = request.runs.front();
   const auto write_id = load_object<uint64_t>(request.data);
   // Only full-block writes are sampled: a partial one carries the sectors, and so the ids, of other writes.
-  if (write_id != load_object<uint64_t>(request.data.subspan(kBlockSize - kSectorSize)) ||
-      header.opcode != Opcode::kWrite)
-    return;
+  for (size_t offset_bytes = 0; offset_bytes < kBlockSize; offset_bytes += kSectorSize) {
+    if (write_id == history::kZeroValue ||
+        write_id != load_object<uint64_t>(request.data.subspan(offset_bytes)))
+      return;
+  }
   const auto [entry, is_new] = sent_writes_.try_emplace(write_id);
   if (!is_new && entry->second.first.version != run.version) return;
   entry->second = {{{header.range.segment, run.first_block, 1}, run.version, header.epoch},
