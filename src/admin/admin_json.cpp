@@ -9,15 +9,6 @@ namespace {
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
-// REPLICA_STATE_IN_SYNC of ReplicaState becomes "in_sync".
-std::string format_enumerator(const google::protobuf::EnumValueDescriptor& value) {
-  const std::string& type_name = value.type()->name();
-  const size_t word_count =
-      std::ranges::count_if(type_name, [](char letter) { return std::isupper(letter) != 0; });
-  return boost::to_lower_copy(
-      value.name().substr(std::min(type_name.size() + word_count, value.name().size())));
-}
-
 Json convert_field(const Message& message, const FieldDescriptor* field, int index) {
   using google::protobuf::Reflection;
   const Reflection& reflection = *message.GetReflection();
@@ -53,13 +44,24 @@ Json convert_field(const Message& message, const FieldDescriptor* field, int ind
                                               : reflection.GetMessage(message, field));
 }
 
-void rename_key(Json& object, const char* old_key, const char* new_key) {
-  Json value = std::move(object.at(old_key));
-  object.erase(old_key);
-  object[new_key] = std::move(value);
+}  // namespace
+
+std::string get_json_name(const FieldDescriptor& field) {
+  if (field.containing_type() == pb::AttachmentRecord::descriptor() && field.name() == "node_name")
+    return "node";
+  if (field.containing_type() == pb::Replica::descriptor() && field.name() == "target_name") return "target";
+  return field.name();
 }
 
-}  // namespace
+std::string format_enumerator(const google::protobuf::EnumValueDescriptor& value) {
+  // As in the option --mode.
+  if (value.name() == "ATTACHMENT_MODE_READ_ONLY") return "read-only";
+  const std::string& type_name = value.type()->name();
+  const size_t word_count =
+      std::ranges::count_if(type_name, [](char letter) { return std::isupper(letter) != 0; });
+  return boost::to_lower_copy(
+      value.name().substr(std::min(type_name.size() + word_count, value.name().size())));
+}
 
 Json convert_to_json(const Message& message) {
   Json object = Json::object();
@@ -67,11 +69,11 @@ Json convert_to_json(const Message& message) {
   for (int field_index = 0; field_index < message.GetDescriptor()->field_count(); ++field_index) {
     const FieldDescriptor* field = message.GetDescriptor()->field(field_index);
     if (field->is_repeated()) {
-      Json& array = object[field->name()] = Json::array();
+      Json& array = object[get_json_name(*field)] = Json::array();
       for (int index = 0; index < reflection.FieldSize(message, field); ++index)
         array.push_back(convert_field(message, field, index));
     } else if (!field->has_presence() || reflection.HasField(message, field)) {
-      object[field->name()] = convert_field(message, field, 0);
+      object[get_json_name(*field)] = convert_field(message, field, 0);
     }
   }
   return object;
@@ -81,15 +83,7 @@ Json convert_volume_to_json(const pb::AdminReply& reply) {
   Json volume = convert_to_json(reply.volume().volume());
   volume["reservation"] = convert_to_json(reply.volume().reservation());
   volume["attachments"] = convert_to_json(reply.volume())["attachments"];
-  for (Json& attachment : volume["attachments"]) {
-    rename_key(attachment, "node_name", "node");
-    if (attachment["mode"] == "read_only") attachment["mode"] = "read-only";
-  }
-  volume["groups"] = Json::array();
-  for (const pb::GroupRecord& group : reply.groups()) {
-    volume["groups"].push_back(convert_to_json(group));
-    for (Json& replica : volume["groups"].back()["replicas"]) rename_key(replica, "target_name", "target");
-  }
+  volume["groups"] = convert_to_json(reply)["groups"];
   return volume;
 }
 

@@ -9,6 +9,10 @@ namespace twinblock {
 
 using Json = nlohmann::ordered_json;
 
+std::string get_json_name(const google::protobuf::FieldDescriptor& field);
+// REPLICA_STATE_IN_SYNC of ReplicaState becomes "in_sync".
+std::string format_enumerator(const google::protobuf::EnumValueDescriptor& value);
+
 // Unlike the Protocol Buffers mapping, 64-bit integers are numbers, bytes are hexadecimal, default values are
 // included, and enumerators are in lower case without their prefix.
 Json convert_to_json(const google::protobuf::Message& message);

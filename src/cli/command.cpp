@@ -18,11 +18,6 @@ std::vector<void (*)(CommandLine&)>& get_registrations() {
   return registrations;
 }
 
-// CLI11 takes an empty string for success.
-std::string get_validation_message(const Status& status) {
-  return status.is_ok() ? "" : std::string(status.get_message());
-}
-
 void configure_logging(const std::string& level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("twinblock"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
@@ -53,17 +48,16 @@ CLI::App& CommandLine::add_command(const std::string& path, const std::string& d
 }
 
 void CommandLine::add_global_options(CLI::App& command) {
-  const std::string group = "Global options";
   command
       .add_option("--cluster", global_options_.cluster_path,
                   "Local cluster directory or client configuration file (default: $TWINBLOCK_CLUSTER)")
       ->type_name("PATH")
-      ->group(group);
-  command.add_flag("--json", global_options_.is_json, "Print the result as JSON")->group(group);
+      ->group(kGlobalOptionGroup);
+  command.add_flag("--json", global_options_.is_json, "Print the result as JSON")->group(kGlobalOptionGroup);
   command.add_option("--log-level", log_level_, "Lowest level of log messages (default: info)")
       ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error"}))
       ->envname(&command == &root_ ? "TWINBLOCK_LOG_LEVEL" : "")
-      ->group(group);
+      ->group(kGlobalOptionGroup);
 }
 
 int CommandLine::run_command(int argument_count, char** arguments) {
@@ -87,7 +81,7 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
                              const std::string& description) {
   const auto store_size = [&size_bytes, name](const std::string& text) {
     const Result<uint64_t> size = parse_size(text);
-    if (!size.is_ok()) throw CLI::ValidationError(name, get_validation_message(size.get_status()));
+    if (!size.is_ok()) throw CLI::ValidationError(name, std::string(size.get_status().get_message()));
     size_bytes = *size;
   };
   CLI::Option* option =
@@ -98,11 +92,27 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
 void add_metrics_option(CLI::App& command, std::string& address) {
   command.add_option("--metrics", address, "Serve Prometheus metrics at this address")
       ->type_name("ADDRESS:PORT")
-      ->check([](const std::string& text) { return get_validation_message(validate_address(text)); });
+      ->check(make_address_validator());
+}
+
+CLI::Validator make_validator(std::function<Status(const std::string&)> validate) {
+  const auto get_error_message = [validate = std::move(validate)](const std::string& text) {
+    const Status status = validate(text);
+    return status.is_ok() ? "" : std::string(status.get_message());
+  };
+  return {get_error_message, ""};
+}
+
+CLI::Validator make_address_validator() { return make_validator(validate_address); }
+
+CLI::Validator make_nonempty_validator() {
+  return make_validator([](const std::string& text) {
+    return text.empty() ? Status(ErrorCode::kInvalidArgument, "must not be empty") : Status();
+  });
 }
 
 CLI::Validator make_name_validator(const std::string& kind) {
-  return {[kind](const std::string& name) { return get_validation_message(validate_name(kind, name)); }, ""};
+  return make_validator(std::bind_front(validate_name, kind));
 }
 
 }  // namespace twinblock

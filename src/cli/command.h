@@ -19,6 +19,8 @@
 
 namespace twinblock {
 
+constexpr const char* kGlobalOptionGroup = "Global options";
+
 // Every command accepts these, before or after its name.
 struct GlobalOptions {
   std::string cluster_path;  // For load_cluster_config() or load_node_config().
@@ -57,6 +59,9 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
                              const std::string& description);
 // Adds --metrics ADDRESS:PORT, for start_metrics_server().
 void add_metrics_option(CLI::App& command, std::string& address);
+CLI::Validator make_validator(std::function<Status(const std::string&)> validate);
+CLI::Validator make_address_validator();
+CLI::Validator make_nonempty_validator();
 // `kind` is as for validate_name().
 CLI::Validator make_name_validator(const std::string& kind);
 

@@ -18,7 +18,6 @@ using std::filesystem::path;
 
 constexpr uint64_t kMinDriveSizeBytes = 32 << 20;
 constexpr uint32_t kMaxDriveCount = 256;
-constexpr Duration kStopTimeout = 5s;
 
 struct UpOptions {
   std::string directory;
@@ -86,7 +85,7 @@ Status start_cluster(const UpOptions& options, const GlobalOptions& global) {
   const auto first_server = std::ranges::upper_bound(*processes, ProcessKind::kEtcd, {}, &LocalProcess::kind);
   Status status = start_local_etcd({processes->begin(), first_server});
   if (status.is_ok()) status = start_processes({first_server, processes->end()}, *is_new);
-  if (!status.is_ok() && *is_new) (void)stop_processes(*processes, SIGKILL, kStopTimeout);
+  if (!status.is_ok() && *is_new) (void)stop_processes(*processes, SIGKILL);
   TWINBLOCK_RETURN_IF_ERROR(status);
   print_message(global, fmt::format("{} {} running; use the cluster with TWINBLOCK_CLUSTER={}",
                                     processes->size() == 1 ? processes->front().id
@@ -103,8 +102,8 @@ Status stop_cluster(const UpOptions& options, const GlobalOptions& global) {
   // etcd would spend seconds on handing over its leadership.
   for (const ProcessKind kind : {ProcessKind::kManager, ProcessKind::kTarget, ProcessKind::kEtcd}) {
     const auto selection = std::ranges::equal_range(*processes, kind, {}, &LocalProcess::kind);
-    TWINBLOCK_RETURN_IF_ERROR(stop_processes({selection.begin(), selection.end()},
-                                             kind == ProcessKind::kEtcd ? SIGKILL : SIGINT, kStopTimeout));
+    TWINBLOCK_RETURN_IF_ERROR(
+        stop_processes({selection.begin(), selection.end()}, kind == ProcessKind::kEtcd ? SIGKILL : SIGINT));
   }
   print_message(global, fmt::format("stopped; the data remains in {}", options.directory));
   return {};

@@ -1,6 +1,6 @@
 #include <spdlog/spdlog.h>
 
-#include "admin/audit_log.h"
+#include "admin/api_server.h"
 #include "cli/command.h"
 #include "cli/process_support.h"
 #include "cli/server_process.h"
@@ -41,6 +41,8 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
   if (config.groups_per_volume != 0) options.groups_per_volume = config.groups_per_volume;
   auto manager = retry_while_busy([&] { return start_manager(environment, **network, **store, options); });
   if (!manager.is_ok()) return manager.get_status();
+  ApiServer api_server(environment, config, **manager, audit_log);
+  TWINBLOCK_RETURN_IF_ERROR(retry_while_busy([&] { return api_server.listen(); }));
   const auto registration = (*metrics)->add_collector(environment, [&](MetricsSink& sink) {
     (*manager)->collect_metrics(sink);
     collect_credential_metrics(config.credential, sink);

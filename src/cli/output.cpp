@@ -17,6 +17,12 @@ constexpr Duration kLineInterval = 10s;
 // Unlike fmt::print, this does not throw when the reader of a pipe has exited.
 void print_line(const std::string& line) { std::puts(line.c_str()); }
 
+std::string format_bar(double completed_fraction, const std::string& detail) {
+  completed_fraction = std::clamp(completed_fraction, 0.0, 1.0);
+  return fmt::format("[{:.<{}}] {:3.0f}% {}", std::string(completed_fraction * kBarWidth, '#'), kBarWidth,
+                     100 * completed_fraction, escape_control_characters(detail));
+}
+
 }  // namespace
 
 void print_json(const nlohmann::ordered_json& value) {
@@ -45,6 +51,10 @@ std::string escape_control_characters(std::string text) {
   return text;
 }
 
+void print_progress_step(const std::string& description, size_t step_index, size_t step_count) {
+  std::fprintf(stderr, "%s\n", format_bar(static_cast<double>(step_index) / step_count, description).c_str());
+}
+
 ProgressBar::ProgressBar(std::string label)
     : label_(std::move(label)),
       is_terminal_(isatty(STDERR_FILENO) != 0),
@@ -59,10 +69,7 @@ void ProgressBar::update_progress(double completed_fraction, const std::string& 
   const auto now = std::chrono::steady_clock::now();
   if (now < next_output_time_) return;
   next_output_time_ = now + (is_terminal_ ? kRedrawInterval : kLineInterval);
-  completed_fraction = std::clamp(completed_fraction, 0.0, 1.0);
-  const std::string line =
-      fmt::format("{} [{:.<{}}] {:3.0f}% {}", label_, std::string(completed_fraction * kBarWidth, '#'),
-                  kBarWidth, 100 * completed_fraction, escape_control_characters(detail));
+  const std::string line = label_ + " " + format_bar(completed_fraction, detail);
   is_drawn_ = is_terminal_;
   // Line wrapping is off while the bar is drawn, because a carriage return does not undo a wrap.
   std::fprintf(stderr, is_terminal_ ? "\r\033[?7l%s\033[K\033[?7h" : "%s\n", line.c_str());

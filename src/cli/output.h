@@ -14,6 +14,9 @@ void print_table(const std::vector<std::vector<std::string>>& rows);
 // Replaces control characters, so that text from a peer cannot drive the terminal.
 std::string escape_control_characters(std::string text);
 
+// Prints a line with a bar to stderr, at the start of a step.
+void print_progress_step(const std::string& description, size_t step_index, size_t step_count);
+
 // Shows progress on stderr: a bar on a terminal, and otherwise a line every 10 seconds.
 class ProgressBar {
  public:

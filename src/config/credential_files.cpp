@@ -1,12 +1,62 @@
 #include "config/credential_files.h"
 
-namespace twinblock {
+#include <fmt/chrono.h>
+#include <openssl/x509.h>
 
-Result<Credential> issue_credential_file(const Credential& authority, Role role, const std::string& name,
-                                         const std::string& path) {
-  Result<Credential> credential = issue_credential(authority, role, name);
-  if (credential.is_ok()) TWINBLOCK_RETURN_IF_ERROR(save_credential(*credential, path));
+#include <fstream>
+
+#include "config/local_cluster.h"
+#include "protocol/control_channel.h"
+
+namespace twinblock {
+namespace {
+
+constexpr const char* kIssuedListFileName = "issued-credentials.txt";
+
+}  // namespace
+
+Result<CredentialIssuer> CredentialIssuer::open(const std::filesystem::path& cluster_directory) {
+  Result<Credential> authority = load_credential(cluster_directory / kAuthorityFileName);
+  if (!authority.is_ok()) return authority.get_status();
+  CredentialIssuer issuer;
+  issuer.authority_ = std::move(*authority);
+  issuer.directory_ = cluster_directory;
+  return issuer;
+}
+
+Result<Credential> CredentialIssuer::issue_file(Role role, const std::string& name,
+                                                const std::filesystem::path& path) const {
+  Result<Credential> credential = issue_credential(authority_, role, name);
+  if (!credential.is_ok()) return credential;
+  // The list goes first, so that no credential exists unlisted.
+  std::ofstream list(directory_ / kIssuedListFileName, std::ios::app);
+  list << fmt::format("{} {} {:%F}\n", credential->identity.certificate_serial,
+                      format_principal(credential->identity),
+                      fmt::gmtime(credential->expiry_time.time_since_epoch().count()));
+  if (!list.flush())
+    return make_system_error(errno, "cannot write " + (directory_ / kIssuedListFileName).string());
+  TWINBLOCK_RETURN_IF_ERROR(save_credential(*credential, path));
   return credential;
+}
+
+Result<std::vector<IssuedCredential>> list_issued_credentials(
+    const std::filesystem::path& cluster_directory) {
+  const std::string path = cluster_directory / kIssuedListFileName;
+  std::ifstream list(path);
+  if (!list) return make_system_error(errno, "cannot open " + path);
+  std::vector<IssuedCredential> credentials;
+  for (IssuedCredential entry; list >> entry.serial >> entry.principal >> entry.expiry_date;)
+    credentials.push_back(entry);
+  if (!list.eof())
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: malformed line", path, credentials.size() + 1);
+  return credentials;
+}
+
+std::string encode_certificate(const X509* certificate) {
+  std::string der(std::max(i2d_X509(certificate, nullptr), 0), '\0');
+  auto* output = reinterpret_cast<unsigned char*>(der.data());
+  i2d_X509(certificate, &output);
+  return der;
 }
 
 std::string get_authority_certificate(const Credential& credential) {

@@ -1,6 +1,7 @@
 #include "config/files.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <memory>
@@ -34,8 +35,14 @@ Result<std::string> read_small_file(const std::filesystem::path& path) {
 Status write_file(const std::filesystem::path& path, std::string_view content) {
   const std::string temporary_path = path.string() + ".tmp";
   const File file(std::fopen(temporary_path.c_str(), "we"));
+  if (struct stat existing{}; file && stat(path.c_str(), &existing) == 0) {
+    if (fchown(fileno(file.get()), existing.st_uid, existing.st_gid) != 0 ||
+        fchmod(fileno(file.get()), existing.st_mode) != 0)
+      return make_system_error(errno, "cannot keep the owner and mode of " + path.string());
+  }
   if (!file || std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() ||
-      std::fflush(file.get()) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0 ||
+      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "cannot write " + path.string());
   }
   return {};

@@ -10,7 +10,7 @@ namespace twinblock {
 
 // Fails with kInvalidArgument if the file is larger than 1 MiB.
 Result<std::string> read_small_file(const std::filesystem::path& path);
-// Replaces the file atomically.
+// Replaces the file atomically, and keeps its owner and mode.
 Status write_file(const std::filesystem::path& path, std::string_view content);
 // Creates missing parents too. A new directory has mode 0700.
 Status create_private_directory(const std::filesystem::path& path);

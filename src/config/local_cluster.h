@@ -19,6 +19,7 @@ constexpr const char* kAuthorityFileName = "authority.pem";
 constexpr const char* kAuthorityCertificateFileName = "authority.crt";
 constexpr const char* kAdministratorFileName = "administrator.pem";
 constexpr const char* kProcessConfigFileName = "config.toml";
+constexpr const char* kRemovedConfigFileName = "config.toml.removed";
 constexpr const char* kProcessCredentialFileName = "credential.pem";
 constexpr const char* kProcessLogFileName = "log";
 constexpr const char* kProcessPidFileName = "pid";

@@ -24,20 +24,12 @@ Status load_role_credential(const std::string& path, Role role, Credential& cred
   return {};
 }
 
-Status validate_etcd_endpoint(const std::string& endpoint) {
-  for (const std::string_view scheme : {"https://", "http://"}) {
-    if (endpoint.starts_with(scheme)) return validate_address(endpoint.substr(scheme.size()));
-  }
-  return make_error(ErrorCode::kInvalidArgument, "invalid endpoint {:?}: expected https://HOST:PORT",
-                    endpoint);
-}
-
 void read_etcd_keys(TomlReader& reader, EtcdConfig& config) {
   reader.require_keys({reader.has_key("etcd") ? "etcd.endpoints" : "database"});
   if (reader.has_key("etcd")) reader.reject_key("database", "cannot be combined with the table [etcd]");
   if (reader.has_key("etcd.certificate")) reader.require_keys({"etcd.key"});
   if (reader.has_key("etcd.key")) reader.require_keys({"etcd.certificate"});
-  reader.read_strings("etcd.endpoints", config.endpoints, validate_etcd_endpoint);
+  reader.read_strings("etcd.endpoints", config.endpoints, validate_etcd_url);
   reader.read_string("etcd.prefix", config.key_prefix);
   reader.read_path("etcd.authority", config.authority_path);
   reader.read_path("etcd.certificate", config.certificate_path);
@@ -60,6 +52,14 @@ void read_target_addresses(TomlReader& reader, TargetConfig& config) {
 }
 
 }  // namespace
+
+Status validate_etcd_url(const std::string& endpoint) {
+  for (const std::string_view scheme : {"https://", "http://"}) {
+    if (endpoint.starts_with(scheme)) return validate_address(endpoint.substr(scheme.size()));
+  }
+  return make_error(ErrorCode::kInvalidArgument, "invalid endpoint {:?}: expected https://HOST:PORT",
+                    endpoint);
+}
 
 uint32_t choose_shard_count(size_t drive_count, size_t target_count) {
   cpu_set_t cores;

@@ -55,6 +55,8 @@ struct TargetConfig {
 Result<ManagerConfig> load_manager_config(const std::string& path);
 Result<TargetConfig> load_target_config(const std::string& path);
 
+Status validate_etcd_url(const std::string& endpoint);
+
 // One shard per drive, up to four, and up to half of this machine's cores for all `target_count` targets on
 // it.
 uint32_t choose_shard_count(size_t drive_count, size_t target_count);

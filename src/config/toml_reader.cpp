@@ -16,6 +16,21 @@
 
 namespace twinblock {
 
+namespace {
+
+// toml++ counts lines and code points from 1, after any byte-order mark.
+size_t find_byte_offset(std::string_view text, toml::source_position position) {
+  size_t offset = text.starts_with("\xef\xbb\xbf") ? 3 : 0;
+  for (size_t line = 1; line < position.line; ++line) offset = text.find('\n', offset) + 1;
+  for (size_t column = 1; column < position.column && offset < text.size(); ++column) {
+    ++offset;
+    while (offset < text.size() && (text[offset] & 0xc0) == 0x80) ++offset;
+  }
+  return offset;
+}
+
+}  // namespace
+
 struct TomlReader::State {
   const toml::node* find_key(const std::string& key) {
     known_keys.insert(key);
@@ -177,6 +192,22 @@ Status TomlReader::finish() {
 }
 
 Status validate_address(const std::string& address) { return parse_address(address).get_status(); }
+
+Status replace_toml_strings(const std::filesystem::path& path, const std::string& key,
+                            const std::vector<std::string>& values) {
+  Result<std::string> text = read_small_file(path);
+  if (!text.is_ok()) return text.get_status();
+  const toml::parse_result document = toml::parse(*text);
+  const toml::node* node = document ? document.table().get(key) : nullptr;
+  if (node == nullptr)
+    return make_error(ErrorCode::kInvalidArgument, "{} has no key {:?}", path.string(), key);
+  const size_t begin_offset = find_byte_offset(*text, node->source().begin);
+  text->replace(begin_offset, find_byte_offset(*text, node->source().end) - begin_offset,
+                format_toml_strings(values));
+  if (!toml::parse(*text))
+    return make_error(ErrorCode::kInvalidArgument, "cannot edit key {:?} of {}", key, path.string());
+  return write_file(path, *text);
+}
 
 std::string format_toml_string(const std::string& value) {
   std::ostringstream stream;

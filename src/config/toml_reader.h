@@ -48,6 +48,10 @@ class TomlReader {
 // Validator for "HOST:PORT".
 Status validate_address(const std::string& address);
 
+// Replaces the value of a top-level key with an array of strings, and keeps the rest of the file.
+Status replace_toml_strings(const std::filesystem::path& path, const std::string& key,
+                            const std::vector<std::string>& values);
+
 // Return TOML literals.
 std::string format_toml_string(const std::string& value);
 std::string format_toml_strings(const std::vector<std::string>& values);

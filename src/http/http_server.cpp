@@ -13,6 +13,7 @@
 
 #include "base/time.h"
 #include "config/address.h"
+#include "config/credential_files.h"
 
 namespace twinblock {
 namespace {
@@ -37,10 +38,7 @@ auto capture_error(beast::error_code& error) { return asio::redirect_error(asio:
 std::string get_client_certificate(const SSL* session) {
   const X509* certificate = SSL_get0_peer_certificate(session);
   if (certificate == nullptr || SSL_get_verify_result(session) != X509_V_OK) return "";
-  std::string der(std::max(i2d_X509(certificate, nullptr), 0), '\0');
-  auto* output = reinterpret_cast<unsigned char*>(der.data());
-  i2d_X509(certificate, &output);
-  return der;
+  return encode_certificate(certificate);
 }
 
 HttpRequest convert_request(http::request<http::string_body>& message) {

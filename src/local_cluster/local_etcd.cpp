@@ -26,7 +26,8 @@ struct Member {
 };
 
 Status issue_etcd_credential(const Credential& authority, const std::string& name, const path& file_path) {
-  return issue_credential_file(authority, Role::kManager, name, file_path).get_status();
+  const Result<Credential> credential = issue_credential(authority, Role::kManager, name);
+  return credential.is_ok() ? save_credential(*credential, file_path) : credential.get_status();
 }
 
 class LocalEtcd {
@@ -114,7 +115,9 @@ class LocalEtcd {
         "etcd", "--name=" + member.process.id, "--data-dir=" + member.get_data_directory().string(),
         "--listen-client-urls=" + member.client_url, "--advertise-client-urls=" + member.client_url,
         "--listen-peer-urls=" + member.peer_url, "--initial-advertise-peer-urls=" + member.peer_url,
-        "--initial-cluster=" + peers, "--initial-cluster-state=" + state, "--logger=zap", "--log-level=warn",
+        "--initial-cluster=" + peers, "--initial-cluster-state=" + state, "--logger=zap",
+        // At "warn", etcd logs every gateway request because the certificate has a common name.
+        "--log-level=error",
         // A member that returns from a pause or a partition does not force an election.
         "--pre-vote",
         // Members connect from 127.0.0.1, which their certificates do not name.

@@ -26,6 +26,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 2ms;
+constexpr Duration kStopTimeout = 5s;
 constexpr Duration kExitTimeout = 20s;
 // Both are counted from the last notification.
 constexpr Duration kStartTimeout = 60s;
@@ -241,10 +242,10 @@ Status start_processes(std::vector<LocalProcess> processes, bool is_registration
                          : wait_for_notifications(socket, std::move(started), is_registration_required);
 }
 
-Status stop_processes(const std::vector<LocalProcess>& processes, int signal_number, Duration timeout) {
+Status stop_processes(const std::vector<LocalProcess>& processes, int signal_number) {
   std::vector<LocalProcess> remaining = processes;
   for (const auto& [next_signal, next_timeout] :
-       {std::pair(signal_number, timeout), std::pair(SIGKILL, kExitTimeout)}) {
+       {std::pair(signal_number, kStopTimeout), std::pair(SIGKILL, kExitTimeout)}) {
     for (LocalProcess& process : remaining) {
       refresh_process(process);
       if (process.is_running && kill(process.pid, next_signal) == 0) kill(process.pid, SIGCONT);

@@ -30,7 +30,7 @@ Status check_child_running(const LocalProcess& process);
 // progress.
 Status start_processes(std::vector<LocalProcess> processes, bool is_registration_required);
 
-// Sends `signal_number`, and SIGKILL to those that have not exited after `timeout`.
-Status stop_processes(const std::vector<LocalProcess>& processes, int signal_number, Duration timeout);
+// Sends `signal_number`, and SIGKILL to those that have not exited after 5 s.
+Status stop_processes(const std::vector<LocalProcess>& processes, int signal_number);
 
 }  // namespace twinblock

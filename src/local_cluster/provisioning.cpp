@@ -46,10 +46,9 @@ Result<HostAndPort> find_free_ports(const LocalProcess& process, uint32_t port_c
   return status;
 }
 
-Status create_process_directory(const Credential& authority, Role role, const LocalProcess& process) {
+Status create_process_directory(const CredentialIssuer& issuer, Role role, const LocalProcess& process) {
   TWINBLOCK_RETURN_IF_ERROR(create_private_directory(process.directory));
-  return issue_credential_file(authority, role, process.id, process.directory / kProcessCredentialFileName)
-      .get_status();
+  return issuer.issue_file(role, process.id, process.directory / kProcessCredentialFileName).get_status();
 }
 
 Status write_client_config(const path& directory, const std::vector<std::string>& manager_addresses,
@@ -61,12 +60,12 @@ Status write_client_config(const path& directory, const std::vector<std::string>
 }
 
 // Returns the control address.
-Result<std::string> create_manager(const Credential& authority, const LocalProcess& process,
+Result<std::string> create_manager(const CredentialIssuer& issuer, const LocalProcess& process,
                                    const LocalClusterOptions& options,
                                    const std::vector<std::string>& etcd_endpoints) {
   const Result<HostAndPort> address = find_free_ports(process, 3);
   if (!address.is_ok()) return address.get_status();
-  TWINBLOCK_RETURN_IF_ERROR(create_process_directory(authority, Role::kManager, process));
+  TWINBLOCK_RETURN_IF_ERROR(create_process_directory(issuer, Role::kManager, process));
   std::string text = fmt::format(
       "credential = \"{0}\"\nlisten = \"{1}:{2}\"\nmetrics_listen = \"{1}:{3}\"\napi_listen = \"{1}:{4}\"\n"
       "audit_log = \"audit.log\"\novercommit = {5}\n",
@@ -84,12 +83,12 @@ Result<std::string> create_manager(const Credential& authority, const LocalProce
   return format_address(*address);
 }
 
-Status create_target(const Credential& authority, const LocalProcess& process, const ClusterConfig& cluster,
-                     const LocalClusterOptions& options) {
+Status create_target(const CredentialIssuer& issuer, const LocalProcess& process,
+                     const ClusterConfig& cluster, const LocalClusterOptions& options) {
   // The spare ports allow a higher shard count later.
   const Result<HostAndPort> address = find_free_ports(process, 1 + std::max(options.shard_count, 8U));
   if (!address.is_ok()) return address.get_status();
-  TWINBLOCK_RETURN_IF_ERROR(create_process_directory(authority, Role::kTarget, process));
+  TWINBLOCK_RETURN_IF_ERROR(create_process_directory(issuer, Role::kTarget, process));
   std::vector<std::string> drive_names;
   for (uint32_t number = 1; number <= options.drive_count; ++number) {
     drive_names.push_back(fmt::format("drive-{}.img", number));
@@ -150,17 +149,18 @@ Status initialize_cluster_directory(const path& directory, const std::vector<std
   TWINBLOCK_RETURN_IF_ERROR(save_credential(*authority, directory / kAuthorityFileName));
   TWINBLOCK_RETURN_IF_ERROR(
       write_file(directory / kAuthorityCertificateFileName, get_authority_certificate(*authority)));
-  TWINBLOCK_RETURN_IF_ERROR(issue_credential_file(*authority, Role::kAdministrator, "administrator",
-                                                  directory / kAdministratorFileName)
-                                .get_status());
-  return manager_addresses.empty() ? Status()
-                                   : write_client_config(directory, manager_addresses, is_encrypted);
+  const auto issuer = CredentialIssuer::open(directory);
+  if (!issuer.is_ok()) return issuer.get_status();
+  TWINBLOCK_RETURN_IF_ERROR(
+      issuer->issue_file(Role::kAdministrator, "administrator", directory / kAdministratorFileName)
+          .get_status());
+  return write_client_config(directory, manager_addresses, is_encrypted);
 }
 
 Status create_local_cluster(const path& directory, const LocalClusterOptions& options) {
   TWINBLOCK_RETURN_IF_ERROR(initialize_cluster_directory(directory, {}, false));
-  const Result<Credential> authority = load_credential(directory / kAuthorityFileName);
-  if (!authority.is_ok()) return authority.get_status();
+  const auto issuer = CredentialIssuer::open(directory);
+  if (!issuer.is_ok()) return issuer.get_status();
   Result<std::vector<std::string>> etcd_endpoints = std::vector<std::string>();
   // An even number of members tolerates no more failures than one fewer.
   if (options.manager_count > 1) etcd_endpoints = create_etcd_members(directory, options.manager_count | 1);
@@ -168,7 +168,7 @@ Status create_local_cluster(const path& directory, const LocalClusterOptions& op
   std::vector<std::string> manager_addresses;
   for (uint32_t number = 1; number <= options.manager_count; ++number) {
     const Result<std::string> address = create_manager(
-        *authority, get_local_process(directory, ProcessKind::kManager, number), options, *etcd_endpoints);
+        *issuer, get_local_process(directory, ProcessKind::kManager, number), options, *etcd_endpoints);
     if (!address.is_ok()) return address.get_status();
     manager_addresses.push_back(*address);
   }
@@ -179,12 +179,13 @@ Status create_local_cluster(const path& directory, const LocalClusterOptions& op
 Status add_local_targets(const path& directory, const LocalClusterOptions& options) {
   const Result<ClusterConfig> cluster = load_cluster_config(directory);
   if (!cluster.is_ok()) return cluster.get_status();
-  const Result<Credential> authority = load_credential(directory / kAuthorityFileName);
-  if (!authority.is_ok()) return authority.get_status();
+  const auto issuer = CredentialIssuer::open(directory);
+  if (!issuer.is_ok()) return issuer.get_status();
   for (uint32_t number = 1; number <= options.target_count; ++number) {
     const LocalProcess process = get_local_process(directory, ProcessKind::kTarget, number);
-    if (!is_existing_path(process.directory / kProcessConfigFileName))
-      TWINBLOCK_RETURN_IF_ERROR(create_target(*authority, process, *cluster, options));
+    if (!is_existing_path(process.directory / kProcessConfigFileName) &&
+        !is_existing_path(process.directory / kRemovedConfigFileName))
+      TWINBLOCK_RETURN_IF_ERROR(create_target(*issuer, process, *cluster, options));
   }
   return {};
 }

@@ -27,8 +27,8 @@ struct LocalClusterOptions {
   uint32_t scrub_period_seconds = 0;
 };
 
-// Creates authority.pem and administrator.pem, and client.toml if `manager_addresses` is not empty. Fails
-// with kAlreadyExists rather than replace an authority.
+// Creates authority.pem, authority.crt, administrator.pem and client.toml. Fails with kAlreadyExists rather
+// than replace one of them.
 Status initialize_cluster_directory(const std::filesystem::path& directory,
                                     const std::vector<std::string>& manager_addresses, bool is_encrypted);
 

@@ -1,0 +1,86 @@
+#include "cli/cluster_status.h"
+#include "cli/output.h"
+#include "metadata/etcd_membership.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 600s;
+constexpr Duration kUnlimitedTimeout = 365 * 24h;
+
+struct MetadataOptions {
+  bool allows_missing_targets = false;
+  std::string config_path = "/etc/twinblock/manager.toml";
+  std::string member_name;
+  std::string peer_url;
+  std::optional<Duration> timeout;
+};
+
+Status recover_metadata(const MetadataOptions& options, AdminSession& session, const GlobalOptions& global) {
+  pb::AdminRequest request;
+  request.mutable_recover_metadata()->set_allow_missing_targets(options.allows_missing_targets);
+  const Result<pb::AdminReply> reply = session.send_request(request, kRecoveryTimeout);
+  if (!reply.is_ok()) return reply.get_status();
+  print_message(global, reply->message());
+  return {};
+}
+
+void print_member_settings(const MetadataOptions& options, const std::string& peers,
+                           const GlobalOptions& global) {
+  const std::vector<std::pair<std::string, std::string>> settings = {
+      {"ETCD_NAME", options.member_name},
+      {"ETCD_INITIAL_ADVERTISE_PEER_URLS", options.peer_url},
+      {"ETCD_INITIAL_CLUSTER", peers},
+      {"ETCD_INITIAL_CLUSTER_STATE", "existing"}};
+  if (global.is_json) return print_json(std::map(settings.begin(), settings.end()));
+  print_table({{"Start the new member on an empty data directory, with these settings:"}});
+  for (const auto& [name, value] : settings) print_table({{fmt::format("{}={}", name, value)}});
+  print_table({{"Waiting until it has caught up."}});
+  std::fflush(stdout);
+}
+
+Status replace_etcd_member(const MetadataOptions& options, const GlobalOptions& global) {
+  const Result<ManagerConfig> config = load_manager_config(options.config_path);
+  if (!config.is_ok()) return config.get_status();
+  if (config->etcd.endpoints.empty())
+    return make_error(ErrorCode::kInvalidArgument, "{} has no table [etcd]", options.config_path);
+  auto client = EtcdClient::create(config->etcd);
+  if (!client.is_ok()) return client.get_status();
+  const Result<std::string> peers = add_etcd_learner(**client, options.member_name, options.peer_url);
+  if (!peers.is_ok()) return peers.get_status();
+  print_member_settings(options, *peers, global);
+  TWINBLOCK_RETURN_IF_ERROR(
+      promote_etcd_learner(**client, options.peer_url, options.timeout.value_or(kUnlimitedTimeout)));
+  if (!global.is_json) print_message(global, options.member_name + " has caught up and votes");
+  return {};
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  auto options = std::make_shared<MetadataOptions>();
+  add_admin_command(command_line, "cluster recover-metadata",
+                    "Rebuild lost or outdated manager metadata from the drives",
+                    [options](AdminSession& session, const GlobalOptions& global) {
+                      return recover_metadata(*options, session, global);
+                    })
+      .add_flag("--allow-missing-targets", options->allows_missing_targets,
+                "Proceed although some targets have not registered");
+
+  CLI::App& replace = command_line.add_command(
+      "cluster replace-etcd-member",
+      "Replace an etcd member with one that catches up before it votes; run it on a manager's server",
+      [options](const GlobalOptions& global) { return replace_etcd_member(*options, global); });
+  replace.add_option("NAME", options->member_name, "Name of the member")
+      ->required()
+      ->check(make_name_validator("member name"));
+  replace.add_option("--peer-url", options->peer_url, "Peer URL of the new member")
+      ->type_name("URL")
+      ->required()
+      ->check(make_validator(validate_etcd_url));
+  replace.add_option("--config", options->config_path, "Configuration file of a manager")
+      ->type_name("FILE")
+      ->capture_default_str();
+  add_timeout_option(replace, options->timeout);
+});
+
+}  // namespace
+}  // namespace twinblock
