@@ -177,7 +177,7 @@ void Node::on_leader_message(pb::ControlMessage& message) {
 void Node::apply_delta(const pb::TopologyDelta& delta) {
   for (const uint64_t id : delta.fenced_attachment_ids()) {
     const auto entry = attachments_.find(AttachmentId{id});
-    if (entry != attachments_.end()) entry->second->fence("was fenced");
+    if (entry != attachments_.end()) entry->second->fence("was fenced by the manager");
   }
   // Before the groups, because a resize can add some.
   for (const pb::VolumeState& state : delta.volumes()) {

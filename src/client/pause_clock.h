@@ -16,7 +16,7 @@ class PauseClock final : private Runnable {
              std::function<void(Duration)> on_pause = {})
       : environment_(environment), on_tick_(std::move(on_tick)), on_pause_(std::move(on_pause)) {
     // The jitter spreads the ticks of the nodes that share an event loop.
-    environment.arm_timer(timer_, last_tick_time_ + environment.get_random().add_jitter(kTickInterval));
+    environment.arm_timer(timer_, last_tick_time_ + environment.get_random().add_jitter(kTickInterval / 2));
   }
 
   Environment& get_environment() const { return environment_; }
@@ -26,7 +26,7 @@ class PauseClock final : private Runnable {
   TimePoint observe_time() {
     const TimePoint now = environment_.get_time();
     if (const Duration gap = now - last_tick_time_; gap > 2 * kTickInterval) [[unlikely]] {
-      total_pause_ += gap;
+      total_pause_ += gap - kTickInterval;  // A lower bound, so that no timeout is late.
       last_tick_time_ = now;
       if (on_pause_) on_pause_(gap);
     }

@@ -1,5 +1,7 @@
 #include "client/volume_attachment.h"
 
+#include <spdlog/spdlog.h>
+
 #include <array>
 
 namespace twinblock {
@@ -84,7 +86,7 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
   author_.is_exclusive = mode_ == pb::ATTACHMENT_MODE_EXCLUSIVE;
   author_.requester.attachment_id = AttachmentId{reply.attachment_id()};
   author_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
-  author_.requester.on_fenced_by_target = [this] { fence("was fenced"); };
+  author_.requester.on_fenced_by_target = [this] { fence("was fenced: a target rejects it"); };
   update_state(reply.volume());
   change_notification_.unlink();
 }
@@ -121,7 +123,7 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
     author_.requester.can_write = record->can_write();
     author_.requester.access_generation = record->access_generation();
   } else if (to_integer(get_id()) <= state.last_attachment_id()) {
-    fence("was fenced");
+    fence("was fenced by the manager");
   }
 }
 
@@ -132,7 +134,9 @@ void VolumeAttachment::fence(std::string_view reason) {
                  state_.volume().name(), is_detaching_ ? "is detached" : reason);
   for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(author_.requester);
   fence_notification_.notify_all();
-  if (!is_detaching_) environment_.schedule(change_notification_);
+  if (is_detaching_) return;
+  spdlog::warn("{}; all of its IO fails", author_.requester.fence_status);
+  environment_.schedule(change_notification_);
 }
 
 Status VolumeAttachment::check_usable() const {

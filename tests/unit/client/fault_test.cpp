@@ -132,6 +132,21 @@ TEST_F(ClientTest, PauseDoesNotCountTowardTheTimeout) {
   EXPECT_EQ(wait_for(status), ErrorCode::kOk);
 }
 
+TEST_F(ClientTest, TimeoutIsNotLateAfterSeveralPauses) {
+  Client& client = attach(kExclusive);
+  for (const Target& target : targets_) fabric_.partition(client.process, target.process);
+  const PendingStatus& status = start_io(client.volume->write(0, make_bytes(1)));
+  for (int index = 0; index < 10; ++index) {
+    simulation_.run_for(1s);
+    client.process.pause();
+    simulation_.run_for(1s);
+    client.process.resume();
+  }
+  simulation_.run_for(1ms);
+  ASSERT_TRUE(status.has_value());
+  EXPECT_EQ(status->get_code(), ErrorCode::kTimeout);
+}
+
 TEST_F(ClientTest, SharedAttachmentFencesItselfAfterAPause) {
   Client& client = attach(kShared);
   manager_process_.pause();
