@@ -39,11 +39,10 @@ enum class Opcode : uint8_t {
   kLock,
   // Releases `lock_id` on the block, or cancels its queued or future request.
   kUnlock,
-  // R2. Splits `range` into parts of `digest_block_count` blocks; the reply data is one digest for each.
+  // R2. Splits `range` into parts of `digest_block_count` blocks; the reply data is a RangeDigest for each.
   kDigest,
   // The target's agent reads `range` with repair and returns runs and data as kRead does. For attachments
-  // that
-  // may not write, and so may not send kRepairWrite.
+  // that may not write, and so may not send kRepairWrite.
   kRepairingRead,
 };
 constexpr Opcode kLastOpcode = Opcode::kRepairingRead;
@@ -51,6 +50,7 @@ constexpr Opcode kLastOpcode = Opcode::kRepairingRead;
 enum RequestFlag : uint8_t {
   kRequestCountsAsGrant = 1 << 0,  // kRead of one block before an exclusive partial write (T6).
   kRequestBackground = 1 << 1,     // Copy, scrub or verification traffic (R6).
+  kRequestTryLock = 1 << 2,        // kLock: the lock owner also answers kLockBusy instead of queuing.
 };
 
 struct RequestHeader {
@@ -74,6 +74,7 @@ static_assert(sizeof(RequestHeader) == 80);
 
 enum ReplyFlag : uint8_t {
   kReplySuperseded = 1 << 0,  // T2: at least one block of the write was not applied. Counts as success.
+  kReplyQueued = 1 << 1,      // kLock: the request waited in the lock owner's queue.
 };
 
 // With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another

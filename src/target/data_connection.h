@@ -49,7 +49,7 @@ class DataConnection final : private StreamHandler {
   Task<> run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data);
   Task<> answer_write_after_grant(RequestHeader header, Replica& replica, RunList runs);
   Task<Status> check_superseded_write(RequestHeader header, Replica& replica);
-  Task<> run_read(RequestHeader header, Replica& replica, uint64_t token);
+  Task<> run_read(RequestHeader header, Replica& replica, ReplyHeader reply);
   Task<> run_lock(RequestHeader header, Replica& replica);
   Task<> run_digest(RequestHeader header, Replica& replica);
   Task<> run_repairing_read(RequestHeader header, Replica& replica);

@@ -65,7 +65,7 @@ void DataConnection::handle_request(DataRequest& request) {
       return send_reply(header, replica, {.token = *token});
     }
     case Opcode::kRead:
-      return tasks_.spawn(run_read(header, *replica, 0));
+      return tasks_.spawn(run_read(header, *replica, {}));
     case Opcode::kLock:
       return lock_tasks_.spawn(run_lock(header, *replica));
     case Opcode::kUnlock:
@@ -170,7 +170,7 @@ Task<Status> DataConnection::pace_request(const RequestHeader& header, Replica& 
   co_return admit_request(shard_, peer_, header, &replica);
 }
 
-Task<> DataConnection::run_read(RequestHeader header, Replica& replica, uint64_t token) {
+Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHeader reply) {
   const size_t max_reply_bytes = get_max_reply_bytes(header);
   const Charge charge(*this, replica, max_reply_bytes);
   const TimePoint start_time = shard_.environment.get_time();
@@ -191,8 +191,8 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, uint64_t
   }
   status = check_store_result(header, replica, status);
   if (!status.is_ok()) co_return send_error(header, &replica, status);
-  send_reply(header, &replica, {.covered_block_count = content.covered_block_count, .token = token},
-             to_span(content.runs), content.data);
+  reply.covered_block_count = content.covered_block_count;
+  send_reply(header, &replica, reply, to_span(content.runs), content.data);
   if (is_paced) {
     const size_t reply_bytes = content.data.size() + content.runs.size() * sizeof(BlockRun);
     drive.get_budget().throttle.charge(static_cast<int64_t>(reply_bytes - max_reply_bytes));
@@ -205,15 +205,19 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, uint64_t
 Task<> DataConnection::run_lock(RequestHeader header, Replica& replica) {
   LockTable& locks = replica.get_locks();
   LockTable::QueueEntry entry(locks, get_holder(header));
+  ReplyHeader reply;
   if (locks.request_lock(header.range, entry, replica.is_lock_owner()) == LockTable::Outcome::kQueued) {
+    if ((header.flags & kRequestTryLock) != 0) co_return send_error(header, &replica, ErrorCode::kLockBusy);
     mark_coverage("lock_queued");
+    reply.flags = kReplyQueued;
     co_await entry.wait();
     const Status status = admit_request(shard_, peer_, header, &replica);
     if (!status.is_ok()) co_return send_error(header, &replica, status);
   }
   const std::optional<uint64_t> token = locks.find_token(header.range, get_holder(header));
   if (!token) co_return send_error(header, &replica, ErrorCode::kLockBusy);
-  tasks_.spawn(run_read(header, replica, *token));
+  reply.token = *token;
+  tasks_.spawn(run_read(header, replica, reply));
 }
 
 Task<> DataConnection::run_digest(RequestHeader header, Replica& replica) {

@@ -52,7 +52,6 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   Task<> drain_drive(TargetDrive& drive, uint64_t drain_id);
   void confirm_drained_states();
   Task<> delete_volume(VolumeId volume_id);
-  Task<> delete_volume_on_drive(TargetDrive& drive, VolumeId volume_id);
   void apply_record(const pb::GroupRecord& record, bool is_active);
   void delete_replica(const pb::ReplicaDeletion& deletion);
   void forget_group_if_retired(GroupId group_id);

@@ -57,8 +57,13 @@ pb::ReplicaReport Replica::make_report() const {
 }
 
 Task<bool> Replica::store_record() {
-  const std::string value = encode_replica({make_report(), has_damage_}, shard_.metadata_revision);
-  co_return drive_.check_result(co_await drive_.get_store().put_record(make_replica_key(group_id_), value));
+  return drive_.commit_change([this] {
+    std::optional<std::string> value;
+    // The record of a replica that is being deleted stays until its data is gone.
+    if (is_stored_ || !drive_.get_store().list_segments(group_id_).empty())
+      value = encode_replica({make_report(), has_damage_}, shard_.metadata_revision);
+    return drive_.get_store().put_record(make_replica_key(group_id_), std::move(value));
+  });
 }
 
 void Replica::end_service() {
@@ -153,7 +158,7 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
     is_damage_unhandled_ = false;
     if (is_rule_enabled("rejoin_drops_locks")) locks_.release_all();
     if (is_rule_enabled("e5") &&
-        !drive_.check_result(co_await context.store.mark_unsettled_suspect(group_id_))) {
+        !co_await drive_.commit_change([&] { return context.store.mark_unsettled_suspect(group_id_); })) {
       is_damage_unhandled_ = true;
     } else {
       applied_join_epoch_ = join_epoch;
@@ -209,10 +214,10 @@ Task<> Replica::complete_deletion(pb::ReplicaDeletion deletion, bool has_data) {
     copy_.reset();
     applied_join_epoch_ = 0;
     BlockStore& store = drive_.get_store();
-    if (!drive_.check_result(co_await store.delete_segments(group_id_, std::nullopt))) co_return;
+    if (!co_await drive_.commit_change([&] { return store.delete_segments(group_id_, std::nullopt); }))
+      co_return;
     has_damage_ = is_damage_unhandled_ = false;
-    if (!drive_.check_result(co_await store.put_record(make_replica_key(group_id_), std::nullopt))) co_return;
-    if (!drive_.check_result(co_await drive_.erase_unused_descriptors())) co_return;
+    if (!co_await store_record() || !co_await drive_.erase_unused_descriptors()) co_return;
   }
   *shard_.reporter->get_pending_result().add_replica_deletions() = deletion;
 }

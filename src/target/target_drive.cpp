@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "recovery/scrub.h"
 #include "target/drive_records.h"
 #include "target/replica.h"
@@ -13,6 +14,7 @@ namespace {
 
 // Heartbeats, not time, so that a pause of the process is not mistaken for a hung drive: about 3 s.
 constexpr int kHungCheckCount = 15;
+constexpr Duration kNoSpaceRetryDelay = 250ms;
 
 std::string generate_uuid(Random& random) {
   const uint64_t high = (random() & ~uint64_t{0xf000}) | 0x4000;
@@ -115,6 +117,17 @@ bool TargetDrive::check_result(const Status& status) {
   return status.is_ok();
 }
 
+Task<bool> TargetDrive::commit_change(std::function<Task<Status>()> change) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const Status status = co_await change();
+    if (check_result(status) || is_failed()) co_return status.is_ok();
+    if (is_first_attempt) spdlog::warn("drive {} cannot store a metadata change: {}", get_path(), status);
+    if (status.get_code() != ErrorCode::kNoSpace) co_return false;
+    mark_coverage("metadata_change_without_space");
+    co_await sleep_for(shard_.environment, kNoSpaceRetryDelay);
+  }
+}
+
 void TargetDrive::set_failed(const Status& reason) {
   if (is_failed()) return;
   spdlog::error("drive {} has failed: {}", get_path(), reason);
@@ -158,33 +171,34 @@ void TargetDrive::store_descriptor(const pb::VolumeState& descriptor) {
 Task<> TargetDrive::write_descriptor(VolumeId volume_id) {
   auto& [descriptor, write_count] = pending_descriptors_.at(volume_id);
   ++write_count;
-  const Status status = co_await store_->put_record(make_volume_key(volume_id),
-                                                    encode_volume(descriptor, shard_.metadata_revision));
-  if (!check_result(status)) {
-    spdlog::error("drive {} did not store the descriptor of volume {}: {}", get_path(), to_integer(volume_id),
-                  status);
-  }
+  co_await commit_change([this, volume_id, &newest_descriptor = descriptor] {
+    std::optional<std::string> value;
+    if (described_volume_ids_.contains(volume_id))
+      value = encode_volume(newest_descriptor, shard_.metadata_revision);
+    return store_->put_record(make_volume_key(volume_id), std::move(value));
+  });
   if (--write_count == 0) pending_descriptors_.erase(volume_id);
 }
 
-Task<Status> TargetDrive::erase_descriptor(VolumeId volume_id) {
-  if (described_volume_ids_.erase(volume_id) == 0) co_return Status();
-  co_return co_await store_->put_record(make_volume_key(volume_id), std::nullopt);
+Task<bool> TargetDrive::erase_descriptor(VolumeId volume_id) {
+  if (described_volume_ids_.erase(volume_id) == 0) co_return true;
+  co_return co_await commit_change(
+      [&] { return store_->put_record(make_volume_key(volume_id), std::nullopt); });
 }
 
-Task<Status> TargetDrive::delete_volume(VolumeId volume_id) {
+Task<> TargetDrive::delete_volume(VolumeId volume_id) {
   // The descriptor goes last: after a crash it makes the manager repeat the deletion.
   if (const std::optional<pb::VolumeState> descriptor = load_descriptor(volume_id)) {
     const VolumeLayout layout(descriptor->volume());
     for (const GroupId group_id : layout.get_group_ids()) {
       if (!replicas_.contains(group_id)) continue;
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_->delete_segments(group_id, volume_id));
+      if (!co_await commit_change([&] { return store_->delete_segments(group_id, volume_id); })) co_return;
     }
   }
-  co_return co_await erase_descriptor(volume_id);
+  co_await erase_descriptor(volume_id);
 }
 
-Task<Status> TargetDrive::erase_unused_descriptors() {
+Task<bool> TargetDrive::erase_unused_descriptors() {
   const auto is_stored = [this](GroupId group_id) {
     const Replica* replica = find_replica(group_id);
     return replica != nullptr && replica->is_stored();
@@ -196,9 +210,9 @@ Task<Status> TargetDrive::erase_unused_descriptors() {
     } else if (const std::optional<pb::VolumeState> descriptor = load_descriptor(volume_id)) {
       is_used = std::ranges::any_of(VolumeLayout(descriptor->volume()).get_group_ids(), is_stored);
     }
-    if (!is_used) TWINBLOCK_CO_RETURN_IF_ERROR(co_await erase_descriptor(volume_id));
+    if (!is_used && !co_await erase_descriptor(volume_id)) co_return false;
   }
-  co_return Status();
+  co_return true;
 }
 
 uint64_t TargetDrive::get_request_count(RequestKind kind) const {

@@ -35,6 +35,9 @@ class TargetDrive {
   DriveBudget& get_budget() { return budget_; }
   // Fails the drive if a store operation ended with `status` because of the device. Returns status.is_ok().
   bool check_result(const Status& status);
+  // Runs a change of records or metadata, and repeats it for as long as the file system under the drive is
+  // full. Returns whether it succeeded.
+  Task<bool> commit_change(std::function<Task<Status>()> change);
 
   Replica* find_replica(GroupId group_id) const;
   Replica& find_or_add_replica(GroupId group_id);
@@ -44,9 +47,9 @@ class TargetDrive {
   void store_descriptor(const pb::VolumeState& descriptor);
   const std::set<VolumeId>& get_described_volume_ids() const { return described_volume_ids_; }
   std::optional<pb::VolumeState> load_descriptor(VolumeId volume_id) const;
-  Task<Status> delete_volume(VolumeId volume_id);
+  Task<> delete_volume(VolumeId volume_id);
   // Erases the descriptors of the volumes that have no replica left on this drive.
-  Task<Status> erase_unused_descriptors();
+  Task<bool> erase_unused_descriptors();
 
   void record_latency(RequestKind kind, Duration latency) {
     window_latencies_[to_integer(kind)].record(latency);
@@ -64,7 +67,7 @@ class TargetDrive {
  private:
   Task<Status> open_store();
   Task<> write_descriptor(VolumeId volume_id);
-  Task<Status> erase_descriptor(VolumeId volume_id);
+  Task<bool> erase_descriptor(VolumeId volume_id);
   void set_failed(const Status& reason);
 
   ShardContext& shard_;

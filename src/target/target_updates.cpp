@@ -110,14 +110,10 @@ Task<> ManagerSession::delete_volume(VolumeId volume_id) {
   shard_.volumes.delete_volume(volume_id);
   TaskScope deletions(shard_.environment);
   for (const auto& drive : drives_) {
-    if (drive->is_open() && !drive->is_failed()) deletions.spawn(delete_volume_on_drive(*drive, volume_id));
+    if (drive->is_open() && !drive->is_failed()) deletions.spawn(drive->delete_volume(volume_id));
   }
   co_await deletions.wait_for_all();
   get_pending_result().add_deleted_volume_ids(to_integer(volume_id));
-}
-
-Task<> ManagerSession::delete_volume_on_drive(TargetDrive& drive, VolumeId volume_id) {
-  drive.check_result(co_await drive.delete_volume(volume_id));
 }
 
 TargetDrive* ManagerSession::find_drive(const std::string& drive_uuid) const {

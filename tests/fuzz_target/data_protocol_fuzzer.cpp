@@ -29,7 +29,7 @@ RawRequest consume_request(FuzzedDataProvider& input, const ScriptedCluster& clu
   const uint32_t first_block = consume_number(input, kVolumeBlockCount + 2);
   RawRequest request = cluster.make_request(opcode, sender, first_block, consume_number(input, 70) + 1);
   RequestHeader& header = request.header;
-  header.flags = consume_number(input, 4);
+  header.flags = consume_number(input, 8);
   header.read_mode = static_cast<ReadMode>(consume_number(input, 3));
   header.lock_id = LockId{consume_number(input, 8)};
   header.grant_count = consume_number(input, 8);

@@ -65,6 +65,17 @@ TEST_F(DriveTest, AcknowledgesNothingAfterFailedSync) {
   EXPECT_EQ(get_code(0, make_request(Opcode::kProbe, kWriter)), ErrorCode::kNotReady);
 }
 
+TEST(FullFileSystemTest, InstallCompletesOnceThereIsSpace) {
+  ScriptedCluster cluster(1);
+  sim::DiskFaults& faults = cluster.targets[0]->disks[0]->faults;
+  faults.is_full = true;
+  cluster.plan_epoch({{0}});
+  cluster.send_install(0);
+  cluster.simulation.run_for(5s);
+  faults.is_full = false;
+  EXPECT_TRUE(cluster.simulation.run_until([&] { return cluster.is_install_confirmed(0); }, 1s));
+}
+
 TEST_F(DriveTest, IdentifiesClonedBlankMissingAndForeignDrives) {
   ScriptedTarget& target = *targets[0];
   target.disks.insert(target.disks.begin(), target.disks[0]->clone());

@@ -47,6 +47,18 @@ TEST_F(LockTest, OtherReplicaAnswersBusyAndRegrantsToHolder) {
   EXPECT_EQ(get_code(1, make_lock_request(Opcode::kLock, kWriter, 1)), ErrorCode::kOk);
 }
 
+TEST_F(LockTest, LockOwnerRefusesTryLockAndFlagsQueuedGrant) {
+  const uint32_t request_id = queue_second_writer();
+  RawRequest try_lock = make_lock_request(Opcode::kLock, kWriter, 2);
+  try_lock.header.flags = kRequestTryLock;
+  EXPECT_EQ(get_code(0, try_lock), ErrorCode::kLockBusy);
+  EXPECT_EQ(get_code(0, make_lock_request(Opcode::kUnlock, kWriter, 1)), ErrorCode::kOk);
+  EXPECT_EQ(receive_queued(request_id).header.flags, kReplyQueued);
+  EXPECT_EQ(get_code(0, make_lock_request(Opcode::kUnlock, kSecondWriter, 1)), ErrorCode::kOk);
+  const RawReply reply = call(0, try_lock);
+  EXPECT_TRUE(reply.header.code == ErrorCode::kOk && reply.header.flags == 0);
+}
+
 TEST_F(LockTest, UnlockCancelsQueuedRequest) {
   const uint32_t request_id = queue_second_writer();
   EXPECT_EQ(get_code(0, make_lock_request(Opcode::kUnlock, kSecondWriter, 1)), ErrorCode::kOk);
