@@ -20,6 +20,7 @@ namespace {
 constexpr uint64_t kMaxRequestsInFlight = 128;
 // Inline IO between two polls of the loop. It bounds the delay that background work adds to a request.
 constexpr size_t kInlineBudgetBytes = 256 << 10;
+constexpr uint64_t kInlineAllocationBytes = 64 << 10;
 
 struct DriveProperties {
   uint64_t size_bytes = 0;
@@ -182,11 +183,23 @@ class FileDrive final : public Drive {
 
   Task<Status> change_allocation(const char* verb, int mode, uint64_t offset_bytes, uint64_t size_bytes) {
     TWINBLOCK_CO_RETURN_IF_ERROR(check_range(verb, offset_bytes, size_bytes));
-    if (size_bytes == 0) co_return Status();
-    io_uring_sqe request{};
-    io_uring_prep_fallocate(&request, file_.get(), mode, static_cast<off_t>(offset_bytes),
-                            static_cast<off_t>(size_bytes));
-    const int result = co_await execute(request);
+    int result = 0;
+    if (properties_.is_in_memory) {
+      // A worker thread would hold the inode lock, and with it the loop's next write, for the whole range.
+      for (uint64_t done_bytes = 0; done_bytes < size_bytes && result == 0;
+           done_bytes += kInlineAllocationBytes) {
+        co_await sleep_until(context_.environment, TimePoint::min());
+        const uint64_t step_bytes = std::min(kInlineAllocationBytes, size_bytes - done_bytes);
+        do {
+          result = fallocate(file_.get(), mode, offset_bytes + done_bytes, step_bytes) == 0 ? 0 : -errno;
+        } while (result == -EINTR);
+      }
+    } else if (size_bytes > 0) {
+      io_uring_sqe request{};
+      io_uring_prep_fallocate(&request, file_.get(), mode, static_cast<off_t>(offset_bytes),
+                              static_cast<off_t>(size_bytes));
+      result = co_await execute(request);
+    }
     if (result >= 0 || result == -EOPNOTSUPP) co_return Status();
     co_return make_system_error(-result, describe_operation(verb, offset_bytes, size_bytes));
   }
