@@ -41,6 +41,11 @@ class ReservationCommand {
       return {ErrorCode::kInvalidArgument, "ignore_current_key applies only to registration"};
     }
     const auto sender = find_registrant(registrants_, node_name_);
+    // As in Linux's target, this is the "register and ignore existing key" of SCSI.
+    if (sender == registrants_.end() && action == pb::RESERVATION_ACTION_REPLACE &&
+        request_.ignore_current_key() && request_.other_key() != 0) {
+      return count_change(register_node());
+    }
     if (sender == registrants_.end()) return make_conflict("is not registered");
     if (!request_.ignore_current_key() && sender->key() != request_.current_key()) {
       return make_conflict("is registered with another key");

@@ -1,0 +1,1 @@
+twinblock_add_test(manager twinblock_manager twinblock_sim_environment)

@@ -1,0 +1,348 @@
+#include "topology/group_record.h"
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+// `first` and `second` hold the replicas of the only group.
+class FailoverTest : public ManagerFixture {
+ protected:
+  void start(int target_count = 4) {
+    start_with_one_group(target_count);
+    first = &get_replica_target(0);
+    second = &get_replica_target(1);
+  }
+  void crash_target(StubTarget& target) {
+    target.crash();
+    simulation.run_for(20ms);
+  }
+  void start_target(StubTarget& target) {
+    target.start();
+    simulation.run_for(100ms);
+  }
+  void report_damage(StubTarget& target) {
+    target.send_heartbeat(parse_message<pb::ShardHeartbeat>(fmt::format(
+        "epoch_requests {{ group_id: {} epoch: {} is_damaged: true }}", get_group().group_id(), get_group().epoch())));
+    simulation.run_for(20ms);
+  }
+  std::string get_problems() {
+    std::string text;
+    for (const pb::ClusterStatus status = get_status(); const pb::Problem& problem : status.problems()) {
+      text += problem.DebugString();
+    }
+    return text;
+  }
+
+  StubTarget* first = nullptr;
+  StubTarget* second = nullptr;
+};
+
+TEST_F(FailoverTest, ResetAddsSyncingReplacementWithinMilliseconds) {
+  start();
+  StubNode& node = add_node("node");
+  ASSERT_TRUE(attach(node, "SHARED").is_ok());
+  const uint32_t group_id = get_group().group_id();
+  first->crash();
+  EXPECT_TRUE(simulation.run_until([&] { return node.epochs[group_id] == 2; }, 10ms));
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
+  EXPECT_EQ(get_group().replicas(1).join_epoch(), 2);
+  EXPECT_EQ(get_status().health(), "degraded");
+  EXPECT_TRUE(wait_for_health("ok", 3s));
+  EXPECT_EQ(get_group().replicas(1).join_epoch(), 2);
+  EXPECT_EQ(get_replica_target(1).volumes.begin()->second.attachments_size(), 1);
+}
+
+TEST_F(FailoverTest, SilenceRemovesTargetAfterOneSecondAndNotBefore) {
+  start();
+  get_process(*first).pause();
+  simulation.run_for(700ms);
+  EXPECT_EQ(get_group().epoch(), 1);
+  simulation.run_for(420ms);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
+}
+
+TEST_F(FailoverTest, EpochIsPublishedOnlyAfterEveryInstallAndAbandonedIfReplicaDies) {
+  start(3);
+  StubTarget& spare = *std::ranges::find(targets, 0, &StubTarget::count_replicas);
+  spare.is_holding_updates = true;
+  crash_target(*first);
+  EXPECT_EQ(get_group().epoch(), 1);
+  crash_target(spare);
+  EXPECT_EQ(get_group().epoch(), 3);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name));
+  EXPECT_THAT(get_problems(), HasSubstr("no second target"));
+}
+
+TEST_F(FailoverTest, ReturnedOriginalCopiesAndReplacementStaysUntilGroupIsWhole) {
+  start();
+  set_copies_completing(false);
+  crash_target(*first);
+  StubTarget& replacement = get_replica_target(1);
+  simulation.run_for(10s);
+  start_target(*first);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, replacement.name + " syncing", first->name + " syncing"));
+  EXPECT_EQ(first->copy_epochs.size(), 1);
+  EXPECT_TRUE(replacement.copy_epochs.empty());
+  EXPECT_EQ(replacement.count_replicas(), 1);
+  set_copies_completing(true);
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name));
+  simulation.run_for(100ms);
+  EXPECT_EQ(replacement.count_replicas(), 0);
+}
+
+TEST_F(FailoverTest, FormerReplicaIsDeletedWhenItReturnsToWholeGroup) {
+  start();
+  crash_target(*first);
+  EXPECT_TRUE(wait_for_health("ok"));
+  start_target(*first);
+  EXPECT_EQ(first->count_replicas(), 0);
+}
+
+TEST_F(FailoverTest, WrongSurvivorDoesNotServe) {
+  start();
+  set_copies_completing(false);
+  crash_target(*first);
+  crash_target(*second);
+  start_target(*first);
+  simulation.run_for(120s);
+  EXPECT_EQ(get_group().epoch(), 2);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  EXPECT_THAT(get_problems(), HasSubstr("bring back " + second->name));
+  EXPECT_EQ(first->count_replicas(), 1);
+  set_copies_completing(true);
+  start_target(*second);
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
+TEST_F(FailoverTest, ColdStartMergesWithoutReplacement) {
+  start();
+  crash_manager(0);
+  for (StubTarget& target : targets) target.crash();
+  set_copies_completing(false);
+  start_manager_process(0);
+  for (StubTarget& target : targets) {
+    if (&target != second) target.start();
+  }
+  simulation.run_for(4s);
+  start_target(*second);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+  set_copies_completing(true);
+  EXPECT_TRUE(wait_for_health("ok", 1s));
+  EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
+  EXPECT_EQ(get_group().epoch(), 3);
+}
+
+TEST_F(FailoverTest, ColdStartWithAbsentReplicaServesButDefersCopy) {
+  start();
+  crash_manager(0);
+  first->crash();
+  second->crash();
+  start_manager_process(0);
+  first->start();
+  simulation.run_for(20s);
+  EXPECT_THAT(describe_replicas(), ElementsAre(first->name, EndsWith("syncing")));
+  EXPECT_EQ(get_replica_target(1).permission_count, 0);
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
+TEST_F(FailoverTest, RolledBackDriveIsNeverInSync) {
+  start();
+  const StubDrive snapshot = first->drives[0];
+  first->drives[0].commit_sequence += 100;
+  simulation.run_for(3s);
+  crash_manager(0);
+  first->crash();
+  second->crash();
+  first->drives[0] = snapshot;
+  start_manager_process(0);
+  first->start();
+  simulation.run_for(10s);
+  // The verdict must survive although the drive's commit sequence catches up.
+  first->drives[0].commit_sequence += 1000;
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(60s);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  start_target(*second);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
+TEST_F(FailoverTest, DriveThatLacksActiveEpochIsNeverInSync) {
+  start();
+  crash_manager(0);
+  first->crash();
+  second->crash();
+  first->drives[0].replicas.clear();
+  start_manager_process(0);
+  first->start();
+  simulation.run_for(60s);
+  EXPECT_EQ(get_status().health(), "unavailable");
+}
+
+TEST_F(FailoverTest, ClonedAndForeignDrivesAreRefused) {
+  start();
+  StubTarget& other = add_target(2);
+  other.drives[0] = first->drives[0];
+  other.drives[1].health = pb::DRIVE_HEALTH_FOREIGN;
+  start_target(other);
+  EXPECT_THAT(get_problems(), HasSubstr("is duplicate"));
+  EXPECT_THAT(get_problems(), HasSubstr("is foreign"));
+  EXPECT_EQ(get_group().epoch(), 1);
+}
+
+TEST_F(FailoverTest, SwappedDrivesAreIdentified) {
+  start();
+  crash_manager(0);
+  first->crash();
+  second->crash();
+  std::swap(first->drives, second->drives);
+  start_manager_process(0);
+  first->start();
+  second->start();
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name));
+}
+
+TEST_F(FailoverTest, HungDriveIsReplacedAndNamedButFullDriveIsKept) {
+  start();
+  second->drives[0].used_bytes = drive_bytes;
+  first->drives[0].health = pb::DRIVE_HEALTH_HUNG;
+  simulation.run_for(250ms);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
+  EXPECT_THAT(get_problems(), HasSubstr(first->name + " is hung"));
+  EXPECT_THAT(get_problems(), HasSubstr("100% full"));
+}
+
+TEST_F(FailoverTest, SlowDriveIsDrainedAfter30Seconds) {
+  start();
+  first->drives[0].latency_us = 10000;
+  simulation.run_for(25s);
+  EXPECT_EQ(get_group().epoch(), 1);
+  simulation.run_for(10s);
+  EXPECT_EQ(first->count_replicas(), 0);
+  EXPECT_THAT(get_problems(), HasSubstr(first->name + " is slow"));
+}
+
+TEST_F(FailoverTest, FlappingTargetIsAdmittedWithBackoff) {
+  start();
+  set_copies_completing(false);
+  for (int count = 0; count < 6; ++count) {
+    crash_target(*first);
+    start_target(*first);
+  }
+  EXPECT_EQ(get_target_state(first->name), "quarantined");
+  EXPECT_EQ(find_replica(get_group(), first->drives[0].uuid), nullptr);
+  simulation.run_for(10s);
+  EXPECT_EQ(get_target_state(first->name), "up");
+  EXPECT_THAT(describe_replicas(), testing::Contains(first->name + " syncing"));
+}
+
+TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
+  start();
+  StubNode& node = add_node("node-1");
+  StubNode& other_node = add_node("node-2");
+  for (int count = 0; count < 20; ++count) {
+    simulation.run_for(500ms);
+    node.report_unreachable({first->name});
+    // This one is cut off from everything.
+    other_node.report_unreachable({"target-1", "target-2", "target-3", "target-4"});
+  }
+  EXPECT_EQ(get_group().epoch(), 1);
+  other_node.report_unreachable({first->name});
+  simulation.run_for(20ms);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
+}
+
+TEST_F(FailoverTest, ReplacementThatCannotReachSourceIsExchanged) {
+  start();
+  set_copies_completing(false);
+  crash_target(*first);
+  StubTarget& replacement = get_replica_target(1);
+  replacement.unreachable_targets = {second->name};
+  simulation.run_for(7s);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
+  EXPECT_NE(get_replica_target(1).name, replacement.name);
+}
+
+TEST_F(FailoverTest, CutOffOrPausedManagerChangesNothing) {
+  start();
+  StubNode& node = add_node("node");
+  ASSERT_TRUE(attach(node, "SHARED").is_ok());
+  sim::Process& manager_process = managers[0].process;
+  for (const Duration duration : {3s, 9s, 40s}) {
+    // One-way: an epoch proposed now would arrive, and stop its group.
+    for (StubTarget& target : targets) simulation.get_fabric().block_link(get_process(target), manager_process);
+    simulation.get_fabric().block_link(get_process(node), manager_process);
+    simulation.run_for(duration);
+    simulation.get_fabric().heal();
+    simulation.run_for(20s);
+    manager_process.pause();
+    simulation.run_for(duration);
+    manager_process.resume();
+    simulation.run_for(20s);
+    EXPECT_EQ(get_group().epoch(), 1) << duration / 1s;
+  }
+  EXPECT_TRUE(node.fenced_attachments.empty());
+}
+
+TEST_F(FailoverTest, DamagedReplicaRejoinsAsSyncing) {
+  start();
+  report_damage(*first);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
+TEST_F(FailoverTest, SalvageUsesSyncingAndFormerReplicas) {
+  start();
+  set_copies_completing(false);
+  crash_target(*first);
+  StubTarget& replacement = get_replica_target(1);
+  crash_target(*second);
+  start_target(*first);
+  EXPECT_EQ(change_target(second->name, "REMOVE").get_code(), ErrorCode::kBusy);
+  const auto salvage = start_task(call_admin("salvage_volume { name: 'v' }"));
+  simulation.run_for(1s);
+  const pb::GroupRecord group = get_group();
+  EXPECT_EQ(group.phase(), pb::GROUP_PHASE_SALVAGING);
+  ASSERT_THAT(describe_replicas(), ElementsAre(replacement.name, first->name));
+  EXPECT_EQ(group.replicas(0).salvage_source().continuous_since_epoch(), 2);
+  EXPECT_EQ(group.replicas(0).salvage_source().complete_through_epoch(), 0);
+  EXPECT_EQ(group.replicas(1).salvage_source().continuous_since_epoch(), 0);
+  EXPECT_EQ(group.replicas(1).salvage_source().complete_through_epoch(), 1);
+  replacement.completes_copies = true;
+  EXPECT_TRUE(wait_for_success(salvage));
+  EXPECT_THAT(describe_replicas(), ElementsAre(replacement.name, first->name + " syncing"));
+  EXPECT_EQ(get_group().replicas(1).join_epoch(), get_group().epoch());
+  EXPECT_OK(change_target(second->name, "REMOVE").get_status());
+}
+
+TEST_F(FailoverTest, ThreeCopiesSurviveTwoFailures) {
+  start_with_one_group(5, 1, 3);
+  StubTarget& survivor = get_replica_target(2);
+  get_replica_target(0).crash();
+  get_replica_target(1).crash();
+  simulation.run_for(20ms);
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(get_group().replicas_size(), 3);
+  EXPECT_EQ(survivor.count_replicas(), 1);
+}
+
+TEST_F(FailoverTest, EmptyGroupDoesNotAffectHealth) {
+  start();
+  expect_admin("delete_volume { name: 'v' }");
+  first->crash();
+  second->crash();
+  simulation.run_for(1s);
+  EXPECT_EQ(get_status().health(), "ok");
+  create_volume("v");
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
+}  // namespace
+}  // namespace twinblock::manager

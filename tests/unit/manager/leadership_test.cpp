@@ -1,0 +1,146 @@
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::HasSubstr;
+
+class LeadershipTest : public ManagerFixture {
+ protected:
+  // Restarts the manager on other metadata.
+  void replace_metadata(std::map<std::string, std::string> content) {
+    crash_manager(0);
+    simulation.run_for(1s);
+    metadata.content = std::move(content);
+    start_manager_process(0);
+    simulation.run_for(10s);
+  }
+  void expect_refusal() {
+    EXPECT_FALSE(managers[0].manager->is_leader());
+    EXPECT_EQ(get_status().health(), "unavailable");
+    EXPECT_THAT(std::string(run_admin("create_volume { name: 'x' size_bytes: 4096 }").get_status().get_message()),
+                HasSubstr("recover-metadata"));
+  }
+};
+
+// The leader dies after each transaction of a failover and a concurrent fence. With one record per transaction,
+// that covers every prefix of every commit.
+class CrashPointTest : public ManagerFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(CrashPointTest, StandbyCompletesFailoverFenceAndCreation) {
+  options.groups_per_volume = 3;
+  metadata.max_transaction_size = 1;
+  start_cluster(4, 3);
+  create_volume("v");
+  create_volume("old");
+  ASSERT_TRUE(attach(add_node("a"), "SHARED").is_ok());
+  const size_t leader = wait_for_leader();
+  int transaction_count = 0;
+  metadata.transaction_observer = [&] { ++transaction_count; };
+  get_replica_target(0).crash();
+  const auto requests = {start_task(call_admin("fence_node { volume_name: 'v' node_name: 'a' }")),
+                         start_task(call_admin("delete_volume { name: 'old' }")),
+                         start_task(call_admin("create_volume { name: 'new' size_bytes: 1048576 }"))};
+  ASSERT_TRUE(simulation.run_until([&] { return transaction_count >= GetParam(); }));
+  crash_manager(leader);
+  for (const auto& request : requests) EXPECT_TRUE(wait_for_success(request, 5s));
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(show_volume("v").volume().attachments_size(), 0);
+  EXPECT_EQ(get_status().volume_count(), 2);
+  metadata.transaction_observer = nullptr;
+}
+
+INSTANTIATE_TEST_SUITE_P(EachTransaction, CrashPointTest, testing::Range(0, 24));
+
+TEST_F(LeadershipTest, DeposedLeaderChangesNothing) {
+  start_with_one_group(4, 3);
+  const size_t old_leader = wait_for_leader();
+  managers[old_leader].process.pause();
+  get_replica_target(0).crash();
+  EXPECT_TRUE(wait_for_health("ok"));
+  const std::string group = get_group().DebugString();
+  managers[old_leader].process.resume();
+  simulation.run_for(10s);
+  EXPECT_FALSE(managers[old_leader].manager->is_leader());
+  EXPECT_EQ(get_group().DebugString(), group);
+}
+
+TEST_F(LeadershipTest, LongOutageFencesNobodyAndChangesNoEpoch) {
+  start_with_one_group();
+  StubNode& node = add_node("a");
+  ASSERT_TRUE(attach(node, "SHARED").is_ok());
+  crash_manager(0);
+  simulation.run_for(60s);
+  start_manager_process(0);
+  simulation.run_for(30s);
+  EXPECT_EQ(show_volume("v").volume().attachments_size(), 1);
+  EXPECT_EQ(get_group().epoch(), 1);
+}
+
+TEST_F(LeadershipTest, LostMetadataIsRebuiltWithoutReusingIds) {
+  start_cluster();
+  const pb::VolumeState volume = create_volume("v");
+  const uint64_t deleted_id = create_volume("deleted").volume().volume_id();
+  expect_admin("delete_volume { name: 'deleted' }");
+  StubNode& node = add_node("a");
+  const auto attachment_id = attach(node, "SHARED");
+  const uint64_t version = show_volume("v").volume().state_version();
+  const uint32_t group_count = get_status().group_count();
+  replace_metadata({});
+  expect_refusal();
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(wait_for_health("ok"));
+  simulation.run_for(20s);
+  const pb::AdminReply recovered = show_volume("v");
+  EXPECT_EQ(recovered.volume().volume().DebugString(), volume.volume().DebugString());
+  EXPECT_GT(recovered.volume().state_version(), version);
+  EXPECT_GT(recovered.groups(0).epoch(), 1);
+  EXPECT_EQ(recovered.volume().attachments_size(), 1);
+  EXPECT_TRUE(node.fenced_attachments.empty());
+  EXPECT_EQ(get_status().volume_count(), 1);
+  EXPECT_EQ(get_status().group_count(), group_count);
+  EXPECT_GT(create_volume("new").volume().volume_id(), deleted_id);
+  EXPECT_GT(*attach(node, "SHARED"), *attachment_id);
+}
+
+TEST_F(LeadershipTest, OldBackupDoesNotRestoreFencedAttachment) {
+  start_with_one_group();
+  ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+  const auto backup = metadata.content;
+  expect_admin("fence_node { volume_name: 'v' node_name: 'a' }");
+  replace_metadata(backup);
+  expect_refusal();
+  expect_admin("recover_metadata {}");
+  EXPECT_EQ(show_volume("v").volume().attachments_size(), 0);
+}
+
+TEST_F(LeadershipTest, RecoveryWaitsForTargetsThatRecordsName) {
+  start_with_one_group();
+  StubTarget& absent_target = get_replica_target(0);
+  crash_manager(0);
+  absent_target.crash();
+  replace_metadata({});
+  EXPECT_THAT(std::string(run_admin("recover_metadata {}").get_status().get_message()), HasSubstr(absent_target.name));
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  EXPECT_TRUE(wait_for_health("ok"));
+  absent_target.start();
+  simulation.run_for(1s);
+  EXPECT_TRUE(managers[0].manager->is_leader());
+}
+
+TEST_F(LeadershipTest, DamagedRecordIsRecoveredAndNewerFormatIsRefused) {
+  start_with_one_group();
+  auto content = metadata.content;
+  content["volume/1"] = "\xff";
+  replace_metadata(content);
+  expect_refusal();
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(wait_for_health("ok"));
+  content["cluster"] = "\x08\x63";  // format_version: 99
+  replace_metadata(content);
+  EXPECT_FALSE(managers[0].manager->is_leader());
+  EXPECT_EQ(metadata.content, content);
+}
+
+}  // namespace
+}  // namespace twinblock::manager

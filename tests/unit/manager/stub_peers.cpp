@@ -1,0 +1,245 @@
+#include "unit/manager/stub_peers.h"
+
+#include "topology/group_record.h"
+
+namespace twinblock::manager {
+namespace {
+
+pb::DriveReport make_report(const StubDrive& drive, size_t index) {
+  pb::DriveReport report;
+  report.set_drive_uuid(drive.uuid);
+  report.set_path(fmt::format("/drive-{}", index + 1));
+  report.set_health(drive.health);
+  report.set_capacity_bytes(drive.capacity_bytes);
+  report.set_used_bytes(drive.used_bytes);
+  report.set_commit_sequence(drive.commit_sequence);
+  report.set_mean_commit_latency_us(drive.latency_us);
+  return report;
+}
+
+}  // namespace
+
+void StubTarget::start() {
+  incarnation_ = environment.get_random()();
+  for (StubDrive& drive : drives) {
+    opened_sequences_[drive.uuid] = drive.commit_sequence;
+    for (auto& [id, replica] : drive.replicas) replica.set_is_serving(false);
+  }
+  connection_ = std::make_unique<ManagerConnection>(environment, network_, addresses_, static_cast<Handler*>(this));
+  tasks_.spawn(send_heartbeats());
+}
+
+void StubTarget::crash() {
+  tasks_.cancel_all();
+  connection_.reset();
+  held_updates_.clear();
+  held_repairs.clear();
+  copy_epochs.clear();
+  applied_volume_ids_.clear();
+}
+
+size_t StubTarget::count_replicas() const {
+  size_t count = 0;
+  for (const StubDrive& drive : drives) count += drive.replicas.size();
+  return count;
+}
+
+void StubTarget::on_leader_connected() {
+  pb::ControlMessage message;
+  pb::RegisterShard& registration = *message.mutable_register_shard();
+  registration.set_incarnation(incarnation_);
+  registration.set_address(name + ":1");
+  registration.set_rack(rack);
+  registration.set_highest_metadata_revision(metadata_revision);
+  for (size_t index = 0; index < drives.size(); ++index) {
+    pb::DriveInventory& inventory = *registration.add_drives();
+    *inventory.mutable_report() = make_report(drives[index], index);
+    inventory.set_opened_commit_sequence(opened_sequences_[drives[index].uuid]);
+    for (const auto& [id, replica] : drives[index].replicas) *inventory.add_replicas() = replica;
+  }
+  for (const auto& [id, state] : volumes) {
+    pb::VolumeVersion& version = *registration.add_volumes();
+    version.set_volume_id(id);
+    version.set_state_version(applied_volume_ids_.contains(id) ? state.state_version() : 0);
+  }
+  held_repairs.clear();
+  connection_->send(message);
+}
+
+void StubTarget::on_leader_message(pb::ControlMessage& message) {
+  if (update_observer) update_observer(message.target_update());
+  if (is_holding_updates) {
+    held_updates_.push_back(message.target_update());
+  } else {
+    apply_update(message.target_update());
+  }
+}
+
+void StubTarget::release_updates() {
+  is_holding_updates = false;
+  for (const pb::TargetUpdate& update : std::exchange(held_updates_, {})) apply_update(update);
+}
+
+void StubTarget::release_repairs() {
+  is_holding_repairs = false;
+  pb::TargetUpdate update;
+  for (const pb::RepairRequest& repair : std::exchange(held_repairs, {})) *update.add_repairs() = repair;
+  apply_update(update);
+}
+
+void StubTarget::apply_record(const pb::GroupRecord& record, bool is_active, pb::TargetUpdateResult& result) {
+  for (StubDrive& drive : drives) {
+    const pb::Replica* named = find_replica(record, drive.uuid);
+    const bool is_named = named != nullptr && named->incarnation() == incarnation_;
+    if (drive.health != pb::DRIVE_HEALTH_OK || (!is_named && !drive.replicas.contains(record.group_id()))) continue;
+    pb::ReplicaReport& replica = drive.replicas[record.group_id()];
+    if (record.epoch() < replica.installed_epoch()) continue;
+    if (record.epoch() > replica.installed_epoch()) copy_epochs.erase(record.group_id());
+    ++drive.commit_sequence;
+    replica.set_group_id(record.group_id());
+    replica.set_installed_epoch(record.epoch());
+    replica.set_is_serving(is_active && is_named);
+    if (is_active) *replica.mutable_active_record() = record;
+    pb::GroupEpoch& confirmation = is_active ? *result.add_activations() : *result.add_installs();
+    confirmation.set_group_id(record.group_id());
+    confirmation.set_epoch(record.epoch());
+    const bool is_salvaging = record.phase() == pb::GROUP_PHASE_SALVAGING && named == &record.replicas(0);
+    if (replica.is_serving() && (record.phase() == pb::GROUP_PHASE_MERGING || is_salvaging)) {
+      copy_epochs[record.group_id()] = record.epoch();
+    }
+  }
+}
+
+void StubTarget::apply_update(const pb::TargetUpdate& update) {
+  pb::TargetUpdateResult result;
+  metadata_revision = std::max(metadata_revision, update.metadata_revision());
+  if (update.has_revocations()) {
+    revoked_serials.assign(update.revocations().certificate_serials().begin(), update.revocations().certificate_serials().end());
+  }
+  for (const pb::VolumeState& state : update.volumes()) {
+    pb::VolumeState& known_state = volumes[state.volume().volume_id()];
+    if (state.state_version() >= known_state.state_version()) known_state = state;
+    applied_volume_ids_.insert(state.volume().volume_id());
+    pb::VolumeVersion& version = *result.add_volumes();
+    version.set_volume_id(state.volume().volume_id());
+    version.set_state_version(state.state_version());
+  }
+  for (const uint64_t id : update.deleted_volume_ids()) volumes.erase(id);
+  for (const pb::GroupRecord& record : update.installs()) apply_record(record, false, result);
+  for (const pb::GroupRecord& record : update.activations()) apply_record(record, true, result);
+  for (const pb::ReplicaDeletion& deletion : update.replica_deletions()) {
+    for (StubDrive& drive : drives) {
+      if (drive.uuid == deletion.drive_uuid()) drive.replicas.erase(deletion.group_id());
+    }
+  }
+  for (const pb::CopyPermission& permission : update.copy_permissions()) {
+    copy_epochs[permission.group_id()] = permission.epoch();
+    ++permission_count;
+  }
+  for (const pb::RepairRequest& repair : update.repairs()) {
+    if (is_holding_repairs) {
+      held_repairs.push_back(repair);
+      continue;
+    }
+    pb::RepairResult& repair_result = *result.add_repairs();
+    repair_result.set_repair_id(repair.repair_id());
+    repair_result.set_is_complete(true);
+  }
+  for (const uint64_t id : update.queried_attachment_ids()) {
+    if (active_attachments.contains(id)) result.add_attachment_silences()->set_attachment_id(id);
+  }
+  result.set_has_volume_inventory(update.is_volume_inventory_requested());
+  if (update.is_volume_inventory_requested()) {
+    for (const auto& [id, state] : volumes) *result.add_volume_inventory() = state;
+  }
+  send_result(std::move(result));
+}
+
+void StubTarget::send_result(pb::TargetUpdateResult result) {
+  if (result.ByteSizeLong() == 0) return;
+  pb::ControlMessage message;
+  *message.mutable_target_update_result() = std::move(result);
+  connection_->send(message);
+}
+
+void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
+  for (size_t index = 0; index < drives.size(); ++index) *heartbeat.add_drives() = make_report(drives[index], index);
+  for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
+  for (const auto& [group_id, epoch] : copy_epochs) {
+    if (!completes_copies) break;
+    pb::CopyComplete& completion = *heartbeat.add_completed_copies();
+    completion.set_group_id(group_id);
+    completion.set_epoch(epoch);
+  }
+  pb::ControlMessage message;
+  *message.mutable_shard_heartbeat() = std::move(heartbeat);
+  connection_->send(message);
+}
+
+Task<> StubTarget::send_heartbeats() {
+  co_await sleep_for(environment, environment.get_random().add_jitter(200ms) - 100ms);
+  for (;;) {
+    send_heartbeat();
+    co_await sleep_for(environment, 200ms);
+  }
+}
+
+Task<Result<pb::ControlMessage>> StubNode::call(pb::ControlMessage request) {
+  return connection->call(std::move(request), environment.get_time() + 120s);
+}
+
+Task<Result<uint64_t>> StubNode::attach(pb::AttachRequest request) {
+  if (request.idempotency_key() == 0) request.set_idempotency_key(environment.get_random()());
+  pb::ControlMessage message;
+  *message.mutable_attach_request() = std::move(request);
+  const auto reply = co_await call(std::move(message));
+  if (!reply.is_ok()) co_return reply.get_status();
+  const pb::AttachReply& result = reply->attach_reply();
+  attachments[result.attachment_id()] = result.volume().volume().volume_id();
+  volumes[result.volume().volume().volume_id()] = result.volume();
+  for (const pb::GroupRecord& group : result.groups()) epochs[group.group_id()] = group.epoch();
+  co_return result.attachment_id();
+}
+
+Task<Status> StubNode::detach(uint64_t attachment_id) {
+  pb::ControlMessage message;
+  message.mutable_detach_request()->set_attachment_id(attachment_id);
+  message.mutable_detach_request()->set_volume_id(attachments[attachment_id]);
+  const auto reply = co_await call(std::move(message));
+  attachments.erase(attachment_id);
+  co_return reply.get_status();
+}
+
+void StubNode::report_unreachable(const std::vector<std::string>& target_names) const {
+  pb::ControlMessage message;
+  for (const std::string& target_name : target_names) message.mutable_node_report()->add_unreachable_targets(target_name);
+  connection->send(message);
+}
+
+void StubNode::on_leader_connected() {
+  pb::ControlMessage message;
+  pb::RegisterNode& registration = *message.mutable_register_node();
+  registration.set_node_name(name);
+  for (const auto& [attachment_id, volume_id] : attachments) {
+    pb::HeldAttachment& held = *registration.add_attachments();
+    held.set_attachment_id(attachment_id);
+    held.set_volume_id(volume_id);
+    held.set_state_version(volumes[volume_id].state_version());
+  }
+  for (const auto& [group_id, epoch] : epochs) {
+    pb::GroupEpoch& entry = *registration.add_groups();
+    entry.set_group_id(group_id);
+    entry.set_epoch(epoch);
+  }
+  connection->send(message);
+}
+
+void StubNode::on_leader_message(pb::ControlMessage& message) {
+  ++delta_count;
+  const pb::TopologyDelta& delta = message.topology_delta();
+  for (const pb::GroupRecord& group : delta.groups()) epochs[group.group_id()] = group.epoch();
+  for (const pb::VolumeState& state : delta.volumes()) volumes[state.volume().volume_id()] = state;
+  fenced_attachments.insert(delta.fenced_attachment_ids().begin(), delta.fenced_attachment_ids().end());
+}
+
+}  // namespace twinblock::manager

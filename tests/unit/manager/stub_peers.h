@@ -1,0 +1,98 @@
+// Targets and nodes that speak only the control protocol. Tests hold back their confirmations to stop the manager
+// at any step, and they are cheap enough to run by the thousand.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "io/task_scope.h"
+#include "protocol/manager_connection.h"
+
+namespace twinblock::manager {
+
+struct StubDrive {
+  std::string uuid;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t commit_sequence = 1;
+  uint32_t latency_us = 100;
+  pb::DriveHealth health = pb::DRIVE_HEALTH_OK;
+  std::map<uint32_t, pb::ReplicaReport> replicas;
+};
+
+class StubTarget final : private ManagerConnection::Handler {
+ public:
+  StubTarget(Environment& owner, Network& network, std::string target_name, std::vector<std::string> addresses)
+      : environment(owner), name(std::move(target_name)), network_(network), addresses_(std::move(addresses)), tasks_(owner) {}
+
+  // Starts a new incarnation.
+  void start();
+  void crash();
+  // Processes the updates that is_holding_updates has held back.
+  void release_updates();
+  void release_repairs();
+  void send_heartbeat(pb::ShardHeartbeat heartbeat = {});
+  size_t count_replicas() const;
+
+  Environment& environment;
+  std::string name;
+  std::string rack;
+  std::vector<StubDrive> drives;
+  std::map<uint64_t, pb::VolumeState> volumes;
+  uint64_t metadata_revision = 0;
+
+  bool is_holding_updates = false;
+  bool is_holding_repairs = false;
+  bool completes_copies = true;
+  std::set<uint64_t> active_attachments;  // Reported as just used.
+  std::vector<std::string> unreachable_targets;
+  std::function<void(const pb::TargetUpdate&)> update_observer;
+
+  std::map<uint32_t, uint32_t> copy_epochs;  // Of the permitted copies and the merges, by group.
+  size_t permission_count = 0;
+  std::vector<pb::RepairRequest> held_repairs;
+  std::vector<uint64_t> revoked_serials;
+
+ private:
+  void on_leader_connected() override;
+  void on_leader_message(pb::ControlMessage& message) override;
+  void apply_update(const pb::TargetUpdate& update);
+  void apply_record(const pb::GroupRecord& record, bool is_active, pb::TargetUpdateResult& result);
+  void send_result(pb::TargetUpdateResult result);
+  Task<> send_heartbeats();
+
+  Network& network_;
+  std::vector<std::string> addresses_;
+  uint64_t incarnation_ = 0;
+  std::map<std::string, uint64_t> opened_sequences_;
+  std::set<uint64_t> applied_volume_ids_;
+  std::vector<pb::TargetUpdate> held_updates_;
+  std::unique_ptr<ManagerConnection> connection_;
+  TaskScope tasks_;
+};
+
+class StubNode final : private ManagerConnection::Handler {
+ public:
+  StubNode(Environment& owner, Network& network, std::string node_name, const std::vector<std::string>& addresses)
+      : environment(owner), name(std::move(node_name)), connection(std::make_unique<ManagerConnection>(owner, network, addresses, static_cast<Handler*>(this))) {}
+
+  Task<Result<uint64_t>> attach(pb::AttachRequest request);
+  Task<Status> detach(uint64_t attachment_id);
+  Task<Result<pb::ControlMessage>> call(pb::ControlMessage request);
+  void report_unreachable(const std::vector<std::string>& target_names) const;
+
+  Environment& environment;
+  std::string name;
+  std::map<uint64_t, uint64_t> attachments;  // The volume id of each.
+  std::map<uint64_t, pb::VolumeState> volumes;
+  std::map<uint32_t, uint32_t> epochs;
+  std::set<uint64_t> fenced_attachments;
+  size_t delta_count = 0;
+  std::unique_ptr<ManagerConnection> connection;  // Resetting it is a crash.
+
+ private:
+  void on_leader_connected() override;
+  void on_leader_message(pb::ControlMessage& message) override;
+};
+
+}  // namespace twinblock::manager
