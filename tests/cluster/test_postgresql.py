@@ -51,7 +51,7 @@ def test_no_committed_transaction_is_lost(cluster, work_directory):
     work_directory.chmod(0o711)
     daemon = Daemon(cluster)
     daemon.attach(cluster.create_volume("database", "512M"))
-    pgbench = [PROGRAM_DIRECTORY / "pgbench", *CONNECTION_ARGUMENTS]
+    pgbench = [PROGRAM_DIRECTORY / "pgbench", *CONNECTION_ARGUMENTS, "postgres"]
     with open_loop_device(cluster, daemon.get_uri("database")) as device:
         run_program("mkfs.ext4", "-q", device)
         with mount_filesystem(cluster, device) as directory:
@@ -85,7 +85,7 @@ def test_no_committed_transaction_is_lost(cluster, work_directory):
             columns = {"history": "delta", "accounts": "abalance", "tellers": "tbalance", "branches": "bbalance"}
             sums = {run_query(f"SELECT sum({column}) FROM pgbench_{table}") for table, column in columns.items()}
             assert len(sums) == 1
-            amcheck = [PROGRAM_DIRECTORY / "pg_amcheck", *CONNECTION_ARGUMENTS]
+            amcheck = [PROGRAM_DIRECTORY / "pg_amcheck", *CONNECTION_ARGUMENTS, "postgres"]
             assert run_program(*amcheck, "--install-missing", "--heapallindexed", "--parent-check") == ""
         with mount_filesystem(cluster, device):
             run_server_program("pg_checksums", "--check", data_directory)

@@ -14,10 +14,15 @@ from guest_node import GuestNode  # noqa: E402
 from harness.cluster import CRASH_PATTERN  # noqa: E402
 
 
+@pytest.fixture(scope="session")
+def image(tmp_path_factory):
+    """Has a wider scope than `cluster`, so the download runs before the network namespace is entered."""
+    return build_guest_image(tmp_path_factory.mktemp("image"))
+
+
 @pytest.fixture
-def start_nodes(cluster):  # noqa: F811
+def start_nodes(image, cluster):  # noqa: F811
     """Returns a function that boots one or two nodes, each with its daemon running."""
-    image = build_guest_image(cluster.work_directory)
     nodes = []
 
     def start(node_count):

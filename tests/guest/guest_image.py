@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import tempfile
+import zlib
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -63,7 +64,7 @@ def build_guest_image(output_directory: Path) -> GuestImage:
     cache_directory = get_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
     package = find_kernel_package()
-    kernel_directory = cache_directory / package
+    kernel_directory = cache_directory / f"{package}-{zlib.crc32(str(KERNEL_MODULES).encode()):08x}"
     with open(cache_directory / "lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not kernel_directory.exists():

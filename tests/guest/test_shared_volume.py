@@ -55,12 +55,14 @@ def test_ocfs2_on_two_nodes_passes_fsck(cluster, start_nodes):
         members = "\n".join(f"o2cb add-node --ip {member.address} test {member.name}" for member in nodes)
         node.run_script(f"o2cb add-cluster test\n{members}\no2cb register-cluster test; mount -t ocfs2 {device} /media")
 
+    # On any disk, OCFS2 loses concurrent buffered appends from two nodes unless they hold a lock.
+    nodes[0].run_script("touch /media/checksums")
     for node in nodes:
         node.start_job(
             "files",
             f"""bash -ec 'for index in $(seq 20); do
                 head -c $((index * 5000)) /dev/urandom >/media/{node.name}-$index
-                md5sum /media/{node.name}-$index >>/media/checksums
+                flock /media/checksums -c "md5sum /media/{node.name}-$index >>/media/checksums"
             done; sync'""",
         )
     for node in nodes:
