@@ -61,7 +61,7 @@ struct FenceEvent {
   std::string node;
   int64_t invoke_ns = 0;
   int64_t response_ns = 0;
-  int64_t end_ns = kNever;  // For a reservation: writes invoked from this time on are allowed again.
+  int64_t end_ns = kNever;  // For a reservation: applies only to the writes invoked before this time.
 };
 
 // Every block is assumed to hold zeros before its first operation.

@@ -33,6 +33,30 @@ void trace_operation(const Operation& operation) {
                 format_operation(operation));
 }
 
+// The operations of one request. Cancelling the request counts as its failure.
+class PendingRequest {
+ public:
+  explicit PendingRequest(Recording& recording) : recording_(recording) {}
+  ~PendingRequest() {
+    if (operations.front()->outcome == Outcome::kPending) record_outcome(Outcome::kFailed, recording_.recorder.get_time_ns());
+  }
+
+  void record_outcome(Outcome outcome, int64_t response_ns) {
+    for (Operation* operation : operations) {
+      operation->response_ns = response_ns;
+      std::atomic_signal_fence(std::memory_order_release);
+      operation->outcome = outcome;
+      trace_operation(*operation);
+      if (recording_.completion_observer) recording_.completion_observer(*operation);
+    }
+  }
+
+  boost::container::small_vector<Operation*, 4> operations;
+
+ private:
+  Recording& recording_;
+};
+
 }  // namespace
 
 Task<Result<std::unique_ptr<RecordedAttachment>>> RecordedAttachment::attach(ClientNode& node,
@@ -102,7 +126,8 @@ Task<Status> RecordedAttachment::execute_request(OperationKind kind, SectorRange
   }
   const uint64_t first_block = range.first_sector / kSectorCount;
   const uint64_t end_sector = range.first_sector + range.sector_count;
-  boost::container::small_vector<Operation*, 4> operations;
+  PendingRequest pending(recording_);
+  auto& operations = pending.operations;
   for (request.block_index = first_block; request.block_index * kSectorCount < end_sector;
        ++request.block_index) {
     request.sector_mask = compute_sector_mask(range, request.block_index);
@@ -124,13 +149,7 @@ Task<Status> RecordedAttachment::execute_request(OperationKind kind, SectorRange
     }
     if (value != nullptr) *value = operations.front()->value;
   }
-  for (Operation* operation : operations) {
-    operation->response_ns = response_ns;
-    std::atomic_signal_fence(std::memory_order_release);
-    operation->outcome = convert_status(status);
-    trace_operation(*operation);
-    if (recording_.completion_observer) recording_.completion_observer(*operation);
-  }
+  pending.record_outcome(convert_status(status), response_ns);
   update_statistics(kind, status, Duration(response_ns - request.invoke_ns));
   co_return status;
 }

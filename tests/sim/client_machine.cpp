@@ -3,11 +3,20 @@
 namespace twinblock::sim {
 namespace {
 
-constexpr size_t kMaxBurstCount = 3;  // Per attachment. A stalled burst does not hold up the next one.
+constexpr size_t kMaxBurstCount = 6;  // Per attachment. A stalled burst does not hold up the next one.
 
-Task<> stop_after(history::StopSignal& stop, Duration duration) {
-  co_await sleep_for(stop.get_environment(), duration);
-  stop.request_stop();
+// Reads that follow no write are what exposes a lost or resurrected one.
+history::WorkloadOptions draw_burst_workload(Random& random, const Scenario& scenario) {
+  history::WorkloadOptions workload = scenario.workload;
+  if (draw_boolean(random, scenario.read_burst_probability)) workload.mix = {1, 0, 0, 0, 0, 0};
+  if (draw_boolean(random)) workload.queue_depth = 1;
+  return workload;
+}
+
+Task<> run_workload_and_notify(history::RecordedAttachment& attachment, const history::WorkloadOptions& workload,
+                               history::StopSignal& stop, history::StopSignal& completion) {
+  co_await history::run_workload(attachment, workload, stop);
+  completion.request_stop();
 }
 
 }  // namespace
@@ -104,7 +113,7 @@ Task<> ClientMachine::use_attachment(Session& session) {
     bool is_requested = false;
     do {
       is_requested = co_await burst_requests_.wait(is_holding_ ? kNoDeadline
-                                                               : process_.get_time() + random.add_jitter(1s));
+                                                               : process_.get_time() + random.add_jitter(context_.scenario.burst_interval));
     } while (is_holding_ && !is_requested);
   }
   ++activity_count_;
@@ -120,10 +129,16 @@ Task<> ClientMachine::run_burst(Session& session) {
   ++activity_count_;
   const Duration request_time = context_.scenario.get_request_time();
   co_await sleep_for(process_, Duration(context_.random.draw_below(request_time.count())));
+  Random& random = context_.random;
+  const history::WorkloadOptions workload = draw_burst_workload(random, context_.scenario);
   history::StopSignal stop(process_);
-  TaskScope timer(process_);
-  timer.spawn(stop_after(stop, draw_duration(context_.random, request_time / 2, 4 * request_time)));
-  co_await history::run_workload(*session.attachment, context_.scenario.workload, stop);
+  history::StopSignal completion(process_);
+  TaskScope requests(process_);
+  requests.spawn(run_workload_and_notify(*session.attachment, workload, stop, completion));
+  if (draw_boolean(random)) co_await sleep_for(process_, draw_duration(random, request_time, 4 * request_time));
+  stop.request_stop();
+  const bool is_cancelled = !is_holding_ && draw_boolean(random, context_.scenario.cancellation_probability);
+  co_await completion.wait_until(is_cancelled ? process_.get_time() + draw_duration(random, request_time / 2, 64 * request_time) : kNoDeadline);
   --activity_count_;
   --session.burst_count;
 }

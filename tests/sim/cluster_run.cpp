@@ -37,7 +37,7 @@ class ClusterRun {
     std::optional<Violation> earlier_violation = std::exchange(context_.violation, std::nullopt);
     check_history();
     check_latencies();
-    monitor_.check_durability();
+    audit_.check_samples();
     context_.count_event("total.operations", context_.get_operations().size());
     context_.count_event("total.virtual_seconds", context_.get_elapsed_time() / 1s);
     for (const auto& [code, count] : context_.recording.statistics.error_counts) {
@@ -276,7 +276,7 @@ class ClusterRun {
       return;
     }
     const size_t fence_count = history.fences.size();
-    reservations_.add_fences(history);
+    reservations_.check_commands(history);
     if (history.fences.size() == fence_count) return;
     for (const history::Finding& finding : history::check_history(history).findings) {
       context_.report_violation("reservation", format_finding(finding));
@@ -304,7 +304,8 @@ class ClusterRun {
   Simulation& simulation_ = context_.simulation;
   const Scenario& scenario_ = context_.scenario;
   Cluster cluster_{context_};
-  WireMonitor monitor_{context_, cluster_};
+  WriteAudit audit_{context_, cluster_};
+  WireMonitor monitor_{context_, audit_};
   ReservationLog reservations_{context_};
   std::deque<ClientMachine> clients_;
   FaultInjector injector_{context_, cluster_, clients_};

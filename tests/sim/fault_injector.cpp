@@ -48,24 +48,35 @@ void FaultInjector::run_for(Duration duration) {
   }
 }
 
+void FaultInjector::focus_on_process(const Process* process) {
+  for (ClientMachine& client : clients_) {
+    if (&client.get_process() == process) focused_client_ = &client;
+  }
+  for (TargetNode& target : cluster_.targets) {
+    if (&target.get_process() == process) focused_target_ = &target;
+  }
+}
+
 void FaultInjector::wait_for_trigger() {
   const Scenario& scenario = context_.scenario;
-  const auto trigger = static_cast<Trigger>(random_.draw_below(kTriggerCount));
+  const auto trigger = draw_boolean(random_, 0.3) ? Trigger::kWrite : static_cast<Trigger>(random_.draw_below(kTriggerCount));
   const bool is_data_trigger = trigger == Trigger::kWrite || trigger == Trigger::kLock;
   if (is_data_trigger) {
     run_for(draw_duration(random_, 10ms, scenario.max_fault_interval));
     start_bursts();
   }
   const uint64_t& count = context_.trigger_counts.at(static_cast<size_t>(trigger));
-  const uint64_t expected_count = count + 1 + random_.draw_below(3);
-  const Duration timeout =
-      is_data_trigger ? 3 * scenario.get_request_time() : random_.add_jitter(scenario.max_fault_interval);
-  if (!context_.simulation.run_until([&] { return count >= expected_count; }, timeout) && !is_data_trigger) {
+  const uint64_t expected_count = count + choose_value(random_, {1, 1, 1, 3, 5});
+  const Duration timeout = is_data_trigger ? 4 * scenario.get_request_time() : random_.add_jitter(scenario.max_fault_interval);
+  if (context_.simulation.run_until([&] { return count >= expected_count; }, timeout)) {
+    const auto [source, destination] = context_.trigger_links.at(static_cast<size_t>(trigger));
+    focus_on_process(source);
+    focus_on_process(destination);
+  } else if (!is_data_trigger) {
     start_bursts();
     run_for(scenario.get_request_time());
   }
-  if (draw_boolean(random_, 0.7))
-    run_for(draw_duration(random_, scenario.fabric.delay / 2, scenario.get_request_time()));
+  if (draw_boolean(random_, 0.4)) run_for(draw_duration(random_, scenario.fabric.delay / 2, scenario.get_request_time()));
 }
 
 void FaultInjector::run_faults() {
@@ -116,9 +127,8 @@ void FaultInjector::schedule_end(Duration duration, std::function<void()> action
 }
 
 TargetNode& FaultInjector::choose_target() {
-  return context_.scenario.damage_scope == DamageScope::kOneTarget
-             ? cluster_.targets[0]
-             : choose_element(random_, cluster_.targets);
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget) return cluster_.targets[0];
+  return focused_target_ != nullptr && draw_boolean(random_) ? *focused_target_ : choose_element(random_, cluster_.targets);
 }
 
 std::vector<TargetNode*> FaultInjector::choose_targets() {
@@ -136,7 +146,7 @@ ManagerNode& FaultInjector::choose_manager() {
              : choose_element(random_, cluster_.managers);
 }
 
-ClientMachine& FaultInjector::choose_client() { return choose_element(random_, clients_); }
+ClientMachine& FaultInjector::choose_client() { return focused_client_ != nullptr && draw_boolean(random_, 0.7) ? *focused_client_ : choose_element(random_, clients_); }
 
 Node& FaultInjector::choose_node() {
   const uint64_t draw = random_.draw_below(5);

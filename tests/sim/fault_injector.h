@@ -28,6 +28,7 @@ class FaultInjector {
 
   void run_for(Duration duration);
   void wait_for_trigger();
+  void focus_on_process(const Process* process);
   Duration draw_fault_duration();
   // Runs `action` after `duration`, which ends the current fault.
   void schedule_end(Duration duration, std::function<void()> action);
@@ -64,6 +65,8 @@ class FaultInjector {
   void create_island();
   void reset_connections();
   void stall_connections();
+  void stall_client();
+  void interrupt_write();
   void disturb_clock();
   void disturb_metadata();
   void hang_drive();
@@ -85,6 +88,9 @@ class FaultInjector {
   Cluster& cluster_;
   std::deque<ClientMachine>& clients_;
   std::vector<const FaultKind*> selected_kinds_;  // Each is repeated by its weight.
+  // Consecutive faults often hit the same nodes, as the deep counterexamples require.
+  ClientMachine* focused_client_ = nullptr;
+  TargetNode* focused_target_ = nullptr;
   size_t active_fault_count_ = 0;
   uint64_t observed_activation_count_ = 0;
   Duration next_burst_time_{};

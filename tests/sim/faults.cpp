@@ -37,7 +37,9 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"island", &FaultInjector::create_island, 3},
       {"reset", &FaultInjector::reset_connections, 2},
       {"stall", &FaultInjector::stall_connections, 5},
-      {"clock", &FaultInjector::disturb_clock, 1},
+      {"client_stall", &FaultInjector::stall_client, 4},
+{"half_write", &FaultInjector::interrupt_write, 5},
+{"clock", &FaultInjector::disturb_clock, 1},
       {"metadata", &FaultInjector::disturb_metadata, 1},
       {"hung_drive", &FaultInjector::hang_drive, 2},
       {"slow_drive", &FaultInjector::slow_drive, 1},
@@ -155,6 +157,39 @@ void FaultInjector::stall_connections() {
                  destination->get_name());
     fabric_.reset_connections(*source, *destination);
   });
+}
+
+// Requests that fail or are cancelled meanwhile arrive late, at each replica at another time.
+void FaultInjector::stall_client() {
+  const ClientMachine& client = choose_client();
+  for (const TargetNode* target : choose_targets()) {
+    const Duration duration = draw_duration(random_, 2 * context_.scenario.get_request_time(), context_.scenario.max_fault_duration);
+    spdlog::info("FAULT connections {} -> {} stall for {:.3f} s", client.get_name(), target->get_name(), to_seconds(duration));
+    fabric_.stall_connections(client.get_process(), target->get_process(), duration);
+    if (draw_boolean(random_)) fabric_.reset_connections(client.get_process(), target->get_process());
+    schedule_end(duration, [] {});
+  }
+  schedule_end(2 * context_.scenario.get_request_time(), [] {});
+}
+
+// Leaves a write on some replicas only, then removes its author, a replica, or both.
+void FaultInjector::interrupt_write() {
+  const auto write_index = static_cast<size_t>(Trigger::kWrite);
+  const uint64_t write_count = context_.trigger_counts[write_index];
+  const auto has_new_write = [&] { return context_.trigger_counts[write_index] > write_count; };
+  start_bursts();
+  if (!context_.simulation.run_until(has_new_write, 4 * context_.scenario.get_request_time())) return;
+  focus_on_process(context_.trigger_links[write_index].first);
+  focus_on_process(context_.trigger_links[write_index].second);
+  ClientMachine& client = *focused_client_;
+  const bool has_one_victim = context_.scenario.damage_scope == DamageScope::kOneTarget;
+  block_links({&client.get_process()}, {&(has_one_victim ? choose_target() : *focused_target_).get_process()}, true);
+  const auto draw_delay = [this] { return draw_duration(random_, context_.scenario.get_request_time(), 500ms); };
+  if (draw_boolean(random_)) schedule_end(draw_delay(), [this, &client] { stop_node(client, true); });
+  if (draw_boolean(random_)) schedule_end(draw_delay(), [this] { fence_client(); });
+  for (TargetNode* target : choose_targets()) {
+    if (draw_boolean(random_, 0.3)) schedule_end(draw_delay(), [this, target] { stop_node(*target, draw_boolean(random_)); });
+  }
 }
 
 void FaultInjector::disturb_clock() {

@@ -45,23 +45,45 @@ Task<> ReservationLog::execute_random_command(Attachment& attachment, size_t cli
   if (result.is_ok()) command.result = *result;
 }
 
-void ReservationLog::add_fences(history::History& history) const {
-  for (const Command& command : commands_) {
-    if (!command.result) continue;
-    int64_t end_ns = history::kNever;
-    for (const Command& other : commands_) {
-      const bool has_no_effect = !other.result && other.response_ns != history::kNever;
-      if (&other != &command && other.volume_id == command.volume_id && !has_no_effect &&
-          other.response_ns > command.invoke_ns) {
-        end_ns = std::min(end_ns, other.invoke_ns);
-      }
+// Whether the result of `command` is known to be the state from its response until the next command starts.
+bool ReservationLog::is_isolated(const Command& command, const std::vector<const Command*>& commands) {
+  return command.result && std::ranges::all_of(commands, [&](const Command* other) {
+    return other == &command || other->response_ns < command.invoke_ns || other->invoke_ns > command.response_ns;
+  });
+}
+
+void ReservationLog::check_denial(const history::AttachEvent& attach, int64_t start_ns, int64_t end_ns) const {
+  context_.count_event("check.reservation_denial");
+  for (const history::Operation& operation : context_.get_operations()) {
+    if (operation.attachment_id == attach.attachment_id && operation.kind != history::OperationKind::kRead &&
+        operation.outcome == history::Outcome::kOk && operation.invoke_ns > start_ns && operation.response_ns < end_ns) {
+      context_.report_violation("reservation", "a node without write access wrote: " + format_operation(operation));
     }
-    if (end_ns < command.response_ns) continue;
-    for (const history::AttachEvent& attach : history.attaches) {
-      if (attach.volume_id != command.volume_id || has_write_access(*command.result, attach.node)) continue;
-      context_.count_event("check.reservation_fence");
-      history.fences.push_back(
-          {attach.volume_id, attach.attachment_id, {}, command.invoke_ns, command.response_ns, end_ns});
+  }
+}
+
+void ReservationLog::check_commands(history::History& history) const {
+  std::map<uint64_t, std::vector<const Command*>> commands_by_volume;
+  for (const Command& command : commands_) {
+    if (command.result || command.response_ns == history::kNever) commands_by_volume[command.volume_id].push_back(&command);
+  }
+  for (const history::AttachEvent& attach : history.attaches) {
+    const std::vector<const Command*>& commands = commands_by_volume[attach.volume_id];
+    bool had_access = true;
+    for (size_t index = 0; index < commands.size(); ++index) {
+      const Command& command = *commands[index];
+      const bool is_known = is_isolated(command, commands);
+      const bool has_access = is_known && has_write_access(*command.result, attach.node);
+      const bool is_last = index + 1 == commands.size();
+      if (is_known && !has_access) {
+        check_denial(attach, command.response_ns, is_last ? history::kNever : commands[index + 1]->invoke_ns);
+        // A write that was in flight when access ended must not land even after access returns.
+        if (had_access || is_last) {
+          history.fences.push_back({attach.volume_id, attach.attachment_id, {}, command.invoke_ns, command.response_ns,
+                                    is_last ? history::kNever : command.invoke_ns});
+        }
+      }
+      had_access = has_access;
     }
   }
 }

@@ -10,8 +10,8 @@ class ReservationLog {
   explicit ReservationLog(RunContext& context) : context_(context) {}
 
   Task<> execute_random_command(Attachment& attachment, size_t client_index);
-  // Adds a fence for each interval in which a node certainly had no write access.
-  void add_fences(history::History& history) const;
+  // Checks that no node wrote without access, and adds a fence for each loss of write access.
+  void check_commands(history::History& history) const;
 
  private:
   struct Command {
@@ -20,6 +20,9 @@ class ReservationLog {
     int64_t response_ns = history::kNever;  // Unless the command may still take effect.
     std::optional<pb::Reservation> result;
   };
+
+  static bool is_isolated(const Command& command, const std::vector<const Command*>& commands);
+  void check_denial(const history::AttachEvent& attach, int64_t start_ns, int64_t end_ns) const;
 
   RunContext& context_;
   std::deque<Command> commands_;

@@ -19,6 +19,11 @@ void RunContext::report_violation(std::string check, std::string description) {
   if (!violation) violation = Violation{std::move(check), std::move(description)};
 }
 
+void RunContext::fire_trigger(Trigger trigger, const Process* destination) {
+  ++trigger_counts.at(static_cast<size_t>(trigger));
+  trigger_links.at(static_cast<size_t>(trigger)) = {simulation.get_current_process(), destination};
+}
+
 void RunContext::count_event(std::string_view name, uint64_t count) {
   auto counter = counters.find(name);
   if (counter == counters.end()) counter = counters.emplace(name, 0).first;
@@ -61,6 +66,7 @@ void RunContext::add_fence(const history::FenceEvent& event) {
   spdlog::info("fence reported: volume {}, attachment {}, node '{}'", event.volume_id, event.attachment_id,
                event.node);
   fences_.push_back(event);
+  if (fence_observer) fence_observer(event);
 }
 
 }  // namespace twinblock::sim

@@ -54,11 +54,14 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   Counters counters;
   std::optional<Violation> violation;  // The first one.
   std::array<uint64_t, kTriggerCount> trigger_counts{};
+  // The two ends of the message that fired a trigger last, which later faults prefer.
+  std::array<std::pair<const Process*, const Process*>, kTriggerCount> trigger_links{};
   bool are_faults_active = false;
+  std::function<void(const history::FenceEvent&)> fence_observer;
 
   void report_violation(std::string check, std::string description);
   void count_event(std::string_view name, uint64_t count = 1);
-  void fire_trigger(Trigger trigger) { ++trigger_counts.at(static_cast<size_t>(trigger)); }
+  void fire_trigger(Trigger trigger, const Process* destination = nullptr);
   Duration get_elapsed_time() const { return simulation.get_elapsed_time(); }
   const std::deque<history::Operation>& get_operations() const { return operations_; }
   const std::vector<history::AttachEvent>& get_attaches() const { return attaches_; }

@@ -17,7 +17,7 @@ history::WorkloadOptions draw_workload(Random& random) {
                   .compare_and_write = draw_weight(),
                   .sector_discard = draw_weight() / 10};
   if (workload.mix.get_total_weight() == workload.mix.read) workload.mix.write = 20;
-  workload.block_count = choose_value(random, {2, 8, 40, 40, 100});
+  workload.block_count = choose_value(random, {1, 1, 2, 3, 8, 40, 100});
   workload.hot_block_count = choose_value(random, {1, 1, 2, 4});
   workload.hot_fraction = choose_value(random, {0.0, 0.5, 0.9, 1.0});
   workload.max_request_block_count = choose_value(random, {1, 1, 3, 3, 3, 40});
@@ -64,6 +64,9 @@ Scenario draw_scenario(Random& random) {
   scenario.iteration_cost = choose_value<Duration>(random, {2us, 2us, 100us});
   scenario.io_timeout = choose_value<Duration>(random, {10s, 10s, 10s, 2s, 300ms});
   scenario.attachment_lifetime = choose_value<Duration>(random, {1s, 5s, 100s, 100s});
+  scenario.burst_interval = choose_value<Duration>(random, {300ms, 1s, 5s});
+  scenario.read_burst_probability = choose_value(random, {0.1, 0.5, 0.7});
+  scenario.cancellation_probability = choose_value(random, {0.0, 0.1, 0.5});
   scenario.max_transaction_size = choose_value(random, {1, 2, 128});
   scenario.drive_size_bytes = choose_value(random, {4 << 20, 8 << 20, 64 << 20});
   // The small sizes cause frequent checkpoints and metadata reads.
@@ -74,9 +77,9 @@ Scenario draw_scenario(Random& random) {
   scenario.damage_scope =
       choose_value(random, {DamageScope::kNone, DamageScope::kNone, DamageScope::kNone, DamageScope::kNone,
                             DamageScope::kOneTarget, DamageScope::kAnyTarget});
-  scenario.fault_count = 2 + random.draw_below(14);
-  scenario.max_fault_interval = choose_value<Duration>(random, {300ms, 2s, 2s, 6s});
-  scenario.max_fault_duration = choose_value<Duration>(random, {500ms, 3s, 3s, 12s, 30s});
+  scenario.fault_count = 2 + random.draw_below(choose_value(random, {10, 20, 40}));
+  scenario.max_fault_interval = choose_value<Duration>(random, {100ms, 300ms, 1s, 2s, 6s});
+  scenario.max_fault_duration = choose_value<Duration>(random, {100ms, 500ms, 3s, 3s, 6s, 12s, 30s});
   scenario.fault_point_probability = choose_value(random, {0.0, 0.02, 0.3});
   scenario.has_manager_outage = draw_boolean(random, 0.05);
   return scenario;

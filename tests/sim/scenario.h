@@ -58,6 +58,9 @@ struct Scenario {
   Duration iteration_cost{};
   Duration io_timeout{};
   Duration attachment_lifetime{};
+  Duration burst_interval{};
+  double read_burst_probability = 0;
+  double cancellation_probability = 0;
   size_t max_transaction_size = 128;
   uint64_t drive_size_bytes = 0;
   uint32_t alignment_bytes = 512;

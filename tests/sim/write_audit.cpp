@@ -1,0 +1,157 @@
+#include "sim/write_audit.h"
+
+#include <fmt/format.h>
+
+#include "topology/group_record.h"
+
+namespace twinblock::sim {
+namespace {
+
+constexpr size_t kMaxSampleCount = 3;
+
+// A partial write carries the sectors, and so the ids, of other writes.
+std::optional<uint64_t> find_write_id(const DataRequest& request) {
+  if (request.data.size() != kBlockSize || request.runs.size() != 1) return std::nullopt;
+  const auto write_id = load_object<uint64_t>(request.data);
+  for (size_t offset_bytes = 0; offset_bytes < kBlockSize; offset_bytes += kSectorSize) {
+    if (write_id != load_object<uint64_t>(request.data.subspan(offset_bytes))) return std::nullopt;
+  }
+  return write_id == history::kZeroValue ? std::nullopt : std::optional(write_id);
+}
+
+}  // namespace
+
+WriteAudit::WriteAudit(RunContext& context, Cluster& cluster) : context_(context), cluster_(cluster) {
+  context.recording.completion_observer = std::bind_front(&WriteAudit::observe_completion, this);
+  context.fence_observer = std::bind_front(&WriteAudit::observe_fence, this);
+}
+
+WriteAudit::~WriteAudit() {
+  context_.recording.completion_observer = nullptr;
+  context_.fence_observer = nullptr;
+}
+
+void WriteAudit::observe_active_record(const pb::GroupRecord& record) {
+  const auto [entry, is_new] = active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
+  if (is_new) {
+    context_.count_event("total.epochs");
+  } else if (entry->second.SerializeAsString() != record.SerializeAsString()) {
+    context_.report_violation("E1", fmt::format("one epoch has two active records: {} and {}",
+                                                entry->second.ShortDebugString(), record.ShortDebugString()));
+  }
+}
+
+void WriteAudit::observe_write(const DataRequest& request) {
+  const std::optional<uint64_t> write_id = find_write_id(request);
+  if (!write_id) return;
+  const RequestHeader& header = request.header;
+  const BlockRun& run = request.runs.front();
+  sent_writes_[*write_id] = {*write_id, header.attachment_id, {header.range.segment, run.first_block, 1}, run.version,
+                             header.epoch, context_.get_elapsed_time()};
+}
+
+void WriteAudit::observe_completion(const history::Operation& operation) {
+  const auto entry = sent_writes_.find(operation.write_id);
+  if (entry == sent_writes_.end() || operation.outcome != history::Outcome::kOk ||
+      std::exchange(entry->second.is_acknowledged, true)) {
+    return;
+  }
+  const SentWrite& write = entry->second;
+  auto& acknowledgements = acknowledgements_[write.range];
+  for (const auto& [response_ns, version] : acknowledgements) {
+    if (response_ns < operation.invoke_ns && version >= write.version && context_.scenario.damage_scope != DamageScope::kAnyTarget) {
+      context_.report_violation("G2", "a write has a lower version than one acknowledged before it: " + format_operation(operation));
+    }
+  }
+  acknowledgements.emplace_back(operation.response_ns, write.version);
+
+  // The first write of each epoch. After a late acknowledgement, the replicas may have been replaced.
+  const GroupId group_id = write.range.segment.group_id;
+  if (context_.get_elapsed_time() - write.send_time <= 2 * context_.scenario.get_request_time() &&
+      write.epoch == active_records_[group_id].rbegin()->first &&
+      std::exchange(sampled_epochs_[group_id], write.epoch) != write.epoch) {
+    add_sample(acknowledged_samples_, write, active_records_[group_id][write.epoch]);
+  }
+}
+
+void WriteAudit::observe_fence(const history::FenceEvent& fence) {
+  for (const history::AttachEvent& attach : context_.get_attaches()) {
+    if (attach.attachment_id != fence.attachment_id &&
+        (attach.node != fence.node || attach.volume_id != fence.volume_id || attach.response_ns > fence.invoke_ns)) {
+      continue;
+    }
+    for (auto& [write_id, write] : sent_writes_) {
+      // R3 has repaired any older write.
+      if (write.is_acknowledged || to_integer(write.attachment_id) != attach.attachment_id ||
+          context_.get_elapsed_time() - write.send_time > 3s) {
+        continue;
+      }
+      add_sample(fenced_samples_, write, active_records_[write.range.segment.group_id].rbegin()->second);
+    }
+  }
+}
+
+void WriteAudit::add_sample(SampleSet& set, const SentWrite& write, const pb::GroupRecord& record) {
+  if (context_.scenario.damage_scope != DamageScope::kNone) return;
+  const size_t index = ++set.candidate_count <= kMaxSampleCount ? set.samples.size() : context_.random.draw_below(set.candidate_count);
+  if (index >= kMaxSampleCount) return;
+  if (index == set.samples.size()) set.samples.emplace_back();
+  Sample& sample = set.samples[index] = {write, record, context_.get_elapsed_time()};
+  for (const TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks) sample.disks.push_back(disk->clone());
+  }
+}
+
+Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
+  ReplicaRuns runs;
+  for (const std::shared_ptr<Disk>& disk : sample.disks) {
+    disk->lose_power(Disk::PowerLoss::kLoseAll);
+    const std::unique_ptr<Drive> drive = disk->open(cluster_.get_administrator());
+    const Result<DriveIdentity> identity = co_await read_drive_identity(*drive);
+    const pb::Replica* replica = identity.is_ok() ? find_replica(sample.record, identity->drive_uuid) : nullptr;
+    if (replica == nullptr) continue;
+    const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
+    RunBuffer content;
+    if (store.is_ok() && (co_await (*store)->read(sample.write.range, ReadMode::kData, content)).is_ok()) {
+      runs.emplace_back(replica, content.runs.empty() ? BlockRun{} : content.runs.front());
+    }
+  }
+  co_return runs;
+}
+
+void WriteAudit::check_durability(const Sample& sample) {
+  context_.count_event("check.G1");
+  std::set<std::string> durable_targets;
+  for (const auto& [replica, run] : context_.simulation.run_task(recover_block(sample))) {
+    if (is_newer(run, {}) && !run.has_flag(kRunDamaged) && run.version >= sample.write.version) {
+      durable_targets.insert(replica->target_name());
+    }
+  }
+  if (durable_targets.size() >= std::max<size_t>(2, sample.record.replicas_size())) return;
+  context_.report_violation("G1", fmt::format("write {:x}, acknowledged at {} ns, was durable only on [{}]; its group was {}",
+                                              sample.write.write_id, sample.time.count(), fmt::join(durable_targets, ", "),
+                                              sample.record.ShortDebugString()));
+}
+
+void WriteAudit::check_fenced_write(const Sample& sample) {
+  context_.count_event("check.G3_on_disk");
+  const pb::Replica* holder = nullptr;
+  const pb::Replica* lacking_replica = nullptr;
+  for (const auto& [replica, run] : context_.simulation.run_task(recover_block(sample))) {
+    if (!is_in_sync(*replica)) continue;
+    if (run.version == sample.write.version) holder = replica;
+    if (run.version < sample.write.version) lacking_replica = replica;
+  }
+  if (holder == nullptr || lacking_replica == nullptr) return;
+  context_.report_violation("G3", fmt::format("at the report of its fence, at {} ns, write {:x} was on {} but not on {}",
+                                              sample.time.count(), sample.write.write_id, holder->target_name(),
+                                              lacking_replica->target_name()));
+}
+
+void WriteAudit::check_samples() {
+  // The clients still run, and must not change the sets.
+  for (const Sample& sample : std::exchange(acknowledged_samples_, {}).samples) check_durability(sample);
+  for (const Sample& sample : std::exchange(fenced_samples_, {}).samples) check_fenced_write(sample);
+}
+
+}  // namespace twinblock::sim

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "protocol/data_message.h"
+#include "sim/cluster.h"
+
+namespace twinblock::sim {
+
+// Checks what a history cannot show, from the versions on the wire and the content of the disks. A sample is a
+// copy of all disks at one instant; the production store recovers it as after a power loss.
+//
+// - G1: at an acknowledgement, every replica has the write, or a newer one, durably.
+// - G2: an acknowledged write has a higher version than those acknowledged before it began.
+// - G3: at the report of a fence, no write of the attachment is on some in_sync replicas only.
+// - E1: an epoch has one active record.
+class WriteAudit {
+ public:
+  WriteAudit(RunContext& context, Cluster& cluster);
+  ~WriteAudit();
+
+  void observe_active_record(const pb::GroupRecord& record);
+  void observe_write(const DataRequest& request);
+  void check_samples();
+
+ private:
+  // The last attempt of a write that covers exactly one block.
+  struct SentWrite {
+    uint64_t write_id = 0;
+    AttachmentId attachment_id{};
+    BlockRange range;
+    Version version;
+    Epoch epoch{};
+    Duration send_time{};
+    bool is_acknowledged = false;
+  };
+  struct Sample {
+    SentWrite write;
+    pb::GroupRecord record;
+    Duration time{};
+    std::vector<std::shared_ptr<Disk>> disks;
+  };
+  // A uniform selection, because recovering a disk costs as much as many requests.
+  struct SampleSet {
+    std::vector<Sample> samples;
+    size_t candidate_count = 0;
+  };
+  using ReplicaRuns = std::vector<std::pair<const pb::Replica*, BlockRun>>;
+
+  void observe_completion(const history::Operation& operation);
+  void observe_fence(const history::FenceEvent& fence);
+  void add_sample(SampleSet& set, const SentWrite& write, const pb::GroupRecord& record);
+  Task<ReplicaRuns> recover_block(const Sample& sample);
+  void check_durability(const Sample& sample);
+  void check_fenced_write(const Sample& sample);
+
+  RunContext& context_;
+  Cluster& cluster_;
+  std::map<GroupId, std::map<Epoch, pb::GroupRecord>> active_records_;
+  std::map<uint64_t, SentWrite> sent_writes_;
+  std::map<BlockRange, std::vector<std::pair<int64_t, Version>>> acknowledgements_;  // Response time and version.
+  std::map<GroupId, Epoch> sampled_epochs_;
+  SampleSet acknowledged_samples_;
+  SampleSet fenced_samples_;
+};
+
+}  // namespace twinblock::sim
