@@ -81,7 +81,7 @@ struct Target {
 enum class Availability : uint8_t {
   kUnknown,      // Its target has not had time to reach this leader. Its groups wait.
   kDown,         // Disconnected, silent, hung or failed.
-  kExcluded,     // Stopping, or unreachable for nodes. Kept only as the last in_sync replica.
+  kExcluded,     // Stopping, stuck, or unreachable for nodes. Kept only as the last in_sync replica.
   kQuarantined,  // Flapping. Added to a group only if writes would otherwise stall.
   kUp,
 };
@@ -94,7 +94,7 @@ struct Drive {
   Shard* shard = nullptr;
   pb::DriveReport report;
   Availability availability = Availability::kUnknown;
-  bool has_registered = false;  // With this leader.
+  bool has_been_reachable = false;  // In this term.
   uint64_t sent_revision = 0;
   boost::container::flat_map<GroupId, Group*> groups;  // Those in which it is a holder.
   uint64_t provisioned_bytes = 0;
@@ -103,6 +103,8 @@ struct Drive {
   std::optional<LoadKey> load_key;  // Its entry in ClusterState::placeable_drives.
   FailureHistory failure_history;
   TimePoint quarantined_until;
+  TimePoint excluded_until;
+  TimePoint last_confirmation_time;  // Of an install or an activation.
   TimePoint stop_deadline;
   Duration slow_duration{};
 
@@ -111,7 +113,7 @@ struct Drive {
   bool is_placeable() const { return availability == Availability::kUp && !stored.is_draining(); }
 };
 
-// What one shard session has been told about a holder, and has confirmed. Each field is an epoch.
+// What one shard session has been told about a holder, and has confirmed. The numbers are epochs.
 struct HolderProgress {
   uint32_t install_sent = 0;
   uint32_t install_confirmed = 0;
@@ -119,6 +121,7 @@ struct HolderProgress {
   uint32_t activation_confirmed = 0;
   uint32_t copy_permitted = 0;
   bool has_volume_states = false;
+  TimePoint request_time;  // Of the last install or activation.
 };
 
 struct Holder {
@@ -130,8 +133,9 @@ struct Holder {
 
   // It is reachable and has stayed up since the active epoch named it.
   bool is_running() const {
-    return replica != nullptr && drive->is_reachable() && drive->stored.incarnation() == replica->incarnation() &&
-           !stored.is_damaged() && !stored.is_rolled_back();
+    return replica != nullptr && drive->is_reachable() &&
+           drive->stored.incarnation() == replica->incarnation() && !stored.is_damaged() &&
+           !stored.is_rolled_back();
   }
 };
 
@@ -158,6 +162,7 @@ struct Group {
   std::vector<Charge> charges;  // The drives whose provisioned_bytes include this group.
 
   Health health = Health::kOk;
+  std::optional<TimePoint> change_start_time;  // Set while the group is not serving.
   std::optional<TimePoint> cold_start_time;
   TimePoint copy_start_time;  // For a replica that has to copy everything.
   TimePoint last_outage_time;
@@ -333,8 +338,8 @@ struct ClusterState {
 
   std::map<Drive::LoadKey, Drive*> placeable_drives;  // Least provisioned first.
   uint64_t capacity_version = 1;                      // Raised by update_placeability().
-  std::set<GroupId> unsettled_groups;  // Those that are not whole, or are changing.
-  bool is_starting = true;             // Targets may not have had time to register.
+  std::set<GroupId> unsettled_groups;                 // Those that are not whole, or are changing.
+  bool is_starting = true;                            // Targets may not have had time to register.
   TimePoint suspicious_until;
 
   ChangeSet changes;

@@ -14,9 +14,9 @@ constexpr double kNearlyFullFraction = 0.9;
 
 using GroupList = std::vector<const Group*>;
 
-std::string get_drive_state(const Drive& drive) {
+std::string get_drive_state(const Drive& drive, TimePoint now) {
   if (drive.shard == nullptr || drive.shard->is_silent) return "down";
-  if (drive.report.health() == pb::DRIVE_HEALTH_HUNG) return "hung";
+  if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return "hung";
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return "failed";
   if (drive.stored.is_slow()) return "slow";
   if (drive.stored.is_draining()) return has_replicas(drive) ? "draining" : "drained";
@@ -152,7 +152,7 @@ class StatusBuilder {
                       "wait with `twinblock cluster wait`, and stop no other target");
   }
 
-  // The groups of the drives that are not whole or still name one of them.
+  // Includes groups that have failed over, until they are whole again.
   static GroupList list_affected_groups(const DriveList& drives) {
     GroupList groups;
     for (const Drive* drive : drives) {
@@ -163,10 +163,10 @@ class StatusBuilder {
 
   void add_drive_problem(const pb::DriveStatus& drive, const Target& target, const GroupList& groups) {
     static const std::map<std::string, std::string_view> kActions{
-        {"down", "put it back and restart the target, or forget it with `twinblock target remove --drive`"},
-        {"hung", "check the device; it rejoins when it responds"},
-        {"failed", "check or replace the device, format it if it is new, and restart the target"},
-        {"slow", "replace it once it is drained, or run `twinblock target resume`"},
+        {"down", "put it back and restart the target, or forget it with `twinblock drive remove`"},
+        {"hung", "check the device, and the free space of its file system; it rejoins when it responds"},
+        {"failed", "check the device and restart the target, or run `twinblock drive replace`"},
+        {"slow", "replace it once it is drained, or run `twinblock drive resume`"},
         {"foreign", "it belongs to another cluster: take it out of the configuration, or format it"},
         {"duplicate", "it is a copy of another drive: take it out of the configuration, or format it"}};
     std::string description = fmt::format("drive {:?} of target {} is ", drive.path(), target.get_name());
@@ -186,7 +186,7 @@ class StatusBuilder {
     pb::DriveStatus& status = *target_status.add_drives();
     status.set_uuid(drive.get_uuid());
     status.set_path(drive.stored.path());
-    status.set_state(get_drive_state(drive));
+    status.set_state(get_drive_state(drive, state_.get_time()));
     status.set_capacity_bytes(drive.stored.capacity_bytes());
     status.set_used_bytes(drive.report.used_bytes());
     status.set_provisioned_bytes(drive.provisioned_bytes);

@@ -13,6 +13,10 @@ constexpr Duration kSuspicionTime = 10s;
 // After this long, most targets are probably gone and the rest must be allowed to rebuild.
 constexpr Duration kMaxIsolationTime = 50s;
 
+constexpr Duration kPauseThreshold = 1s;
+// Covers the retransmission backoff of TCP, which spreads out the return of the targets.
+constexpr Duration kMaxReturnTime = 6s;
+
 constexpr Duration kFailureMemory = 60s;
 constexpr uint32_t kToleratedFailureCount = 2;
 constexpr Duration kMaxBackoff = 32s;
@@ -33,7 +37,9 @@ void record_failure(FailureHistory& history, TimePoint now) {
   history.last_time = now;
 }
 
-Duration get_backoff(uint32_t exponent) { return std::min<Duration>(1s * (1 << std::min(exponent, 8U)), kMaxBackoff); }
+Duration get_backoff(uint32_t exponent) {
+  return std::min<Duration>(1s * (1 << std::min(exponent, 8U)), kMaxBackoff);
+}
 
 }  // namespace
 
@@ -45,12 +51,15 @@ FailureDetector::FailureDetector(ClusterState& state, Duration startup_timeout)
 
 Availability FailureDetector::compute_availability(const Drive& drive) const {
   const TimePoint now = state_.get_time();
-  if (drive.shard == nullptr) {
-    return state_.is_starting && !drive.has_registered ? Availability::kUnknown : Availability::kDown;
+  if (drive.shard == nullptr || drive.shard->is_silent) {
+    const bool is_expected =
+        now < return_deadline_ || (state_.is_starting && !drive.has_been_reachable && drive.shard == nullptr);
+    return is_expected ? Availability::kUnknown : Availability::kDown;
   }
-  if (drive.shard->is_silent) return now < return_deadline_ ? Availability::kUnknown : Availability::kDown;
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return Availability::kDown;
-  if (drive.stored.is_stopping() || now < drive.target->excluded_until) return Availability::kExcluded;
+  if (drive.stored.is_stopping() || now < std::max(drive.excluded_until, drive.target->excluded_until)) {
+    return Availability::kExcluded;
+  }
   return now < drive.quarantined_until ? Availability::kQuarantined : Availability::kUp;
 }
 
@@ -59,7 +68,9 @@ void FailureDetector::update_availability(Drive& drive) {
   Availability availability = compute_availability(drive);
   const bool is_reachable = availability >= Availability::kExcluded;
   if (drive.is_reachable() && !is_reachable) {
-    if (!drive.stored.is_stopping() && !isolation_start_time_) record_failure(drive.failure_history, now);
+    if (!drive.stored.is_stopping() && !isolation_start_time_ && now >= return_deadline_) {
+      record_failure(drive.failure_history, now);
+    }
     // E4: a later leader needs the last commit sequence to detect a rollback.
     state_.save_drive(drive);
   } else if (!drive.is_reachable() && is_reachable && drive.failure_history.count > kToleratedFailureCount &&
@@ -68,6 +79,7 @@ void FailureDetector::update_availability(Drive& drive) {
     drive.quarantined_until = now + get_backoff(drive.failure_history.count - kToleratedFailureCount - 1);
     availability = compute_availability(drive);
   }
+  drive.has_been_reachable |= is_reachable;
   const bool is_changed = std::exchange(drive.availability, availability) != availability;
   if (!is_changed && drive.is_placeable() == drive.load_key.has_value()) return;
   state_.update_placeability(drive);
@@ -82,10 +94,11 @@ void FailureDetector::update_drives(const Shard& shard) {
 
 void FailureDetector::handle_registration(Shard& shard) {
   const TimePoint now = state_.get_time();
-  shard.last_contact_time = shard.target->registration_time = now;
+  shard.last_contact_time = now;
   shard.target->is_known_dead = false;
-  startup_deadline_ = std::min(std::max(startup_deadline_, now + kRegistrationGap), start_time_ + kMaxStartupTime);
-  update_drives(shard);
+  startup_deadline_ =
+      std::min(std::max(startup_deadline_, now + kRegistrationGap), start_time_ + kMaxStartupTime);
+  handle_return(shard);
   check_startup();
 }
 
@@ -93,17 +106,46 @@ void FailureDetector::handle_contact(Shard& shard) {
   shard.last_contact_time = state_.get_time();
   if (!std::exchange(shard.is_silent, false)) return;
   spdlog::info("target {} shard {} is responding again", shard.target->get_name(), shard.index);
-  shard.target->registration_time = shard.last_contact_time;
-  // When the manager itself was cut off, the first target to return must not evict all the others.
-  if (isolation_start_time_ && shard.last_contact_time >= return_deadline_) {
-    return_deadline_ = shard.last_contact_time + state_.options.target_silence_timeout;
-    for (const auto& [id, other_shard] : state_.shards) update_drives(other_shard);
+  handle_return(shard);
+}
+
+void FailureDetector::handle_return(Shard& shard) {
+  shard.target->registration_time = state_.get_time();
+  if (isolation_start_time_ && std::ranges::any_of(shard.drives, &Drive::has_been_reachable)) {
+    await_returning_targets(state_.get_time() - *isolation_start_time_);
   }
   update_drives(shard);
 }
 
-void FailureDetector::handle_unreachable_report(const std::string& reporter,
-                                                const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+// After the manager's own outage, the first target to return must not evict all the others. They have given
+// up their connections meanwhile, so not even a reset proves that one is dead.
+void FailureDetector::await_returning_targets(Duration outage_duration) {
+  if (state_.get_time() < return_deadline_) return;
+  return_deadline_ = state_.get_time() + std::max(std::min(outage_duration, kMaxReturnTime),
+                                                  state_.options.target_silence_timeout);
+  for (auto& [uuid, drive] : state_.drives) update_availability(drive);
+}
+
+void FailureDetector::check_pause() {
+  const Duration pause_duration = state_.clock.get_real_time_since_tick();
+  if (pause_duration < kPauseThreshold) return;
+  suspect_self("this process was paused");
+  if (pause_duration >= kMaxReturnTime) await_returning_targets(pause_duration);
+}
+
+void FailureDetector::handle_confirmation_timeout(Drive& drive) {
+  const TimePoint now = state_.get_time();
+  if (now < drive.excluded_until) return;
+  mark_coverage("manager_confirmation_timeout");
+  spdlog::warn("drive {:?} of target {} does not confirm epoch changes", drive.stored.path(),
+               drive.target->get_name());
+  record_failure(drive.failure_history, now);
+  drive.excluded_until = now + get_backoff(drive.failure_history.count + 2);
+  update_availability(drive);
+}
+
+void FailureDetector::handle_unreachable_report(
+    const std::string& reporter, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
   // A node that reaches few targets is itself the problem.
   if (target_names.size() > 1 && 2 * static_cast<size_t>(target_names.size()) > state_.targets.size()) return;
   const TimePoint now = state_.get_time();
@@ -111,11 +153,16 @@ void FailureDetector::handle_unreachable_report(const std::string& reporter,
     const auto entry = state_.targets.find(name);
     if (entry == state_.targets.end()) continue;
     Target& target = entry->second;
-    const bool is_reachable = std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); });
-    if (!is_reachable || now < std::max(target.registration_time, target.excluded_until) + kReportHoldOff) continue;
+    const bool is_reachable =
+        std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); });
+    if (!is_reachable || now < std::max(target.registration_time, target.excluded_until) + kReportHoldOff)
+      continue;
     target.unreachable_reports[reporter] = now;
-    std::erase_if(target.unreachable_reports, [&](const auto& report) { return now - report.second > kReportLifetime; });
-    if (target.unreachable_reports.size() < std::max<size_t>(2, state_.nodes.size() / kNodesPerRequiredReport)) continue;
+    std::erase_if(target.unreachable_reports,
+                  [&](const auto& report) { return now - report.second > kReportLifetime; });
+    if (target.unreachable_reports.size() <
+        std::max<size_t>(2, state_.nodes.size() / kNodesPerRequiredReport))
+      continue;
     mark_coverage("manager_unreachable_target");
     spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", name,
                  target.unreachable_reports.size());
@@ -126,9 +173,10 @@ void FailureDetector::handle_unreachable_report(const std::string& reporter,
   }
 }
 
-// A copy or repair between two targets that cannot reach each other never finishes, so they stop being paired.
-void FailureDetector::handle_agent_report(const Shard& shard,
-                                          const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+// A copy or repair between two targets that cannot reach each other never finishes, so they stop being
+// paired.
+void FailureDetector::handle_agent_report(
+    const Shard& shard, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
   const TimePoint now = state_.get_time();
   for (const std::string& name : target_names) {
     const auto peer = state_.targets.find(name);
@@ -151,15 +199,18 @@ void FailureDetector::check_timeouts() {
   check_silence();
   if (return_deadline_ != TimePoint() && state_.get_time() >= return_deadline_) {
     return_deadline_ = {};
-    for (const auto& [id, shard] : state_.shards) update_drives(shard);
+    for (auto& [uuid, drive] : state_.drives) update_availability(drive);
   }
 }
 
 void FailureDetector::check_startup() {
   if (!state_.is_starting) return;
-  const auto has_registered = [](const auto& entry) { return entry.second.has_registered; };
+  const auto has_registered = [](const auto& entry) {
+    return entry.second.has_been_reachable || entry.second.shard != nullptr;
+  };
   if (state_.get_time() < startup_deadline_ && !std::ranges::all_of(state_.drives, has_registered)) return;
   state_.is_starting = false;
+  state_.should_wake_unsettled_groups = true;
   check_isolation();
   for (auto& [uuid, drive] : state_.drives) update_availability(drive);
   state_.request_round();
@@ -223,9 +274,12 @@ void FailureDetector::check_drives(Duration interval) {
     }
     update_availability(drive);
   }
-  std::erase_if(agent_reports_, [&](const auto& report) { return now - report.second.second > kReportLifetime; });
+  std::erase_if(agent_reports_,
+                [&](const auto& report) { return now - report.second.second > kReportLifetime; });
   for (auto& [name, target] : state_.targets) {
-    const auto is_expired = [&](const auto& peer) { return peer.second != TimePoint() && now >= peer.second; };
+    const auto is_expired = [&](const auto& peer) {
+      return peer.second != TimePoint() && now >= peer.second;
+    };
     if (std::erase_if(target.blocked_peers_until, is_expired) == 0) continue;
     state_.should_wake_unsettled_groups = true;
     state_.request_round();

@@ -17,7 +17,12 @@ class FailureDetector {
   void handle_contact(Shard& shard);
   void handle_unreachable_report(const std::string& reporter,
                                  const google::protobuf::RepeatedPtrField<std::string>& target_names);
-  void handle_agent_report(const Shard& shard, const google::protobuf::RepeatedPtrField<std::string>& target_names);
+  void handle_agent_report(const Shard& shard,
+                           const google::protobuf::RepeatedPtrField<std::string>& target_names);
+  // The drive reports to be healthy, but leaves an install or an activation unconfirmed.
+  void handle_confirmation_timeout(Drive& drive);
+  // Call before a tick is recorded, and before a closed connection is taken for a dead target.
+  void check_pause();
   // Call every tick.
   void check_timeouts();
   // Call about once a second.
@@ -28,6 +33,8 @@ class FailureDetector {
  private:
   Availability compute_availability(const Drive& drive) const;
   void update_drives(const Shard& shard);
+  void await_returning_targets(Duration outage_duration);
+  void handle_return(Shard& shard);
   void check_startup();
   void check_silence();
   void check_isolation();
@@ -37,7 +44,7 @@ class FailureDetector {
   TimePoint start_time_;
   TimePoint startup_deadline_;
   std::optional<TimePoint> isolation_start_time_;  // Set while most targets are silent.
-  TimePoint return_deadline_;                      // Until then, silent targets count as unknown.
+  TimePoint return_deadline_;                      // Until then, absent targets count as unknown.
   // By reporting target and unreachable target: when the reports began, and the latest.
   std::map<std::pair<std::string, std::string>, std::pair<TimePoint, TimePoint>> agent_reports_;
 };

@@ -15,6 +15,9 @@ constexpr Duration kCopyDelay = 1s;
 // whose full copy waits longer.
 constexpr Duration kColdStartEpochDelay = 2s;
 constexpr Duration kColdStartCopyDelay = 30s;
+constexpr Duration kConfirmationTimeout = 5s;
+// An epoch change that takes longer than this makes the group degraded.
+constexpr Duration kChangeGraceTime = 2s;
 constexpr uint32_t kMovePriority = 100;
 
 bool have_same_replicas(const pb::GroupRecord& first, const pb::GroupRecord& second) {
@@ -93,6 +96,7 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
   const auto confirm_epoch = [&](const pb::GroupEpoch& entry, uint32_t HolderProgress::* field) {
     visit_holders(shard, entry.group_id(), [&](Group& group, Holder& holder) {
       holder.progress.*field = std::max(holder.progress.*field, entry.epoch());
+      holder.drive->last_confirmation_time = state_.get_time();
       state_.wake_group(group);
     });
   };
@@ -154,6 +158,7 @@ void GroupReconciler::reconcile_woken_groups() {
 }
 
 void GroupReconciler::reconcile(Group& group) {
+  check_confirmation_timeouts(group);
   if (is_pending_epoch_valid(group) && install_pending_epoch(group)) activate_pending_epoch(group);
   if (!is_pending_epoch_valid(group)) update_plan(group);
   if (!group.needs_epoch() && group.active.epoch() != 0) {
@@ -167,6 +172,26 @@ void GroupReconciler::reconcile(Group& group) {
   }
 }
 
+// A drive that stays up but cannot store records would otherwise stop the group for ever.
+void GroupReconciler::check_confirmation_timeouts(Group& group) {
+  for (Holder& holder : group.holders) {
+    const HolderProgress& progress = holder.progress;
+    const bool is_awaited = group.pending ? progress.install_sent == group.pending->epoch() &&
+                                                progress.install_confirmed != progress.install_sent
+                                          : !group.needs_epoch() && holder.is_running() &&
+                                                progress.activation_confirmed != progress.activation_sent;
+    if (!is_awaited || !holder.drive->is_reachable()) continue;
+    const TimePoint deadline =
+        std::max(progress.request_time, holder.drive->last_confirmation_time) + kConfirmationTimeout;
+    if (state_.get_time() < deadline) {
+      state_.wake_group_at(group, deadline);
+    } else {
+      detector_.handle_confirmation_timeout(*holder.drive);
+      group.is_epoch_requested = true;
+    }
+  }
+}
+
 bool GroupReconciler::should_wait_for_cold_start(Group& group) {
   bool has_restarted_replica = false;
   bool has_absent_replica = false;
@@ -176,6 +201,7 @@ bool GroupReconciler::should_wait_for_cold_start(Group& group) {
     (holder.drive->is_reachable() ? has_restarted_replica : has_absent_replica) = true;
   }
   if (!has_restarted_replica || !has_absent_replica) return false;
+  if (state_.is_starting) return true;
   if (!group.cold_start_time) {
     group.cold_start_time = state_.get_time();
     state_.wake_group_at(group, *group.cold_start_time + kColdStartEpochDelay);
@@ -233,6 +259,7 @@ bool GroupReconciler::install_pending_epoch(Group& group) {
     is_confirmed = false;
     if (std::exchange(holder.progress.install_sent, epoch) != epoch) {
       *outbox_.get_update(*holder.drive->shard).add_installs() = *group.pending;
+      start_confirmation_timer(group, holder);
     }
   }
   return is_confirmed;
@@ -277,8 +304,15 @@ void GroupReconciler::publish_active_epoch(Group& group) {
       // E1: the activation carries every revocation committed before it.
       for (const auto& [id, volume] : group.volumes) outbox_.send_volume(*shard, *volume);
     }
-    if (needs_activation) *outbox_.get_update(*shard).add_activations() = group.active;
+    if (!needs_activation) continue;
+    *outbox_.get_update(*shard).add_activations() = group.active;
+    start_confirmation_timer(group, holder);
   }
+}
+
+void GroupReconciler::start_confirmation_timer(const Group& group, Holder& holder) {
+  holder.progress.request_time = state_.get_time();
+  state_.wake_group_at(group, state_.get_time() + kConfirmationTimeout);
 }
 
 void GroupReconciler::permit_copies(Group& group) {
@@ -347,7 +381,15 @@ void GroupReconciler::update_health(Group& group) {
   } else {
     group.health = Health::kUnavailable;
   }
-  if (is_whole(group)) {
+  if (group.is_serving() || group.volumes.empty()) {
+    group.change_start_time.reset();
+  } else if (!group.change_start_time) {
+    group.change_start_time = state_.get_time();
+    state_.wake_group_at(group, state_.get_time() + kChangeGraceTime);
+  } else if (state_.get_time() >= *group.change_start_time + kChangeGraceTime) {
+    group.health = std::max(group.health, Health::kDegraded);
+  }
+  if (is_whole(group) && group.health == Health::kOk) {
     state_.unsettled_groups.erase(group.get_id());
   } else {
     state_.unsettled_groups.insert(group.get_id());

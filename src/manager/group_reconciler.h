@@ -7,6 +7,7 @@
 #pragma once
 
 #include "manager/cluster_state.h"
+#include "manager/failure_detector.h"
 #include "manager/outbox.h"
 #include "manager/placement.h"
 
@@ -14,8 +15,8 @@ namespace twinblock::manager {
 
 class GroupReconciler {
  public:
-  GroupReconciler(ClusterState& state, Placement& placement, Outbox& outbox)
-      : state_(state), placement_(placement), outbox_(outbox) {}
+  GroupReconciler(ClusterState& state, Placement& placement, FailureDetector& detector, Outbox& outbox)
+      : state_(state), placement_(placement), detector_(detector), outbox_(outbox) {}
 
   void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
   void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
@@ -24,9 +25,12 @@ class GroupReconciler {
 
  private:
   // Calls `visit` for each holder of the group on the shard.
-  void visit_holders(const Shard& shard, uint32_t group_id, const std::function<void(Group&, Holder&)>& visit);
+  void visit_holders(const Shard& shard, uint32_t group_id,
+                     const std::function<void(Group&, Holder&)>& visit);
 
   void reconcile(Group& group);
+  void start_confirmation_timer(const Group& group, Holder& holder);
+  void check_confirmation_timeouts(Group& group);
   bool should_wait_for_cold_start(Group& group);
   void update_plan(Group& group);
   void propose_epoch(Group& group, pb::GroupRecord record);
@@ -40,6 +44,7 @@ class GroupReconciler {
 
   ClusterState& state_;
   Placement& placement_;
+  FailureDetector& detector_;
   Outbox& outbox_;
 };
 

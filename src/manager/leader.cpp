@@ -18,7 +18,6 @@ constexpr int kMaxRequestsPerRound = 256;
 constexpr size_t kMaxOutstandingRequestCount = 1 << 18;
 constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
 constexpr int kMaxRevokedSerialCount = 50000;
-constexpr Duration kPauseThreshold = 1s;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
 
@@ -54,7 +53,9 @@ class Leader final : public TermHandler {
   }
 
   bool is_leading() const override { return true; }
-  bool is_revoked(const PeerIdentity& peer) const override { return revoked_serials_.contains(peer.certificate_serial); }
+  bool is_revoked(const PeerIdentity& peer) const override {
+    return revoked_serials_.contains(peer.certificate_serial);
+  }
 
   Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                         ReplyCallback callback) override {
@@ -69,10 +70,11 @@ class Leader final : public TermHandler {
     return {};
   }
 
-  void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request, ReplyCallback callback) override {
+  void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request,
+                            ReplyCallback callback) override {
     const bool needs_admission = !request.has_get_status();
-    tasks_.spawn(serve_request(format_principal(peer), needs_admission, answer_admin_request(peer, std::move(request)),
-                               std::move(callback)));
+    tasks_.spawn(serve_request(format_principal(peer), needs_admission,
+                               answer_admin_request(peer, std::move(request)), std::move(callback)));
   }
 
   void handle_close(SessionId id, bool is_closed_by_peer) override {
@@ -87,8 +89,8 @@ class Leader final : public TermHandler {
     collect_cluster_metrics(state_, sink);
     sink.add_histogram("twinblock_manager_commit_seconds", "Latency of metadata commits in this term.", {},
                        commit_latencies_);
-    sink.add_counter("twinblock_manager_committed_records_total", "Metadata records written in this term.", {},
-                     static_cast<double>(mutation_count_));
+    sink.add_counter("twinblock_manager_committed_records_total", "Metadata records written in this term.",
+                     {}, static_cast<double>(mutation_count_));
     sink.add_gauge("twinblock_manager_outstanding_requests", "Requests that have not been answered yet.", {},
                    static_cast<double>(outstanding_request_count_));
   }
@@ -103,7 +105,8 @@ class Leader final : public TermHandler {
   Task<> run_ticks() {
     for (uint64_t tick = 1;; ++tick) {
       co_await sleep_for(context_.environment, kTickInterval);
-      if (state_.clock.record_tick() > kPauseThreshold) detector_.suspect_self("this process was paused");
+      detector_.check_pause();
+      state_.clock.record_tick();
       detector_.check_timeouts();
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
@@ -146,7 +149,8 @@ class Leader final : public TermHandler {
 
   void admit_waiting_requests() {
     if (state_.is_starting) return;
-    for (admitted_count_ = 0; admitted_count_ < kMaxRequestsPerRound && admission_.has_waiters(); ++admitted_count_) {
+    for (admitted_count_ = 0; admitted_count_ < kMaxRequestsPerRound && admission_.has_waiters();
+         ++admitted_count_) {
       admission_.notify_one();
     }
     if (admitted_count_ > 0) state_.request_round();
@@ -156,21 +160,24 @@ class Leader final : public TermHandler {
                        ReplyCallback callback) {
     if (outstanding_request_count_ >= kMaxOutstandingRequestCount ||
         request_counts_[principal] >= kMaxOutstandingRequestsPerPeer) {
-      outbox_.send_reply(std::move(callback),
-                         make_error_reply({ErrorCode::kBusy, "the manager has too many outstanding requests"}));
+      outbox_.send_reply(
+          std::move(callback),
+          make_error_reply({ErrorCode::kBusy, "the manager has too many outstanding requests"}));
       co_return;
     }
     ++outstanding_request_count_;
     ++request_counts_[principal];
     // Until the targets have registered, the metadata may turn out to be stale.
-    if (needs_admission && (state_.is_starting || admission_.has_waiters() || ++admitted_count_ > kMaxRequestsPerRound)) {
+    if (needs_admission &&
+        (state_.is_starting || admission_.has_waiters() || ++admitted_count_ > kMaxRequestsPerRound)) {
       state_.request_round();
       co_await admission_.wait();
     }
     auto reply = co_await request;
     --outstanding_request_count_;
     if (--request_counts_[principal] == 0) request_counts_.erase(principal);
-    outbox_.send_reply(std::move(callback), reply.is_ok() ? std::move(*reply) : make_error_reply(reply.get_status()));
+    outbox_.send_reply(std::move(callback),
+                       reply.is_ok() ? std::move(*reply) : make_error_reply(reply.get_status()));
   }
 
   Task<Result<pb::ControlMessage>> answer_admin_request(PeerIdentity peer, pb::AdminRequest request) {
@@ -183,7 +190,8 @@ class Leader final : public TermHandler {
     co_return message;
   }
 
-  Task<Result<pb::AdminReply>> execute_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request) {
+  Task<Result<pb::AdminReply>> execute_admin_request(const PeerIdentity& peer,
+                                                     const pb::AdminRequest& request) {
     const uint64_t key = request.idempotency_key();
     switch (request.command_case()) {
       case pb::AdminRequest::kGetStatus:
@@ -211,7 +219,8 @@ class Leader final : public TermHandler {
       case pb::AdminRequest::kRecoverMetadata:
         co_return co_await confirm_current_metadata();
       default:
-        co_return Status(ErrorCode::kInvalidArgument, "the administrative command is unknown to this manager");
+        co_return Status(ErrorCode::kInvalidArgument,
+                         "the administrative command is unknown to this manager");
     }
   }
 
@@ -224,10 +233,12 @@ class Leader final : public TermHandler {
 
   Result<pb::AdminReply> revoke_credential(const PeerIdentity& peer, uint64_t serial) {
     if (serial == 0 || serial == peer.certificate_serial) {
-      return Status(ErrorCode::kInvalidArgument, "the serial number to revoke is 0, or that of the credential in use");
+      return Status(ErrorCode::kInvalidArgument,
+                    "the serial number to revoke is 0, or that of the credential in use");
     }
     if (state_.revoked_serials.values_size() >= kMaxRevokedSerialCount) {
-      return make_error(ErrorCode::kNoSpace, "the limit of {} revoked credentials is reached", kMaxRevokedSerialCount);
+      return make_error(ErrorCode::kNoSpace, "the limit of {} revoked credentials is reached",
+                        kMaxRevokedSerialCount);
     }
     if (revoked_serials_.insert(serial).second) {
       state_.revoked_serials.add_values(serial);
@@ -247,9 +258,10 @@ class Leader final : public TermHandler {
   Task<pb::AdminReply> confirm_current_metadata() {
     co_await sleep_until(context_.environment, start_time_ + kStalenessDetectionTime);
     pb::AdminReply reply;
-    reply.set_message(fmt::format("the metadata is current, with {} volumes: none of the {} connected target shards "
-                                  "knows anything newer",
-                                  state_.volumes.size(), state_.shards.size()));
+    reply.set_message(
+        fmt::format("the metadata is current, with {} volumes: none of the {} connected target shards "
+                    "knows anything newer",
+                    state_.volumes.size(), state_.shards.size()));
     co_return reply;
   }
 
@@ -261,7 +273,7 @@ class Leader final : public TermHandler {
   Outbox outbox_{state_};
   Placement placement_{state_};
   FailureDetector detector_{state_, context_.startup_timeout};
-  GroupReconciler groups_{state_, placement_, outbox_};
+  GroupReconciler groups_{state_, placement_, detector_, outbox_};
   VolumeReconciler volumes_{state_, outbox_};
   TargetRegistry targets_{state_, detector_, outbox_, context_.sessions};
   AttachmentRegistry attachments_{state_, detector_, volumes_, outbox_};
@@ -280,7 +292,8 @@ class Leader final : public TermHandler {
 
 }  // namespace
 
-Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context, const MetadataSnapshot& snapshot) {
+Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context,
+                                                   const MetadataSnapshot& snapshot) {
   auto state = std::make_unique<ClusterState>(context.environment, context.options);
   TWINBLOCK_RETURN_IF_ERROR(load_state(snapshot, *state));
   return std::make_unique<Leader>(context, std::move(state));

@@ -22,7 +22,8 @@ bool is_named(const Group& group, const Drive& drive) {
 }
 
 std::string describe_group(const Group& group) {
-  return fmt::format("group {} (volume {})", group.active.group_id(), group.volumes.begin()->second->get_name());
+  return fmt::format("group {} (volume {})", group.active.group_id(),
+                     group.volumes.begin()->second->get_name());
 }
 
 // Fails if a group would have no running in_sync replica once `drives` and all stopping drives are gone.
@@ -35,10 +36,13 @@ Status check_last_copies(const DriveList& drives) {
     for (const auto& [id, group] : drive->groups) {
       const Holder& holder = *group->find_holder(drive->get_uuid());
       if (!group->has_data() || !drive->is_reachable() || !group->is_eligible(holder)) continue;
-      if (group->active.phase() == pb::GROUP_PHASE_SERVING && std::ranges::any_of(group->holders, is_survivor)) continue;
-      return make_error(ErrorCode::kBusy,
-                        "target {} holds the last in_sync copy of {}; wait until `twinblock cluster wait` succeeds",
-                        drive->target->get_name(), describe_group(*group));
+      if (group->active.phase() == pb::GROUP_PHASE_SERVING &&
+          std::ranges::any_of(group->holders, is_survivor))
+        continue;
+      return make_error(
+          ErrorCode::kBusy,
+          "target {} holds the last in_sync copy of {}; wait until `twinblock cluster wait` succeeds",
+          drive->target->get_name(), describe_group(*group));
     }
   }
   return {};
@@ -48,7 +52,8 @@ Status check_last_copies(const DriveList& drives) {
 bool is_vacated(const Drive* drive) {
   return !drive->is_reachable() || std::ranges::all_of(drive->groups, [&](const auto& entry) {
     const Group& group = *entry.second;
-    return !group.has_data() || group.health == Health::kUnavailable || (!is_named(group, *drive) && group.is_serving());
+    return !group.has_data() || group.health == Health::kUnavailable ||
+           (!is_named(group, *drive) && group.is_serving());
   });
 }
 
@@ -59,7 +64,8 @@ bool shares_rack_with_mirror(const Group& group, const Drive& drive) {
 }
 
 uint32_t count_running_moves(const Drive& source) {
-  return std::ranges::count_if(source.groups, [&](const auto& entry) { return entry.second->move_source == &source; });
+  return std::ranges::count_if(source.groups,
+                               [&](const auto& entry) { return entry.second->move_source == &source; });
 }
 
 }  // namespace
@@ -89,8 +95,8 @@ Result<DriveList> MaintenanceService::select_drives(const pb::ChangeTarget& requ
     std::erase_if(drives, [&](const Drive* drive) { return (drive->shard != nullptr) == is_removal; });
   }
   if (!drives.empty()) return drives;
-  return make_error(ErrorCode::kNotFound, "target {} has no drive with the UUID or path {:?}", request.target_name(),
-                    request.drive());
+  return make_error(ErrorCode::kNotFound, "target {} has no drive with the UUID or path {:?}",
+                    request.target_name(), request.drive());
 }
 
 Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget request) {
@@ -104,7 +110,8 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
     message = drain_drives(*drives);
   } else if (request.action() == pb::TARGET_ACTION_RESUME) {
     resume_drives(*drives);
-    message = fmt::format("{} drives of target {} accept replicas again", drives->size(), request.target_name());
+    message =
+        fmt::format("{} drives of target {} accept replicas again", drives->size(), request.target_name());
   } else if (request.action() == pb::TARGET_ACTION_REMOVE) {
     message = remove_drives(request, *drives);
   }
@@ -128,7 +135,8 @@ Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget requ
     // Another failure can make this target the last copy while its epochs change.
     Status status = check_last_copies(*drives);
     if (status.is_ok() && state_.environment.get_time() >= deadline) {
-      status = make_error(ErrorCode::kTimeout, "the groups of target {} did not move in time", request.target_name());
+      status = make_error(ErrorCode::kTimeout, "the groups of target {} did not move in time",
+                          request.target_name());
     }
     for (Drive* drive : *drives) {
       if (status.is_ok() ? !is_first_pass : !drive->stored.is_stopping() || !drive->is_reachable()) continue;
@@ -160,14 +168,17 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
       ++replica_count;
       free_bytes -= static_cast<double>(group->provisioned_bytes);
       // The destination cannot be on the source's target, because both are replicas during the move.
-      const auto other_target_count = std::ssize(remaining_targets) - remaining_targets.count(drive->target->get_name());
+      const auto other_target_count =
+          std::ssize(remaining_targets) - remaining_targets.count(drive->target->get_name());
       if (std::cmp_greater_equal(other_target_count, group->get_copy_count())) continue;
-      return make_error(ErrorCode::kNoSpace, "{} needs {} other targets, but only {} are up; add a target first",
+      return make_error(ErrorCode::kNoSpace,
+                        "{} needs {} other targets, but only {} are up; add a target first",
                         describe_group(*group), group->get_copy_count(), other_target_count);
     }
   }
   if (free_bytes < 0) {
-    return make_error(ErrorCode::kNoSpace, "the other drives lack {:.0f} MiB for these replicas; add drives first",
+    return make_error(ErrorCode::kNoSpace,
+                      "the other drives lack {:.0f} MiB for these replicas; add drives first",
                       std::ceil(-free_bytes / (1 << 20)));
   }
   for (Drive* drive : drives) {
@@ -183,17 +194,19 @@ void MaintenanceService::resume_drives(const DriveList& drives) {
     drive->stored.set_is_slow(false);
     drive->stored.set_is_stopping(false);
     drive->failure_history = {};
-    drive->quarantined_until = drive->target->excluded_until = {};
+    drive->quarantined_until = drive->excluded_until = drive->target->excluded_until = {};
     update_drive(*drive);
   }
   state_.should_wake_unsettled_groups = true;
 }
 
-Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& request, const DriveList& drives) {
+Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& request,
+                                                      const DriveList& drives) {
   Target& target = state_.targets.at(request.target_name());
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
-      if (group->volumes.empty() || (!is_named(*group, *drive) && group->health != Health::kUnavailable)) continue;
+      if (group->volumes.empty() || (!is_named(*group, *drive) && group->health != Health::kUnavailable))
+        continue;
       return make_error(ErrorCode::kBusy, "{} depends on drive {:?} of target {}; {}", describe_group(*group),
                         drive->stored.path(), target.get_name(),
                         group->health == Health::kUnavailable ? "bring the drive back, or salvage the volume"
@@ -202,7 +215,8 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
   }
   const bool is_whole_target = request.drive().empty();
   if (is_whole_target ? !target.shards.empty() : std::ranges::any_of(drives, &Drive::shard)) {
-    return make_error(ErrorCode::kBusy, "target {} is running and would register again; {}", target.get_name(),
+    return make_error(ErrorCode::kBusy, "target {} is running and would register again; {}",
+                      target.get_name(),
                       is_whole_target ? "stop it first" : "restart it without the drive first");
   }
   for (Drive* drive : drives) {
@@ -232,8 +246,9 @@ pb::AdminReply MaintenanceService::start_rebalance() {
   state_.save_cluster();
   start_moves();
   pb::AdminReply reply;
-  reply.set_message(state_.cluster.is_rebalancing() ? fmt::format("moving about {} replicas", count_pending_moves())
-                                                    : "the drives are balanced");
+  reply.set_message(state_.cluster.is_rebalancing()
+                        ? fmt::format("moving about {} replicas", count_pending_moves())
+                        : "the drives are balanced");
   return reply;
 }
 
@@ -249,8 +264,8 @@ void MaintenanceService::start_moves() {
   }
 }
 
-bool MaintenanceService::move_groups(Drive& source,
-                                     const std::function<bool(const Group&, const Drive& destination)>& is_useful) {
+bool MaintenanceService::move_groups(
+    Drive& source, const std::function<bool(const Group&, const Drive& destination)>& is_useful) {
   uint32_t move_count = count_running_moves(source);
   bool is_waiting = false;
   for (const auto& [id, group] : source.groups) {
@@ -302,12 +317,15 @@ bool MaintenanceService::continue_rebalance() {
       const double group_load =
           std::max(get_load(source, group.provisioned_bytes), get_load(destination, group.provisioned_bytes));
       return source.load_key->first - destination.load_key->first > std::max(1.5 * group_load, tolerance) ||
-             (shares_rack_with_mirror(group, source) && placement_.has_enough_racks(group.active.copy_count()));
+             (shares_rack_with_mirror(group, source) &&
+              placement_.has_enough_racks(group.active.copy_count()));
     };
-    const bool is_overloaded = source.load_key->first - state_.placeable_drives.begin()->first.first > tolerance;
+    const bool is_overloaded =
+        source.load_key->first - state_.placeable_drives.begin()->first.first > tolerance;
     const bool has_rack_violation = std::ranges::any_of(
         source.groups, [&](const auto& group) { return shares_rack_with_mirror(*group.second, source); });
-    is_moving |= is_overloaded || has_rack_violation ? move_groups(source, is_useful) : count_running_moves(source) > 0;
+    is_moving |= is_overloaded || has_rack_violation ? move_groups(source, is_useful)
+                                                     : count_running_moves(source) > 0;
   }
   return is_moving;
 }
@@ -322,7 +340,8 @@ uint32_t MaintenanceService::count_pending_moves() const {
       }));
     } else if (state_.cluster.is_rebalancing() && drive.load_key) {
       const double load = drive.load_key->first;
-      move_count += count_running_moves(drive) + (load > mean_load ? drive.replica_count * (1 - mean_load / load) : 0);
+      move_count +=
+          count_running_moves(drive) + (load > mean_load ? drive.replica_count * (1 - mean_load / load) : 0);
     }
   }
   return std::max<uint32_t>(static_cast<uint32_t>(move_count), state_.cluster.is_rebalancing() ? 1 : 0);

@@ -40,8 +40,9 @@ class ManagerServer final : public Manager, private SessionTable {
   }
 
   Status start(Network& network) {
-    auto listener = network.listen(options_.listen_address,
-                                   [this](std::unique_ptr<Stream> stream) { accept_stream(std::move(stream)); });
+    auto listener = network.listen(options_.listen_address, [this](std::unique_ptr<Stream> stream) {
+      accept_stream(std::move(stream));
+    });
     if (!listener.is_ok()) return listener.get_status();
     listener_ = std::move(*listener);
     tasks_.spawn(run_terms());
@@ -55,9 +56,11 @@ class ManagerServer final : public Manager, private SessionTable {
     const auto call = std::make_shared<LocalCall>(environment_);
     std::erase_if(local_calls_, [](const std::weak_ptr<LocalCall>& other) { return other.expired(); });
     local_calls_.push_back(call);
-    dispatch_admin_request(peer, std::move(request), [weak_call = std::weak_ptr(call)](pb::ControlMessage reply) {
-      if (const auto live_call = weak_call.lock()) live_call->complete(std::move(reply));
-    });
+    dispatch_admin_request(peer, std::move(request),
+                           [weak_call = std::weak_ptr(call)](pb::ControlMessage reply) {
+                             if (const auto live_call = weak_call.lock())
+                               live_call->complete(std::move(reply));
+                           });
     while (!call->reply) co_await call->completion.wait();
     if (call->reply->has_error()) co_return decode_error(call->reply->error());
     co_return std::move(*call->reply->mutable_admin_reply());
@@ -67,8 +70,10 @@ class ManagerServer final : public Manager, private SessionTable {
     sink.add_gauge("twinblock_manager_leader", "1 if this manager leads.", {}, is_leader() ? 1 : 0);
     sink.add_gauge("twinblock_manager_metadata_stale", "1 if the metadata has to be recovered.", {},
                    handler_ && !is_leader() ? 1 : 0);
-    sink.add_gauge("twinblock_manager_term", "The term of this manager, or 0 on a standby.", {}, static_cast<double>(term_));
-    sink.add_gauge("twinblock_manager_sessions", "Open control connections.", {}, static_cast<double>(sessions_.size()));
+    sink.add_gauge("twinblock_manager_term", "The term of this manager, or 0 on a standby.", {},
+                   static_cast<double>(term_));
+    sink.add_gauge("twinblock_manager_sessions", "Open control connections.", {},
+                   static_cast<double>(sessions_.size()));
     sink.add_counter("twinblock_manager_refusals_total", "Messages refused for lack of permission.", {},
                      static_cast<double>(refusal_count_));
     std::map<Role, TrafficCounters> totals = traffic_;
@@ -77,10 +82,13 @@ class ManagerServer final : public Manager, private SessionTable {
       for (const auto& [direction, message_count, byte_count] :
            {std::tuple("sent", counters.sent_messages, counters.sent_bytes),
             std::tuple("received", counters.received_messages, counters.received_bytes)}) {
-        const MetricsSink::Labels labels{{"role", std::string(get_role_name(role))}, {"direction", direction}};
-        sink.add_counter("twinblock_manager_control_messages_total", "Control messages other than pings, by peer role.",
-                         labels, static_cast<double>(message_count));
-        sink.add_counter("twinblock_manager_control_bytes_total", "Bytes of all control messages, by peer role.", labels,
+        const MetricsSink::Labels labels{{"role", std::string(get_role_name(role))},
+                                         {"direction", direction}};
+        sink.add_counter("twinblock_manager_control_messages_total",
+                         "Control messages other than pings, by peer role.", labels,
+                         static_cast<double>(message_count));
+        sink.add_counter("twinblock_manager_control_bytes_total",
+                         "Bytes of all control messages, by peer role.", labels,
                          static_cast<double>(byte_count));
       }
     }
@@ -107,7 +115,8 @@ class ManagerServer final : public Manager, private SessionTable {
       // Handling the message can destroy this session.
       ManagerServer& owner = server;
       const SessionId session_id = id;
-      if (const Status status = owner.handle_message(*this, message); !status.is_ok()) owner.close(session_id, status);
+      if (const Status status = owner.handle_message(*this, message); !status.is_ok())
+        owner.close(session_id, status);
     }
     void on_close(const Status& /*status*/) override { server.remove_session(*this, true); }
 
@@ -176,12 +185,15 @@ class ManagerServer final : public Manager, private SessionTable {
   Status handle_message(Session& session, pb::ControlMessage& message) {
     const PeerIdentity& peer = session.get_peer();
     if (!message.has_ping()) ++traffic_[peer.role].received_messages;
-    Status permission = check_revocation(peer);
-    if (permission.is_ok()) permission = authorize_message(peer, message);
+    Status permission = authorize_message(peer, message);
+    if (permission.is_ok() && !message.has_hello()) permission = check_revocation(peer);
     if (!permission.is_ok()) {
+      // A node registers before its first request. That request should still get the reason as its reply.
+      if (message.has_register_node() && handler_ && handler_->is_revoked(peer)) return {};
       record_audit_event(peer, message.admin_request(), permission);
       // The leader's reply ends a call at once, even if a standby still accepts the credential.
-      if (message.request_id() != 0) make_reply_callback(session.id, message.request_id())(make_error_reply(permission));
+      if (message.request_id() != 0)
+        make_reply_callback(session.id, message.request_id())(make_error_reply(permission));
       return permission;
     }
     if (message.has_hello()) return handle_hello(session, message.hello());
@@ -206,8 +218,8 @@ class ManagerServer final : public Manager, private SessionTable {
     }
     session.has_hello = true;
     // Either this manager has been deposed, or the store has lost the terms with the metadata.
-    const bool is_trusted =
-        session.get_peer().role != Role::kClient || environment_.get_time() < start_time_ + kClientTermTrustTime;
+    const bool is_trusted = session.get_peer().role != Role::kClient ||
+                            environment_.get_time() < start_time_ + kClientTermTrustTime;
     if (is_trusted && hello.highest_term() < kMaxReportedTerm) {
       highest_reported_term_ = std::max(highest_reported_term_, hello.highest_term());
     }
@@ -266,7 +278,8 @@ class ManagerServer final : public Manager, private SessionTable {
   void fail_local_calls() {
     for (const std::weak_ptr<LocalCall>& weak_call : std::exchange(local_calls_, {})) {
       const auto call = weak_call.lock();
-      if (call) call->complete(make_error_reply({ErrorCode::kNotLeader, "the leader changed during the request"}));
+      if (call)
+        call->complete(make_error_reply({ErrorCode::kNotLeader, "the leader changed during the request"}));
     }
   }
 
@@ -314,7 +327,8 @@ class ManagerServer final : public Manager, private SessionTable {
     if (!snapshot.is_ok()) co_return snapshot.get_status();
     const Duration startup_timeout =
         std::max(options_.target_silence_timeout, start_time_ + kReconnectTime - environment_.get_time());
-    const TermContext context{environment_, options_, store_, *this, std::min(startup_timeout, 10 * kReconnectTime)};
+    const TermContext context{environment_, options_, store_, *this,
+                              std::min(startup_timeout, 10 * kReconnectTime)};
     const auto cluster = decode_cluster(*snapshot);
     if (cluster.get_code() == ErrorCode::kUnsupportedVersion) co_return cluster.get_status();
     if (cluster.is_ok() && !cluster->is_stale()) {
@@ -354,10 +368,11 @@ class ManagerServer final : public Manager, private SessionTable {
 
 namespace twinblock {
 
-Result<std::unique_ptr<Manager>> start_manager(Environment& environment, Network& control_network, MetadataStore& store,
-                                               ManagerOptions options) {
+Result<std::unique_ptr<Manager>> start_manager(Environment& environment, Network& control_network,
+                                               MetadataStore& store, ManagerOptions options) {
   if (!(options.overcommit_ratio > 0)) {
-    return make_error(ErrorCode::kInvalidArgument, "overcommit ratio {} is not positive", options.overcommit_ratio);
+    return make_error(ErrorCode::kInvalidArgument, "overcommit ratio {} is not positive",
+                      options.overcommit_ratio);
   }
   auto server = std::make_unique<manager::ManagerServer>(environment, store, std::move(options));
   TWINBLOCK_RETURN_IF_ERROR(server->start(control_network));

@@ -18,11 +18,11 @@ class RunningClock {
   TimePoint get_time() const {
     return running_time_ + std::clamp(environment_.get_time() - last_tick_time_, Duration::zero(), kMaxStep);
   }
-  // Call every kTickInterval. Returns the real time since the previous call.
-  Duration record_tick() {
+  Duration get_real_time_since_tick() const { return environment_.get_time() - last_tick_time_; }
+  // Call every kTickInterval.
+  void record_tick() {
     running_time_ = get_time();
-    const TimePoint now = environment_.get_time();
-    return now - std::exchange(last_tick_time_, now);
+    last_tick_time_ = environment_.get_time();
   }
 
  private:

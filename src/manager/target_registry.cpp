@@ -178,7 +178,6 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
   Drive& drive = state_.add_drive(report.drive_uuid(), *shard.target);
   drive.shard = &shard;
   drive.report = report;
-  drive.has_registered = true;
   shard.drives.push_back(&drive);
   if (is_restarted) {
     drive.stored.set_incarnation(shard.incarnation);
@@ -255,6 +254,7 @@ std::vector<Drive*> TargetRegistry::remove_shard(Shard& shard) {
 
 void TargetRegistry::unregister_shard(Shard& shard, bool is_closed_by_peer) {
   spdlog::warn("target {} shard {} disconnected", shard.target->get_name(), shard.index);
+  detector_.check_pause();
   shard.target->is_known_dead = is_closed_by_peer && !shard.is_silent;
   for (Drive* drive : remove_shard(shard)) detector_.update_availability(*drive);
 }

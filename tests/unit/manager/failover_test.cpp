@@ -25,8 +25,9 @@ class FailoverTest : public ManagerFixture {
     simulation.run_for(100ms);
   }
   void report_damage(StubTarget& target) {
-    target.send_heartbeat(parse_message<pb::ShardHeartbeat>(fmt::format(
-        "epoch_requests {{ group_id: {} epoch: {} is_damaged: true }}", get_group().group_id(), get_group().epoch())));
+    target.send_heartbeat(parse_message<pb::ShardHeartbeat>(
+        fmt::format("epoch_requests {{ group_id: {} epoch: {} is_damaged: true }}", get_group().group_id(),
+                    get_group().epoch())));
     simulation.run_for(20ms);
   }
   std::string get_problems() {
@@ -84,7 +85,8 @@ TEST_F(FailoverTest, ReturnedOriginalCopiesAndReplacementStaysUntilGroupIsWhole)
   StubTarget& replacement = get_replica_target(1);
   simulation.run_for(10s);
   start_target(*first);
-  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, replacement.name + " syncing", first->name + " syncing"));
+  EXPECT_THAT(describe_replicas(),
+              ElementsAre(second->name, replacement.name + " syncing", first->name + " syncing"));
   EXPECT_EQ(first->copy_epochs.size(), 1);
   EXPECT_TRUE(replacement.copy_epochs.empty());
   EXPECT_EQ(replacement.count_replicas(), 1);
@@ -219,6 +221,20 @@ TEST_F(FailoverTest, HungDriveIsReplacedAndNamedButFullDriveIsKept) {
   EXPECT_THAT(get_problems(), HasSubstr("100% full"));
 }
 
+TEST_F(FailoverTest, DriveThatConfirmsNoInstallIsAvoided) {
+  start();
+  for (StubTarget& target : targets) target.is_holding_updates = &target != second;
+  crash_target(*first);
+  simulation.run_for(6s);
+  EXPECT_THAT(get_problems(), HasSubstr("is hung"));
+  simulation.run_for(5s);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name));
+  for (StubTarget& target : targets) {
+    if (&target != first) target.release_updates();
+  }
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
 TEST_F(FailoverTest, SlowDriveIsDrainedAfter30Seconds) {
   start();
   first->drives[0].latency_us = 10000;
@@ -275,9 +291,10 @@ TEST_F(FailoverTest, CutOffOrPausedManagerChangesNothing) {
   StubNode& node = add_node("node");
   ASSERT_TRUE(attach(node, "SHARED").is_ok());
   sim::Process& manager_process = managers[0].process;
-  for (const Duration duration : {3s, 9s, 40s}) {
+  for (const Duration duration : {3s, 9s, 12s, 40s}) {
     // One-way: an epoch proposed now would arrive, and stop its group.
-    for (StubTarget& target : targets) simulation.get_fabric().block_link(get_process(target), manager_process);
+    for (StubTarget& target : targets)
+      simulation.get_fabric().block_link(get_process(target), manager_process);
     simulation.get_fabric().block_link(get_process(node), manager_process);
     simulation.run_for(duration);
     simulation.get_fabric().heal();
