@@ -36,7 +36,7 @@ Task<> RecoveryThrottle::acquire(int64_t cost_bytes, uint32_t priority) {
   while (position != requests_.begin() && std::prev(position)->priority > priority) --position;
   requests_.insert(position, request);
   // Even a request that is due waits for the timer, so that the shard polls for foreground requests first.
-  if (!timer_.is_armed()) environment_.arm_timer(timer_, std::max(next_grant_time_, environment_.get_time()));
+  if (!timer_.is_armed()) arm_timer(environment_.get_time());
   co_await request.grant.wait();
 }
 
@@ -45,8 +45,14 @@ void RecoveryThrottle::charge(int64_t cost_bytes) {
       Duration(static_cast<int64_t>(1e9 * static_cast<double>(cost_bytes) / bytes_per_second_));
 }
 
+void RecoveryThrottle::arm_timer(TimePoint now) {
+  timer_deadline_ = std::max(next_grant_time_, now);
+  environment_.arm_timer(timer_, timer_deadline_);
+}
+
 void RecoveryThrottle::run() {
   const TimePoint now = environment_.get_time();
+  loop_delays_.add(now - timer_deadline_ > slow_latency_);
   adapt_rate(now);
   next_grant_time_ = std::max(next_grant_time_, now - kBurstDuration);
   if (!requests_.empty() && next_grant_time_ <= now) {
@@ -56,7 +62,7 @@ void RecoveryThrottle::run() {
     request.grant.notify_one();
   }
   was_limiting_ |= next_grant_time_ > now;
-  if (!requests_.empty()) environment_.arm_timer(timer_, std::max(next_grant_time_, now));
+  if (!requests_.empty()) arm_timer(now);
 }
 
 void RecoveryThrottle::adapt_rate(TimePoint now) {
@@ -64,14 +70,14 @@ void RecoveryThrottle::adapt_rate(TimePoint now) {
   if (window < kWindowDuration) return;
   if (window > kIdleDuration) {
     bytes_per_second_ = kInitialBytesPerSecond;
-  } else if (slow_sample_count_ * 100 > sample_count_) {
+  } else if (latencies_.is_p99_slow() || (latencies_.count > 0 && loop_delays_.is_p99_slow())) {
     bytes_per_second_ *= kDecreaseFactor;
   } else if (was_limiting_) {
-    bytes_per_second_ *= sample_count_ == 0 ? kIdleIncreaseFactor : kIncreaseFactor;
+    bytes_per_second_ *= latencies_.count == 0 ? kIdleIncreaseFactor : kIncreaseFactor;
   }
   bytes_per_second_ = std::clamp(bytes_per_second_, kMinimumBytesPerSecond, kMaximumBytesPerSecond);
   window_start_time_ = now;
-  sample_count_ = slow_sample_count_ = 0;
+  latencies_ = loop_delays_ = {};
   was_limiting_ = false;
 }
 

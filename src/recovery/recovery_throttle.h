@@ -19,10 +19,7 @@ class RecoveryThrottle final : private Runnable {
 
   explicit RecoveryThrottle(Environment& environment);
 
-  void record_foreground_latency(Duration latency) {
-    ++sample_count_;
-    slow_sample_count_ += latency > slow_latency_ ? 1 : 0;
-  }
+  void record_foreground_latency(Duration latency) { latencies_.add(latency > slow_latency_); }
   // Takes the foreground p99 of the last second. A medium that is slow without recovery gets a higher limit.
   void update_baseline(Duration p99_latency);
 
@@ -39,7 +36,19 @@ class RecoveryThrottle final : private Runnable {
     WaitQueue grant;
   };
 
-  // Grants the requests that are due.
+  struct Samples {
+    uint64_t count = 0;
+    uint64_t slow_count = 0;
+
+    void add(bool is_slow) {
+      ++count;
+      slow_count += is_slow ? 1 : 0;
+    }
+    bool is_p99_slow() const { return slow_count * 100 > count; }
+  };
+
+  void arm_timer(TimePoint now);
+  // Grants the next request, if it is due.
   void run() override;
   void adapt_rate(TimePoint now);
 
@@ -47,11 +56,13 @@ class RecoveryThrottle final : private Runnable {
   double bytes_per_second_;
   Duration slow_latency_;
   Duration baseline_latency_{};
-  uint64_t sample_count_ = 0;
-  uint64_t slow_sample_count_ = 0;
+  Samples latencies_;
+  // How late the timer ran. A request waits as long in its socket, which its own latency does not show.
+  Samples loop_delays_;
   bool was_limiting_ = false;
   TimePoint window_start_time_;
   TimePoint next_grant_time_;
+  TimePoint timer_deadline_;
   IntrusiveList<Request> requests_;
   Timer timer_{*this};
 };
