@@ -1,5 +1,6 @@
 """A client is paused or cut off for 30 s, with writes queued in its memory, its sockets and the network."""
 
+import subprocess
 import time
 
 import pytest
@@ -38,10 +39,16 @@ def overwrite(history, mode):
     recorder.stop_without_errors()
 
 
+def has_unsent_data(host):
+    sockets = subprocess.run(["ss", "-Htn", "src", host], capture_output=True, text=True, check=True).stdout
+    return any(int(line.split()[2]) > 1000 for line in sockets.splitlines())
+
+
 def assert_fenced(recorder):
     wait_until(
         lambda: "fenced" in recorder.process.stderr_path.read_text(), "the client to learn of its fence"
     )
+    wait_until(lambda: not has_unsent_data(recorder.host), "the delivery of the held writes", 90, 0.5)
     time.sleep(1)
     summary = recorder.stop()
     assert summary["fenced_attachments"] == 1 and summary["error_count"] > 0, summary

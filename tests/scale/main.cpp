@@ -4,6 +4,9 @@
 //   run     hosts client nodes. It prints a JSON report when they are attached and on each SIGUSR1. SIGUSR2
 //           starts the load or aims it at the next victim, and SIGTERM ends it.
 //   check   compares the copies of a part of the volumes, and then records a read of every block in use.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>
@@ -56,7 +59,8 @@ struct Driver {
     co_return Status();
   }
 
-  Task<Status> compare_copies(ManagerConnection& manager, MirrorClient& mirror, const PlannedVolume& volume) const {
+  Task<Status> compare_copies(ManagerConnection& manager, MirrorClient& mirror,
+                              const PlannedVolume& volume) const {
     pb::AdminRequest request;
     request.mutable_show_volume()->set_name(volume.name);
     auto topology = co_await manager.call_admin(request, environment.get_time() + 60s);
@@ -68,16 +72,20 @@ struct Driver {
                          report->differing_block_count, report->lost_block_count);
   }
 
-  static Task<Status> read_volume(ClientNode& node, history::Recording& recording, const PlannedVolume& volume) {
+  static Task<Status> read_volume(ClientNode& node, history::Recording& recording,
+                                  const PlannedVolume& volume) {
     auto attachment = co_await history::RecordedAttachment::attach(
         node, "reader", {.volume_name = volume.name, .mode = pb::ATTACHMENT_MODE_READ_ONLY}, recording);
     if (!attachment.is_ok()) co_return attachment.get_status();
     for (const uint64_t block : volume.group_blocks) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await (*attachment)->execute_request(
-          history::OperationKind::kRead, {block * history::kSectorCount, kBlocksPerGroup * history::kSectorCount}));
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await (*attachment)
+              ->execute_request(history::OperationKind::kRead,
+                                {block * history::kSectorCount, kBlocksPerGroup * history::kSectorCount}));
     }
     if (volume.is_shared) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await history::read_working_set(**attachment, {.block_count = kSharedBlockCount}));
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await history::read_working_set(**attachment, {.block_count = kSharedBlockCount}));
     }
     co_return co_await (*attachment)->detach();
   }
@@ -100,14 +108,17 @@ struct Driver {
   Task<Status> run_command() const {
     if (options.command == "create") co_return co_await create_plan();
     const Plan plan = nlohmann::json::parse(std::ifstream(options.plan_path));
-    auto recorder = history::create_history_file(
-        options.history_path, options.is_realtime_clock ? history::ClockKind::kRealtime : history::ClockKind::kMonotonic);
+    auto recorder = history::create_history_file(options.history_path, options.is_realtime_clock
+                                                                           ? history::ClockKind::kRealtime
+                                                                           : history::ClockKind::kMonotonic);
     if (!recorder.is_ok()) co_return recorder.get_status();
-    co_return co_await (options.command == "run" ? run_nodes(plan, **recorder) : check_volumes(plan, **recorder));
+    co_return co_await (options.command == "run" ? run_nodes(plan, **recorder)
+                                                 : check_volumes(plan, **recorder));
   }
 };
 
 Status run_driver(const Options& options) {
+  spdlog::set_default_logger(spdlog::stderr_logger_st("scale_driver"));
   raise_open_file_limit();
   const SignalReceiver signals({SIGUSR1, SIGUSR2, SIGTERM});
   const auto config = load_cluster_config("");
@@ -126,7 +137,9 @@ Status run_driver(const Options& options) {
 int main(int argument_count, char** arguments) {
   twinblock::scale::Options options;
   CLI::App application("Client nodes of the scale test. TWINBLOCK_CLUSTER names the cluster.");
-  application.add_option("command", options.command)->required()->check(CLI::IsMember({"create", "run", "check"}));
+  application.add_option("command", options.command)
+      ->required()
+      ->check(CLI::IsMember({"create", "run", "check"}));
   application.add_option("--plan", options.plan_path)->required();
   application.add_option("--history", options.history_path);
   application.add_flag("--realtime-clock", options.is_realtime_clock, "For histories from several machines");

@@ -177,6 +177,9 @@ class Scenario:
         attempt_count = max(report["max_connection_attempts"].get(victim, 0) for report in reports)
         reconnect_counts = sum((Counter(report["reconnects"]) for report in reports), Counter())
         del reconnect_counts[victim]
+        # Nodes closed their connections to the earlier victims, which may now become replacements.
+        for earlier_victim in VICTIMS[:victim_index]:
+            reconnect_counts[earlier_victim] = max(0, reconnect_counts[earlier_victim] - self.node_count)
         message_count = max(report["max_manager_messages"] for report in reports)
         self.record_timing(f"{phase}_manager_messages_per_node", message_count, at_most=10)
         self.record_timing(f"{phase}_attempts_to_victim_per_node", attempt_count, at_most=3)
