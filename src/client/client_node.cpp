@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kSelfFencingPause = 8s;  // F2
 constexpr Duration kManagerSilenceLimit = 1500ms;
 constexpr Duration kDetachTimeout = 30s;
-constexpr uint64_t kTicksPerReport = 2;
+constexpr uint64_t kTicksPerProofOfLife = 2;
+constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
 
 class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
  public:
@@ -56,7 +57,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void register_node();
   void apply_delta(const pb::TopologyDelta& delta);
   void run_tick();
-  void report_unreachable_targets(bool is_report_due);
+  void report_unreachable_targets();
   void handle_pause(Duration gap);
   Task<> release_attachment(AttachmentId attachment_id, VolumeId volume_id);
 
@@ -68,6 +69,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   std::map<AttachmentId, VolumeAttachment*> attachments_;
   IntrusiveList<DeltaLog> delta_logs_;
   std::vector<std::string> reported_targets_;
+  TimePoint next_report_time_;
   uint64_t tick_count_ = 0;
   uint64_t session_count_ = 0;
   uint64_t manager_message_count_ = 0;
@@ -191,22 +193,25 @@ void Node::apply_delta(const pb::TopologyDelta& delta) {
 
 void Node::run_tick() {
   connections_.run_tick();
-  const bool is_report_due = ++tick_count_ % kTicksPerReport == 0;
-  report_unreachable_targets(is_report_due);
-  if (!is_report_due || environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit)
+  report_unreachable_targets();
+  if (++tick_count_ % kTicksPerProofOfLife != 0 ||
+      environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit)
     return;
   for (const auto& [id, attachment] : attachments_) {
     if (!attachment->is_fenced()) attachment->send_proof_of_life();
   }
 }
 
-void Node::report_unreachable_targets(bool is_report_due) {
-  std::vector<std::string> targets = connections_.list_unreachable_targets();
-  if (targets == reported_targets_ && (targets.empty() || !is_report_due)) return;
+void Node::report_unreachable_targets() {
+  const std::vector<std::string> targets = connections_.list_unreachable_targets();
+  const bool has_new_target = !std::ranges::includes(reported_targets_, targets);
+  reported_targets_ = targets;
+  const TimePoint now = environment_.get_time();
+  if (targets.empty() || (!has_new_target && now < next_report_time_)) return;
+  next_report_time_ = now + kReportInterval;
   pb::ControlMessage message;
   message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
   send_to_manager(message);
-  reported_targets_ = std::move(targets);
 }
 
 void Node::handle_pause(Duration gap) {

@@ -48,10 +48,9 @@ class IoContext {
   TimePoint get_deadline() const {
     return deadline_ == kNoDeadline ? kNoDeadline : deadline_ + (clock_.get_total_pause() - initial_pause_);
   }
-  bool has_expired() const {
-    const TimePoint now = clock_.observe_time();
-    return now >= get_deadline();
-  }
+  bool has_expired() const { return has_expired(clock_.observe_time()); }
+  // Precondition: `now` is from PauseClock::observe_time().
+  bool has_expired(TimePoint now) const { return now >= get_deadline(); }
 
  private:
   Requester& requester_;

@@ -1,6 +1,6 @@
-// Without contention, all locks and the read are one round trip. With contention that fast path is harmful: a
-// client that holds another replica while it waits in the owner's queue makes everyone ahead of it start
-// over. So a writer that has seen contention asks the owner first.
+// Without contention, try-locks on all replicas and the read are one round trip. With contention, a writer
+// first waits in the owner's queue and holds nothing meanwhile: another replica's lock in the hands of a
+// queued writer would make everyone ahead of it start over.
 //
 // Once the write has been sent it may have taken effect, so an epoch change must not lead to a second merge
 // or comparison (L4): the same version is resent under the same lock.
@@ -12,7 +12,7 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kContentionMemory = 2s;
+constexpr Duration kContentionMemory = 500ms;
 // The unlock of the previous holder may reach another replica later than it reached the owner.
 constexpr int kMaxTryLockCount = 3;
 constexpr Duration kMinimumBackoff = 50us;
@@ -65,25 +65,23 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
   const int owner = context.members.get_lock_owner();
   const ReadMode version_mode =
       is_rule_enabled("l2_exact_version") ? ReadMode::kMetadata : ReadMode::kUnsettled;
-  const TimePoint start_time = environment.get_time();
-  const bool is_owner_first = start_time < contended_until_ || should_inject_fault("client_lock_owner_first");
+  const bool is_owner_first =
+      environment.get_time() < contended_until_ || should_inject_fault("client_lock_owner_first");
 
   ReplicaViews views;
   Step step(context, lock.range, &views);
   step.get_header().lock_id = lock.id;
+  if (!is_owner_first) step.get_header().flags |= kRequestTryLock;
   step.send(to_mask(owner), Opcode::kLock, ReadMode::kData);
   if (is_owner_first) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
     if (step.get_refused_mask() != 0) co_return ErrorCode::kLockBusy;
   }
-  const TimePoint try_lock_time = environment.get_time();
   step.send(context.members.all & ~to_mask(owner), Opcode::kLock, version_mode);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
 
-  // An owner that took much longer than the other replicas had a queue.
-  const TimePoint now = environment.get_time();
-  if (step.get_refused_mask() != 0 || try_lock_time - start_time > 3 * (now - try_lock_time)) {
-    contended_until_ = now + kContentionMemory;
+  if (step.get_refused_mask() != 0 || (step.get_reply(owner).flags & kReplyQueued) != 0) {
+    contended_until_ = environment.get_time() + kContentionMemory;
   }
   for (int attempt = 1; step.get_refused_mask() != 0; ++attempt) {
     if (attempt == kMaxTryLockCount || has_replica(step.get_refused_mask(), owner))

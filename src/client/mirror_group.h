@@ -62,6 +62,12 @@ class MirrorGroup {
 
   // Ignores a record that is not newer. Otherwise aborts every step with kStaleEpoch.
   void update(const pb::GroupRecord& record);
+  // Lets one of the stalled steps ask the replicas for a newer record, at most once per `interval`.
+  bool claim_epoch_poll(TimePoint now, Duration interval) {
+    if (now < last_epoch_poll_time_ + interval) return false;
+    last_epoch_poll_time_ = now;
+    return true;
+  }
   void add_observer(Observer& observer) { observers_.push_back(observer); }
   // Aborts the steps of `requester` with its fence_status.
   void abort_steps(const Requester& requester);
@@ -71,6 +77,7 @@ class MirrorGroup {
   ConnectionPool& connections_;
   GroupId id_;
   Membership membership_;
+  TimePoint last_epoch_poll_time_;
   boost::container::small_vector<Replica, 2> replicas_;
   TaggedList<Observer, GroupObserverTag> observers_;
 };

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMinimumResendDelay = 1ms;
 constexpr Duration kMaximumResendDelay = 200ms;
+constexpr Duration kMinimumPollInterval = 40ms;
+constexpr Duration kMaximumPollInterval = 160ms;
 
 RequestHeader make_header(const EpochContext& context, const BlockRange& range) {
   return {.flags = context.io.get_request_flags(),
@@ -28,12 +30,16 @@ Status decode_rejection(const DataReply& reply, const TargetConnection& connecti
 }  // namespace
 
 Step::Step(const EpochContext& context, const BlockRange& range, ReplicaViews* views)
-    : context_(context), views_(views), header_(make_header(context, range)) {
+    : context_(context),
+      views_(views),
+      header_(make_header(context, range)),
+      poll_interval_(kMinimumPollInterval) {
   // Observing the time also lets a shared attachment fence itself before it sends after a pause (F2).
-  const bool has_expired = context.io.has_expired();
+  const TimePoint now = context.io.get_clock().observe_time();
+  poll_time_ = now + poll_interval_;
   if (const Status& fence_status = get_requester().fence_status; !fence_status.is_ok()) {
     status_ = fence_status;
-  } else if (has_expired) {
+  } else if (context.io.has_expired(now)) {
     status_ = describe_timeout();
   } else if (!context.is_current()) {
     status_ = ErrorCode::kStaleEpoch;
@@ -134,10 +140,7 @@ void Step::handle_rejection(ReplicaCall& call, const DataReply& reply) {
       return complete_call(call);
     case ErrorCode::kStaleEpoch:
       delay_call(call, decode_rejection(reply, *replica.connection));
-      if (pb::GroupRecord record; record.ParseFromArray(reply.data.data(), reply.data.size())) {
-        context_.group.update(record);
-      }
-      return;
+      return adopt_newer_record(reply);
     case ErrorCode::kFenced:
       if (get_requester().on_fenced_by_target) get_requester().on_fenced_by_target();
       break;
@@ -159,6 +162,31 @@ void Step::handle_rejection(ReplicaCall& call, const DataReply& reply) {
       break;
   }
   abort(decode_rejection(reply, *replica.connection));
+}
+
+void Step::adopt_newer_record(const DataReply& reply) {
+  if (reply.header.code != ErrorCode::kStaleEpoch) return;
+  if (pb::GroupRecord record; record.ParseFromArray(reply.data.data(), reply.data.size()))
+    context_.group.update(record);
+}
+
+OutgoingRequest Step::EpochPoll::build_request() const {
+  OutgoingRequest request{step.header_};
+  request.header.opcode = Opcode::kProbe;
+  request.header.flags = 0;
+  return request;
+}
+
+void Step::poll_epoch(TimePoint now) {
+  const Duration interval = std::exchange(poll_interval_, std::min(2 * poll_interval_, kMaximumPollInterval));
+  poll_time_ = now + poll_interval_;
+  const ReplicaMask idle_mask = context_.members.all & ~pending_mask_;
+  if (idle_mask == 0 || !context_.group.claim_epoch_poll(now, interval)) return;
+  mark_coverage("client_epoch_poll");
+  do {
+    last_polled_index_ = (last_polled_index_ + 1) % context_.members.get_replica_count();
+  } while (!has_replica(idle_mask, last_polled_index_));
+  context_.group.get_replica(last_polled_index_).connection->submit(epoch_poll_.emplace(*this));
 }
 
 Status Step::store_view(const ReplicaCall& call, const DataReply& reply) {
@@ -212,11 +240,13 @@ void Step::abort(Status status) {
 }
 
 void Step::arm_timer() {
-  context_.io.get_environment().arm_timer(timer_, std::min(resend_time_, context_.io.get_deadline()));
+  context_.io.get_environment().arm_timer(timer_,
+                                          std::min({resend_time_, poll_time_, context_.io.get_deadline()}));
 }
 
 void Step::wake() {
   timer_.cancel();
+  if (epoch_poll_) epoch_poll_->cancel();
   if (handle_) context_.io.get_environment().schedule(*this);
 }
 
@@ -226,7 +256,9 @@ void Step::run() {
     Runnable::unlink();
     return std::exchange(handle_, nullptr).resume();
   }
-  if (context_.io.get_environment().get_time() >= resend_time_) {
+  const TimePoint now = context_.io.get_environment().get_time();
+  if (now >= poll_time_) poll_epoch(now);
+  if (now >= resend_time_) {
     resend_time_ = kNoDeadline;
     submit_calls(std::exchange(delayed_mask_, 0));
   }

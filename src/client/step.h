@@ -63,11 +63,23 @@ class Step final : private Runnable, private MirrorGroup::Observer {
     ReplyHeader reply;
   };
 
+  // Asks a replica that has answered whether its epoch has changed, while another one is silent. The
+  // manager's notification may be late or may never come.
+  struct EpochPoll final : TargetConnection::Call {
+    explicit EpochPoll(Step& owner) : step(owner) {}
+    OutgoingRequest build_request() const override;
+    void on_reply(const DataReply& received) override { step.adopt_newer_record(received); }
+
+    Step& step;
+  };
+
   bool is_complete() const { return !status_.is_ok() || (pending_mask_ == 0 && !is_waiting_for_epoch_); }
   void submit_calls(ReplicaMask mask);
   void send_deferred_writes();
   void handle_reply(ReplicaCall& call, const DataReply& reply);
   void handle_rejection(ReplicaCall& call, const DataReply& reply);
+  void adopt_newer_record(const DataReply& reply);
+  void poll_epoch(TimePoint now);
   Status store_view(const ReplicaCall& call, const DataReply& reply);
   void complete_call(const ReplicaCall& call);
   void delay_call(const ReplicaCall& call, Status reason);
@@ -92,6 +104,10 @@ class Step final : private Runnable, private MirrorGroup::Observer {
   bool is_waiting_for_epoch_ = false;
   Duration resend_delay_{};
   TimePoint resend_time_ = kNoDeadline;
+  Duration poll_interval_;
+  TimePoint poll_time_;
+  int last_polled_index_ = -1;
+  std::optional<EpochPoll> epoch_poll_;
   Status status_;
   Status last_refusal_;
   std::coroutine_handle<> handle_;

@@ -11,8 +11,9 @@
 namespace twinblock {
 namespace {
 
-// By failure count, before jitter. A failover ends before the fourth attempt.
-constexpr std::array<Duration, 4> kReconnectDelays = {0ms, 40ms, 600ms, 2s};
+// By failure count, with a jitter of 25%. A dead target gets at most 3 attempts in 4.5 s, and a record that
+// names its next incarnation ends the delay.
+constexpr std::array<Duration, 4> kReconnectDelays = {0ms, 40ms, 1200ms, 2400ms};
 // Doubled after each timeout, for a target that handshakes with thousands of nodes at once.
 constexpr Duration kMinimumConnectTimeout = 5s;
 constexpr Duration kMaximumConnectTimeout = 20s;
@@ -81,11 +82,14 @@ Task<> TargetConnection::dial() {
   for (Duration timeout = kMinimumConnectTimeout; needs_stream(); ++failure_count_) {
     const Duration delay = kReconnectDelays[std::min<size_t>(failure_count_, kReconnectDelays.size() - 1)];
     // Also suspends for a delay of zero: the caller may be in the middle of a group update.
-    co_await restart_notification_.wait(environment.get_time() + environment.get_random().add_jitter(delay));
+    co_await restart_notification_.wait(environment.get_time() + delay / 2 +
+                                        environment.get_random().add_jitter(delay / 2));
     last_error_ = co_await try_connect(timeout);
     if (last_error_.is_ok()) co_return;
-    if (last_error_.get_code() == ErrorCode::kTimeout)
+    if (last_error_.get_code() == ErrorCode::kTimeout) {
       timeout = std::min(2 * timeout, kMaximumConnectTimeout);
+      failure_count_ = 0;  // The attempt itself was the delay.
+    }
     if (last_error_.get_code() == ErrorCode::kPermissionDenied && failure_count_ <= 1) {
       spdlog::warn("cannot connect to {}", describe_state());
     }

@@ -20,7 +20,8 @@ TEST_F(ClientTest, ExclusiveWriteIsOneRequestPerReplicaAndSettlesLazily) {
 
 TEST_F(ClientTest, SharedWritesShareATokenUnlessTheyOverlap) {
   Client& client = attach(kShared);
-  for (const uint64_t block : {0, 1, 2, 3, 3}) start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
+  for (const uint64_t block : {0, 1, 2, 3, 3})
+    start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
   for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
   EXPECT_EQ(count_requests(Opcode::kToken), 2);
   EXPECT_EQ(count_requests(Opcode::kProbe), 2);
@@ -70,7 +71,8 @@ TEST_F(ClientTest, DiscardsTerabytesAndKeepsNeighbouringSectors) {
   for (const uint64_t offset : {uint64_t{0}, kSize / 3 / kBlockSize * kBlockSize, kSize - kBlockSize}) {
     ASSERT_EQ(write_bytes(client, offset, make_bytes(1)), ErrorCode::kOk);
   }
-  ASSERT_EQ(wait_for(start_io(client.volume->write_zeroes(kSectorSize, kSize - 2 * kSectorSize))), ErrorCode::kOk);
+  ASSERT_EQ(wait_for(start_io(client.volume->write_zeroes(kSectorSize, kSize - 2 * kSectorSize))),
+            ErrorCode::kOk);
   EXPECT_LT(count_requests(Opcode::kWrite), 2200);
   EXPECT_TRUE(read_bytes(client, 0, kSectorSize) == make_bytes(1, kSectorSize));
   EXPECT_TRUE(read_bytes(client, kSectorSize) == make_bytes(0));
@@ -89,6 +91,25 @@ TEST_F(ClientTest, CancelledUpdateReleasesItsBlockLock) {
   const Duration start_time = simulation_.get_elapsed_time();
   EXPECT_EQ(write_bytes(second, 0, make_bytes(2, kSectorSize)), ErrorCode::kOk);
   EXPECT_LT(simulation_.get_elapsed_time() - start_time, 10ms);
+}
+
+Task<Status> write_sector_until(Environment& environment, Attachment& volume, TimePoint end_time,
+                                int& write_count) {
+  const Bytes data = make_bytes(1, kSectorSize);
+  for (; environment.get_time() < end_time; ++write_count)
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await volume.write(0, data));
+  co_return Status();
+}
+
+TEST_F(ClientTest, NoWriterOfAContendedBlockStarves) {
+  std::vector<int> write_counts(16);
+  for (size_t index = 0; index < write_counts.size(); ++index) attach(kShared);
+  for (size_t index = 0; Client & client : clients_) {
+    start_io(write_sector_until(client.process, *client.volume, client.process.get_time() + 2s,
+                                write_counts[index++]));
+  }
+  for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_GT(std::ranges::min(write_counts), std::ranges::max(write_counts) * 9 / 10);
 }
 
 TEST_F(ClientTest, FollowsAResize) {
@@ -111,7 +132,8 @@ TEST_F(ClientTest, AttachmentsShareTheIopsLimit) {
   update.set_iops_limit(20);
   update_volume(update);
   const Duration start_time = simulation_.get_elapsed_time();
-  for (uint64_t block = 0; block < 150; ++block) start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
+  for (uint64_t block = 0; block < 150; ++block)
+    start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
   // Longer than the IO timeout, which must not count the wait.
   for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
   EXPECT_NEAR((simulation_.get_elapsed_time() - start_time) / 1.0s, 15, 0.3);

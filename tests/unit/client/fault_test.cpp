@@ -95,6 +95,16 @@ TEST_F(ClientTest, NodeWithoutManagerStaysAttachedAndLearnsEpochsFromRejections)
   EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
 }
 
+TEST_F(ClientTest, StalledWriteLearnsTheEpochFromTheReplicaThatHasAnswered) {
+  Target& victim = get_replica_target(1);
+  Client& client = attach(kExclusive);
+  fabric_.partition(client.process, manager_process_);
+  victim.process.pause();
+  const Duration start_time = simulation_.get_elapsed_time();
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 1500ms);
+}
+
 TEST_F(ClientTest, ReportsOfSeveralNodesRemoveAnUnreachableTarget) {
   Target& victim = get_replica_target(1);
   for (int index = 0; index < 4; ++index) attach(kShared);
