@@ -78,8 +78,7 @@ std::vector<Extent> BlockReader::verify_data(const SectorList& sectors, RunBuffe
 Task<> BlockReader::record_damage(SegmentId segment_id, Extent extent) {
   mark_coverage("store_block_damaged");
   const uint32_t block = extent.get_first_block();
-  Operation operation(state_.environment, state_.operations, Operation::Kind::kWrite,
-                      BlockRange{segment_id, block, 1});
+  Operation operation(state_.order, Operation::Kind::kWrite, BlockRange{segment_id, block, 1});
   co_await operation.wait_for_turn();
   const AddressPins::Pin pin(state_.pins);
   Segment* segment = state_.map.find_segment(segment_id);
@@ -112,7 +111,7 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, RunBuffer& resul
   result.runs.clear();
   result.data.clear();
   result.covered_block_count = 0;
-  Operation operation(state_.environment, state_.operations, Operation::Kind::kRead, range);
+  Operation operation(state_.order, Operation::Kind::kRead, range);
   if (operation.is_blocked()) co_await operation.wait_for_turn();
   if (!state_.drive.get_failure().is_ok()) co_return state_.drive.get_failure();
 

@@ -15,6 +15,9 @@ namespace {
 constexpr uint64_t kMinDefaultCacheSize = 64 << 10;
 constexpr uint64_t kMaxDefaultCacheSize = 64 << 20;
 constexpr size_t kMaxSuspectBatchSize = 256;
+// Two for the log, and the reserve that lets records be stored even if the file system is full from the
+// start.
+constexpr uint64_t kInitialZoneCount = 5;
 
 DriveIdentity get_superblock_identity(const Superblock& superblock) {
   return {superblock.drive_uuid.data(), superblock.cluster_id.data()};
@@ -130,12 +133,12 @@ class LogStructuredStore final : public BlockStore {
       }
     }
     if (state_.environment.get_time() > query.written_before) return ranges;
-    for (const Operation& operation : state_.operations) {
-      if (operation.get_kind() != Operation::Kind::kUnsettledWrite) continue;
-      const SegmentId& segment = operation.get_range()->segment;
+    for (const Operation* operation : state_.order.list_operations()) {
+      if (operation->get_kind() != Operation::Kind::kUnsettledWrite) continue;
+      const SegmentId& segment = operation->get_range()->segment;
       if (ranges.size() < query.max_range_count && segment.group_id == query.group_id &&
           query.volume_id.value_or(segment.volume_id) == segment.volume_id) {
-        ranges.push_back(*operation.get_range());
+        ranges.push_back(*operation->get_range());
       }
     }
     return ranges;
@@ -219,9 +222,7 @@ class LogStructuredStore final : public BlockStore {
   }
 
  private:
-  Operation start_barrier() {
-    return {state_.environment, state_.operations, Operation::Kind::kWrite, std::nullopt};
-  }
+  Operation start_barrier() { return {state_.order, Operation::Kind::kWrite, std::nullopt}; }
 
   Task<Status> finish_barrier(Operation& operation) {
     operation.finish();
@@ -267,8 +268,8 @@ Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity 
   Buffer copies;
   for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) copies.append(encode_superblock(superblock));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.allocate(0, copies.size()));
-  TWINBLOCK_CO_RETURN_IF_ERROR(
-      co_await drive.allocate(geometry->get_zone_offset(1), 2 * geometry->zone_size_bytes));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.allocate(geometry->get_zone_offset(1),
+                                                       store::kInitialZoneCount * geometry->zone_size_bytes));
   co_return co_await drive.write_durably(0, copies);
 }
 

@@ -235,8 +235,14 @@ bool BlockWriter::try_append_blindly(const SegmentId& segment_id, RunSpan runs, 
   return true;
 }
 
-Task<Result<WriteOutcome>> BlockWriter::write_planned(Operation& operation, RunSpan runs, ByteSpan data,
-                                                      WriteClass write_class) {
+Task<Result<WriteOutcome>> BlockWriter::write_in_order(SegmentId segment, RunSpan runs, ByteSpan data,
+                                                       WriteClass write_class) {
+  const BlockRange range{segment, runs.front().first_block,
+                         runs.back().get_end_block() - runs.front().first_block};
+  const bool is_unsettled =
+      std::ranges::any_of(runs, [](const BlockRun& run) { return run.has_flag(kRunUnsettled); });
+  Operation operation(state_.order, is_unsettled ? Operation::Kind::kUnsettledWrite : Operation::Kind::kWrite,
+                      range);
   PlannedWrite write(*this, operation, runs, data, write_class);
   co_return co_await write.execute();
 }
@@ -245,19 +251,12 @@ Task<Result<WriteOutcome>> BlockWriter::write(SegmentId segment, RunSpan runs, B
                                               WriteClass write_class) {
   if (!state_.drive.get_failure().is_ok()) co_return state_.drive.get_failure();
   if (runs.empty()) co_return WriteOutcome::kSuperseded;
-  const BlockRange range{segment, runs.front().first_block,
-                         runs.back().get_end_block() - runs.front().first_block};
-  const bool is_unsettled =
-      std::ranges::any_of(runs, [](const BlockRun& run) { return run.has_flag(kRunUnsettled); });
-  Operation operation(state_.environment, state_.operations,
-                      is_unsettled ? Operation::Kind::kUnsettledWrite : Operation::Kind::kWrite, range);
   WriteOutcome outcome = WriteOutcome::kApplied;
-  if (operation.is_blocked() || !try_append_blindly(segment, runs, data, write_class)) {
-    const Result<WriteOutcome> result = co_await write_planned(operation, runs, data, write_class);
+  if (!state_.order.is_empty() || !try_append_blindly(segment, runs, data, write_class)) {
+    const Result<WriteOutcome> result = co_await write_in_order(segment, runs, data, write_class);
     if (!result.is_ok()) co_return result.get_status();
     outcome = *result;
   }
-  operation.finish();
 
   // T3: a superseded write relies on the version that superseded it.
   const uint64_t sequence = state_.log.get_appended_sequence();

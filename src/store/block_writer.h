@@ -19,8 +19,8 @@ class BlockWriter {
 
   // The common case: versions above all that the segment holds, and enough space.
   bool try_append_blindly(const SegmentId& segment_id, RunSpan runs, ByteSpan data, WriteClass write_class);
-  Task<Result<WriteOutcome>> write_planned(Operation& operation, RunSpan runs, ByteSpan data,
-                                           WriteClass write_class);
+  Task<Result<WriteOutcome>> write_in_order(SegmentId segment, RunSpan runs, ByteSpan data,
+                                            WriteClass write_class);
   bool is_background_share_used() const;
   Task<Status> wait_for_background_share();
 

@@ -7,13 +7,12 @@
 namespace twinblock::store {
 
 Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
-  const uint64_t tail_limit_bytes = state_.budget.get_tail_limit_bytes();
   const LogPosition log_start = state_.log.begin_new_tail();
   state_.zones.truncate_tail();
   const BlockMap::Snapshot snapshot = state_.map.freeze();
   if (!(co_await state_.log.wait_until_durable(log_start.record_sequence - 1)).is_ok()) co_return false;
 
-  pacer_.start({}, tail_limit_bytes);
+  pacer_.start({}, state_.budget.get_tail_limit_bytes());
   const std::optional<uint64_t> evacuation_count = co_await select_zones_to_evacuate(is_space_short);
   const uint64_t leaf_count = state_.map.get_leaf_count();
   const uint64_t page_count =
@@ -21,7 +20,7 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   pacer_.start(
       (page_count + snapshot.changes.write_count / kExtentsPerPage) * (2 * kPageCost + kBlockIoCost) +
           evacuation_count.value_or(0) * 2 * kBlockIoCost,
-      tail_limit_bytes);
+      std::min(state_.budget.get_tail_limit_bytes(), state_.budget.get_log_room_bytes() / 2));
 
   const uint64_t initial_written_count =
       state_.counters.written_page_count + state_.counters.evacuated_block_count;
@@ -69,13 +68,17 @@ Task<std::optional<uint64_t>> Checkpointer::select_zones_to_evacuate(bool is_spa
   uint64_t limit = state_.budget.get_evacuation_limit();
   // Writes wait for this checkpoint, so it should not move more than they need.
   if (is_space_short) limit = std::min(limit, 4 * state_.budget.get_tail_limit_bytes() / kBlockSize);
+  // The next checkpoint should start with room for two tails.
+  int64_t missing_count = static_cast<int64_t>(3 * state_.budget.get_tail_limit_bytes() / kBlockSize) -
+                          static_cast<int64_t>(state_.budget.get_log_room_bytes() / kBlockSize);
   uint64_t selected_count = 0;
   for (uint32_t count = 1; count <= max_live_count; ++count) {
     for (const uint32_t zone : zones_by_live_count[count]) {
-      if (garbage_count <= garbage_limit || selected_count + count > limit) break;
+      if ((garbage_count <= garbage_limit && missing_count <= 0) || selected_count + count > limit) break;
       state_.zones.mark_evacuating(zone);
       selected_count += count;
       garbage_count -= slots_per_zone - count;
+      missing_count -= slots_per_zone - (selected_count <= state_.zones.get_hole_count() ? 0 : count);
     }
   }
   state_.budget.reserved_slot_count = selected_count;

@@ -46,7 +46,7 @@ Task<> MapMerger::free_segment(Segment& segment) {
 }
 
 Task<> MapMerger::load_pages(const Segment& segment, size_t leaf_index, bool is_every_page_needed) {
-  const size_t read_ahead_count = state_.drive.is_synchronous() ? 4 : 32;
+  const size_t read_ahead_count = state_.drive.is_inline() ? 4 : 32;
   const size_t end_index =
       std::min(segment.leaves.size(),
                leaf_index + std::min<size_t>(read_ahead_count, state_.pages.get_capacity() / 2 + 1));

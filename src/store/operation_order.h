@@ -1,70 +1,74 @@
 // Makes overlapping operations take effect in the order in which they start.
 #pragma once
 
+#include <array>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "io/synchronization.h"
 
 namespace twinblock::store {
 
-// An operation that has started and not yet taken effect. Most take effect without suspending, so the list
-// of them is short.
-class Operation : public AutoUnlinkHook {
+class Operation;
+
+// The operations that have started and not yet taken effect. Most take effect without suspending, but all of
+// them wait here while the log has no room, so the small ones are hashed by their position.
+class OperationOrder {
+ public:
+  explicit OperationOrder(Environment& environment) : environment_(environment) {}
+
+  bool is_empty() const { return operations_.empty(); }
+  std::vector<Operation*> list_operations() const;
+
+ private:
+  friend class Operation;
+  struct Member : AutoUnlinkHook {
+    Operation* operation = nullptr;
+  };
+
+  IntrusiveList<Member>& get_bucket(const std::optional<BlockRange>& range);
+
+  Environment& environment_;
+  uint64_t next_sequence_ = 0;
+  IntrusiveList<Member> operations_;
+  IntrusiveList<Member> wide_operations_;  // Not within one stripe unit.
+  std::array<IntrusiveList<Member>, 128> buckets_;
+};
+
+class Operation {
  public:
   enum class Kind : uint8_t { kRead, kWrite, kUnsettledWrite };
-  using List = IntrusiveList<Operation>;
 
   // An operation without a range overlaps all others.
-  Operation(Environment& environment, List& operations, Kind kind, std::optional<BlockRange> range)
-      : operations_(operations), kind_(kind), range_(range), turn_(environment) {
-    operations.push_back(*this);
-  }
+  Operation(OperationOrder& order, Kind kind, std::optional<BlockRange> range);
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
   ~Operation() { finish(); }
 
   Kind get_kind() const { return kind_; }
   const std::optional<BlockRange>& get_range() const { return range_; }
-  bool overlaps(const std::optional<BlockRange>& range) const {
-    return !range_ || !range ||
-           (range_->segment == range->segment && range_->first_block < range->get_end_block() &&
-            range->first_block < range_->get_end_block());
-  }
-
-  bool is_blocked() const {
-    // Backwards, because the operation that blocks one of a long chain is its direct predecessor.
-    for (auto earlier = List::s_iterator_to(*this); earlier != operations_.begin();) {
-      if (conflicts_with(*--earlier)) return true;
-    }
-    return false;
-  }
-  Task<> wait_for_turn() {
-    while (is_blocked()) co_await turn_.wait();
-  }
+  bool overlaps(const std::optional<BlockRange>& range) const;
+  bool is_blocked() const { return find_blocker() != nullptr; }
+  Task<> wait_for_turn();
   // Lets later operations proceed.
-  void finish() {
-    if (!is_linked()) return;
-    for (auto later = std::next(List::s_iterator_to(*this)); later != operations_.end(); ++later) {
-      if (!conflicts_with(*later)) continue;
-      later->turn_.notify_all();
-      if (later->kind_ != Kind::kRead && later->range_ == range_) break;  // It blocks all that this one did.
-    }
-    unlink();
-  }
+  void finish();
 
   // Set if the metadata of its blocks was found damaged after the operation started.
   bool has_damaged_metadata = false;
 
  private:
-  bool conflicts_with(const Operation& other) const {
-    return (kind_ != Kind::kRead || other.kind_ != Kind::kRead) && overlaps(other.range_);
-  }
+  bool is_blocked_by(const Operation& other) const;
+  Operation* find_blocker() const;
 
-  List& operations_;
+  OperationOrder& order_;
+  const uint64_t sequence_;
   const Kind kind_;
   const std::optional<BlockRange> range_;
-  WaitQueue turn_;
+  IntrusiveList<OperationOrder::Member>& bucket_;
+  OperationOrder::Member bucket_member_;
+  OperationOrder::Member order_member_;
+  WaitQueue finish_waiters_;
 };
 
 // Tracks the operations that hold drive addresses, so that no space is reused under a read.

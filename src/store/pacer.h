@@ -17,7 +17,7 @@ class Pacer {
   // The checkpoint should finish this much work before the new log tail reaches `tail_limit_bytes`.
   void start(Duration expected_work, uint64_t tail_limit_bytes) {
     expected_work_ = std::max(expected_work, kSlice);
-    tail_limit_bytes_ = tail_limit_bytes;
+    tail_limit_bytes_ = std::max<uint64_t>(tail_limit_bytes, 1);
     completed_work_ = {};
     slice_end_ = kSlice;
   }
@@ -34,22 +34,23 @@ class Pacer {
     };
     completed_work_ += work;
     const bool is_slice_complete = completed_work_ >= slice_end_;
-    if (is_slice_complete) slice_end_ = completed_work_ + get_slice_length();
-    const TimePoint deadline = is_slice_complete ? state_.environment.get_time() : kNoDeadline;
-    return Awaiter{is_slice_complete, sleep_until(state_.environment, deadline)};
+    return Awaiter{is_slice_complete,
+                   sleep_until(state_.environment, is_slice_complete ? plan_next_slice() : kNoDeadline)};
   }
 
  private:
   static constexpr Duration kSlice = 8us;
-  static constexpr int kMaxSliceFactor = 64;
+  static constexpr Duration kPause = 40us;
+  static constexpr int kMaxSliceFactor = 128;
 
-  // Slices grow while the checkpoint is behind the log, so that writes slow down before they have to stop.
-  Duration get_slice_length() const {
-    if (state_.space_changes.has_waiters()) return kSlice * kMaxSliceFactor;
+  // A checkpoint that is ahead of the log pauses, so that those of several drives do not add up in one loop
+  // iteration. One that is behind takes longer slices, so that writes slow down before they have to stop.
+  TimePoint plan_next_slice() {
     const double tail_fraction = static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_;
     const double work_fraction = std::min(1.0, 1.0 * completed_work_ / expected_work_);
-    const double lag = std::clamp(tail_fraction - work_fraction, 0.0, 1.0);
-    return kSlice * static_cast<int>(1 + lag * (kMaxSliceFactor - 1));
+    const double lag = state_.space_changes.has_waiters() ? 1 : std::min(tail_fraction - work_fraction, 1.0);
+    slice_end_ = completed_work_ + kSlice * static_cast<int>(1 + (lag > 0 ? lag * lag * kMaxSliceFactor : 0));
+    return state_.environment.get_time() + (lag < -0.1 && state_.drive.is_inline() ? kPause : 0us);
   }
 
   StoreState& state_;

@@ -30,7 +30,7 @@ void SlotWriter::add_copy(Sector source, Sector destination) {
   ++state_.counters.evacuated_block_count;
 }
 
-size_t SlotWriter::get_batch_size() const { return state_.drive.is_synchronous() ? 4 : 128; }
+size_t SlotWriter::get_batch_size() const { return state_.drive.is_inline() ? 4 : 128; }
 
 bool SlotWriter::is_batch_full() const {
   return std::max(page_sectors_.size(), copy_sources_.size()) >= get_batch_size();

@@ -89,6 +89,15 @@ int64_t SpaceBudget::get_spare_zone_count() const {
                            int64_t{zones_.get_free_zone_count()} - to_integer(SpaceClass::kData));
 }
 
+uint64_t SpaceBudget::get_log_room_bytes() const {
+  const int64_t zone_count = get_spare_zone_count() + get_growth_zone_count();
+  return geometry_.get_zone_offset(std::max<int64_t>(zone_count, 0));
+}
+
+uint32_t SpaceBudget::get_growth_zone_count() const {
+  return zones_.is_backing_exhausted() ? 0 : geometry_.zone_count - 1 - zones_.get_backed_zone_count();
+}
+
 uint64_t SpaceBudget::get_evacuation_limit() const {
   const int64_t slot_zone_limit = geometry_.zone_count - 1 - geometry_.log_zone_count;
   const int64_t slot_count = (slot_zone_limit - zones_.get_slot_zone_count()) * slots_per_zone_ +

@@ -3,19 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace twinblock::store {
-namespace {
-
-// Awaits a task and records whether it completed without suspending.
-struct ObservedTask {
-  Task<Status> task;
-  bool& is_synchronous;
-
-  bool await_ready() { return is_synchronous = task.await_ready(); }
-  void await_suspend(std::coroutine_handle<> caller) { task.await_suspend(caller); }
-  Status await_resume() { return task.await_resume(); }
-};
-
-}  // namespace
 
 struct StoreDrive::ReadBatch {
   ReadBatch(Environment& environment, size_t size_bytes) : data(size_bytes), completion(environment) {}
@@ -67,7 +54,7 @@ Task<Status> StoreDrive::write_durably(uint64_t offset_bytes, ByteSpan data) {
   if (!failure_.is_ok()) co_return failure_;
   const OutstandingIo io(*this);
   counters_.written_bytes += data.size();
-  co_return record_result(co_await ObservedTask{drive_.write_durably(offset_bytes, data), is_synchronous_});
+  co_return record_result(co_await drive_.write_durably(offset_bytes, data));
 }
 
 Task<Status> StoreDrive::write(std::span<const DriveWrite> writes) {

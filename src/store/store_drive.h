@@ -28,9 +28,9 @@ class StoreDrive {
   const Counters& get_counters() const { return counters_; }
   const Status& get_failure() const { return failure_; }
   std::optional<TimePoint> get_oldest_io_start() const;
-  // Whether the last durable write completed without suspending. Such a drive runs its IO on this thread, so
-  // background work uses small batches to bound the delay, instead of large ones to hide it.
-  bool is_synchronous() const { return is_synchronous_; }
+  // Background work uses small batches on an inline drive to bound the delay, and large ones elsewhere to
+  // hide it.
+  bool is_inline() const { return drive_.is_inline(); }
 
   // Reads 4 KiB at each sector, in parallel. A block that stays unreadable is returned as zeros, for the
   // caller's checksum to reject. Cancellation does not wait for the drive.
@@ -61,7 +61,6 @@ class StoreDrive {
   std::function<void()> on_failure_;
   Counters counters_;
   Status failure_;
-  bool is_synchronous_ = false;
   IntrusiveList<OutstandingIo> outstanding_;
   TaskScope reads_;
 };

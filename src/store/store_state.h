@@ -31,6 +31,7 @@ struct StoreState {
               [this](const BlockRange& range) { report_damage(range); }),
         budget(geometry, options, map, zones),
         log(shard, drive, zones, loaded),
+        order(shard),
         pins(shard),
         space_changes(shard) {}
 
@@ -43,7 +44,7 @@ struct StoreState {
   BlockMap map;
   SpaceBudget budget;
   LogWriter log;
-  Operation::List operations;
+  OperationOrder order;
   AddressPins pins;
   WaitQueue space_changes;
   std::vector<Sector> checkpoint_sectors;
@@ -58,7 +59,8 @@ struct StoreState {
   }
   void report_damage(const BlockRange& range) {
     ++counters.damaged_page_count;
-    for (Operation& operation : operations) operation.has_damaged_metadata |= operation.overlaps(range);
+    for (Operation* operation : order.list_operations())
+      operation->has_damaged_metadata |= operation->overlaps(range);
     if (damage_callback) damage_callback(range.segment.group_id);
   }
 };

@@ -70,6 +70,16 @@ TEST(StoreSpace, FullFileSystemGivesNoSpaceUntilSpaceIsFreed) {
   EXPECT_EQ(fill_store(harness, 5), harness.store->get_statistics().capacity_bytes / kBlockSize);
 }
 
+TEST(StoreSpace, NewStoreOnFullFileSystemAcceptsRecords) {
+  StoreHarness harness(8 * kMiB);
+  harness.disk->faults.is_full = true;
+  for (int count = 0; count < 2000; ++count) {
+    ASSERT_TRUE(harness.simulation.run_task(harness.store->put_record("key", std::string(500, 'x'))).is_ok());
+    if (count % 300 == 0) harness.restart();
+  }
+  EXPECT_EQ(harness.try_write({0, 1, 1}).get_code(), ErrorCode::kNoSpace);
+}
+
 TEST(StoreSpace, ScatteredBlocksOfSparseVolumeFillMostOfTheDrive) {
   StoreHarness harness(128 * kMiB);
   Random random(1);
