@@ -2,6 +2,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <cmath>
 #include <csignal>
 
 #include "cli/admin_session.h"
@@ -76,6 +77,8 @@ Result<bool> provision_cluster(const UpOptions& options) {
 Status start_cluster(const UpOptions& options, const GlobalOptions& global) {
   if (options.cluster.drive_size_bytes < kMinDriveSizeBytes)
     throw CLI::ValidationError("--drive-size", "must be at least 32 MiB");
+  if (std::isnan(options.cluster.overcommit_ratio))
+    throw CLI::ValidationError("--overcommit", "must be a number");
   Result<bool> is_new = false;
   if (options.process_ids.empty()) is_new = provision_cluster(options);
   if (!is_new.is_ok()) return is_new.get_status();

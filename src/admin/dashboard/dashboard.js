@@ -22,6 +22,7 @@ const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const getElement = (id) => document.getElementById(id);
 const getStateClass = (state) => STATE_CLASSES[state] ?? "failed";
 const formatCount = (count) => count.toLocaleString("en");
+const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 const formatLatency = (us) => (us < 1000 ? `${us} µs` : `${(us / 1000).toFixed(1)} ms`);
 
 function formatSize(sizeBytes) {
@@ -78,7 +79,7 @@ function renderCards(status) {
 
   const rebuild = status.rebuild;
   const isRebuilding = rebuild.group_count > 0;
-  setText("rebuild", isRebuilding ? `${Math.floor(100 * rebuild.completed_fraction)}% of ${rebuild.group_count} groups` : "Idle");
+  setText("rebuild", isRebuilding ? `${Math.floor(100 * rebuild.completed_fraction)}% of ${formatQuantity(rebuild.group_count, "group")}` : "Idle");
   getElement("rebuild-bar").value = isRebuilding ? rebuild.completed_fraction : 0;
   const details = [`${status.degraded_group_count} degraded, ${status.unavailable_group_count} unavailable`];
   if (isRebuilding) details.push(`${formatSize(rebuild.bytes_per_second)}/s, ${formatDuration(rebuild.remaining_seconds)} left`);
@@ -138,8 +139,8 @@ function renderStatus(status) {
   setText("summary", [
     `leader ${status.leader}`,
     `${upCount} of ${status.targets.length} targets up`,
-    `${formatCount(status.volume_count)} volumes`,
-    `${formatCount(status.attachment_count)} attachments on ${formatCount(status.node_count)} nodes`,
+    formatQuantity(status.volume_count, "volume"),
+    `${formatQuantity(status.attachment_count, "attachment")} on ${formatQuantity(status.node_count, "node")}`,
   ].join(" · "));
   renderCards(status);
   getElement("problem-section").hidden = status.problems.length === 0;

@@ -1,0 +1,76 @@
+# Prometheus alert rules. They expect the jobs twinblock-manager, twinblock-target and twinblock-node.
+groups:
+  - name: twinblock
+    rules:
+      - alert: TwinblockDataUnavailable
+        expr: max(twinblock_cluster_unavailable_groups) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no reachable copy. `twinblock cluster status` names the targets to bring back."
+      - alert: TwinblockNoLeader
+        expr: absent(twinblock_manager_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No manager leads. IO continues, but a target failure would stall it. Check the managers and etcd.
+      - alert: TwinblockMetadataStale
+        expr: twinblock_manager_metadata_stale == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The metadata is older than the drives. Run `twinblock cluster recover-metadata`.
+      - alert: TwinblockUnreadableBlocks
+        expr: increase(twinblock_target_unreadable_blocks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged blocks with no intact copy. Run `twinblock volume verify`."
+      - alert: TwinblockClientErrors
+        expr: increase(twinblock_client_io_errors_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "IO failed on {{ $labels.instance }}."
+      - alert: TwinblockAttachmentFenced
+        expr: twinblock_client_fenced_attachments > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a fenced attachment, which stays failed until it is attached again."
+      - alert: TwinblockDegraded
+        expr: max(twinblock_cluster_degraded_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have lacked a copy for 15 minutes. Stop no other target."
+      - alert: TwinblockProcessDown
+        expr: up{job=~"twinblock-.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} on {{ $labels.instance }} does not answer."
+      - alert: TwinblockDriveUnhealthy
+        expr: twinblock_cluster_drives{state=~"failed|hung|slow|foreign|duplicate"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} drives are {{ $labels.state }}. See `twinblock cluster status --drives`."
+      - alert: TwinblockNearlyFull
+        expr: twinblock_cluster_used_bytes / twinblock_cluster_capacity_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The drives are over 80% full. Add drives and run `twinblock cluster rebalance`.
+      - alert: TwinblockSlowIo
+        expr: histogram_quantile(0.99, sum by (le) (rate(twinblock_client_io_latency_seconds_bucket[5m]))) > 0.002
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 latency at the clients is above 2 ms. Compare twinblock_store_commit_seconds across drives.
+      - alert: TwinblockCredentialExpiring
+        expr: twinblock_credential_expiry_time_seconds - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The credential of {{ $labels.instance }} expires within 60 days."
+      - alert: TwinblockAuditEntriesDropped
+        expr: increase(twinblock_audit_dropped_entries_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log."

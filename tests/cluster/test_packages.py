@@ -1,0 +1,36 @@
+"""The Debian packages, installed with dpkg into a private overlay of this machine's directories."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from frontend_support import run_program
+from harness.machine import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
+from harness.network import enter_network_namespace
+
+# It runs in new mount and pid namespaces, so its mounts and processes end with it.
+SCRIPT_PATH = Path(__file__).with_name("check_packages.sh")
+
+
+def test_main_job_and_library_work_from_the_installed_packages(work_directory):
+    package_directory = os.environ.get("TWINBLOCK_PACKAGE_DIRECTORY")
+    if not package_directory:
+        package_directory = work_directory / "packages"
+        run_program(
+            "cpack", "--config", BINARY_DIRECTORY.parent / "CPackConfig.cmake", "-B", package_directory
+        )
+    with enter_network_namespace():
+        subprocess.run(
+            ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+            + [
+                "bash",
+                "-c",
+                SCRIPT_PATH.read_text(),
+                "check_packages",
+                package_directory,
+                REPOSITORY_DIRECTORY,
+            ],
+            cwd=work_directory,
+            env={"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"},
+            check=True,
+        )

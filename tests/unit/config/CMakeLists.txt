@@ -1,0 +1,1 @@
+twinblock_add_test(config twinblock_config)

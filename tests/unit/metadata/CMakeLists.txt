@@ -1,0 +1,1 @@
+twinblock_add_test(metadata twinblock_metadata twinblock_local_cluster)
