@@ -30,7 +30,7 @@ def test_added_targets_are_filled_by_rebalance_and_emptied_by_drain(start_cluste
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("node", nodes=3)
 
-    cluster.start(targets=5)
+    cluster.start(targets=5, drive_size="1G")
     cluster.run("cluster", "rebalance")
     provisioned_sizes = [target["drives"][0]["provisioned_bytes"] for target in cluster.get_status()["targets"]]
     assert max(provisioned_sizes) - min(provisioned_sizes) <= 2 * 32 * MIB

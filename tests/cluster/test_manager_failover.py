@@ -181,7 +181,7 @@ def test_metadata_is_rebuilt_from_the_drives(start_cluster, work_directory, loss
         cluster.start()
     cluster.create_volume("new", copies=3)
     cluster.run("volume", "resize", "new", size="512M")
-    used_id = cluster.show_volume(cluster.create_volume("newest"))["id"]
+    used_id = cluster.show_volume(cluster.create_volume("newest"))["volume_id"]
     for name in ["deleted", "newest"]:
         cluster.run("volume", "delete", name)
     cluster.kill("target-1")
@@ -200,7 +200,7 @@ def test_metadata_is_rebuilt_from_the_drives(start_cluster, work_directory, loss
     volumes = cluster.run_json("volume", "list")["volumes"]
     assert {volume["name"]: volume["size_bytes"] >> 20 for volume in volumes} == {"data": 256, "new": 512}
     assert all(new_epoch > old_epoch for new_epoch, old_epoch in zip(list_epochs(cluster), epochs))
-    assert cluster.show_volume(cluster.create_volume("next"))["id"] > used_id
+    assert cluster.show_volume(cluster.create_volume("next"))["volume_id"] > used_id
     recorder.stop_without_errors(STALL_GOAL_SECONDS)
     history.check()
 

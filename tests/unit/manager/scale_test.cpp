@@ -1,5 +1,6 @@
-// The control plane of the 1,200-node deployment, times TWINBLOCK_SCALE (default 0.1). The printed CPU times
-// include the stub peers and the simulated network, so they are upper bounds for the manager.
+// The control plane of the 1,200-node deployment, times TWINBLOCK_SCALE (default 0.1). It prints the CPU time
+// of the managers, without TLS and etcd's client, and the virtual time, in which only the store and network
+// count.
 #include <malloc.h>
 
 #include <ctime>
@@ -11,38 +12,63 @@ namespace {
 
 constexpr int kSharedVolumeInterval = 200;
 constexpr int kSharingNodeCount = 64;
+constexpr int kCreationBatchSize = 10000;
 
 class ScaleTest : public ManagerFixture {
  protected:
   int scale_count(int count) const { return static_cast<int>(count * scale); }
 
-  // Returns the virtual time that `action` takes.
-  Duration measure(std::string_view name, const std::function<void()>& action) {
-    const std::clock_t start_clock = std::clock();
+  // Runs until `task` completes, and returns the virtual time that it takes.
+  Duration measure(std::string_view name, Task<> task) {
     const Duration start_time = simulation.get_elapsed_time();
     const uint64_t start_count = metadata.transaction_count;
-    action();
+    TaskScope scope(administrator);
+    scope.spawn(std::move(task));
+    // The condition runs between steps. A step belongs to a manager if no other process is due earlier.
+    std::optional<std::clock_t> step_start;
+    std::clock_t cpu_time = 0;
+    const auto is_complete = [&] {
+      if (step_start) cpu_time += std::clock() - *std::exchange(step_start, std::nullopt);
+      const Duration wake_time =
+          std::min(managers[0].process.get_wake_time(), managers[1].process.get_wake_time());
+      if (wake_time <= std::min(peers.get_wake_time(), administrator.get_wake_time()))
+        step_start = std::clock();
+      return scope.is_empty();
+    };
+    EXPECT_TRUE(simulation.run_until(is_complete, 600s)) << name;
     const Duration duration = simulation.get_elapsed_time() - start_time;
-    fmt::print("{:<18} {:7.2f} s CPU {:8.3f} s virtual {:6} transactions\n", name,
-               static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC, std::chrono::duration<double>(duration).count(),
-               metadata.transaction_count - start_count);
+    fmt::print("{:<18} {:7.3f} s CPU {:8.3f} s virtual {:6} transactions\n", name,
+               static_cast<double>(cpu_time) / CLOCKS_PER_SEC,
+               std::chrono::duration<double>(duration).count(), metadata.transaction_count - start_count);
     return duration;
   }
 
   template <typename Value>
-  static Task<> expect_success(Task<Result<Value>> task) {
-    EXPECT_OK((co_await task).get_status());
+  Task<> count_failure(Task<Result<Value>> task) {
+    const Result<Value> result = co_await task;
+    if (!result.is_ok() && failure_count++ == 0) ADD_FAILURE() << result.get_status().get_message();
   }
-  void wait_for_tasks() { ASSERT_TRUE(simulation.run_until([&] { return tasks.is_empty(); }, 600s)); }
+
+  Task<> sleep(Duration duration) { co_await sleep_for(administrator, duration); }
+
+  Task<> wait_until_healthy() {
+    for (;;) {
+      co_await sleep(200ms);
+      const auto reply = co_await call_admin("get_status {}");
+      if (reply.is_ok() && reply->status().health() == "ok") co_return;
+    }
+  }
 
   // All peers share one process, because the simulator looks at every process in each step.
   void start_peers() {
     for (int number = 1; number <= scale_count(160); ++number) {
       const std::string name = fmt::format("target-{}", number);
-      StubTarget& target = targets.emplace_back(peers, peers.add_network({Role::kTarget, name}), name, addresses);
+      StubTarget& target =
+          targets.emplace_back(peers, peers.add_network({Role::kTarget, name}), name, addresses);
       target.rack = fmt::format("rack-{}", number % 10);
       for (int index = 0; index < 10; ++index) {
-        target.drives.push_back({.uuid = fmt::format("{:036}", number * 10 + index), .capacity_bytes = 4000 * kGiB});
+        target.drives.push_back(
+            {.uuid = fmt::format("{:036}", number * 10 + index), .capacity_bytes = 4000 * kGiB});
       }
       target.start();
     }
@@ -53,29 +79,31 @@ class ScaleTest : public ManagerFixture {
     simulation.run_for(2s);
   }
 
-  void create_volumes() {
+  Task<> create_volumes() {
     for (int index = 0; index < scale_count(30000); ++index) {
+      if (index % kCreationBatchSize == 0) co_await tasks.wait_for_all();
       const uint64_t size_bytes = (50 + simulation.get_random().draw_below(1950)) * kGiB;
-      tasks.spawn(expect_success(call_admin(fmt::format("create_volume {{ name: 'v{}' size_bytes: {} }}", index, size_bytes))));
+      tasks.spawn(count_failure(
+          call_admin(fmt::format("create_volume {{ name: 'v{}' size_bytes: {} }}", index, size_bytes))));
     }
-    wait_for_tasks();
+    co_await tasks.wait_for_all();
   }
 
-  void attach_volumes() {
+  Task<> attach_volumes() {
     for (int index = 0; index < scale_count(30000); ++index) {
       const bool is_shared = index % kSharedVolumeInterval == 0;
       pb::AttachRequest request;
       request.set_volume_name(fmt::format("v{}", index));
       request.set_mode(is_shared ? pb::ATTACHMENT_MODE_SHARED : pb::ATTACHMENT_MODE_EXCLUSIVE);
       for (int offset = 0; offset < (is_shared ? kSharingNodeCount : 1); ++offset) {
-        tasks.spawn(expect_success(nodes[(index + offset) % nodes.size()].attach(request)));
+        tasks.spawn(count_failure(nodes[(index + offset) % nodes.size()].attach(request)));
       }
     }
-    wait_for_tasks();
+    co_await tasks.wait_for_all();
   }
 
   // Waits until no node knows an epoch that names one of the targets.
-  void fail_targets(const std::vector<StubTarget*>& victims) {
+  Task<> fail_targets(std::vector<StubTarget*> victims) {
     std::map<uint32_t, uint32_t> old_epochs;
     for (StubTarget* victim : victims) {
       for (const StubDrive& drive : victim->drives) {
@@ -87,11 +115,12 @@ class ScaleTest : public ManagerFixture {
     for (const StubNode& node : nodes) {
       for (const auto& [id, epoch] : node.epochs) {
         const auto old_epoch = old_epochs.find(id);
-        if (old_epoch != old_epochs.end()) ASSERT_TRUE(simulation.run_until([&] { return epoch > old_epoch->second; }));
+        while (old_epoch != old_epochs.end() && epoch <= old_epoch->second) co_await sleep(1ms);
       }
     }
   }
 
+  size_t failure_count = 0;
   const char* scale_text = std::getenv("TWINBLOCK_SCALE");
   double scale = scale_text == nullptr ? 0.1 : std::stod(scale_text);
   sim::Process& peers = simulation.add_process("peers");
@@ -102,30 +131,31 @@ TEST_F(ScaleTest, ControlPlaneMeetsDeploymentGoals) {
   metadata.latency = 5ms;
   start_cluster(0, 2);
   start_peers();
-  EXPECT_LT(measure("create volumes", [&] { create_volumes(); }), 60s * std::max(scale, 1.0));
-  EXPECT_LT(measure("attach volumes", [&] { attach_volumes(); }), 60s * std::max(scale, 1.0));
+  EXPECT_LT(measure("create volumes", create_volumes()), 60s);
+  EXPECT_LT(measure("attach volumes", attach_volumes()), 60s);
   const pb::ClusterStatus status = get_status();
-  fmt::print("{} groups, {} attachments, {} replicas on one target\n", status.group_count(), status.attachment_count(),
-             targets[0].count_replicas());
-  measure("10 s at rest", [&] { simulation.run_for(10s); });
+  fmt::print("{} groups, {} attachments, {} replicas on one target\n", status.group_count(),
+             status.attachment_count(), targets[0].count_replicas());
+  measure("10 s at rest", sleep(10s));
 
-  EXPECT_LT(measure("target failover", [&] { fail_targets({&targets[0]}); }), 500ms);
+  EXPECT_LT(measure("target failover", fail_targets({&targets[0]})), 500ms);
   const size_t delta_count = std::ranges::max_element(nodes, {}, &StubNode::delta_count)->delta_count;
   fmt::print("at most {} messages per node\n", delta_count);
   EXPECT_LE(delta_count, 10);
-  measure("promotion", [&] { EXPECT_TRUE(wait_for_health("ok")); });
+  measure("promotion", wait_until_healthy());
 
   std::vector<StubTarget*> rack;
   for (StubTarget& target : targets) {
     if (target.rack == "rack-2") rack.push_back(&target);
   }
-  EXPECT_LT(measure("rack failover", [&] { fail_targets(rack); }), 10s);
+  EXPECT_LT(measure("rack failover", fail_targets(rack)), 10s);
   EXPECT_TRUE(wait_for_health("ok"));
 
   const size_t heap_bytes = mallinfo2().uordblks;
   crash_manager(wait_for_leader());
-  fmt::print("{} MiB of heap in the leader\n", (heap_bytes - std::min(heap_bytes, mallinfo2().uordblks)) / kMiB);
-  measure("leader failover", [&] { EXPECT_TRUE(wait_for_health("ok")); });
+  fmt::print("{} MiB of heap in the leader\n",
+             (heap_bytes - std::min(heap_bytes, mallinfo2().uordblks)) / kMiB);
+  measure("leader failover", wait_until_healthy());
   size_t metadata_bytes = 0;
   for (const auto& [key, value] : metadata.content) metadata_bytes += key.size() + value.size();
   fmt::print("{} MiB of metadata\n", metadata_bytes / kMiB);
