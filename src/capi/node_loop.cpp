@@ -60,7 +60,7 @@ Result<std::unique_ptr<NodeLoop>> NodeLoop::create(const NodeConfig& config, boo
 
 NodeLoop::~NodeLoop() {
   if (!thread_.joinable()) return;
-  if (state_) post([this] { is_stopping_ = true; });
+  if (const std::lock_guard lock(stop_mutex_); state_) post([this] { is_stopping_ = true; });
   thread_.join();
 }
 
@@ -86,13 +86,15 @@ void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
   startup.complete(status);
   if (!status.is_ok()) return;
   while (!is_stopping_) state_->environment->run_once(kNoDeadline);
+  const std::lock_guard lock(stop_mutex_);
   state_.reset();
 }
 
 Status NodeLoop::check_caller(bool is_blocking) const {
   if (!is_loop_thread()) {
     if (has_own_thread_) return {};
-    return {ErrorCode::kInvalidArgument, "with TWINBLOCK_THREADING_CALLER, only the thread that opened the node may use it"};
+    return {ErrorCode::kInvalidArgument,
+            "with TWINBLOCK_THREADING_CALLER, only the thread that opened the node may use it"};
   }
   if (is_blocking && is_in_callback_) {
     return {ErrorCode::kInvalidArgument, "a callback must not call a blocking function of its node"};
@@ -120,7 +122,8 @@ Status NodeLoop::run_blocking(const std::function<Task<Status>()>& create_task) 
 }
 
 Result<size_t> NodeLoop::poll(TimePoint deadline) {
-  if (has_own_thread_) return Status(ErrorCode::kInvalidArgument, "twinblock_poll requires TWINBLOCK_THREADING_CALLER");
+  if (has_own_thread_)
+    return Status(ErrorCode::kInvalidArgument, "twinblock_poll requires TWINBLOCK_THREADING_CALLER");
   TWINBLOCK_RETURN_IF_ERROR(check_caller(true));
   callback_count_ = 0;
   do {

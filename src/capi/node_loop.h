@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "client/client_node.h"
@@ -57,6 +58,7 @@ class NodeLoop {
   std::unique_ptr<State> state_;
   std::thread::id loop_thread_id_;
   bool has_own_thread_ = false;
+  std::mutex stop_mutex_;  // Keeps the loop alive until the call that posts the stop has returned.
   bool is_stopping_ = false;
   bool is_in_callback_ = false;
   size_t callback_count_ = 0;

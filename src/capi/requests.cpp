@@ -35,13 +35,15 @@ Task<Status> create_operation(Attachment& attachment, const twinblock_request& r
   };
   switch (request.operation) {
     case TWINBLOCK_OPERATION_READ:
-      return attachment.read(request.offset_bytes, {static_cast<std::byte*>(request.output), request.size_bytes});
+      return attachment.read(request.offset_bytes,
+                             {static_cast<std::byte*>(request.output), request.size_bytes});
     case TWINBLOCK_OPERATION_WRITE:
       return attachment.write(request.offset_bytes, to_input(request.data));
     case TWINBLOCK_OPERATION_WRITE_ZEROES:
       return attachment.write_zeroes(request.offset_bytes, request.size_bytes);
     case TWINBLOCK_OPERATION_COMPARE_AND_WRITE:
-      return attachment.compare_and_write(request.offset_bytes, to_input(request.expected), to_input(request.data));
+      return attachment.compare_and_write(request.offset_bytes, to_input(request.expected),
+                                          to_input(request.data));
     default:
       return attachment.flush();
   }
@@ -54,6 +56,7 @@ Task<> run_request(twinblock_volume& volume, twinblock_request request) {
   if (!status.is_ok() || request.size_bytes == 0 || request.operation == TWINBLOCK_OPERATION_FLUSH) {
     co_await sleep_for(loop.get_environment(), 0s);
   }
+  if (status.get_code() == ErrorCode::kFenced) volume.is_fenced = true;
   // Before the callback, which may submit the next request.
   if (--volume.pending_request_count == 0) volume.idle_notification.notify_all();
   loop.run_application_callback([&] { request.callback(report_status(status), request.user_data); });
@@ -81,7 +84,8 @@ Status submit_request(twinblock_volume& volume, const twinblock_request& request
 twinblock_status run_blocking_request(twinblock_volume* volume, const twinblock_request& request) {
   if (volume == nullptr) return report_null_argument("volume");
   if (const Status status = check_request(request); !status.is_ok()) return report_status(status);
-  const Status status = volume->node.loop->run_blocking([&] { return create_operation(*volume->attachment, request); });
+  const Status status =
+      volume->node.loop->run_blocking([&] { return create_operation(*volume->attachment, request); });
   if (status.get_code() == ErrorCode::kFenced) volume->is_fenced = true;
   return report_status(status);
 }
@@ -98,15 +102,18 @@ twinblock_status twinblock_submit(twinblock_volume* volume, const twinblock_requ
   return report_status(submit_request(*volume, *request));
 }
 
-twinblock_status twinblock_read(twinblock_volume* volume, uint64_t offset_bytes, void* output, size_t size_bytes) {
+twinblock_status twinblock_read(twinblock_volume* volume, uint64_t offset_bytes, void* output,
+                                size_t size_bytes) {
   return run_blocking_request(volume, {TWINBLOCK_OPERATION_READ, offset_bytes, size_bytes, output});
 }
 
-twinblock_status twinblock_write(twinblock_volume* volume, uint64_t offset_bytes, const void* data, size_t size_bytes) {
+twinblock_status twinblock_write(twinblock_volume* volume, uint64_t offset_bytes, const void* data,
+                                 size_t size_bytes) {
   return run_blocking_request(volume, {TWINBLOCK_OPERATION_WRITE, offset_bytes, size_bytes, nullptr, data});
 }
 
-twinblock_status twinblock_write_zeroes(twinblock_volume* volume, uint64_t offset_bytes, uint64_t size_bytes) {
+twinblock_status twinblock_write_zeroes(twinblock_volume* volume, uint64_t offset_bytes,
+                                        uint64_t size_bytes) {
   return run_blocking_request(volume, {TWINBLOCK_OPERATION_WRITE_ZEROES, offset_bytes, size_bytes});
 }
 
@@ -114,9 +121,10 @@ twinblock_status twinblock_discard(twinblock_volume* volume, uint64_t offset_byt
   return twinblock_write_zeroes(volume, offset_bytes, size_bytes);
 }
 
-twinblock_status twinblock_compare_and_write(twinblock_volume* volume, uint64_t offset_bytes, const void* expected,
-                                             const void* data, size_t size_bytes) {
-  return run_blocking_request(volume, {TWINBLOCK_OPERATION_COMPARE_AND_WRITE, offset_bytes, size_bytes, nullptr, data, expected});
+twinblock_status twinblock_compare_and_write(twinblock_volume* volume, uint64_t offset_bytes,
+                                             const void* expected, const void* data, size_t size_bytes) {
+  return run_blocking_request(
+      volume, {TWINBLOCK_OPERATION_COMPARE_AND_WRITE, offset_bytes, size_bytes, nullptr, data, expected});
 }
 
 twinblock_status twinblock_flush(twinblock_volume* volume) {

@@ -33,6 +33,15 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
   for (const Replica& replica : previous_replicas) replica.connection->remove_replica();
 }
 
+Status MirrorGroup::make_timeout_error(std::string_view cause) const {
+  const auto unreachable = std::ranges::find_if(
+      replicas_, [](const Replica& replica) { return replica.connection->is_unreachable(); });
+  return make_error(
+      ErrorCode::kTimeout, "IO timed out in group {}, epoch {} ({})", to_integer(id_),
+      to_integer(membership_.epoch),
+      unreachable != replicas_.end() ? unreachable->connection->describe_state() : std::string(cause));
+}
+
 void MirrorGroup::abort_steps(const Requester& requester) {
   for (Observer& observer : observers_) {
     if (&observer.get_requester() == &requester) observer.abort(requester.fence_status);

@@ -60,6 +60,9 @@ class MirrorGroup {
   const Membership& get_membership() const { return membership_; }
   Replica& get_replica(int index) { return replicas_[index]; }
 
+  // Returns the status of an IO that timed out. `cause` is used if every replica is reachable.
+  Status make_timeout_error(std::string_view cause) const;
+
   // Ignores a record that is not newer. Otherwise aborts every step with kStaleEpoch.
   void update(const pb::GroupRecord& record);
   // Lets one of the stalled steps ask the replicas for a newer record, at most once per `interval`.

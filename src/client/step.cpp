@@ -273,8 +273,7 @@ Status Step::describe_timeout() const {
              silent_mask != 0 && context_.is_current()) {
     cause = context_.group.get_replica(std::countr_zero(silent_mask)).connection->describe_state();
   }
-  return make_error(ErrorCode::kTimeout, "IO timed out in group {}, epoch {} ({})",
-                    to_integer(context_.group.get_id()), to_integer(context_.members.epoch), cause);
+  return context_.group.make_timeout_error(cause);
 }
 
 void settle_runs(const EpochContext& context, const BlockRange& range, RunSpan runs) {

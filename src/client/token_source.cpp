@@ -36,9 +36,7 @@ Task<Result<uint64_t>> TokenSource::acquire_token(const IoContext& io, BlockRang
   io.get_environment().schedule_when_idle(*this);
   while (!request.result) {
     if (!co_await request.completion.wait(io.get_deadline()) && !request.result && io.has_expired()) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "IO timed out in group {}, epoch {} (a replica does not answer)",
-                           to_integer(group_.get_id()), to_integer(group_.get_membership().epoch));
+      co_return group_.make_timeout_error("not every replica has confirmed a token");
     }
   }
   co_return std::move(*request.result);

@@ -25,6 +25,24 @@ struct VolumeAttachment::Chunk {
   Buffer data;             // The stable copy of a write (C2). Empty for a discard.
 };
 
+// Counts as started IO, which keeps the channels alive.
+class VolumeAttachment::ChannelUse {
+ public:
+  explicit ChannelUse(VolumeAttachment& attachment) : attachment_(attachment) {
+    ++attachment.started_io_count_;
+  }
+  ChannelUse(const ChannelUse&) = delete;
+  ChannelUse& operator=(const ChannelUse&) = delete;
+  ~ChannelUse() {
+    if (--attachment_.started_io_count_ > 0) return;
+    attachment_.idle_notification_.notify_all();
+    if (attachment_.is_fenced()) attachment_.environment_.schedule(attachment_.group_release_);
+  }
+
+ private:
+  VolumeAttachment& attachment_;
+};
+
 // One application request, from its admission to its completion or cancellation.
 class VolumeAttachment::Io {
  public:
@@ -35,14 +53,8 @@ class VolumeAttachment::Io {
         start_time_(std::max(attachment.operation_limiter_.reserve_units(now, 1),
                              attachment.byte_limiter_.reserve_units(now, size_bytes))),
         size_bytes_(size_bytes),
-        metrics_(attachment.node_.get_io_metrics(is_write)) {
-    ++attachment.started_io_count_;
-  }
-  Io(const Io&) = delete;
-  Io& operator=(const Io&) = delete;
-  ~Io() {
-    if (--attachment_.started_io_count_ == 0) attachment_.idle_notification_.notify_all();
-  }
+        metrics_(attachment.node_.get_io_metrics(is_write)),
+        channel_use_(attachment) {}
 
   bool is_throttled() const { return start_time_ > submission_time_; }
   // The timeout starts afterwards: a limit slows IO down and does not fail it.
@@ -69,6 +81,7 @@ class VolumeAttachment::Io {
   TimePoint start_time_;
   uint64_t size_bytes_;
   IoMetrics& metrics_;
+  ChannelUse channel_use_;
 };
 
 VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& options,
@@ -134,9 +147,18 @@ void VolumeAttachment::fence(std::string_view reason) {
                  state_.volume().name(), is_detaching_ ? "is detached" : reason);
   for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(author_.requester);
   fence_notification_.notify_all();
+  environment_.schedule(group_release_);
   if (is_detaching_) return;
   spdlog::warn("{}; all of its IO fails", author_.requester.fence_status);
   environment_.schedule(change_notification_);
+}
+
+// The manager no longer updates the groups of a fenced attachment, so keeping them would mean dialing removed
+// targets.
+void VolumeAttachment::release_groups() {
+  if (started_io_count_ > 0) return;
+  author_.background_tasks.cancel_all();
+  channels_.clear();
 }
 
 Status VolumeAttachment::check_usable() const {
@@ -317,6 +339,7 @@ Task<> VolumeAttachment::contact_group(GroupChannel& channel) {
 }
 
 Task<> VolumeAttachment::contact_all_groups() {
+  const ChannelUse channel_use(*this);
   TaskScope tasks(environment_);
   for (const auto& [group_id, channel] : channels_) tasks.spawn(contact_group(*channel));
   co_await tasks.wait_for_all();

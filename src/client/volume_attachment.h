@@ -43,6 +43,7 @@ class VolumeAttachment final : public Attachment {
   void send_proof_of_life();
 
  private:
+  class ChannelUse;
   class Io;
   struct Chunk;
 
@@ -58,6 +59,7 @@ class VolumeAttachment final : public Attachment {
   Task<> run_chunk(const IoContext& io, const Chunk& chunk, Semaphore::Permit permit, Status& first_error,
                    WaitQueue& completions);
   Task<> contact_group(GroupChannel& channel);
+  void release_groups();
 
   NodeServices& node_;
   Environment& environment_;
@@ -76,6 +78,7 @@ class VolumeAttachment final : public Attachment {
   pb::VolumeState state_;
   std::function<void()> change_callback_;
   Callback change_notification_;
+  Callback group_release_{[this] { release_groups(); }};
   Author author_;  // Last, because its background tasks use the channels.
 };
 

@@ -78,6 +78,21 @@ TEST_F(ClientTest, FailoverDialsTheDeadTargetAtMostThreeTimesAndKeepsOtherConnec
   EXPECT_EQ(client.node->get_statistics().connection_attempt_counts, attempt_counts);
 }
 
+TEST_F(ClientTest, FencedAttachmentDialsNoTarget) {
+  Target& victim = get_replica_target(0);
+  Client& client = attach(kShared);
+  pb::AdminRequest request;
+  request.mutable_fence_node()->set_volume_name("data");
+  request.mutable_fence_node()->set_node_name(client.process.get_name());
+  run_admin(request);
+  simulation_.run_for(100ms);
+  const auto attempt_counts = client.node->get_statistics().connection_attempt_counts;
+  victim.shard.reset();
+  simulation_.run_for(30s);
+  EXPECT_EQ(client.node->get_statistics().connection_attempt_counts, attempt_counts);
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kFenced);
+}
+
 TEST_F(ClientTest, ResendsAfterAConnectionReset) {
   Client& client = attach(kExclusive);
   const PendingStatus& status = start_io(client.volume->write(0, make_bytes(1)));
