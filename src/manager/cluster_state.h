@@ -232,6 +232,8 @@ struct Volume : std::enable_shared_from_this<Volume> {
   bool is_deleted = false;
 
   boost::container::flat_map<SessionId, ShardVersions> shard_versions;
+  std::string encoded_state;
+  uint64_t encoded_version = 0;
   bool needs_reconciliation = false;
   uint64_t distributed_version = 0;  // Confirmed by every running replica.
   uint64_t running_fence_version = 0;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "manager/maintenance_service.h"
 #include "topology/group_record.h"
 
@@ -74,15 +76,15 @@ class StatusBuilder {
     pb::Problem& problem = *status_.add_problems();
     problem.set_description(std::move(description));
     problem.set_action(std::move(action));
-    std::set<std::string_view> names;
+    boost::unordered_flat_set<VolumeId> volume_ids;
     for (const Group* group : groups) {
-      for (const auto& [id, volume] : group->volumes) names.insert(volume->get_name());
+      for (const auto& [id, volume] : group->volumes) {
+        if (volume_ids.insert(id).second && problem.volumes_size() < kMaxListedVolumeCount)
+          problem.add_volumes(volume->get_name());
+      }
     }
-    problem.set_volume_count(names.size());
-    for (auto name = names.begin(); name != names.end() && problem.volumes_size() < kMaxListedVolumeCount;
-         ++name) {
-      problem.add_volumes(std::string(*name));
-    }
+    problem.set_volume_count(volume_ids.size());
+    std::ranges::sort(*problem.mutable_volumes());
   }
 
   void add_copy_progress(const Group& group) {

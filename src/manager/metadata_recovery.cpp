@@ -33,13 +33,15 @@ class MetadataBuilder {
  public:
   MetadataBuilder(const std::map<SessionId, ShardInventory>& shards, pb::StoredCluster cluster)
       : cluster_(std::move(cluster)) {
-    highest_number_ = std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
+    highest_number_ =
+        std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
     for (const auto& [id, shard] : shards) add_groups(shard.registration);
     for (const auto& [id, shard] : shards) add_volumes(shard);
     const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
     std::set<std::string> names;
     // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.
-    for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry) finish_volume(entry->second, base, names);
+    for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry)
+      finish_volume(entry->second, base, names);
     for (auto& [id, group] : groups_) {
       group.set_last_epoch(group.last_epoch() + kEpochMargin);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
@@ -86,14 +88,16 @@ class MetadataBuilder {
   void add_groups(const pb::RegisterShard& registration) {
     highest_number_ = std::max(highest_number_, registration.highest_metadata_revision());
     for (const pb::DriveInventory& drive : registration.drives()) {
-      if (drive.report().health() == pb::DRIVE_HEALTH_FOREIGN || drive.report().health() == pb::DRIVE_HEALTH_FAILED) {
+      if (drive.report().health() == pb::DRIVE_HEALTH_FOREIGN ||
+          drive.report().health() == pb::DRIVE_HEALTH_FAILED) {
         continue;
       }
       drive_uuids_.insert(drive.report().drive_uuid());
       for (const pb::ReplicaReport& replica : drive.replicas()) {
         pb::StoredGroup& group = add_group(replica.group_id());
         group.set_last_epoch(std::max(group.last_epoch(), replica.installed_epoch()));
-        if (replica.active_record().epoch() > group.active().epoch()) *group.mutable_active() = replica.active_record();
+        if (replica.active_record().epoch() > group.active().epoch())
+          *group.mutable_active() = replica.active_record();
       }
     }
   }
@@ -112,22 +116,27 @@ class MetadataBuilder {
     for (const pb::DriveInventory& drive : shard.registration.drives()) {
       for (const pb::ReplicaReport& replica : drive.replicas()) {
         const auto group = groups_.find(replica.group_id());
-        if (group != groups_.end() && replica.is_serving() && replica.installed_epoch() == group->second.active().epoch()) {
+        if (group != groups_.end() && replica.is_serving() &&
+            replica.installed_epoch() == group->second.active().epoch()) {
           served_groups.insert(replica.group_id());
         }
       }
     }
     for (const pb::VolumeState& state : *shard.volumes) {
-      highest_number_ =
-          std::max({highest_number_, state.volume().volume_id(), state.state_version(), state.last_attachment_id()});
+      highest_number_ = std::max(
+          {highest_number_, state.volume().volume_id(), state.state_version(), state.last_attachment_id()});
       RecoveredVolume& volume = volumes_[state.volume().volume_id()];
       const uint64_t known_version = volume.stored.state().state_version();
-      if (state.state_version() < known_version) continue;
-      if (state.state_version() > known_version) volume.are_attachments_current = false;
+      if (state.state_version() < known_version ||
+          (state.state_version() == known_version && volume.are_attachments_current))
+        continue;
+      volume.are_attachments_current = false;
       *volume.stored.mutable_state() = state;
-      // A serving replica has every revocation that was ever reported. Any other may list a fenced attachment.
+      // A serving replica has every revocation that was ever reported. Any other may list a fenced
+      // attachment.
       for (const pb::VolumeExtent& extent : state.volume().extents()) {
-        for (const uint32_t group_id : extent.group_ids()) volume.are_attachments_current |= served_groups.contains(group_id);
+        for (const uint32_t group_id : extent.group_ids())
+          volume.are_attachments_current |= served_groups.contains(group_id);
       }
     }
   }
@@ -186,12 +195,13 @@ class MetadataRecovery final : public TermHandler {
         continue;
       }
       const MetadataBuilder builder(shards_, cluster_);
-      if (const auto parts = builder.list_missing_parts(); !parts.empty() && !request.allow_missing_targets()) {
-        callback(make_error_reply(make_error(
-            ErrorCode::kUnavailable,
-            "drives that may hold newer data have not reported ({}); start their targets, or pass "
-            "--allow-missing-targets if they are lost for good",
-            fmt::join(parts, ", "))));
+      if (const auto parts = builder.list_missing_parts();
+          !parts.empty() && !request.allow_missing_targets()) {
+        callback(make_error_reply(
+            make_error(ErrorCode::kUnavailable,
+                       "drives that may hold newer data have not reported ({}); start their targets, or pass "
+                       "--allow-missing-targets if they are lost for good",
+                       fmt::join(parts, ", "))));
         continue;
       }
       // The cluster record, which ends the refusal, has a commit of its own after all the others.
@@ -200,15 +210,17 @@ class MetadataRecovery final : public TermHandler {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
       mark_coverage("manager_metadata_recovered");
       pb::ControlMessage reply;
-      reply.mutable_admin_reply()->set_message(
-          fmt::format("recovered {} volumes from {} target shards", builder.get_volume_count(), shards_.size()));
+      reply.mutable_admin_reply()->set_message(fmt::format("recovered {} volumes from {} target shards",
+                                                           builder.get_volume_count(), shards_.size()));
       callback(std::move(reply));
       co_return Status();
     }
   }
 
   bool is_leading() const override { return false; }
-  bool is_revoked(const PeerIdentity& peer) const override { return revoked_serials_.contains(peer.certificate_serial); }
+  bool is_revoked(const PeerIdentity& peer) const override {
+    return revoked_serials_.contains(peer.certificate_serial);
+  }
 
   Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                         ReplyCallback callback) override {
@@ -225,7 +237,8 @@ class MetadataRecovery final : public TermHandler {
     return {};
   }
 
-  void handle_admin_request(const PeerIdentity& /*peer*/, pb::AdminRequest request, ReplyCallback callback) override {
+  void handle_admin_request(const PeerIdentity& /*peer*/, pb::AdminRequest request,
+                            ReplyCallback callback) override {
     if (request.has_recover_metadata() && requests_.size() < kMaxWaitingRequestCount) {
       requests_.emplace_back(request.recover_metadata(), std::move(callback));
       events_.notify_all();
@@ -291,9 +304,11 @@ class MetadataRecovery final : public TermHandler {
       co_await events_.wait(deadline);
     }
     is_collecting_ = false;
-    if (shards_.empty()) co_return Status(ErrorCode::kUnavailable, "no target is connected; start all targets first");
+    if (shards_.empty())
+      co_return Status(ErrorCode::kUnavailable, "no target is connected; start all targets first");
     if (const auto shard = find_pending_shard(); shard != shards_.end()) {
-      co_return make_error(ErrorCode::kTimeout, "target {} has not listed its volumes", shard->second.target_name);
+      co_return make_error(ErrorCode::kTimeout, "target {} has not listed its volumes",
+                           shard->second.target_name);
     }
     co_return Status();
   }
@@ -310,7 +325,8 @@ class MetadataRecovery final : public TermHandler {
 
 }  // namespace
 
-std::unique_ptr<TermHandler> create_metadata_recovery(const TermContext& context, const MetadataSnapshot& snapshot,
+std::unique_ptr<TermHandler> create_metadata_recovery(const TermContext& context,
+                                                      const MetadataSnapshot& snapshot,
                                                       const pb::StoredCluster& cluster) {
   return std::make_unique<MetadataRecovery>(context, snapshot, cluster);
 }

@@ -19,7 +19,13 @@ void Outbox::send_volume(Shard& shard, Volume& volume) {
   uint64_t& sent_version = volume.shard_versions[shard.id].sent;
   if (sent_version == volume.get_version()) return;
   sent_version = volume.get_version();
-  *get_update(shard).add_volumes() = volume.get_state();
+  if (std::exchange(volume.encoded_version, sent_version) != sent_version) {
+    volume.encoded_state = volume.get_state().SerializeAsString();
+  }
+  // On the wire this equals add_volumes(). It saves a deep copy for each of the volume's shards.
+  pb::TargetUpdate::GetReflection()
+      ->MutableUnknownFields(&get_update(shard))
+      ->AddLengthDelimited(pb::TargetUpdate::kVolumesFieldNumber, volume.encoded_state);
 }
 
 void Outbox::send_revocations(Shard& shard) {
@@ -59,7 +65,8 @@ void Outbox::send_reply(ReplyCallback callback, pb::ControlMessage reply) {
 pb::TopologyDelta Outbox::take_delta(Node& node) {
   pb::TopologyDelta delta;
   for (const GroupId id : std::exchange(node.changed_groups, {})) {
-    if (const Group& group = state_.groups.at(id); group.active.epoch() != 0) *delta.add_groups() = group.active;
+    if (const Group& group = state_.groups.at(id); group.active.epoch() != 0)
+      *delta.add_groups() = group.active;
   }
   for (const VolumeId id : std::exchange(node.changed_volumes, {})) {
     if (const Volume* volume = state_.find_volume(to_integer(id))) *delta.add_volumes() = volume->get_state();
@@ -80,7 +87,9 @@ MessageBatch Outbox::take_batch() {
     shard.update.set_metadata_revision(revision);
     shard.sent_revision = shard.target->sent_revision = revision;
     for (Drive* drive : shard.drives) drive->sent_revision = revision;
-    batch_.messages.emplace_back(id, pb::ControlMessage()).second.mutable_target_update()->Swap(&shard.update);
+    batch_.messages.emplace_back(id, pb::ControlMessage())
+        .second.mutable_target_update()
+        ->Swap(&shard.update);
   }
   const TimePoint now = state_.get_time();
   std::erase_if(pending_nodes_, [&](SessionId id) {
@@ -90,7 +99,8 @@ MessageBatch Outbox::take_batch() {
     if (node.rate_limit_time > now) return false;
     node.rate_limit_time =
         std::max(node.rate_limit_time, now - (kDeltaBurstCount - 1) * kDeltaInterval) + kDeltaInterval;
-    *batch_.messages.emplace_back(id, pb::ControlMessage()).second.mutable_topology_delta() = take_delta(node);
+    *batch_.messages.emplace_back(id, pb::ControlMessage()).second.mutable_topology_delta() =
+        take_delta(node);
     return true;
   });
   return std::exchange(batch_, {});

@@ -236,10 +236,11 @@ void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& reg
     Volume* volume = state_.find_volume(entry.volume_id());
     if (volume == nullptr) {
       outbox_.get_update(shard).add_deleted_volume_ids(entry.volume_id());
-    } else if (volume->stored.fence_version() == 0) {
+    } else {
       // During a fence the state is sent again, because only its confirmation proves that admitted IO is
-      // done.
-      volume->shard_versions[shard.id] = {entry.state_version(), entry.state_version()};
+      // done. The entry itself makes sure that the shard hears of a deletion.
+      const uint64_t version = volume->stored.fence_version() == 0 ? entry.state_version() : 0;
+      volume->shard_versions[shard.id] = {version, version};
     }
   }
 }
