@@ -61,12 +61,14 @@ void DataConnection::handle_request(DataRequest& request) {
                           {ErrorCode::kInvalidArgument, "only the lock owner issues tokens"});
       }
       const std::optional<uint64_t> token = locks.issue_token();
+      if (locks.is_token_counter_low()) replica->start_reporting();
       if (!token) return send_error(header, replica, ErrorCode::kNotReady);
       return send_reply(header, replica, {.token = *token});
     }
     case Opcode::kRead:
       return tasks_.spawn(run_read(header, *replica, {}));
     case Opcode::kLock:
+      replica->start_reporting();
       return lock_tasks_.spawn(run_lock(header, *replica));
     case Opcode::kUnlock:
       locks.unlock(header.range, get_holder(header));

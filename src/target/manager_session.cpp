@@ -119,10 +119,9 @@ void ManagerSession::send_heartbeat() {
     *heartbeat.add_drives() = drive->make_report();
     heartbeat.set_read_count(heartbeat.read_count() + drive->get_request_count(RequestKind::kRead));
     heartbeat.set_write_count(heartbeat.write_count() + drive->get_request_count(RequestKind::kWrite));
-    for (const auto& [group_id, replica] : drive->get_replicas()) {
-      replica->add_to_heartbeat(heartbeat);
-      if (replica->is_serving()) replica->get_locks().collect_grant_times(grant_times);
-    }
+  }
+  for (auto position = shard_.reporting_replicas.begin(); position != shard_.reporting_replicas.end();) {
+    static_cast<Replica&>(*position++).add_to_heartbeat(heartbeat, grant_times);
   }
   report_missing_drives([&]() -> pb::DriveReport& { return *heartbeat.add_drives(); });
   for (const auto& [attachment_id, grant_time] : grant_times) {

@@ -73,6 +73,7 @@ void Replica::end_service() {
 }
 
 void Replica::suspend() {
+  start_reporting();
   is_serving_ = false;
   shard_.environment.schedule(service_cleanup_);
 }
@@ -90,6 +91,7 @@ void Replica::install(const pb::GroupRecord& record) {
     begin_epoch(epoch);
     installed_epoch_ = epoch;
     is_member_ = is_stored_ = true;
+    start_reporting();
   }
   tasks_.spawn(complete_install(epoch));
 }
@@ -285,6 +287,7 @@ Task<> Replica::run_copy() {
   } else {
     mark_coverage("copy_resumed");
   }
+  start_reporting();
   co_await copy_->run(context, source_indexes);
   if (is_serving_ && std::exchange(has_damage_, false)) co_await store_record();
   report_completion({});
@@ -311,6 +314,7 @@ Task<> Replica::run_salvage() {
 void Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
   spdlog::debug("group {} epoch {}: copy complete", to_integer(group_id_), to_integer(installed_epoch_));
   pb::CopyComplete& completion = service_->completion.emplace();
+  start_reporting();
   completion.set_group_id(to_integer(group_id_));
   completion.set_epoch(to_integer(installed_epoch_));
   for (pb::LostRange& range : lost_ranges) *completion.add_lost_ranges() = std::move(range);
@@ -341,8 +345,12 @@ void Replica::report_repair(uint64_t repair_id, bool is_complete) {
   result.set_is_complete(is_complete);
 }
 
-void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat) const {
-  if (!is_member_) return;
+void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
+                               std::map<AttachmentId, TimePoint>& grant_times) {
+  if (!is_member_ || (is_serving_ && copy_ == nullptr && !service_->completion &&
+                      locks_.get_lock_count() == 0 && !locks_.is_token_counter_low())) {
+    return unlink();
+  }
   // Before the activation it is unknown whether the installed epoch handles the damage.
   const bool is_damaged = is_damage_unhandled_ && Epoch{active_record_.epoch()} == installed_epoch_ &&
                           transition_lock_.get_available_count() > 0;
@@ -353,6 +361,7 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat) const {
     request.set_is_damaged(is_damaged);
   }
   if (!is_serving_) return;
+  locks_.collect_grant_times(grant_times);
   if (copy_ != nullptr) {
     *heartbeat.add_copies() = copy_->get_progress();
     heartbeat.mutable_copies()->rbegin()->set_group_id(to_integer(group_id_));

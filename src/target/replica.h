@@ -21,7 +21,7 @@ namespace twinblock {
 
 class TargetDrive;
 
-class Replica {
+class Replica : public AutoUnlinkHook {
  public:
   Replica(ShardContext& shard, TargetDrive& drive, GroupId group_id);
 
@@ -66,7 +66,12 @@ class Replica {
   TargetDrive& get_drive() const { return drive_; }
   LockTable& get_locks() { return locks_; }
   pb::ReplicaReport make_report() const;
-  void add_to_heartbeat(pb::ShardHeartbeat& heartbeat) const;
+  // Joins ShardContext::reporting_replicas.
+  void start_reporting() {
+    if (!is_linked()) shard_.reporting_replicas.push_back(*this);
+  }
+  // Leaves that list if there is nothing to report.
+  void add_to_heartbeat(pb::ShardHeartbeat& heartbeat, std::map<AttachmentId, TimePoint>& grant_times);
 
  private:
   // What exists only while one epoch is served.

@@ -43,11 +43,10 @@ Status check_epoch(const RequestHeader& header, const Replica* replica) {
   return is_stale ? ErrorCode::kStaleEpoch : ErrorCode::kNotReady;
 }
 
-Status check_range(const RequestHeader& header, const VolumeLayout& layout) {
+Status check_range(const RequestHeader& header, VolumeTable& volumes) {
   if (header.opcode == Opcode::kProbe || header.opcode == Opcode::kToken) return {};
   const BlockRange& range = header.range;
-  const std::optional<BlockRange> segment = layout.find_segment(range.segment);
-  if (segment && range.get_end_block() <= segment->block_count) return {};
+  if (range.get_end_block() <= volumes.get_block_count(range.segment)) return {};
   return make_error(ErrorCode::kOutOfRange, "volume {} has no blocks [{}, {}) in segment {} of group {}",
                     to_integer(range.segment.volume_id), range.first_block, range.get_end_block(),
                     range.segment.index, to_integer(range.segment.group_id));
@@ -75,8 +74,7 @@ Status admit_agent(ShardContext& shard, const DataPeer& peer, const RequestHeade
                       to_integer(opcode), to_integer(segment.group_id));
   }
   if (opcode == Opcode::kProbe) return {};
-  const VolumeLayout* layout = shard.volumes.find_layout(segment.volume_id);
-  if (layout != nullptr) return check_range(header, *layout);
+  if (shard.volumes.find_volume(segment.volume_id) != nullptr) return check_range(header, shard.volumes);
   if (!shard.volumes.is_deleted(segment.volume_id)) return ErrorCode::kNotReady;
   return make_error(ErrorCode::kNotFound, "volume {} has been deleted", to_integer(segment.volume_id));
 }
@@ -116,19 +114,19 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
     const bool is_ignored = !is_rule_enabled("fence_check") && refusal.get_code() == ErrorCode::kFenced;
     return is_ignored ? Status() : refusal;
   }
-  if (attachment->principal != peer.principal || attachment->volume_id != header.range.segment.volume_id) {
+  const bool is_known_connection = attachment->last_request_time == peer.last_request_time;
+  if ((!is_known_connection && *attachment->principal != peer.principal) ||
+      attachment->volume_id != header.range.segment.volume_id) {
     return make_error(ErrorCode::kPermissionDenied, "{} does not hold attachment {} of volume {}",
                       peer.principal, to_integer(header.attachment_id),
                       to_integer(header.range.segment.volume_id));
   }
-  if (attachment->last_request_time != peer.last_request_time) {
-    attachment->last_request_time = peer.last_request_time;
-  }
+  if (!is_known_connection) attachment->last_request_time = peer.last_request_time;
   TWINBLOCK_RETURN_IF_ERROR(check_access(header, *attachment));
   const bool is_author_write = header.opcode == Opcode::kWrite || header.opcode == Opcode::kLockedWrite;
   if (!replica.admits_clients() || (is_author_write && !replica.admits_authors()))
     return ErrorCode::kNotReady;
-  return check_range(header, attachment->volume->layout);
+  return check_range(header, shard.volumes);
 }
 
 }  // namespace

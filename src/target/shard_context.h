@@ -30,6 +30,8 @@ struct ShardContext {
   uint64_t metadata_revision = 0;
   // For each group, the replica with the highest installed epoch. Other drives may hold former ones.
   boost::unordered_flat_map<GroupId, Replica*> replicas;
+  // The replicas that may have something to put in a heartbeat, which therefore does not visit the others.
+  IntrusiveList<AutoUnlinkHook> reporting_replicas;
 
   Replica* find_replica(GroupId group_id) const {
     const auto entry = replicas.find(group_id);

@@ -188,11 +188,21 @@ void ManagerSession::report_silence(AttachmentId attachment_id) {
 }
 
 void ManagerSession::report_volume_inventory() {
+  const auto is_member = [this](GroupId group_id) {
+    const Replica* replica = shard_.find_replica(group_id);
+    return replica != nullptr && replica->is_member();
+  };
   std::map<VolumeId, pb::VolumeState> newest_descriptors;
   for (const auto& drive : drives_) {
     for (const VolumeId volume_id : drive->get_described_volume_ids()) {
       std::optional<pb::VolumeState> descriptor = drive->load_descriptor(volume_id);
-      if (const VolumeEntry* volume = shard_.volumes.find_volume(volume_id)) descriptor = volume->descriptor;
+      if (const VolumeEntry* volume = shard_.volumes.find_volume(volume_id)) {
+        descriptor = volume->descriptor;
+        // A shard without a replica gets no more states, so its attachments may have been fenced since.
+        if (std::ranges::any_of(volume->layout.get_group_ids(), is_member)) {
+          TWINBLOCK_CHECK(descriptor->ParseFromString(volume->serialized_state));
+        }
+      }
       if (!descriptor) continue;
       pb::VolumeState& newest = newest_descriptors[volume_id];
       if (descriptor->state_version() >= newest.state_version()) newest = std::move(*descriptor);

@@ -27,6 +27,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
     *volume.descriptor.mutable_volume() = state.volume();
     *volume.descriptor.mutable_reservation() = state.reservation();
   }
+  volume.serialized_state = state.SerializeAsString();
   volume.descriptor.set_state_version(state.state_version());
   volume.descriptor.set_last_attachment_id(state.last_attachment_id());
 
@@ -39,14 +40,13 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
                     entry.access_generation != record.access_generation())) {
       change.restricted_ids.push_back(attachment_id);
     }
-    entry = {.volume_id = volume_id,
-             .volume = &volume,
-             .principal = record.principal(),
-             .is_read_only = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY,
-             .can_read = record.can_read(),
-             .can_write = record.can_write(),
-             .access_generation = record.access_generation(),
-             .last_request_time = entry.last_request_time};
+    // A node that resumes an attachment may have another credential.
+    if (is_new || *entry.principal != record.principal())
+      entry = {.volume_id = volume_id, .principal = std::make_unique<std::string>(record.principal())};
+    entry.is_read_only = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY;
+    entry.can_read = record.can_read();
+    entry.can_write = record.can_write();
+    entry.access_generation = record.access_generation();
   }
   std::ranges::sort(attachment_ids);
   for (const AttachmentId attachment_id : volume.attachment_ids) {
@@ -67,7 +67,17 @@ void VolumeTable::delete_volume(VolumeId volume_id) {
     volume_ids.erase(volume_id);
     if (volume_ids.empty()) group_volume_ids_.erase(group_id);
   }
+  const VolumeLayout& layout = node.mapped().layout;
+  for (const BlockRange& range : layout.locate_segment_ranges(0, layout.get_block_count())) {
+    segment_block_counts_.erase(range.segment);
+  }
   for (const AttachmentId attachment_id : node.mapped().attachment_ids) attachments_.erase(attachment_id);
+}
+
+uint32_t VolumeTable::look_up_block_count(const SegmentId& segment) {
+  const VolumeLayout* layout = find_layout(segment.volume_id);
+  const std::optional<BlockRange> range = layout == nullptr ? std::nullopt : layout->find_segment(segment);
+  return range ? segment_block_counts_[segment] = range->block_count : 0;
 }
 
 const VolumeEntry* VolumeTable::find_volume(VolumeId volume_id) const {

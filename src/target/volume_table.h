@@ -17,18 +17,20 @@ struct VolumeEntry {
   VolumeLayout layout;
   pb::VolumeState descriptor;  // The state without its attachments, as drives store it.
   std::vector<AttachmentId> attachment_ids;
+  std::string serialized_state;  // With the attachments, for a manager that has lost its metadata.
 };
 
+// A request reads only this entry, which fits in one cache line with its key.
 struct AttachmentEntry {
   VolumeId volume_id{};
-  const VolumeEntry* volume = nullptr;
-  std::string principal;
   bool is_read_only = false;
   bool can_read = false;
   bool can_write = false;
   uint32_t access_generation = 0;
-  // F2: of the connection that used the attachment last.
+  // Of the connection that used the attachment last (F2). It also identifies that connection, whose principal
+  // has been checked.
   std::shared_ptr<const TimePoint> last_request_time;
+  std::unique_ptr<const std::string> principal;
 };
 
 class VolumeTable final : public VolumeCatalog {
@@ -48,6 +50,11 @@ class VolumeTable final : public VolumeCatalog {
     const auto entry = attachments_.find(attachment_id);
     return entry == attachments_.end() ? nullptr : &entry->second;
   }
+  // Returns 0 if the volume is unknown or has no such segment.
+  uint32_t get_block_count(const SegmentId& segment) {
+    const auto entry = segment_block_counts_.find(segment);
+    return entry == segment_block_counts_.end() ? look_up_block_count(segment) : entry->second;
+  }
   bool is_deleted(VolumeId volume_id) const { return deleted_ids_.contains(to_integer(volume_id)); }
   const std::map<VolumeId, VolumeEntry>& get_volumes() const { return volumes_; }
   const std::set<VolumeId>& get_volume_ids(GroupId group_id) const;
@@ -57,8 +64,12 @@ class VolumeTable final : public VolumeCatalog {
   std::vector<BlockRange> list_segments(GroupId group_id) const override;
 
  private:
+  uint32_t look_up_block_count(const SegmentId& segment);
+
   std::map<VolumeId, VolumeEntry> volumes_;
   boost::unordered_flat_map<AttachmentId, AttachmentEntry> attachments_;
+  // The segments that requests have used. Their sizes never change, and the layout costs three cache misses.
+  boost::unordered_flat_map<SegmentId, uint32_t> segment_block_counts_;
   std::map<GroupId, std::set<VolumeId>> group_volume_ids_;
   boost::unordered_flat_set<uint64_t> deleted_ids_;
 };

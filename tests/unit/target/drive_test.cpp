@@ -39,6 +39,16 @@ TEST_F(DriveTest, RestartedTargetReportsItsRecordsAndServesNothing) {
             volume.volume().SerializeAsString());
 }
 
+TEST_F(DriveTest, OnlyACurrentReplicaReportsAttachments) {
+  activate_epoch({{1}});
+  pb::TargetUpdate update;
+  update.set_is_volume_inventory_requested(true);
+  for (const int target_index : {0, 1}) send_update(target_index, update);
+  simulation.run_for(10ms);
+  EXPECT_EQ(targets[0]->results.volume_inventory(0).attachments_size(), 0);
+  EXPECT_EQ(targets[1]->results.volume_inventory(0).SerializeAsString(), volume.SerializeAsString());
+}
+
 TEST_F(DriveTest, ReportsHungDriveAndItsRecovery) {
   const uint32_t request_id = start_hanging_write();
   ASSERT_TRUE(wait_for_health(pb::DRIVE_HEALTH_HUNG));

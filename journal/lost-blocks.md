@@ -1,0 +1,38 @@
+# Blocks that no replica can prove current
+
+## Problem
+
+Three situations leave a replica without the current version of a block: salvage, a source block that is
+damaged during a rebuild, and damaged metadata on the only complete replica. A read must fail, a later write must
+succeed, and a stale retry must not make old data readable.
+
+## Which version a lost block gets
+
+| Situation | Version | Reason |
+|---|---|---|
+| Salvage | The highest that any replica has | An exclusive attachment keeps its old token. With a version above all old tokens its writes would be superseded, which counts as success. |
+| Damaged source block | That of the damaged block | Skipping the block, the first idea, leaves the destination's older version readable. |
+| Damaged metadata | Above every token of an earlier epoch | The true version is unknown, so any old write might be stale. |
+
+The last row has the flaw that the first avoids. The target therefore answers "data loss" to a write with an old
+token that a lost block supersedes, and the client takes a new token. The check runs only for superseded writes.
+
+Leaving the blocks suspect on an `in_sync` replica was the alternative. Every reader, the digest and the copy
+would then need a second meaning of "suspect", and T2 would have to refuse some writes to it.
+
+## When a damaged replica may declare blocks lost
+
+The manager may plan an epoch before it hears of the damage, and name the replica `in_sync` beside an intact one.
+Marking blocks lost then would overwrite the intact copy through repair. So the replica keeps a durable damage
+flag and serves nothing until it rejoins, has merged, or is the only `in_sync` replica.
+
+## A replica that missed the salvage
+
+It can hold a settled version above the lost one. Copying only from source to destination would leave the copies
+different; repair would make possibly stale data readable. The copy raises the lost block to that version.
+
+## Proof in salvage
+
+Merging first and judging afterwards was rejected: a merged block gets the salvage epoch as its applied epoch, so
+an interrupted salvage would find everything proven on its second run. Each window is judged from all replicas'
+lists before anything is written.
