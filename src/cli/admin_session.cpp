@@ -42,6 +42,12 @@ Result<pb::ClusterStatus> AdminSession::fetch_status(Duration timeout) {
   return std::move(*reply->mutable_status());
 }
 
+Status AdminSession::revoke_credential(uint64_t serial) {
+  pb::AdminRequest request;
+  request.mutable_revoke_credential()->set_certificate_serial(serial);
+  return send_request(request).get_status();
+}
+
 void AdminSession::sleep_for(Duration duration) {
   environment_->run(wait_for_duration(*environment_, duration));
 }

@@ -90,12 +90,16 @@ Result<std::vector<IssuedCredential>> read_issued_list(const GlobalOptions& glob
 Status list_credentials(const CredentialOptions& /*options*/, const GlobalOptions& global) {
   const auto credentials = read_issued_list(global);
   if (!credentials.is_ok()) return credentials.get_status();
+  const std::set<uint64_t> revoked_serials = list_recorded_revocations(*find_authority_directory(global));
   Json entries = Json::array();
-  std::vector<std::vector<std::string>> rows = {{"SERIAL", "PRINCIPAL", "EXPIRES"}};
+  std::vector<std::vector<std::string>> rows = {{"SERIAL", "PRINCIPAL", "EXPIRES", "REVOKED"}};
   for (const auto& [serial, principal, expiry_date] : *credentials) {
-    rows.push_back({std::to_string(serial), principal, expiry_date});
-    entries.push_back(
-        {{"serial", std::to_string(serial)}, {"principal", principal}, {"expiry_date", expiry_date}});
+    rows.push_back(
+        {std::to_string(serial), principal, expiry_date, revoked_serials.contains(serial) ? "yes" : "no"});
+    entries.push_back({{"serial", std::to_string(serial)},
+                       {"principal", principal},
+                       {"expiry_date", expiry_date},
+                       {"revoked", revoked_serials.contains(serial)}});
   }
   global.is_json ? print_json({{"credentials", entries}}) : print_table(rows);
   return {};
@@ -130,9 +134,9 @@ Status revoke_credentials(const CredentialOptions& options, const GlobalOptions&
     return Status(ErrorCode::kInvalidArgument,
                   "this is the credential in use; issue another and revoke this one with it");
   for (const uint64_t serial : *serials) {
-    pb::AdminRequest request;
-    request.mutable_revoke_credential()->set_certificate_serial(serial);
-    TWINBLOCK_RETURN_IF_ERROR((*session)->send_request(request).get_status());
+    TWINBLOCK_RETURN_IF_ERROR((*session)->revoke_credential(serial));
+    const std::string& directory = (*session)->get_config().local_directory;
+    if (!directory.empty()) TWINBLOCK_RETURN_IF_ERROR(record_revocation(directory, serial));
   }
   print_message(global, fmt::format("revoked serial {}", fmt::join(*serials, ", ")));
   return {};

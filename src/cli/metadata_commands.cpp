@@ -1,5 +1,8 @@
+#include <spdlog/spdlog.h>
+
 #include "cli/cluster_status.h"
 #include "cli/output.h"
+#include "config/credential_files.h"
 #include "metadata/etcd_membership.h"
 
 namespace twinblock {
@@ -21,6 +24,15 @@ Status recover_metadata(const MetadataOptions& options, AdminSession& session, c
   request.mutable_recover_metadata()->set_allow_missing_targets(options.allows_missing_targets);
   const Result<pb::AdminReply> reply = session.send_request(request, kRecoveryTimeout);
   if (!reply.is_ok()) return reply.get_status();
+  const std::string& directory = session.get_config().local_directory;
+  if (directory.empty()) {
+    spdlog::warn(
+        "revocations may be lost; run this command again with --cluster naming the directory of `cluster "
+        "init`");
+  } else {
+    for (const uint64_t serial : list_recorded_revocations(directory))
+      TWINBLOCK_RETURN_IF_ERROR(session.revoke_credential(serial));
+  }
   print_message(global, reply->message());
   return {};
 }

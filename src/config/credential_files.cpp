@@ -4,6 +4,7 @@
 #include <openssl/x509.h>
 
 #include <fstream>
+#include <iterator>
 
 #include "config/local_cluster.h"
 #include "protocol/control_channel.h"
@@ -12,6 +13,12 @@ namespace twinblock {
 namespace {
 
 constexpr const char* kIssuedListFileName = "issued-credentials.txt";
+constexpr const char* kRevokedListFileName = "revoked-serials.txt";
+
+Status append_line(const std::string& path, const std::string& line) {
+  std::ofstream file(path, std::ios::app);
+  return (file << line << '\n').flush() ? Status() : make_system_error(errno, "cannot write " + path);
+}
 
 }  // namespace
 
@@ -29,12 +36,10 @@ Result<Credential> CredentialIssuer::issue_file(Role role, const std::string& na
   Result<Credential> credential = issue_credential(authority_, role, name);
   if (!credential.is_ok()) return credential;
   // The list goes first, so that no credential exists unlisted.
-  std::ofstream list(directory_ / kIssuedListFileName, std::ios::app);
-  list << fmt::format("{} {} {:%F}\n", credential->identity.certificate_serial,
-                      format_principal(credential->identity),
-                      fmt::gmtime(credential->expiry_time.time_since_epoch().count()));
-  if (!list.flush())
-    return make_system_error(errno, "cannot write " + (directory_ / kIssuedListFileName).string());
+  const std::string line = fmt::format("{} {} {:%F}", credential->identity.certificate_serial,
+                                       format_principal(credential->identity),
+                                       fmt::gmtime(credential->expiry_time.time_since_epoch().count()));
+  TWINBLOCK_RETURN_IF_ERROR(append_line(directory_ / kIssuedListFileName, line));
   TWINBLOCK_RETURN_IF_ERROR(save_credential(*credential, path));
   return credential;
 }
@@ -50,6 +55,15 @@ Result<std::vector<IssuedCredential>> list_issued_credentials(
   if (!list.eof())
     return make_error(ErrorCode::kInvalidArgument, "{}:{}: malformed line", path, credentials.size() + 1);
   return credentials;
+}
+
+Status record_revocation(const std::filesystem::path& cluster_directory, uint64_t serial) {
+  return append_line(cluster_directory / kRevokedListFileName, std::to_string(serial));
+}
+
+std::set<uint64_t> list_recorded_revocations(const std::filesystem::path& cluster_directory) {
+  std::ifstream list(cluster_directory / kRevokedListFileName);
+  return {std::istream_iterator<uint64_t>(list), std::istream_iterator<uint64_t>()};
 }
 
 std::string encode_certificate(const X509* certificate) {

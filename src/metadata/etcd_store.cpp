@@ -91,7 +91,9 @@ class Election {
     while (!stop.stop_requested()) {
       const Result<bool> is_elected = poll_leader(leadership);
       if (is_elected.is_ok() && *is_elected) return {};
-      if (!is_elected.is_ok() && Clock::now() >= next_log_time) {
+      if (is_elected.is_ok()) {
+        next_log_time = Clock::now() + kUnreachableTimeout;
+      } else if (Clock::now() >= next_log_time) {
         spdlog::error("cannot take part in the election: {}", is_elected.get_status());
         next_log_time = Clock::now() + kErrorLogInterval;
       }

@@ -152,6 +152,21 @@ def test_revocation_ends_access_and_survives_a_restart(cluster):
     cluster.serve("data", cluster=create_config(cluster, "client", "node-1"), preempt=True)
 
 
+def test_revocation_survives_the_loss_of_the_metadata(cluster):
+    cluster.create_volume("data")
+    config_path = create_config(cluster, "administrator", "operator")
+    cluster.run("credential", "revoke", "administrator:operator")
+    credentials = cluster.run_json("credential", "list")["credentials"]
+    assert [entry["principal"] for entry in credentials if entry["revoked"]] == ["administrator:operator"]
+    cluster.run("cluster", "down", cluster.directory)
+    for path in cluster.directory.glob("manager-1/metadata.db*"):
+        path.unlink()
+    cluster.start()
+    cluster.run("cluster", "recover-metadata")
+    assert cluster.show_volume("data")["name"] == "data"
+    assert_refused(cluster.run("volume", "list", cluster=config_path, check=False), "revoked")
+
+
 def test_secrets_are_private_and_never_logged(start_cluster, monkeypatch):
     monkeypatch.setenv("TWINBLOCK_LOG_LEVEL", "trace")
     cluster = start_cluster(targets=2)

@@ -1,0 +1,50 @@
+# Leader election and commits on etcd
+
+## Problem
+
+A standby must lead within 2 s of the leader's death or freeze, so that a target failure at the same moment still
+stalls IO for under 5 s. A deposed leader must change nothing. No consensus code may be written.
+
+## Options
+
+| Option | Takeover | Verdict |
+|---|---|---|
+| etcd lease and election API | At least 2 s: etcd raises a lease's lifetime to 1.5 election timeouts, rounded up to seconds, and renews all leases when its own leader changes. | Not built: its minimum is the goal. |
+| Heartbeat key, and a takeover conditional on its revision | 1.1 to 1.3 s | Chosen. It costs five small etcd writes a second. |
+
+Measured with `cluster up --managers 3` on tmpfs, on a busy 32-core machine, from the fault until a standby's
+`/leader` answers 200. Five runs each:
+
+| Fault of the leader | Seconds |
+|---|---|
+| SIGKILL | 1.13 to 1.26 |
+| SIGSTOP | 1.12 to 1.29 |
+| All packets dropped | 1.14 to 1.28 |
+
+Killing or freezing each etcd member in turn changed no manager leader, and delayed the next commit by 0.03 to 2.1 s.
+
+## Details that matter
+
+- The standby counts successful reads, not time. With a timer, an etcd election (1 to 2 s without writes) would depose
+  a healthy leader each time.
+- Heartbeats come from a thread. From the event loop, a leader that needs over 1.2 s to load a large cluster would be
+  deposed by a standby that then takes as long. The thread stops once the loop has not run for 10 s.
+- Comparing the term is not enough for a commit. A request that times out on a frozen member is repeated on another;
+  the first copy arrives when the member resumes, in the same term, after newer commits. Each transaction therefore
+  compares and advances a sequence key, which also tells a retry that it was already applied.
+  `RequestHeldByAPausedMemberOverwritesNothing` covers it.
+- etcd calls have their own threads and not `run_blocking`, whose cancellation waits for the call: stepping down would
+  block the event loop for the timeout of an unreachable member.
+
+## Members that return with an old disk
+
+Raft assumes that a member remembers its votes and its log. Nothing in a data directory shows that it was rolled back,
+so `cluster up` does not guess: while the others have a quorum, it removes each restarted member and adds it as a
+learner. That takes 0.2 s with little metadata.
+
+## Surprises
+
+- etcd 3.4 logs a warning for every gateway request if its server certificate has a common name, because the gateway
+  presents that certificate to etcd itself. With heartbeats and polls that is 25 lines a second. Local members run at
+  the level `error`.
+- The election logged an error for a single failed poll during an etcd election. It now logs after 5 s of failures.
