@@ -135,7 +135,7 @@ Task<> ClientMachine::run_burst(Session& session) {
   history::StopSignal completion(process_);
   TaskScope requests(process_);
   requests.spawn(run_workload_and_notify(*session.attachment, workload, stop, completion));
-  if (draw_boolean(random)) co_await sleep_for(process_, draw_duration(random, request_time, 4 * request_time));
+  if (draw_boolean(random)) co_await sleep_for(process_, draw_duration(random, request_time, context_.scenario.max_burst_length * request_time));
   stop.request_stop();
   const bool is_cancelled = !is_holding_ && draw_boolean(random, context_.scenario.cancellation_probability);
   co_await completion.wait_until(is_cancelled ? process_.get_time() + draw_duration(random, request_time / 2, 64 * request_time) : kNoDeadline);

@@ -72,6 +72,10 @@ void FaultInjector::wait_for_trigger() {
     const auto [source, destination] = context_.trigger_links.at(static_cast<size_t>(trigger));
     focus_on_process(source);
     focus_on_process(destination);
+ if (draw_boolean(random_, 0.2)) {
+ spdlog::info("all stalls end");
+ fabric_.release_stalls();
+}
   } else if (!is_data_trigger) {
     start_bursts();
     run_for(scenario.get_request_time());
@@ -83,6 +87,9 @@ void FaultInjector::run_faults() {
   const Scenario& scenario = context_.scenario;
   context_.are_faults_active = true;
   fabric_.options = scenario.fabric;
+  if (context_.options.allowed_faults.empty() || context_.options.allowed_faults.contains("stall")) {
+    context_.request_observer = std::bind_front(&FaultInjector::disturb_request, this);
+  }
   run_for(200ms);
   for (size_t index = 0; index < scenario.fault_count && !context_.violation; ++index) {
     if (index == 0 || !draw_boolean(random_, 0.2)) wait_for_trigger();
@@ -93,8 +100,10 @@ void FaultInjector::run_faults() {
     context_.count_event(fmt::format("fault.{}", kind.name));
     (this->*kind.inject)();
   }
-  while (active_fault_count_ > 0 || !admin_tasks_.is_empty()) run_for(100ms);
-  fabric_.options.long_delay_probability = 0;
+  context_.request_observer = nullptr;
+while (active_fault_count_ > 0 || !admin_tasks_.is_empty()) run_for(100ms);
+  fabric_.release_stalls();
+fabric_.options.long_delay_probability = 0;
   context_.are_faults_active = false;
   spdlog::info("all faults have ended");
 }

@@ -66,6 +66,7 @@ class FaultInjector {
   void reset_connections();
   void stall_connections();
   void stall_client();
+  void disturb_request(const Process& source, const Process& destination);
   void interrupt_write();
   void disturb_clock();
   void disturb_metadata();

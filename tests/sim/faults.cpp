@@ -172,6 +172,25 @@ void FaultInjector::stall_client() {
   schedule_end(2 * context_.scenario.get_request_time(), [] {});
 }
 
+// Reorders single requests, which one connection never does: the request is held up, the sender may reconnect and
+// go on, and the request arrives in the middle of a later operation.
+void FaultInjector::disturb_request(const Process& source, const Process& destination) {
+  const Scenario& scenario = context_.scenario;
+  if (!draw_boolean(random_, scenario.request_fault_probability)) return;
+  if (draw_boolean(random_, 0.3)) {
+    spdlog::debug("all stalls end");
+    fabric_.release_stalls();
+  }
+  if (scenario.damage_scope == DamageScope::kOneTarget && &destination != &choose_target().get_process()) return;
+  const Duration duration = draw_duration(random_, scenario.get_request_time(), std::min<Duration>(256 * scenario.get_request_time(), 2s));
+  const bool is_reset = draw_boolean(random_);
+  spdlog::debug("FAULT connections to {} stall for {:.6f} s{}", destination.get_name(), to_seconds(duration), is_reset ? ", and are reset" : "");
+  context_.count_event("fault.held_request");
+  fabric_.stall_connections(source, destination, duration);
+  if (!is_reset) return;
+  context_.simulation.schedule_event(scenario.fabric.delay / 4, [this, &source, &destination] { fabric_.reset_connections(source, destination); });
+}
+
 // Leaves a write on some replicas only, then removes its author, a replica, or both.
 void FaultInjector::interrupt_write() {
   const auto write_index = static_cast<size_t>(Trigger::kWrite);

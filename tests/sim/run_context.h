@@ -58,6 +58,8 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   std::array<std::pair<const Process*, const Process*>, kTriggerCount> trigger_links{};
   bool are_faults_active = false;
   std::function<void(const history::FenceEvent&)> fence_observer;
+  // Sees each data request other than a probe or settle, just before it is sent.
+  std::function<void(const Process& source, const Process& destination)> request_observer;
 
   void report_violation(std::string check, std::string description);
   void count_event(std::string_view name, uint64_t count = 1);

@@ -67,7 +67,9 @@ Scenario draw_scenario(Random& random) {
   scenario.burst_interval = choose_value<Duration>(random, {300ms, 1s, 5s});
   scenario.read_burst_probability = choose_value(random, {0.1, 0.5, 0.7});
   scenario.cancellation_probability = choose_value(random, {0.0, 0.1, 0.5});
-  scenario.max_transaction_size = choose_value(random, {1, 2, 128});
+  scenario.max_burst_length = choose_value(random, {4, 4, 4, 32});
+ scenario.request_fault_probability = choose_value(random, {0.0, 0.0, 0.02, 0.15});
+scenario.max_transaction_size = choose_value(random, {1, 2, 128});
   scenario.drive_size_bytes = choose_value(random, {4 << 20, 8 << 20, 64 << 20});
   // The small sizes cause frequent checkpoints and metadata reads.
   scenario.store = {.log_size_bytes = choose_value<uint64_t>(random, {0, 256 << 10}),

@@ -60,6 +60,8 @@ struct Scenario {
   Duration attachment_lifetime{};
   Duration burst_interval{};
   double read_burst_probability = 0;
+  uint32_t max_burst_length = 4;  // In request times.
+  double request_fault_probability = 0;  // That a request is held up in the network.
   double cancellation_probability = 0;
   size_t max_transaction_size = 128;
   uint64_t drive_size_bytes = 0;

@@ -122,7 +122,10 @@ void WireMonitor::observe_request(const Process& destination, const DataRequest&
   const Opcode opcode = request.header.opcode;
   if (opcode == Opcode::kLock) context_.fire_trigger(Trigger::kLock, &destination);
   if (opcode == Opcode::kRepairWrite || opcode == Opcode::kDigest) context_.fire_trigger(Trigger::kRepair, &destination);
-  if (opcode != Opcode::kWrite && opcode != Opcode::kLockedWrite) return;
+  if (opcode != Opcode::kProbe && opcode != Opcode::kSettle && context_.request_observer && context_.simulation.get_current_process() != nullptr) {
+    context_.request_observer(*context_.simulation.get_current_process(), destination);
+  }
+if (opcode != Opcode::kWrite && opcode != Opcode::kLockedWrite) return;
   context_.fire_trigger(Trigger::kWrite, &destination);
   audit_.observe_write(request);
 }

@@ -46,6 +46,9 @@ class Fabric {
   void stall_connections(const Process& source, const Process& destination, Duration duration,
                          double probability = 1);
 
+  // Ends all stalls now.
+  void release_stalls();
+
   // Sees the bytes of every flush of every stream. The initiator is the side that connected.
   std::function<void(const Process& source, const Process& destination, ByteSpan bytes,
                      bool is_from_initiator)>
