@@ -18,7 +18,8 @@ Node::Node(RunContext& context, const std::string& name, Role role)
 void Node::start() {
   if (std::exchange(is_running_, true)) return;
   spdlog::info("starting {}", get_name());
-  process_.power_on();
+  ++start_count_;
+process_.power_on();
   start_program();
 }
 

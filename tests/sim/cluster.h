@@ -19,6 +19,8 @@ class Node {
   const std::string& get_name() const { return process_.get_name(); }
   bool is_running() const { return is_running_; }
 
+  uint64_t get_start_count() const { return start_count_; }
+
   // Both do nothing if the program is already in that state.
   void start();
   void crash();
@@ -34,6 +36,7 @@ class Node {
 
  private:
   bool is_running_ = false;
+  uint64_t start_count_ = 0;
 };
 
 class ManagerNode final : public Node {

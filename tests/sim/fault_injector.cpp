@@ -96,6 +96,7 @@ void FaultInjector::run_faults() {
     if (scenario.damage_scope == DamageScope::kOneTarget)
       snapshots_.push_back(cluster_.targets[0].disks[0]->clone());
     if (selected_kinds_.empty()) continue;
+ if (index % 4 == 0) metadata_backups_.push_back(cluster_.metadata.content);
     const FaultKind& kind = *choose_element(random_, selected_kinds_);
     context_.count_event(fmt::format("fault.{}", kind.name));
     (this->*kind.inject)();

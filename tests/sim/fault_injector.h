@@ -70,11 +70,15 @@ class FaultInjector {
   void interrupt_write();
   void disturb_clock();
   void disturb_metadata();
+  void replace_metadata(const std::map<std::string, std::string>& content);
+  void erase_metadata() { replace_metadata({}); }
+  void roll_back_metadata() { replace_metadata(choose_element(random_, metadata_backups_)); }
   void hang_drive();
   void slow_drive();
   void fill_drive();
   void fail_drive_io();
   void flip_bits();
+  void flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets);
   void roll_back_drive();
   void erase_drive();
   void swap_drives();
@@ -96,6 +100,8 @@ class FaultInjector {
   uint64_t observed_activation_count_ = 0;
   Duration next_burst_time_{};
   std::vector<std::shared_ptr<Disk>> snapshots_;  // Of the first drive of the first target.
+  std::vector<std::map<std::string, std::string>> metadata_backups_;
+  bool is_metadata_replaced_ = false;
   std::set<std::string> drained_targets_;
   TaskScope admin_tasks_;
 };

@@ -41,7 +41,9 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
 {"half_write", &FaultInjector::interrupt_write, 5},
 {"clock", &FaultInjector::disturb_clock, 1},
       {"metadata", &FaultInjector::disturb_metadata, 1},
-      {"hung_drive", &FaultInjector::hang_drive, 2},
+      {"metadata_loss", &FaultInjector::erase_metadata, 1},
+{"metadata_rollback", &FaultInjector::roll_back_metadata, 1},
+{"hung_drive", &FaultInjector::hang_drive, 2},
       {"slow_drive", &FaultInjector::slow_drive, 1},
       {"full_drive", &FaultInjector::fill_drive, 1},
       {"drive_error", &FaultInjector::fail_drive_io, 2},
@@ -244,6 +246,19 @@ void FaultInjector::disturb_metadata() {
   }
 }
 
+// At most once per run. If this attempt to recover is refused, the healing phase repeats it.
+void FaultInjector::replace_metadata(const std::map<std::string, std::string>& content) {
+  if (context_.scenario.damage_scope != DamageScope::kNone || std::exchange(is_metadata_replaced_, true)) return;
+  for (Node& manager : cluster_.managers) stop_node(manager, false);
+  spdlog::info("FAULT the metadata is {}", content.empty() ? "lost" : "restored from a backup");
+  cluster_.metadata.content = content;
+  schedule_end(draw_fault_duration(), [this] {
+    pb::AdminRequest request;
+    request.mutable_recover_metadata();
+    admin_tasks_.spawn(call_admin(request));
+  });
+}
+
 void FaultInjector::hang_drive() {
   Disk& disk = choose_disk(choose_target());
   const Duration duration = draw_fault_duration();
@@ -284,15 +299,30 @@ void FaultInjector::fail_drive_io() {
   });
 }
 
-void FaultInjector::flip_bits() {
-  Disk& disk = choose_disk(choose_target());
-  const std::vector<uint64_t> pages = disk.list_written_pages();
-  for (uint64_t count = pages.empty() ? 0 : 1 + random_.draw_below(4); count > 0; --count) {
-    const uint64_t offset_bytes =
-        choose_element(random_, pages) + random_.draw_below(draw_boolean(random_) ? 128 : kBlockSize);
+void FaultInjector::flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets) {
+  for (uint64_t count = page_offsets.empty() ? 0 : 1 + random_.draw_below(4); count > 0; --count) {
+    const uint64_t offset_bytes = choose_element(random_, page_offsets) + random_.draw_below(draw_boolean(random_) ? 128 : kBlockSize);
     spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
     disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
   }
+}
+
+void FaultInjector::flip_bits() {
+  TargetNode& target = choose_target();
+  Disk& disk = choose_disk(target);
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget) return flip_bits_in_pages(disk, disk.list_written_pages());
+  // Rot in the newest commit of a crashed drive equals a torn write, and only a mirror can tell them apart. When
+  // the mirror may be gone, rot spares what the store has not had a second to follow with another commit.
+  const std::shared_ptr<Disk> snapshot = disk.clone();
+  const uint64_t start_count = target.get_start_count();
+  const auto is_working = [&target, &disk, start_count] {
+    return target.is_running() && target.get_start_count() == start_count && !target.get_process().is_paused() &&
+           !disk.faults.is_hung && !disk.faults.is_full;
+  };
+  if (!is_working()) return;
+  schedule_end(1s, [this, &disk, snapshot, is_working] {
+    if (is_working()) flip_bits_in_pages(disk, disk.list_unchanged_pages(*snapshot));
+  });
 }
 
 // Only with an intact mirror: a rollback to after the last heartbeat cannot be detected (E4).

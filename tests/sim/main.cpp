@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "sim/cluster_run.h"
+#include "sim/seed_execution.h"
 #include "sim/fault_injector.h"
 #include "sim/seed_runner.h"
 

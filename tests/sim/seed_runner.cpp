@@ -9,7 +9,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "sim/cluster_run.h"
+#include "sim/seed_execution.h"
 
 namespace twinblock::sim {
 namespace {

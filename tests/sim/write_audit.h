@@ -20,6 +20,8 @@ class WriteAudit {
   void observe_active_record(const pb::GroupRecord& record);
   void observe_write(const DataRequest& request);
   void check_samples();
+  // Whether some group had an active record with one replica during `operation`.
+  bool overlaps_single_replica_epoch(const history::Operation& operation) const;
 
  private:
   // The last attempt of a write that covers exactly one block.
@@ -55,6 +57,7 @@ class WriteAudit {
   RunContext& context_;
   Cluster& cluster_;
   std::map<GroupId, std::map<Epoch, pb::GroupRecord>> active_records_;
+  std::map<GroupId, std::vector<std::pair<Duration, Duration>>> single_replica_intervals_;
   std::map<uint64_t, SentWrite> sent_writes_;
   std::map<BlockRange, std::vector<std::pair<int64_t, Version>>> acknowledgements_;  // Response time and version.
   std::map<GroupId, Epoch> sampled_epochs_;

@@ -61,6 +61,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   const std::string& get_path() const { return path_; }
   // The offsets of the 4 KiB pages that hold written data, ascending.
   std::vector<uint64_t> list_written_pages() const;
+  std::vector<uint64_t> list_unchanged_pages(const Disk& snapshot) const;
   uint64_t get_allocated_bytes() const { return boost::icl::length(allocated_pages_) * kPageSize; }
   // Immediate access with no alignment rule. The write is durable.
   void read_bytes(uint64_t offset_bytes, MutableByteSpan data) const;

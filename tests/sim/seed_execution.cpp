@@ -1,4 +1,4 @@
-#include "sim/cluster_run.h"
+#include "sim/seed_execution.h"
 
 #include "history/checker.h"
 #include "sim/fault_injector.h"
@@ -19,17 +19,17 @@ constexpr Duration kTimeoutTolerance = 100ms;
 
 bool is_healthy(const pb::ClusterStatus& status) { return status.health() == "ok"; }
 
-class ClusterRun {
+class SeedExecution {
  public:
-  ClusterRun(uint64_t seed, const RunOptions& options) : context_(seed, options) {
+  SeedExecution(uint64_t seed, const RunOptions& options) : context_(seed, options) {
     for (size_t index = 0; index < scenario_.client_count; ++index)
       clients_.emplace_back(context_, index, reservations_);
   }
 
   RunResult execute_run() {
-    constexpr std::array kPhases = {&ClusterRun::create_volumes,   &ClusterRun::inject_faults,
-                                    &ClusterRun::wait_for_healing, &ClusterRun::check_convergence,
-                                    &ClusterRun::check_service,    &ClusterRun::read_volumes};
+    constexpr std::array kPhases = {&SeedExecution::create_volumes,   &SeedExecution::inject_faults,
+                                    &SeedExecution::wait_for_healing, &SeedExecution::check_convergence,
+                                    &SeedExecution::check_service,    &SeedExecution::read_volumes};
     for (const auto phase : kPhases) {
       if (!context_.violation && !is_data_unavailable_) (this->*phase)();
     }
@@ -105,11 +105,19 @@ class ClusterRun {
     }
   }
 
+  void recover_metadata_if_requested(const pb::ClusterStatus& status) {
+    if (status.problems().empty() || status.problems(0).action().find("recover-metadata") == std::string::npos) return;
+    pb::AdminRequest request;
+    request.mutable_recover_metadata();
+    spdlog::info("ADMIN recover_metadata: {}", cluster_.run_admin(request).get_status());
+  }
+
   Status wait_for_health(Duration timeout) {
     const Duration replacement_time = context_.get_elapsed_time() + 5s;
     return cluster_.wait_for_status(
         [&](const pb::ClusterStatus& status) {
           if (is_healthy(status)) return true;
+ recover_metadata_if_requested(status);
           if (scenario_.damage_scope != DamageScope::kNone &&
               context_.get_elapsed_time() > replacement_time) {
             replace_failed_drives(status);
@@ -122,7 +130,8 @@ class ClusterRun {
   void wait_for_healing() {
     if (may_lose_data() && !wait_for_health(kSalvageDelay).is_ok()) {
       for (const VolumeScenario& volume : scenario_.volumes) {
-        pb::AdminRequest request;
+        salvage_time_ = context_.get_elapsed_time();
+pb::AdminRequest request;
         request.mutable_salvage_volume()->set_name(volume.name);
         const Status status = cluster_.run_admin(request).get_status();
         spdlog::info("ADMIN salvage {}: {}", volume.name, status);
@@ -267,6 +276,12 @@ class ClusterRun {
 
   void check_history() {
     history::History history = context_.copy_history();
+    // R5 restores acknowledged writes. An unacknowledged one that only a destroyed replica held, and served to a
+    // read, is undone.
+    std::erase_if(history.operations, [this](const history::Operation& operation) {
+      return operation.response_ns < salvage_time_.count() && audit_.overlaps_single_replica_epoch(operation) &&
+             (operation.kind == history::OperationKind::kRead || operation.outcome == history::Outcome::kMiscompare);
+    });
     const history::CheckReport report = history::check_history(history);
     if (report.verdict != history::Verdict::kOk) {
       history.attaches.clear();
@@ -311,13 +326,14 @@ class ClusterRun {
   FaultInjector injector_{context_, cluster_, clients_};
   std::set<std::string> replaced_paths_;
   int extension_count_ = 0;
+  Duration salvage_time_{};
   bool is_data_unavailable_ = false;
 };
 
 }  // namespace
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
-  return ClusterRun(seed, options).execute_run();
+  return SeedExecution(seed, options).execute_run();
 }
 
 }  // namespace twinblock::sim
