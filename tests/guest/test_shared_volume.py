@@ -41,6 +41,8 @@ def test_no_write_of_a_preempted_paused_node_lands(cluster, start_nodes):
 
     cluster.verify_volume("volume")
     assert connect_nbd(cluster.serve("volume", node="host", mode="read-only").get_uri()).pread(RANGE_BYTES, 0) == expected
+    cluster.kill("manager-1")
+    cluster.start()
     survivor.run_script("twinblock daemon restart")
     report = json.loads(survivor.run_script(f"nvme resv-report {survivor_device} --eds --numd 63 --output-format json"))
     assert [(entry["rkey"], entry["rcsts"]) for entry in report["regctlext"]] == [(2, 1)]

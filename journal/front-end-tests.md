@@ -1,0 +1,32 @@
+# Testing the front ends
+
+## The guest
+
+The host kernel has no nbd, ublk or nvme-tcp, so the daemon runs in an emulated guest, which mounts the host's
+root over 9p and needs no image of its own. A guest boots in 9 s. The cluster publishes loopback addresses;
+the guest routes 127/8 to QEMU with `route_localnet`, so no proxy and no test-only address option is needed.
+The daemon is inside the guest, so pausing the guest pauses the whole node, as in a real deployment.
+
+## Lost lines on OCFS2: not a Twinblock bug
+
+Two guests appended 20 lines each to one file, and 37 arrived. That looks like a lost write.
+
+| Control, on a plain virtio disk shared by both guests | Lines |
+|---|---|
+| The same test | 40 of 40 |
+| 300 `echo >>` each | 600 of 600 |
+| Both open, wait, then `echo` | 2 of 2 |
+| Both open, wait, then a bare `write(2)` | **1 of 2** |
+
+The first three controls pointed at Twinblock. The driver's source did not: `ocfs2_file_write_iter` takes
+the append position from the cached size, before the inode lock that would refresh it. The likely reason why
+the first three passed is that stdio calls `fstat` just before it writes, which narrows the race, and a slower
+disk widens it again. The test now appends under `flock`, and still requires all 40 lines.
+
+## Other findings
+
+- The first NVMe/TCP fuzzer ran for 90 s without one read or write reaching the export. `-print_coverage`
+  showed it: random commands never passed the data pointer checks. It now also builds plausible commands.
+- The guest fixture downloaded the kernel inside the test's network namespace. A warm cache hid that.
+- Review: the host NQN is world-readable, so any local user could have written a volume through the loopback
+  port. The daemon now checks the owner of the peer's socket (`test_other_local_users_cannot_connect`).
