@@ -46,6 +46,10 @@ struct Geometry {
   uint32_t get_zone(Sector sector) const {
     return get_offset_bytes(sector) >> std::countr_zero(zone_size_bytes);
   }
+  // The space at the end of a log zone that its summary takes, if it has one. A small drive has none.
+  uint32_t get_summary_size_bytes() const {
+    return zone_count < 256 ? 0 : std::max(zone_size_bytes / 32, kBlockSize);
+  }
   bool is_valid_zone(uint64_t zone) const { return zone != 0 && zone < zone_count; }
   // Whether 4 KiB at `sector` are aligned and lie inside one zone.
   bool is_valid_block(Sector sector) const;
@@ -173,6 +177,11 @@ struct RecordHeader {
   uint32_t data_block_count = 0;
 };
 static_assert(sizeof(RecordHeader) == 40);
+
+// A zone summary lets recovery skip the data of a zone. It has the form of a record without data, with this
+// salt and the sequences of the zone's last record. Its first entry has the sequence of the zone's first
+// record as its major version, and the entries of all records follow.
+constexpr uint64_t get_summary_salt(uint64_t salt) { return ~salt; }
 
 constexpr uint64_t get_record_size(const Geometry& geometry, uint64_t entry_count,
                                    uint64_t data_block_count) {

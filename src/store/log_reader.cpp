@@ -27,7 +27,10 @@ class LogReader {
       end = position;
       last = std::move(*record);
     }
-    if (last) {
+    if (last && last->is_summary) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
+      end = get_position_after(*last);
+    } else if (last) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(last->zone));
       if (has_intact_data(*last)) {
         // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
@@ -63,7 +66,7 @@ class LogReader {
   }
 
   std::optional<LogRecord> decode_loaded_record(uint32_t offset_bytes) const {
-    auto record = decode_record(superblock_, ByteSpan(zone_bytes_).subspan(offset_bytes));
+    auto record = decode_record(geometry_, superblock_.salt, ByteSpan(zone_bytes_).subspan(offset_bytes));
     if (record) {
       record->zone = loaded_zone_;
       record->offset_bytes = offset_bytes;
@@ -72,12 +75,34 @@ class LogReader {
   }
 
   Task<Result<std::optional<LogRecord>>> read_record(LogPosition position) {
-    for (const uint32_t zone : {position.zone, position.next_zone}) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
-      auto record = decode_loaded_record(zone == position.zone ? position.offset_bytes : 0);
+    for (const bool is_next_zone : {false, true}) {
+      const uint32_t offset_bytes = is_next_zone ? 0 : position.offset_bytes;
+      if (offset_bytes == geometry_.zone_size_bytes) continue;
+      if (is_next_zone) {
+        if (std::optional<LogRecord> summary = co_await read_summary(position)) co_return std::move(summary);
+      }
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(is_next_zone ? position.next_zone : position.zone));
+      auto record = decode_loaded_record(offset_bytes);
       if (record && record->header.record_sequence == position.record_sequence) co_return std::move(record);
     }
     co_return std::optional<LogRecord>();
+  }
+
+  Task<std::optional<LogRecord>> read_summary(LogPosition position) {
+    Buffer bytes(geometry_.get_summary_size_bytes());
+    const uint64_t offset_bytes = geometry_.get_zone_offset(position.next_zone + 1) - bytes.size();
+    if (bytes.empty() || !(co_await drive_.read(offset_bytes, bytes)).is_ok()) co_return std::nullopt;
+    std::optional<LogRecord> summary = decode_record(geometry_, get_summary_salt(superblock_.salt), bytes);
+    if (!summary || summary->entries.empty() || summary->header.record_sequence < position.record_sequence ||
+        summary->entries.front().extent.version.major != position.record_sequence) {
+      co_return std::nullopt;
+    }
+    mark_coverage("store_zone_summary");
+    summary->entries.erase(summary->entries.begin());
+    summary->zone = position.next_zone;
+    summary->size_bytes = geometry_.zone_size_bytes;
+    summary->is_summary = true;
+    co_return summary;
   }
 
   Task<Status> check_no_later_record(LogPosition position) {
@@ -127,13 +152,11 @@ class LogReader {
 
 }  // namespace
 
-std::optional<LogRecord> decode_record(const Superblock& superblock, ByteSpan bytes) {
-  const Geometry& geometry = superblock.geometry;
+std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, ByteSpan bytes) {
   if (bytes.size() < geometry.write_unit_bytes) return std::nullopt;
   const auto header = load_object<RecordHeader>(bytes);
   const uint64_t size_bytes = get_record_size(geometry, header.entry_count, header.data_block_count);
-  if (header.salt != superblock.salt || size_bytes > bytes.size() ||
-      !geometry.is_valid_zone(header.next_zone)) {
+  if (header.salt != salt || size_bytes > bytes.size() || !geometry.is_valid_zone(header.next_zone)) {
     return std::nullopt;
   }
   LogRecord record{.header = header, .size_bytes = static_cast<uint32_t>(size_bytes)};

@@ -15,11 +15,12 @@ struct LogRecord {
   uint32_t zone = 0;
   uint32_t offset_bytes = 0;
   uint32_t size_bytes = 0;
+  bool is_summary = false;  // Stands for all records of its zone.
   std::vector<LogEntry> entries;
 };
 
 // Returns the record at the start of `bytes`, if its header and entries are intact.
-std::optional<LogRecord> decode_record(const Superblock& superblock, ByteSpan bytes);
+std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, ByteSpan bytes);
 
 // Calls `apply` for each record after the checkpoint except a torn last one, makes that result durable, and
 // returns the end of the log. Fails with kDataLoss if a record before the last is unreadable.

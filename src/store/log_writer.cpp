@@ -4,13 +4,23 @@
 
 namespace twinblock::store {
 
-LogWriter::LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator& zones,
+namespace {
+
+// Recovery reads this many zones quickly enough without summaries.
+constexpr uint64_t kUnsummarizedZoneCount = 32;
+
+}  // namespace
+
+LogWriter::LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator& zones, AddressPins& pins,
                      const Superblock& superblock)
     : environment_(environment),
       drive_(drive),
       zones_(zones),
+      pins_(pins),
       geometry_(superblock.geometry),
       salt_(superblock.salt),
+      zone_limit_bytes_(geometry_.zone_size_bytes),
+      summary_writes_(environment),
       commits_(environment) {}
 
 void LogWriter::start(const LogPosition& position, uint64_t tail_bytes) {
@@ -30,20 +40,20 @@ bool LogWriter::fits_in_open_record(uint64_t entry_count, uint64_t data_block_co
   return open_record_ != nullptr &&
          position_.offset_bytes + get_record_size(geometry_, open_record_->entries.size() + entry_count,
                                                   open_record_->header.data_block_count + data_block_count) <=
-             geometry_.zone_size_bytes;
+             zone_limit_bytes_;
 }
 
 bool LogWriter::fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const {
   return position_.offset_bytes + get_open_record_size() +
              get_record_size(geometry_, entry_count, data_block_count) <=
-         geometry_.zone_size_bytes;
+         zone_limit_bytes_;
 }
 
 uint32_t LogWriter::count_required_zones(uint64_t entry_count, uint64_t data_block_count) const {
   if (fits_in_new_record(entry_count, data_block_count)) return 0;
   // Each zone loses up to a header, padding and the space of a block that did not fit.
   return divide_rounding_up(get_record_size(geometry_, entry_count, data_block_count),
-                            geometry_.zone_size_bytes - 3 * kBlockSize);
+                            geometry_.zone_size_bytes - geometry_.get_summary_size_bytes() - 3 * kBlockSize);
 }
 
 LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_count) {
@@ -53,6 +63,8 @@ LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_
     tail_bytes_ += geometry_.zone_size_bytes - position_.offset_bytes;
     position_.zone = std::exchange(position_.next_zone, zones_.allocate_log_zone());
     position_.offset_bytes = 0;
+    const bool is_summarized = tail_bytes_ > geometry_.get_zone_offset(kUnsummarizedZoneCount);
+    zone_limit_bytes_ = geometry_.zone_size_bytes - (is_summarized ? geometry_.get_summary_size_bytes() : 0);
   }
   records_.push_back(spare_record_ ? std::move(spare_record_) : std::make_unique<Record>(environment_));
   Record& record = *records_.back();
@@ -63,6 +75,7 @@ LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_
   record.bytes.resize(geometry_.write_unit_bytes);
   record.entries.clear();
   record.has_change = false;
+  record.is_summarized = zone_limit_bytes_ < geometry_.zone_size_bytes;
   open_record_ = &record;
   return record;
 }
@@ -175,9 +188,39 @@ void LogWriter::complete_record(Duration latency) {
   durable_commit_sequence_ = record.header.commit_sequence;
   queued_block_count_ -= record.header.data_block_count;
   commit_latencies_.record(latency);
+  mean_record_size_bytes_ = (7 * mean_record_size_bytes_ + record.bytes.size()) / 8;
+  add_to_summary(record);
   record.waiters.notify_all();
   spare_record_ = std::move(records_.front());
   records_.pop_front();
+}
+
+void LogWriter::add_to_summary(const Record& record) {
+  if (record.offset_bytes % geometry_.zone_size_bytes == 0) {
+    if (!summary_entries_.empty()) summary_writes_.spawn(write_summary());
+    summary_entries_.clear();
+    summary_zone_offset_ = record.offset_bytes;
+    if (record.is_summarized)
+      summary_entries_.push_back({.extent = {.version = {record.header.record_sequence}}});
+  }
+  if (summary_entries_.empty()) return;
+  summary_header_ = record.header;
+  summary_entries_.insert(summary_entries_.end(), record.entries.begin(), record.entries.end());
+  if (get_record_size(geometry_, summary_entries_.size(), 0) > geometry_.get_summary_size_bytes()) {
+    summary_entries_.clear();
+  }
+}
+
+// Not durable: without the summary, recovery reads the zone.
+Task<> LogWriter::write_summary() {
+  const AddressPins::Pin pin(pins_);
+  Buffer bytes(geometry_.get_summary_size_bytes());
+  bytes.resize(geometry_.write_unit_bytes);
+  summary_header_.salt = get_summary_salt(salt_);
+  encode_record(geometry_, summary_header_, summary_entries_, bytes);
+  const DriveWrite write{
+      summary_zone_offset_ + geometry_.zone_size_bytes - geometry_.get_summary_size_bytes(), bytes};
+  std::ignore = co_await drive_.write({&write, 1});
 }
 
 }  // namespace twinblock::store

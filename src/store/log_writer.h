@@ -9,6 +9,7 @@
 #include "base/latency_histogram.h"
 #include "io/task_scope.h"
 #include "store/disk_format.h"
+#include "store/operation_order.h"
 #include "store/store_drive.h"
 #include "store/zone_allocator.h"
 
@@ -16,7 +17,8 @@ namespace twinblock::store {
 
 class LogWriter {
  public:
-  LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator& zones, const Superblock& superblock);
+  LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator& zones, AddressPins& pins,
+            const Superblock& superblock);
 
   // Continues the log after recovery.
   void start(const LogPosition& position, uint64_t tail_bytes);
@@ -49,6 +51,8 @@ class LogWriter {
   uint64_t get_tail_bytes() const { return tail_bytes_ + get_open_record_size(); }
   // Of the data blocks that are not yet durable.
   uint64_t get_queued_bytes() const { return queued_block_count_ * kBlockSize; }
+  // A moving average.
+  uint64_t get_mean_record_size() const { return mean_record_size_bytes_; }
   uint64_t get_commit_sequence() const { return durable_commit_sequence_; }
   const LatencyHistogram& get_commit_latencies() const { return commit_latencies_; }
 
@@ -61,6 +65,7 @@ class LogWriter {
     Buffer bytes;
     std::vector<LogEntry> entries;
     bool has_change = false;
+    bool is_summarized = false;
     WaitQueue waiters;
   };
 
@@ -73,13 +78,17 @@ class LogWriter {
   void start_commits();
   Task<> write_records();
   void complete_record(Duration latency);
+  void add_to_summary(const Record& record);
+  Task<> write_summary();
 
   Environment& environment_;
   StoreDrive& drive_;
   ZoneAllocator& zones_;
+  AddressPins& pins_;
   const Geometry geometry_;
   const uint64_t salt_;
   LogPosition position_;                         // Of the open record, or else of the next one.
+  uint32_t zone_limit_bytes_;                    // Where the records of the current zone must end.
   std::deque<std::unique_ptr<Record>> records_;  // Not yet durable. Only the last can be open.
   std::unique_ptr<Record> spare_record_;
   Record* open_record_ = nullptr;
@@ -89,9 +98,15 @@ class LogWriter {
   uint64_t durable_commit_sequence_ = 0;
   uint64_t queued_block_count_ = 0;
   uint64_t tail_bytes_ = 0;
+  uint64_t mean_record_size_bytes_ = 0;
   bool is_last_record_unconfirmed_ = false;
+  // Of the durable records of one zone.
+  RecordHeader summary_header_;
+  uint64_t summary_zone_offset_ = 0;
+  std::vector<LogEntry> summary_entries_;
   LatencyHistogram commit_latencies_;
   Callback commit_callback_{[this] { start_commits(); }};
+  TaskScope summary_writes_;
   TaskScope commits_;
 };
 

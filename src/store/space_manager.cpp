@@ -6,6 +6,7 @@ namespace twinblock::store {
 namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 4 << 20;
+constexpr uint64_t kMaxZeroingRecordSize = 32 << 10;
 constexpr Duration kPeriod = 100ms;
 constexpr int kIdlePeriodCount = 10;
 // The first checkpoint after a write can free nothing and still show what the next one can evacuate.
@@ -171,6 +172,13 @@ bool SpaceManager::is_backing_due() const {
          state_.budget.get_spare_zone_count() < get_spare_zone_target();
 }
 
+// The first durable write to an unwritten extent also commits the journal of the file system, which takes 2.5
+// times as long. Zeros avoid that, but cost bandwidth, which large commits need more.
+bool SpaceManager::should_zero_new_zones() const {
+  return !state_.drive.is_inline() && state_.geometry.zone_size_bytes == kMaxZoneSize &&
+         blocked_requests_.empty() && state_.log.get_mean_record_size() < kMaxZeroingRecordSize;
+}
+
 // Space that the next tails would take again is kept.
 bool SpaceManager::is_shrinking_due() const {
   const uint64_t kept_bytes = 4 * tail_limit_bytes_ + state_.map.get_block_count_bound() * kBlockSize / 2;
@@ -188,7 +196,7 @@ Task<> SpaceManager::back_zones() {
         co_await sleep_for(state_.environment, {});
         if (!is_backing_due()) continue;
       }
-      if (co_await state_.zones.back_zone()) continue;
+      if (co_await state_.zones.back_zone(should_zero_new_zones())) continue;
       blocked_requests_.clear();
       backing_results_.notify_all();
     }

@@ -34,6 +34,7 @@ class SpaceManager {
   Task<> back_zones();
   bool is_backing_due() const;
   bool is_shrinking_due() const;
+  bool should_zero_new_zones() const;
 
   StoreState& state_;
   Checkpointer checkpointer_;

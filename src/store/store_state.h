@@ -30,9 +30,9 @@ struct StoreState {
         pages(drive, geometry, options.cache_size_bytes,
               [this](const BlockRange& range) { report_damage(range); }),
         budget(geometry, options, map, zones),
-        log(shard, drive, zones, loaded),
-        order(shard),
         pins(shard),
+        log(shard, drive, zones, pins, loaded),
+        order(shard),
         space_changes(shard) {}
 
   Environment& environment;
@@ -43,9 +43,9 @@ struct StoreState {
   PageReader pages;
   BlockMap map;
   SpaceBudget budget;
+  AddressPins pins;
   LogWriter log;
   OperationOrder order;
-  AddressPins pins;
   WaitQueue space_changes;
   std::vector<Sector> checkpoint_sectors;
   uint64_t last_delete_sequence = 0;  // The log record of the last deletion of a segment.

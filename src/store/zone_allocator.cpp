@@ -83,7 +83,7 @@ void ZoneAllocator::finish_restore() {
   unbacked_zones_.insert(unbacked_zones_.end(), formerly_backed.begin(), formerly_backed.end());
 }
 
-Task<bool> ZoneAllocator::back_zone() {
+Task<bool> ZoneAllocator::back_zone(bool should_write_zeros) {
   const auto permit = co_await backing_lock_.acquire();
   if (!has_unbacked_zone()) co_return false;
   if (unbacked_zones_.empty()) {
@@ -98,6 +98,12 @@ Task<bool> ZoneAllocator::back_zone() {
   }
   is_backing_exhausted_ = !status.is_ok();
   if (is_backing_exhausted_) co_return false;
+  if (should_write_zeros) {
+    Buffer zeros(geometry_.zone_size_bytes);
+    std::ranges::fill(zeros, std::byte{});
+    const DriveWrite write{geometry_.get_zone_offset(zone), zeros};
+    std::ignore = co_await drive_.write({&write, 1});
+  }
   unbacked_zones_.pop_back();
   free_zone(zone);
   co_return true;

@@ -61,7 +61,7 @@ class ZoneAllocator {
   // Whether the last attempt to get space from the file system failed.
   bool is_backing_exhausted() const { return is_backing_exhausted_; }
   // Makes one more zone free. Returns false if there is none, or the file system is full.
-  Task<bool> back_zone();
+  Task<bool> back_zone(bool should_write_zeros = false);
   // Returns the space of one free zone to the file system.
   Task<> unback_zone();
 

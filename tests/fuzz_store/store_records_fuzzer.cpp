@@ -86,7 +86,8 @@ class DiskEditor {
     const uint64_t zone_offset = geometry.get_zone_offset(superblock.log_start.zone);
     const Buffer zone = read_bytes(zone_offset, geometry.zone_size_bytes);
     size_t offset = superblock.log_start.offset_bytes;
-    while (std::optional<LogRecord> record = decode_record(superblock, ByteSpan(zone).subspan(offset))) {
+    while (std::optional<LogRecord> record =
+               decode_record(geometry, superblock.salt, ByteSpan(zone).subspan(offset))) {
       Buffer bytes(ByteSpan(zone).subspan(
           offset, geometry.write_unit_bytes + record->header.data_block_count * kBlockSize));
       edit_bytes(std::as_writable_bytes(std::span(&record->header, 1)));

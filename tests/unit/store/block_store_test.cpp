@@ -211,6 +211,29 @@ TEST_F(BlockStoreTest, SurvivesOneDamagedSuperblockButNotADamagedCheckpoint) {
   EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
 }
 
+TEST(StoreRestart, ReadsZoneSummariesInsteadOfTheDataOfALongTail) {
+  constexpr uint32_t kBlockCount = 60'000;
+  StoreHarness harness(uint64_t{16} << 30);
+  // Scattered discards add map pages, which lengthen the tail.
+  for (uint32_t block = 0; block < kMaxSegmentBlockCount;) {
+    WriteRequest request;
+    for (uint32_t count = 0; count < kMaxRunCount; ++count, block += 2) request.add(block, 1, 1, kRunZero);
+    harness.write(request, {GroupId{2}, 0, VolumeId{2}});
+  }
+  harness.simulation.run_for(5s);
+  for (uint32_t block = 0; block < kBlockCount; block += 4) harness.write({block, 4, 2});
+  ASSERT_GT(harness.get_metric("log_tail_bytes"), 200 << 20);
+
+  harness.stop();
+  const uint64_t initial_bytes = harness.disk->statistics.read_bytes;
+  ASSERT_TRUE(harness.open().is_ok());
+  EXPECT_LT(harness.disk->statistics.read_bytes - initial_bytes, 50U << 20);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    for (uint32_t block = 0; block < kBlockCount; block += 7) ASSERT_TRUE(harness.has_block(block, 2));
+    harness.restart();
+  }
+}
+
 TEST_F(BlockStoreTest, RejectsOversizedRecordAndUndersizedDrive) {
   EXPECT_EQ(simulation.run_task(store->put_record("key", std::string(1 << 20, 'x'))).get_code(),
             ErrorCode::kInvalidArgument);

@@ -56,9 +56,8 @@ Task<std::optional<Reference>> read_everything(BlockStore& store) {
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, uint32_t alignment_bytes, uint64_t cache_size_bytes)
-      : harness_(9 << 20, {.log_size_bytes = 256 << 10, .cache_size_bytes = cache_size_bytes},
-                 alignment_bytes, seed),
+  Scenario(uint64_t seed, uint32_t alignment_bytes, StoreOptions options, uint64_t size_bytes)
+      : harness_(size_bytes, options, alignment_bytes, seed),
         history_{Reference(kRecordIndex + 1, kNeverWritten)} {
     harness_.disk->faults.latency = 30us;
   }
@@ -266,8 +265,12 @@ TEST(StoreCrashProperty, MatchesReferenceAfterPowerLossAtEveryWrite) {
   setenv("RC_PARAMS", "seed=1 max_success=10", 0);
   EXPECT_TRUE(rc::check([] {
     const auto draw_seed = rc::gen::resize(100, rc::gen::arbitrary<uint64_t>());
-    Scenario scenario(*rc::gen::noShrink(draw_seed), *rc::gen::element(512U, 4096U),
-                      *rc::gen::element(4096U, 1U << 20));
+    // A large drive with the default log has tails that are long enough for zone summaries.
+    const bool is_large = *rc::gen::element(false, false, true);
+    const StoreOptions options{.log_size_bytes = is_large ? 0U : 256U << 10,
+                               .cache_size_bytes = *rc::gen::element(4096U, 1U << 20)};
+    const uint32_t alignment_bytes = *rc::gen::element(512U, 4096U);
+    Scenario scenario(*rc::gen::noShrink(draw_seed), alignment_bytes, options, is_large ? 40 << 20 : 9 << 20);
     const auto draw_batch =
         rc::gen::resize(24, rc::gen::container<std::vector<uint64_t>>(rc::gen::noShrink(draw_seed)));
     for (const auto& batch : *rc::gen::container<std::vector<std::vector<uint64_t>>>(draw_batch)) {
