@@ -1,11 +1,6 @@
 #include "client/connection_pool.h"
 
 namespace twinblock {
-namespace {
-
-constexpr Duration kSettleDelay = 100ms;
-
-}  // namespace
 
 TargetConnection& ConnectionPool::get_connection(const std::string& target_name, const std::string& address) {
   return connections_.try_emplace({target_name, address}, *this, target_name, address).first->second;
@@ -30,6 +25,9 @@ void ConnectionPool::run_tick() {
     }
   }
   for (auto next = busy_connections_.begin(); next != busy_connections_.end();) (next++)->check_progress();
+  // After 250 to 500 ms, well before the agents repair (R3).
+  for (auto next = settling_connections_.begin(); next != settling_connections_.end();)
+    (next++)->flush_old_settles();
 }
 
 std::vector<std::string> ConnectionPool::list_unreachable_targets() const {
@@ -38,22 +36,6 @@ std::vector<std::string> ConnectionPool::list_unreachable_targets() const {
     if (connection.is_unreachable()) names.insert(connection.get_target_name());
   }
   return {names.begin(), names.end()};
-}
-
-void ConnectionPool::add_settling_connection(TargetConnection& connection) {
-  settling_connections_.push_back(connection);
-  if (!settle_timer_.is_armed()) {
-    environment_.arm_timer(settle_timer_, connection.get_oldest_settle_time() + kSettleDelay);
-  }
-}
-
-void ConnectionPool::flush_due_settles() {
-  const TimePoint now = environment_.get_time();
-  while (!settling_connections_.empty()) {
-    const TimePoint due_time = settling_connections_.front().get_oldest_settle_time() + kSettleDelay;
-    if (due_time > now) return environment_.arm_timer(settle_timer_, due_time);
-    settling_connections_.front().flush_settles();
-  }
 }
 
 void ConnectionPool::flush_settles() {

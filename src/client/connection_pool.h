@@ -41,19 +41,15 @@ class ConnectionPool {
     return revoked_serials_.contains(peer.certificate_serial);
   }
   void add_busy_connection(TargetConnection& connection) { busy_connections_.push_back(connection); }
-  void add_settling_connection(TargetConnection& connection);
+  void add_settling_connection(TargetConnection& connection) { settling_connections_.push_back(connection); }
   void request_expiry_checks() { needs_expiry_checks_ = true; }
 
  private:
-  void flush_due_settles();
-
   Environment& environment_;
   Network& network_;
   DialPolicy dial_policy_;
   TaggedList<TargetConnection, BusyConnectionTag> busy_connections_;
-  TaggedList<TargetConnection, SettlingConnectionTag> settling_connections_;  // Oldest first.
-  Callback settle_callback_{[this] { flush_due_settles(); }};
-  Timer settle_timer_{settle_callback_};
+  TaggedList<TargetConnection, SettlingConnectionTag> settling_connections_;
   bool needs_expiry_checks_ = false;
   std::set<uint64_t> revoked_serials_;
   std::map<std::string, uint64_t> attempt_counts_;

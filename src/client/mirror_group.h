@@ -60,6 +60,9 @@ class MirrorGroup {
   const Membership& get_membership() const { return membership_; }
   Replica& get_replica(int index) { return replicas_[index]; }
 
+  void prefetch_connections() const {
+    for (const Replica& replica : replicas_) replica.connection->prefetch_state();
+  }
   // Returns the status of an IO that timed out. `cause` is used if every replica is reachable.
   Status make_timeout_error(std::string_view cause) const;
 

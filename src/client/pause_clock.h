@@ -22,6 +22,11 @@ class PauseClock final : private Runnable {
   Environment& get_environment() const { return environment_; }
   Duration get_total_pause() const { return total_pause_; }
 
+  // An upper bound.
+  TimePoint get_next_tick_time() const { return last_tick_time_ + kTickInterval; }
+  // Cheaper than a timer, for a timeout that rarely expires. Scheduling `runnable` cancels this.
+  void run_on_next_tick(Runnable& runnable) { tick_waiters_.push_back(runnable); }
+
   // Returns the time, after accounting for a pause that has just ended.
   TimePoint observe_time() {
     const TimePoint now = environment_.get_time();
@@ -37,12 +42,14 @@ class PauseClock final : private Runnable {
   void run() override {
     last_tick_time_ = observe_time();
     environment_.arm_timer(timer_, last_tick_time_ + kTickInterval);
+    while (!tick_waiters_.empty()) environment_.schedule(tick_waiters_.front());
     on_tick_();
   }
 
   Environment& environment_;
   TimePoint last_tick_time_ = environment_.get_time();
   Duration total_pause_{};
+  IntrusiveList<Runnable> tick_waiters_;
   std::function<void()> on_tick_;
   std::function<void(Duration)> on_pause_;
   Timer timer_{*this};

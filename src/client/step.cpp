@@ -239,6 +239,13 @@ void Step::abort(Status status) {
   wake();
 }
 
+// Most steps complete within microseconds, so only one that lives until the next tick gets a timer.
+void Step::suspend(std::coroutine_handle<> handle) {
+  handle_ = handle;
+  if (context_.io.get_deadline() < context_.io.get_clock().get_next_tick_time()) return arm_timer();
+  context_.io.get_clock().run_on_next_tick(*this);
+}
+
 void Step::arm_timer() {
   context_.io.get_environment().arm_timer(timer_,
                                           std::min({resend_time_, poll_time_, context_.io.get_deadline()}));

@@ -42,10 +42,7 @@ class Step final : private Runnable, private MirrorGroup::Observer {
   struct Awaiter {
     Step& step;
     bool await_ready() const { return step.is_complete(); }
-    void await_suspend(std::coroutine_handle<> handle) const {
-      step.handle_ = handle;
-      step.arm_timer();
-    }
+    void await_suspend(std::coroutine_handle<> handle) const { step.suspend(handle); }
     Status await_resume() const { return step.status_; }
   };
   Awaiter operator co_await() { return {*this}; }
@@ -84,6 +81,7 @@ class Step final : private Runnable, private MirrorGroup::Observer {
   void complete_call(const ReplicaCall& call);
   void delay_call(const ReplicaCall& call, Status reason);
   Status describe_timeout() const;
+  void suspend(std::coroutine_handle<> handle);
   void arm_timer();
   void wake();
 

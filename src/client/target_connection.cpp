@@ -33,7 +33,7 @@ constexpr int kUnusedTickCount = 40;
 
 void TargetConnection::Call::cancel() {
   unlink();
-  if (sent_on_ != nullptr) std::exchange(sent_on_, nullptr)->calls_by_request_id_.erase(request_id_);
+  if (indexed_by_ != nullptr) std::exchange(indexed_by_, nullptr)->calls_by_request_id_.erase(request_id_);
 }
 
 TargetConnection::TargetConnection(ConnectionPool& pool, std::string target_name, std::string address)
@@ -133,10 +133,12 @@ void TargetConnection::transmit(Call& call) {
   OutgoingRequest request = call.build_request();
   if (++last_request_id_ == 0) ++last_request_id_;  // 0 is for requests whose reply is not awaited.
   request.header.request_id = call.request_id_ = last_request_id_;
-  call.sent_on_ = this;
+  if (!sent_calls_.empty()) {
+    call.indexed_by_ = this;
+    calls_by_request_id_[last_request_id_] = &call;
+  }
   call.unlink();
   sent_calls_.push_back(call);
-  calls_by_request_id_[last_request_id_] = &call;
   send_message(*stream_, request.header, request.runs, request.data);
 }
 
@@ -145,21 +147,43 @@ void TargetConnection::on_drain() {
 }
 
 void TargetConnection::queue_settle(const RequestHeader& header, RunSpan runs) {
-  if (settles_.empty()) {
-    oldest_settle_time_ = pool_.get_environment().get_time();
-    pool_.add_settling_connection(*this);
-  }
-  settles_.push_back({header, RunList(runs.begin(), runs.end())});
+  if (settles_.empty()) pool_.add_settling_connection(*this);
+  for (const BlockRun& run : runs)
+    settles_.push_back({header.attachment_id, header.epoch, header.range.segment, run});
   if (settles_.size() >= kMaxQueuedSettleCount) flush_settles();
 }
 
 void TargetConnection::flush_settles() {
   // A settle message that is dropped only costs a background repair (R3).
-  if (stream_ && stream_->get_queued_bytes() < 2 * kMaxQueuedBytes) {
-    for (const Settle& settle : settles_) send_message(*stream_, settle.header, to_span(settle.runs));
+  const bool can_queue = stream_ && stream_->get_queued_bytes() < 2 * kMaxQueuedBytes;
+  RunList runs;
+  for (auto settle = settles_.begin(); can_queue && settle != settles_.end(); ++settle) {
+    runs.push_back(settle->run);
+    const auto next = std::next(settle);
+    const bool continues_message =
+        next != settles_.end() && runs.size() < kMaxRunCount && next->segment == settle->segment &&
+        next->attachment_id == settle->attachment_id && next->epoch == settle->epoch &&
+        next->run.first_block >= settle->run.get_end_block();
+    if (continues_message) continue;
+    const uint32_t first_block = runs.front().first_block;
+    send_message(
+        *stream_,
+        RequestHeader{.opcode = Opcode::kSettle,
+                      .epoch = settle->epoch,
+                      .attachment_id = settle->attachment_id,
+                      .range = {settle->segment, first_block, runs.back().get_end_block() - first_block}},
+        to_span(runs));
+    runs.clear();
   }
   settles_.clear();
+  has_old_settles_ = false;
   TaggedHook<SettlingConnectionTag>::unlink();
+}
+
+TargetConnection::Call* TargetConnection::find_sent_call(uint32_t request_id) {
+  if (!sent_calls_.empty() && sent_calls_.front().request_id_ == request_id) return &sent_calls_.front();
+  const auto entry = calls_by_request_id_.find(request_id);
+  return entry == calls_by_request_id_.end() ? nullptr : entry->second;
 }
 
 size_t TargetConnection::on_receive(ByteSpan bytes) {
@@ -174,20 +198,17 @@ size_t TargetConnection::on_receive(ByteSpan bytes) {
     if (!*is_complete) return consumed_bytes;
     consumed_bytes += reply.size_bytes;
     failure_count_ = 0;
-    const auto entry = calls_by_request_id_.find(reply.header.request_id);
-    if (entry == calls_by_request_id_.end()) continue;
-    Call& call = *entry->second;
-    calls_by_request_id_.erase(entry);
-    call.sent_on_ = nullptr;
-    call.unlink();
-    call.on_reply(reply);
+    if (Call* const call = find_sent_call(reply.header.request_id)) {
+      call->cancel();
+      call->on_reply(reply);
+    }
   }
 }
 
 void TargetConnection::on_close(const Status& status) {
   last_error_ = status.is_ok() ? Status(ErrorCode::kUnavailable, "the connection was closed") : status;
   stream_.reset();
-  for (Call& call : sent_calls_) call.sent_on_ = nullptr;
+  for (Call& call : sent_calls_) call.indexed_by_ = nullptr;
   calls_by_request_id_.clear();
   unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);
   const bool was_stable = pool_.get_environment().get_time() - connect_time_ >= kStableConnectionAge;

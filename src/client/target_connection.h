@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <string>
@@ -47,7 +48,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
 
    private:
     friend class TargetConnection;
-    TargetConnection* sent_on_ = nullptr;
+    TargetConnection* indexed_by_ = nullptr;  // Set while the call is in its calls_by_request_id_.
     uint32_t request_id_ = 0;
   };
 
@@ -65,7 +66,15 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   // T4. The message is sent with the next request, or by flush_settles().
   void queue_settle(const RequestHeader& header, RunSpan runs);
   void flush_settles();
-  TimePoint get_oldest_settle_time() const { return oldest_settle_time_; }
+  // Called on each tick while settle messages are queued.
+  void flush_old_settles() {
+    if (std::exchange(has_old_settles_, true)) flush_settles();
+  }
+  // With many nodes on a core, a connection is out of the cache for each request.
+  void prefetch_state() const {
+    for (size_t offset = 0; offset < 256; offset += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 1);
+  }
 
   // Called on each tick while calls are outstanding.
   void check_progress();
@@ -75,8 +84,10 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
 
  private:
   struct Settle {
-    RequestHeader header;
-    RunList runs;
+    AttachmentId attachment_id{};
+    Epoch epoch{};
+    SegmentId segment;
+    BlockRun run;
   };
 
   bool needs_stream() const;
@@ -85,6 +96,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   Task<Status> try_connect(Duration timeout);
   bool can_send() const;
   void transmit(Call& call);
+  Call* find_sent_call(uint32_t request_id);
 
   size_t on_receive(ByteSpan bytes) override;
   void on_close(const Status& status) override;
@@ -92,15 +104,16 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
 
   ConnectionPool& pool_;
   std::unique_ptr<Stream> stream_;
-  boost::unordered_flat_map<uint32_t, Call*> calls_by_request_id_;
   IntrusiveList<Call> sent_calls_;
   IntrusiveList<Call> unsent_calls_;
-  std::vector<Settle> settles_;
-  TimePoint oldest_settle_time_;
   uint32_t last_request_id_ = 0;
   int silent_tick_count_ = 0;
-  int unused_tick_count_ = 0;
   int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
+  bool has_old_settles_ = false;
+  boost::container::small_vector<Settle, 1> settles_;
+  // Omits a call that was sent while no other was outstanding: that one is the first of sent_calls_.
+  boost::unordered_flat_map<uint32_t, Call*> calls_by_request_id_;
+  int unused_tick_count_ = 0;
   int replica_count_ = 0;
   uint64_t incarnation_ = 0;
   TimePoint connect_time_;

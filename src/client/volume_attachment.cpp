@@ -254,6 +254,7 @@ Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
   std::vector<Chunk> chunks;
   for (size_t position = 0; position < data.size(); position += chunks.back().size_bytes) {
     Chunk chunk = locate_chunk(offset_bytes + position, data.size() - position, true);
+    get_channel(chunk.range).get_group().prefetch_connections();  // Overlaps with the copy and the checksum.
     chunk.data.append(data.subspan(position, chunk.size_bytes));
     if (chunk.size_bytes == data.size() && !io.is_throttled()) {
       co_return io.complete(co_await start_chunk(io.context, chunk));

@@ -13,7 +13,7 @@ TEST_F(ClientTest, ExclusiveWriteIsOneRequestPerReplicaAndSettlesLazily) {
   EXPECT_EQ(requests_.size(), 2);
   ASSERT_EQ(write_bytes(client, kBlockSize, make_bytes(2)), ErrorCode::kOk);
   EXPECT_EQ(count_requests(Opcode::kSettle), 2);
-  simulation_.run_for(110ms);
+  simulation_.run_for(510ms);
   EXPECT_EQ(count_requests(Opcode::kSettle), 4);
   EXPECT_EQ(requests_.size(), 8);
 }
