@@ -21,12 +21,30 @@ Measured with `cluster up --managers 3` on tmpfs, on a busy 32-core machine, fro
 | SIGSTOP | 1.12 to 1.29 |
 | All packets dropped | 1.14 to 1.28 |
 
-Killing or freezing each etcd member in turn changed no manager leader, and delayed the next commit by 0.03 to 2.1 s.
+## Losing a manager and an etcd member together
+
+The first version took 6.9 s on ten machines when the leader's server, with its etcd member, was partitioned. The
+tests above had failed managers and members separately. `tests/cluster/test_etcd_failures.py` freezes both, and times
+the next commit:
+
+| Version | First endpoint frozen | etcd's leader frozen |
+|---|---|---|
+| First (one run) | 6.8 s | 2.5 s |
+| Current, etcd's default timings (6 runs) | 1.1 to 2.0 s | 1.2 to 2.0 s |
+| Current, election timeout 500 ms (5 runs) | 1.2 to 2.0 s | 1.1 to 1.3 s |
+
+The first guess was a read that hangs behind etcd's election. The main cause was simpler: the election had moved on to
+a live member, but the data client had its own choice, and spent a 5 s page timeout on the dead one. Changes, not
+measured separately:
+
+- Both clients share their choice of member. After a failure a 100 ms probe picks the next one, and timeouts start at
+  500 ms and grow.
+- The standby counted 12 successful linearizable reads, so its wait began only after etcd's own election. That kept a
+  healthy leader through the loss of etcd's leader. It now uses local reads and a timer, so the two waits overlap. The
+  cost is a needless manager failover when an etcd election takes over a second; IO does not notice one.
 
 ## Details that matter
 
-- The standby counts successful reads, not time. With a timer, an etcd election (1 to 2 s without writes) would depose
-  a healthy leader each time.
 - Heartbeats come from a thread. From the event loop, a leader that needs over 1.2 s to load a large cluster would be
   deposed by a standby that then takes as long. The thread stops once the loop has not run for 10 s.
 - Comparing the term is not enough for a commit. A request that times out on a frozen member is repeated on another;
@@ -45,6 +63,6 @@ learner. That takes 0.2 s with little metadata.
 ## Surprises
 
 - etcd 3.4 logs a warning for every gateway request if its server certificate has a common name, because the gateway
-  presents that certificate to etcd itself. With heartbeats and polls that is 25 lines a second. Local members run at
+  presents that certificate to etcd itself. With heartbeats and polls that is about 25 lines a second. Local members run at
   the level `error`.
 - The election logged an error for a single failed poll during an etcd election. It now logs after 5 s of failures.

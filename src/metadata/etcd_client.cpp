@@ -9,6 +9,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr Duration kProbeTimeout = 100ms;
+
 const json& find_field(const json& reply, const std::string& pointer) {
   static const json kNull;
   const json::json_pointer parsed_pointer(pointer);
@@ -40,7 +42,25 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::create(const EtcdConfig& config)
 EtcdClient::~EtcdClient() = default;
 
 Result<json> EtcdClient::send_request(const std::string& method, const json& request, Duration timeout) {
-  httplib::Client& client = *clients_[current_index_];
+  size_t index = *current_index_;
+  Result<json> reply = send_to_member(index, method, request, timeout);
+  if (!reply.is_ok() && *current_index_ == index)
+    current_index_->compare_exchange_strong(index, choose_next_member(index));
+  return reply;
+}
+
+size_t EtcdClient::choose_next_member(size_t failed_index) {
+  const json probe = {{"success", json::array({make_etcd_local_get("health")})}};
+  for (size_t distance = 1; distance < clients_.size(); ++distance) {
+    const size_t index = (failed_index + distance) % clients_.size();
+    if (send_to_member(index, "kv/txn", probe, kProbeTimeout).is_ok()) return index;
+  }
+  return (failed_index + 1) % clients_.size();
+}
+
+Result<json> EtcdClient::send_to_member(size_t index, const std::string& method, const json& request,
+                                        Duration timeout) {
+  httplib::Client& client = *clients_[index];
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
@@ -51,10 +71,7 @@ Result<json> EtcdClient::send_request(const std::string& method, const json& req
     if (response->status == 200 && reply.is_object()) return reply;
     cause = fmt::format("HTTP status {} {}", response->status, get_etcd_string(reply, "/message"));
   }
-  Status error = make_error(ErrorCode::kUnavailable, "etcd {} at {} failed: {}", method,
-                            endpoints_[current_index_], cause);
-  current_index_ = (current_index_ + 1) % clients_.size();
-  return error;
+  return make_error(ErrorCode::kUnavailable, "etcd {} at {} failed: {}", method, endpoints_[index], cause);
 }
 
 std::string get_etcd_string(const json& reply, const std::string& pointer) {
@@ -89,6 +106,12 @@ json make_etcd_delete(const std::string& key) {
 }
 
 json make_etcd_get(const std::string& key) { return {{"request_range", {{"key", encode_base64(key)}}}}; }
+
+json make_etcd_local_get(const std::string& key) {
+  json operation = make_etcd_get(key);
+  operation["request_range"]["serializable"] = true;
+  return operation;
+}
 
 json make_etcd_value_comparison(const std::string& key, const std::string& expected_value) {
   return {{"key", encode_base64(key)},

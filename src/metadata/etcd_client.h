@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -20,17 +21,25 @@ class EtcdClient {
   static Result<std::unique_ptr<EtcdClient>> create(const EtcdConfig& config);
   ~EtcdClient();
 
+  // Makes the two clients use the same member from now on, so that a failure costs only one of them a
+  // timeout.
+  void share_member_choice(const EtcdClient& other) { current_index_ = other.current_index_; }
+
   // Sends one request, such as "kv/txn", to the current member. After a failure, whose effect is unknown, the
-  // next member becomes the current one.
+  // next member that answers becomes the current one.
   Result<nlohmann::json> send_request(const std::string& method, const nlohmann::json& request,
                                       Duration timeout);
 
  private:
   EtcdClient() = default;
 
+  Result<nlohmann::json> send_to_member(size_t index, const std::string& method,
+                                        const nlohmann::json& request, Duration timeout);
+  size_t choose_next_member(size_t failed_index);
+
   std::vector<std::string> endpoints_;
   std::vector<std::unique_ptr<httplib::Client>> clients_;
-  size_t current_index_ = 0;
+  std::shared_ptr<std::atomic<size_t>> current_index_ = std::make_shared<std::atomic<size_t>>();
 };
 
 // The gateway writes bytes in base64 and 64-bit integers as strings, and omits default values. These
@@ -45,6 +54,8 @@ const nlohmann::json& get_etcd_array(const nlohmann::json& reply, const std::str
 nlohmann::json make_etcd_put(const std::string& key, const std::string& value);
 nlohmann::json make_etcd_delete(const std::string& key);
 nlohmann::json make_etcd_get(const std::string& key);
+// Needs no quorum, and may return an old value.
+nlohmann::json make_etcd_local_get(const std::string& key);
 nlohmann::json make_etcd_value_comparison(const std::string& key, const std::string& expected_value);
 
 }  // namespace twinblock

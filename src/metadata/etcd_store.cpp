@@ -32,16 +32,15 @@ constexpr const char* kFormatVersion = "1";
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr Duration kHeartbeatTimeout = 500ms;
 constexpr Duration kPollInterval = 100ms;
-// Counted in successful reads and not in time, so that an etcd election or a pause of the standby deposes
-// nobody.
-constexpr int kTakeoverPollCount = 12;
+constexpr Duration kTakeoverDelay = 1200ms;
+// Short, because a member drops what it forwards to a dead etcd leader, and the next poll shows the outcome.
+constexpr Duration kTakeoverTimeout = 200ms;
 
 constexpr Duration kUnreachableTimeout = 5s;
 // Heartbeats come from a thread, so that a long computation does not depose the leader, but a hung event loop
 // must.
 constexpr Duration kHungLoopTimeout = 10s;
-constexpr Duration kTransactionTimeout = 1s;
-constexpr Duration kPageTimeout = 5s;
+constexpr Duration kFirstAttemptTimeout = 500ms;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kErrorLogInterval = 10s;
 constexpr Duration kCompactionInterval = 10s;
@@ -65,13 +64,15 @@ Status make_deposed_error(const Leadership& leadership) {
   return make_error(ErrorCode::kNotLeader, "term {} has ended", leadership.term);
 }
 
-// Repeats an idempotent request on each member in turn.
+// Repeats an idempotent request on each member in turn, with growing timeouts.
 Result<json> send_with_retries(EtcdClient& client, const std::stop_token& stop, const std::string& method,
-                               const json& request, Duration timeout) {
-  const TimePoint deadline = Clock::now() + timeout + kUnreachableTimeout;
+                               const json& request) {
+  const TimePoint start_time = Clock::now();
   for (;;) {
+    const Duration timeout = std::max(kFirstAttemptTimeout, (Clock::now() - start_time) / 2);
     Result<json> reply = client.send_request(method, request, timeout);
-    if (reply.is_ok() || stop.stop_requested() || Clock::now() > deadline) return reply;
+    if (reply.is_ok() || stop.stop_requested() || Clock::now() - start_time > kUnreachableTimeout)
+      return reply;
     std::this_thread::sleep_for(kRetryInterval);
   }
 }
@@ -104,8 +105,10 @@ class Election {
 
  private:
   Result<bool> poll_leader(Leadership& leadership) {
-    const json reads = {make_etcd_get(prefix_ + "leader"), make_etcd_get(prefix_ + "heartbeat"),
-                        make_etcd_get(prefix_ + "format")};
+    const TimePoint poll_time = Clock::now();
+    // Local reads go on while etcd elects a leader of its own. An old value only makes the takeover fail.
+    const json reads = {make_etcd_local_get(prefix_ + "leader"), make_etcd_local_get(prefix_ + "heartbeat"),
+                        make_etcd_local_get(prefix_ + "format")};
     const Result<json> reply = client_.send_request("kv/txn", {{"success", reads}}, kHeartbeatTimeout);
     if (!reply.is_ok()) return reply.get_status();
     const std::string leader_value = get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value");
@@ -117,9 +120,8 @@ class Election {
     }
     // An earlier takeover succeeded although its reply was lost.
     if (!leader_value.empty() && leader_value == leadership.leader_value) return true;
-    unchanged_poll_count_ = revision == heartbeat_revision_ ? unchanged_poll_count_ + 1 : 0;
-    heartbeat_revision_ = revision;
-    if (revision != 0 && leader_value != held_leader_value_ && unchanged_poll_count_ < kTakeoverPollCount)
+    if (std::exchange(heartbeat_revision_, revision) != revision) heartbeat_time_ = Clock::now();
+    if (revision != 0 && leader_value != held_leader_value_ && poll_time - heartbeat_time_ < kTakeoverDelay)
       return false;
 
     leadership.term = std::max<uint64_t>(std::strtoull(leader_value.c_str(), nullptr, 10) + 1, minimum_term_);
@@ -133,7 +135,7 @@ class Election {
                          make_etcd_put(prefix_ + "sequence", leadership.format_sequence(0)),
                          make_etcd_put(prefix_ + "format", kFormatVersion)};
     const Result<json> takeover = client_.send_request(
-        "kv/txn", {{"compare", json::array({comparison})}, {"success", writes}}, kHeartbeatTimeout);
+        "kv/txn", {{"compare", json::array({comparison})}, {"success", writes}}, kTakeoverTimeout);
     if (!takeover.is_ok()) return takeover.get_status();
     return get_etcd_boolean(*takeover, "/succeeded");
   }
@@ -144,7 +146,7 @@ class Election {
   uint64_t minimum_term_;
   std::string held_leader_value_;  // Of this manager's previous term, which it may replace at once.
   uint64_t heartbeat_revision_ = 0;
-  int unchanged_poll_count_ = 0;
+  TimePoint heartbeat_time_;  // When that revision was first read.
 };
 
 // Returns why the term ended.
@@ -192,7 +194,7 @@ Status run_transaction(const std::string& prefix, Leadership& leadership, json o
   const json request = {{"compare", json::array({make_etcd_value_comparison(key, current_value)})},
                         {"success", std::move(operations)},
                         {"failure", json::array({make_etcd_get(key)})}};
-  const Result<json> reply = send_with_retries(client, stop, "kv/txn", request, kTransactionTimeout);
+  const Result<json> reply = send_with_retries(client, stop, "kv/txn", request);
   // The next value without success means that an earlier attempt was applied.
   if (reply.is_ok() && (get_etcd_boolean(*reply, "/succeeded") ||
                         get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value") == next_value)) {
@@ -234,7 +236,7 @@ Status load_entries(const std::string& prefix, const std::shared_ptr<Leadership>
     const json request = {{"key", encode_base64(next_key)},
                           {"range_end", encode_base64(prefix + "data0")},
                           {"limit", kPageKeyCount}};
-    const Result<json> page = send_with_retries(client, stop, "kv/range", request, kPageTimeout);
+    const Result<json> page = send_with_retries(client, stop, "kv/range", request);
     if (!page.is_ok()) return page.get_status();
     for (const json& entry : get_etcd_array(*page, "/kvs")) {
       const std::string key = get_etcd_bytes(entry, "/key");
@@ -327,6 +329,7 @@ Result<std::unique_ptr<MetadataStore>> open_etcd_store(UringEnvironment& environ
   if (!election_client.is_ok()) return election_client.get_status();
   auto data_client = EtcdClient::create(config);
   if (!data_client.is_ok()) return data_client.get_status();
+  (*data_client)->share_member_choice(**election_client);
   return std::make_unique<EtcdStore>(environment, config.key_prefix, manager_name,
                                      std::move(*election_client), std::move(*data_client));
 }
