@@ -112,7 +112,7 @@ def test_corrupt_map_page_is_restored_or_reported(start_cluster, target_ids):
     cluster.verify_volume("filled")
 
 
-def test_drive_with_corrupt_log_is_replaced(start_cluster):
+def test_corrupt_log_loses_nothing(start_cluster):
     cluster, history, recorder = start_loaded_cluster(start_cluster)
     with open_volume(cluster, "filled") as handle:
         write_pattern(handle, "filled", MIB)

@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -38,12 +39,16 @@ def start_large_cluster(start_cluster):
     return cluster
 
 
-def test_rebuild_and_rejoin_of_a_40_tb_target_under_64_writers(start_cluster):
+def run_on_volumes(function, cluster, volume_names, size_bytes):
+    with ThreadPoolExecutor(len(volume_names)) as executor:
+        list(executor.map(lambda volume_name: function(cluster, volume_name, size_bytes), volume_names))
+
+
+def test_rebuild_of_a_40_tb_target_under_64_writers(start_cluster):
     cluster = start_large_cluster(start_cluster)
     filled_names = [f"volume-{index}" for index in range(1, 7)]
     fill_bytes = scale_load(1024, minimum=32) * MIB
-    for volume_name in filled_names:
-        fill_volume(cluster, volume_name, fill_bytes)
+    run_on_volumes(fill_volume, cluster, filled_names, fill_bytes)
     history = History(cluster, "volume-0", block_count=4096)
     recorder = history.start_recorder("writer", nodes=64, rate=scale_load(100, minimum=10), **WRITE_MIX)
     time.sleep(1)
@@ -61,8 +66,7 @@ def test_rebuild_and_rejoin_of_a_40_tb_target_under_64_writers(start_cluster):
     cluster.wait_until_removed("target-2", "volume-0")
     history.read_back()
     history.check_linearizability()
-    for volume_name in filled_names:
-        check_volume(cluster, volume_name, fill_bytes)
+    run_on_volumes(check_volume, cluster, filled_names, fill_bytes)
 
 
 def test_rejoin_receives_bytes_in_proportion_to_the_changes(start_cluster):
@@ -99,7 +103,7 @@ def start_held_rebuild(start_cluster, held_bytes):
     fill_volume(cluster, "filled", FILL_BYTES)
     history = History(cluster, "recorded", block_count=4096)
     recorder = history.start_recorder("writer", nodes=4, **WRITE_MIX)
-    time.sleep(1)
+    time.sleep(0.5)
     hold_copy_after(cluster, "target-2", "target-3", held_bytes)
     cluster.kill("target-1")
     cluster.wait_until_removed("target-1", "filled")
