@@ -31,7 +31,9 @@ class BlockMap {
 
   Segment* find_segment(const SegmentId& id) const {
     const auto found = segments_by_id_.find(id);
-    return found == segments_by_id_.end() ? nullptr : found->second;
+    if (found == segments_by_id_.end()) return nullptr;
+    found->second->prefetch();
+    return found->second;
   }
   Segment& get_or_create_segment(const SegmentId& id);
   // In order of their ids.

@@ -206,6 +206,9 @@ void BlockWriter::append_run(Segment& segment, const BlockRun& run, ByteSpan dat
   LogEntry entry{segment.id, Extent::from_run(run)};
   entry.extent.entry_kind = to_integer(EntryKind::kWrite);
   if (run.has_data()) {
+    // The copy of the block hides these cache misses.
+    segment.active.extents.prefetch(run.first_block);
+    segment.unsettled.prefetch(run.first_block);
     state_.log.append_block(entry, data.first(kBlockSize));
     state_.zones.add_unmerged_block(entry.extent.get_sector());
     ++state_.counters.written_block_count;

@@ -2,10 +2,9 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <memory>
-#include <vector>
 
 #include "base/memory_pool.h"
 
@@ -36,6 +35,14 @@ class ExtentMap {
   };
 
   bool is_empty() const { return size_ == 0; }
+  // Starts to load the elements that an operation on `block` needs.
+  void prefetch(uint32_t block) const {
+    if (chunks_.empty()) return;
+    const Chunk& chunk = chunks_[find_chunk(block)];
+    const auto* bytes = reinterpret_cast<const char*>(chunk.elements.get());
+    for (size_t offset = 0; offset < chunk.count * sizeof(Element); offset += 64)
+      __builtin_prefetch(bytes + offset, 1);
+  }
   size_t get_size() const { return size_; }
   // Returns the first element that ends after `block`.
   Cursor find(uint32_t block) const { return {*this, locate(block)}; }
@@ -80,35 +87,39 @@ class ExtentMap {
   }
 
  private:
-  static constexpr uint32_t kChunkCapacity = (1024 - 8) / sizeof(Element);
+  static constexpr size_t kChunkSize = 1024;
+  static constexpr uint32_t kChunkCapacity = kChunkSize / sizeof(Element);
 
+  struct ChunkDeleter {
+    void operator()(Element* elements) const { free_pooled(elements, kChunkSize); }
+  };
   struct Chunk {
-    Chunk() {}  // Leaves the elements uninitialized.
-    static void* operator new(size_t size_bytes) { return allocate_pooled(size_bytes); }
-    static void operator delete(void* chunk, size_t size_bytes) { free_pooled(chunk, size_bytes); }
-
+    uint32_t first_block = 0;
     uint32_t count = 0;
-    union {
-      std::array<Element, kChunkCapacity> elements;
-    };
+    std::unique_ptr<Element[], ChunkDeleter> elements{static_cast<Element*>(allocate_pooled(kChunkSize))};
   };
 
   Element& get_element(Position position) const {
-    return chunks_[position.chunk_index]->elements[position.element_index];
+    return chunks_[position.chunk_index].elements[position.element_index];
   }
   void update_key(size_t chunk_index) {
-    keys_[chunk_index] = get_element({chunk_index, 0}).get_first_block();
+    chunks_[chunk_index].first_block = get_element({chunk_index, 0}).get_first_block();
+  }
+
+  size_t find_chunk(uint32_t block) const {
+    size_t index = 0;
+    for (size_t count = chunks_.size(); count > 1; count -= count / 2) {
+      index += chunks_[index + count / 2].first_block <= block ? count / 2 : 0;
+    }
+    return index;
   }
 
   // The result may be the end of a chunk, which is where an element that starts at `block` is inserted.
   Position locate(uint32_t block) const {
     if (chunks_.empty()) return {};
-    size_t chunk_index = 0;
-    for (size_t count = keys_.size(); count > 1; count -= count / 2) {
-      chunk_index += keys_[chunk_index + count / 2] <= block ? count / 2 : 0;
-    }
+    const size_t chunk_index = find_chunk(block);
     // A branch-free scan loads the cache lines of a cold chunk in parallel, unlike a binary search.
-    const Chunk& chunk = *chunks_[chunk_index];
+    const Chunk& chunk = chunks_[chunk_index];
     uint32_t index = 0;
     for (uint32_t i = 0; i < chunk.count; ++i) index += chunk.elements[i].get_first_block() <= block;
     if (index > 0 && chunk.elements[index - 1].get_end_block() > block) --index;
@@ -117,58 +128,53 @@ class ExtentMap {
 
   Position normalize(Position position) const {
     const bool is_at_chunk_end = position.chunk_index < chunks_.size() &&
-                                 position.element_index == chunks_[position.chunk_index]->count;
+                                 position.element_index == chunks_[position.chunk_index].count;
     return is_at_chunk_end ? Position{position.chunk_index + 1, 0} : position;
   }
 
-  Chunk& insert_chunk(size_t chunk_index) {
-    keys_.insert(keys_.begin() + chunk_index, 0);
-    return **chunks_.insert(chunks_.begin() + chunk_index, std::make_unique<Chunk>());
-  }
-
   void insert(Position position, const Element& element) {
-    if (chunks_.empty()) insert_chunk(0);
-    Chunk* chunk = chunks_[position.chunk_index].get();
-    if (chunk->count == kChunkCapacity) {
-      // An append leaves the chunk full, so that sequential writes use all of the memory.
-      const uint32_t kept_count =
-          position.element_index == kChunkCapacity ? kChunkCapacity : kChunkCapacity / 2;
-      Chunk& upper = insert_chunk(position.chunk_index + 1);
-      std::copy(chunk->elements.begin() + kept_count, chunk->elements.end(), upper.elements.begin());
-      upper.count = kChunkCapacity - kept_count;
-      chunk->count = kept_count;
-      if (upper.count > 0) update_key(position.chunk_index + 1);
-      if (position.element_index >= kept_count) {
-        position = {position.chunk_index + 1, position.element_index - kept_count};
-        chunk = &upper;
-      }
-    }
-    Element* elements = chunk->elements.data();
-    std::copy_backward(elements + position.element_index, elements + chunk->count,
-                       elements + chunk->count + 1);
+    if (chunks_.empty()) chunks_.emplace_back();
+    if (chunks_[position.chunk_index].count == kChunkCapacity) position = split_chunk(position);
+    Chunk& chunk = chunks_[position.chunk_index];
+    Element* elements = chunk.elements.get();
+    std::copy_backward(elements + position.element_index, elements + chunk.count, elements + chunk.count + 1);
     elements[position.element_index] = element;
-    ++chunk->count;
+    ++chunk.count;
     ++size_;
     if (position.element_index == 0) update_key(position.chunk_index);
   }
 
+  // Returns the new equivalent of `position`.
+  Position split_chunk(Position position) {
+    // An append leaves the chunk full, so that sequential writes use all of the memory.
+    const uint32_t kept_count =
+        position.element_index == kChunkCapacity ? kChunkCapacity : kChunkCapacity / 2;
+    Chunk& upper = *chunks_.emplace(chunks_.begin() + position.chunk_index + 1);
+    Chunk& lower = chunks_[position.chunk_index];
+    upper.count = kChunkCapacity - kept_count;
+    lower.count = kept_count;
+    std::copy_n(lower.elements.get() + kept_count, upper.count, upper.elements.get());
+    if (upper.count > 0) update_key(position.chunk_index + 1);
+    if (position.element_index < kept_count) return position;
+    return {position.chunk_index + 1, position.element_index - kept_count};
+  }
+
   // Removes the elements of one chunk from `position` on that end at or before `end_block`.
   void erase_in_chunk(Position position, uint32_t end_block) {
-    Chunk& chunk = *chunks_[position.chunk_index];
-    Element* first = chunk.elements.data() + position.element_index;
-    Element* chunk_end = chunk.elements.data() + chunk.count;
+    Chunk& chunk = chunks_[position.chunk_index];
+    Element* first = chunk.elements.get() + position.element_index;
+    Element* chunk_end = chunk.elements.get() + chunk.count;
     Element* last = std::find_if(first, chunk_end,
                                  [&](const Element& element) { return element.get_end_block() > end_block; });
     std::copy(last, chunk_end, first);
     chunk.count -= last - first;
     size_ -= last - first;
     if (chunk.count > 0) return update_key(position.chunk_index);
-    keys_.erase(keys_.begin() + position.chunk_index);
     chunks_.erase(chunks_.begin() + position.chunk_index);
   }
 
-  std::vector<uint32_t> keys_;  // The first block of each chunk.
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  // Most maps have one chunk, which then takes one cache miss less to reach.
+  boost::container::small_vector<Chunk, 1> chunks_;
   size_t size_ = 0;
 };
 

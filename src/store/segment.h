@@ -32,7 +32,8 @@ struct Overlay {
   uint32_t added_block_count = 0;  // An upper bound: a write that reads no metadata may be an overwrite.
 };
 
-struct Segment {
+// A write or a settle touches only the first three cache lines.
+struct alignas(64) Segment {
   Version max_version;  // Of all three layers.
   uint64_t last_record_sequence = 0;
   Overlay active;
@@ -43,6 +44,10 @@ struct Segment {
   uint32_t merged_block_count = 0;  // Data blocks in the map pages.
   bool is_deleted = false;
 
+  void prefetch() const {
+    for (size_t offset = 0; offset < 3 * 64; offset += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 1);
+  }
   bool is_empty() const { return leaves.empty() && active.extents.is_empty() && frozen.extents.is_empty(); }
   uint64_t get_block_count_bound() const {
     return uint64_t{merged_block_count} + active.added_block_count + frozen.added_block_count;
