@@ -206,10 +206,10 @@ void FaultInjector::interrupt_write() {
   const bool has_one_victim = context_.scenario.damage_scope == DamageScope::kOneTarget;
   block_links({&client.get_process()}, {&(has_one_victim ? choose_target() : *focused_target_).get_process()}, true);
   const auto draw_delay = [this] { return draw_duration(random_, context_.scenario.get_request_time(), 500ms); };
-  if (draw_boolean(random_)) schedule_end(draw_delay(), [this, &client] { stop_node(client, true); });
-  if (draw_boolean(random_)) schedule_end(draw_delay(), [this] { fence_client(); });
-  for (TargetNode* target : choose_targets()) {
-    if (draw_boolean(random_, 0.3)) schedule_end(draw_delay(), [this, target] { stop_node(*target, draw_boolean(random_)); });
+  if (draw_boolean(random_, 0.35)) schedule_end(draw_delay(), [this, &client] { stop_node(client, true); });
+  if (draw_boolean(random_, 0.35)) schedule_end(draw_delay(), [this] { fence_client(); });
+  const double crash_probability = choose_value(random_, {0.1, 0.3, 0.9});
+ for (TargetNode* target : choose_targets()) { if (draw_boolean(random_, crash_probability)) schedule_end(draw_delay(), [this, target] { stop_node(*target, draw_boolean(random_)); });
   }
 }
 

@@ -30,7 +30,7 @@ int replay_seed(uint64_t seed, const RunOptions& options, bool prints_coverage) 
   return 1;
 }
 
-int print_report(const RunnerReport& report, bool prints_coverage) {
+int print_report(const RunnerReport& report, const RunOptions& options, bool prints_coverage) {
   if (prints_coverage) print_counters(report.counters);
   std::map<std::string, std::vector<uint64_t>> seeds_by_check;
   for (const auto& [seed, check] : report.failures) seeds_by_check[check].push_back(seed);
@@ -41,8 +41,10 @@ int print_report(const RunnerReport& report, bool prints_coverage) {
   fmt::print("{} seeds in {:.1f} s, {} failed\n", report.seed_count, report.elapsed_seconds,
              report.failures.size());
   if (report.failures.empty()) return 0;
-  fmt::print("failing seed: {0}; to replay it, run scripts/simulate --seed {0} --trace debug\n",
-             report.failures.begin()->first);
+  std::string flags;
+  if (!options.allowed_faults.empty()) flags += fmt::format(" --faults {}", fmt::join(options.allowed_faults, ","));
+  if (!options.disabled_rules.empty()) flags += fmt::format(" --disable-rule {}", fmt::join(options.disabled_rules, ","));
+  fmt::print("failing seed: {0}; to replay it, run scripts/simulate --seed {0} --trace debug{1}\n", report.failures.begin()->first, flags);
   return 1;
 }
 
@@ -91,7 +93,7 @@ int run_main(int argument_count, char** arguments) {
   if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
   if (runner.seed_count == UINT64_MAX && runner.duration_seconds == 0) runner.duration_seconds = 60;
   runner.prints_descriptions = runner.max_failure_count == 1;
-  return print_report(run_seeds(runner, run), prints_coverage);
+  return print_report(run_seeds(runner, run), run, prints_coverage);
 }
 
 }  // namespace

@@ -269,7 +269,11 @@ pb::AdminRequest request;
     const auto node =
         create_client_node(process, process.get_networks(), {"reader", list_manager_addresses(scenario_)});
     for (const VolumeScenario& volume : scenario_.volumes) {
-      const Status status = simulation_.run_task(read_volume(*node, volume));
+      Status status = ErrorCode::kFenced;
+      // A late attach request of a crashed client can preempt the reader.
+      for (int attempt = 0; attempt < 3 && status.get_code() == ErrorCode::kFenced; ++attempt) {
+        status = simulation_.run_task(read_volume(*node, volume));
+      }
       if (!may_lose_data()) expect_ok("healing", "cannot read " + volume.name, status);
     }
   }

@@ -120,7 +120,10 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
 
 void WireMonitor::observe_request(const Process& destination, const DataRequest& request) {
   const Opcode opcode = request.header.opcode;
-  if (opcode == Opcode::kLock) context_.fire_trigger(Trigger::kLock, &destination);
+  if (opcode == Opcode::kLock) {
+context_.fire_trigger(Trigger::kLock, &destination);
+audit_.observe_lock(request.header);
+}
   if (opcode == Opcode::kRepairWrite || opcode == Opcode::kDigest) context_.fire_trigger(Trigger::kRepair, &destination);
   if (opcode != Opcode::kProbe && opcode != Opcode::kSettle && context_.request_observer && context_.simulation.get_current_process() != nullptr) {
     context_.request_observer(*context_.simulation.get_current_process(), destination);

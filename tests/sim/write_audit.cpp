@@ -9,16 +9,6 @@ namespace {
 
 constexpr size_t kMaxSampleCount = 3;
 
-// A partial write carries the sectors, and so the ids, of other writes.
-std::optional<uint64_t> find_write_id(const DataRequest& request) {
-  if (request.data.size() != kBlockSize || request.runs.size() != 1) return std::nullopt;
-  const auto write_id = load_object<uint64_t>(request.data);
-  for (size_t offset_bytes = 0; offset_bytes < kBlockSize; offset_bytes += kSectorSize) {
-    if (write_id != load_object<uint64_t>(request.data.subspan(offset_bytes))) return std::nullopt;
-  }
-  return write_id == history::kZeroValue ? std::nullopt : std::optional(write_id);
-}
-
 }  // namespace
 
 WriteAudit::WriteAudit(RunContext& context, Cluster& cluster) : context_(context), cluster_(cluster) {
@@ -54,13 +44,31 @@ bool WriteAudit::overlaps_single_replica_epoch(const history::Operation& operati
   return false;
 }
 
+// A partial write also carries the ids of earlier writes, but each id appears first in its own write.
 void WriteAudit::observe_write(const DataRequest& request) {
-  const std::optional<uint64_t> write_id = find_write_id(request);
-  if (!write_id) return;
   const RequestHeader& header = request.header;
+  if (request.runs.empty() || !request.runs.front().has_data()) return;
   const BlockRun& run = request.runs.front();
-  sent_writes_[*write_id] = {*write_id, header.attachment_id, {header.range.segment, run.first_block, 1}, run.version,
-                             header.epoch, context_.get_elapsed_time()};
+  const BlockRange range{header.range.segment, run.first_block, 1};
+  for (size_t offset_bytes = 0; offset_bytes < request.data.size(); offset_bytes += kSectorSize) {
+    const auto write_id = load_object<uint64_t>(request.data.subspan(offset_bytes));
+    if (write_id == history::kZeroValue) continue;
+    SentWrite& write =
+        sent_writes_.try_emplace(write_id, SentWrite{write_id, header.attachment_id, range, run.version, header.epoch}).first->second;
+    if (write.range != range || write.version != run.version) continue;
+    write.last_epoch = header.epoch;
+    write.last_request_time = context_.get_elapsed_time();
+    if (header.opcode == Opcode::kLockedWrite) locked_write_ids_[{header.attachment_id, range}] = write_id;
+  }
+}
+
+// L4: a write that has lost its lock can be acknowledged after a new lock request alone.
+void WriteAudit::observe_lock(const RequestHeader& header) {
+  const auto entry = locked_write_ids_.find({header.attachment_id, header.range});
+  if (entry == locked_write_ids_.end()) return;
+  SentWrite& write = sent_writes_.at(entry->second);
+  write.last_epoch = header.epoch;
+  write.last_request_time = context_.get_elapsed_time();
 }
 
 void WriteAudit::observe_completion(const history::Operation& operation) {
@@ -78,12 +86,17 @@ void WriteAudit::observe_completion(const history::Operation& operation) {
   }
   acknowledgements.emplace_back(operation.response_ns, write.version);
 
-  // The first write of each epoch. After a late acknowledgement, the replicas may have been replaced.
+  // After a late acknowledgement, the replicas may have been replaced.
   const GroupId group_id = write.range.segment.group_id;
-  if (context_.get_elapsed_time() - write.send_time <= 2 * context_.scenario.get_request_time() &&
-      write.epoch == active_records_[group_id].rbegin()->first &&
-      std::exchange(sampled_epochs_[group_id], write.epoch) != write.epoch) {
-    add_sample(acknowledged_samples_, write, active_records_[group_id][write.epoch]);
+  const auto& [epoch, record] = *active_records_[group_id].rbegin();
+  if (context_.get_elapsed_time() - write.last_request_time > 2 * context_.scenario.get_request_time() ||
+      write.last_epoch != epoch) {
+    return;
+  }
+  if (write.first_epoch != epoch) {
+    add_sample(resent_samples_, write, record);
+  } else if (std::exchange(sampled_epochs_[group_id], epoch) != epoch) {
+    add_sample(acknowledged_samples_, write, record);
   }
 }
 
@@ -96,7 +109,7 @@ void WriteAudit::observe_fence(const history::FenceEvent& fence) {
     for (auto& [write_id, write] : sent_writes_) {
       // R3 has repaired any older write.
       if (write.is_acknowledged || to_integer(write.attachment_id) != attach.attachment_id ||
-          context_.get_elapsed_time() - write.send_time > 3s) {
+          context_.get_elapsed_time() - write.last_request_time > 3s) {
         continue;
       }
       add_sample(fenced_samples_, write, active_records_[write.range.segment.group_id].rbegin()->second);
@@ -164,7 +177,8 @@ void WriteAudit::check_fenced_write(const Sample& sample) {
 void WriteAudit::check_samples() {
   // The clients still run, and must not change the sets.
   for (const Sample& sample : std::exchange(acknowledged_samples_, {}).samples) check_durability(sample);
-  for (const Sample& sample : std::exchange(fenced_samples_, {}).samples) check_fenced_write(sample);
+  for (const Sample& sample : std::exchange(resent_samples_, {}).samples) check_durability(sample);
+for (const Sample& sample : std::exchange(fenced_samples_, {}).samples) check_fenced_write(sample);
 }
 
 }  // namespace twinblock::sim

@@ -19,19 +19,21 @@ class WriteAudit {
 
   void observe_active_record(const pb::GroupRecord& record);
   void observe_write(const DataRequest& request);
-  void check_samples();
+  void observe_lock(const RequestHeader& header);
+void check_samples();
   // Whether some group had an active record with one replica during `operation`.
   bool overlaps_single_replica_epoch(const history::Operation& operation) const;
 
  private:
-  // The last attempt of a write that covers exactly one block.
+  // The first block of a write, with the version of its first attempt.
   struct SentWrite {
     uint64_t write_id = 0;
     AttachmentId attachment_id{};
     BlockRange range;
     Version version;
-    Epoch epoch{};
-    Duration send_time{};
+    Epoch first_epoch{};
+ Epoch last_epoch{};
+ Duration last_request_time{};
     bool is_acknowledged = false;
   };
   struct Sample {
@@ -61,7 +63,9 @@ class WriteAudit {
   std::map<uint64_t, SentWrite> sent_writes_;
   std::map<BlockRange, std::vector<std::pair<int64_t, Version>>> acknowledgements_;  // Response time and version.
   std::map<GroupId, Epoch> sampled_epochs_;
-  SampleSet acknowledged_samples_;
+  std::map<std::pair<AttachmentId, BlockRange>, uint64_t> locked_write_ids_;  // The last one.
+ SampleSet acknowledged_samples_;  // The first write of each epoch.
+ SampleSet resent_samples_;  // Writes that were acknowledged in a later epoch than they began in.
   SampleSet fenced_samples_;
 };
 
