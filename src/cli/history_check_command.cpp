@@ -31,14 +31,16 @@ void print_report(const CheckReport& report, bool is_json) {
     print_json(summary);
     return;
   }
-  fmt::print("{}: {} operations on {} blocks, {} fenced or detached attachments\n", get_verdict_name(report.verdict),
-             report.operation_count, report.block_count, report.fenced_attachment_count);
+  fmt::print("{}: {} operations on {} blocks, {} fenced or detached attachments\n",
+             get_verdict_name(report.verdict), report.operation_count, report.block_count,
+             report.fenced_attachment_count);
 }
 
 Status run_check(const GlobalOptions& global, CheckCommandOptions options) {
   const Result<History> history = read_history_files(options.paths);
   if (!history.is_ok()) return history.get_status();
-  if (history->operations.empty()) return make_error(ErrorCode::kInvalidArgument, "the history has no operations");
+  if (history->operations.empty())
+    return make_error(ErrorCode::kInvalidArgument, "the history has no operations");
   options.check.clock_tolerance_ns = static_cast<int64_t>(options.clock_tolerance_ms * 1e6);
   const CheckReport report = check_history(*history, options.check);
   print_report(report, global.is_json);
@@ -48,13 +50,19 @@ Status run_check(const GlobalOptions& global, CheckCommandOptions options) {
 }
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {
+  command_line.get_group("history").description("Record and check IO histories");
   auto options = std::make_shared<CheckCommandOptions>();
-  CLI::App& command = command_line.add_command("history check", "Check recorded histories for linearizability and fencing",
-                                               [options](const GlobalOptions& global) { return run_check(global, *options); });
+  CLI::App& command = command_line.add_command(
+      "history check", "Check recorded histories for linearizability and fencing",
+      [options](const GlobalOptions& global) { return run_check(global, *options); });
   command.add_option("file", options->paths, "All history files of the volumes")->required();
-  command.add_option("--clock-tolerance-ms", options->clock_tolerance_ms, "Largest offset between the recorders' clocks")
+  command
+      .add_option("--clock-tolerance-ms", options->clock_tolerance_ms,
+                  "Largest offset between the recorders' clocks")
       ->check(CLI::Range(0.0, 3.6e6));
-  command.add_option("--backtrack-limit", options->check.backtrack_limit, "Search effort after which a block is undecided")
+  command
+      .add_option("--backtrack-limit", options->check.backtrack_limit,
+                  "Search effort after which a block is undecided")
       ->capture_default_str();
 });
 
