@@ -11,6 +11,9 @@ namespace {
 
 // From this size on, a system call of its own costs less than the copy to the queue.
 constexpr size_t kDirectSendBytes = 32 << 10;
+// A smaller partial message moves to the loop's shared buffer for the next read. A larger one grows in place.
+constexpr size_t kInPlaceInputBytes = 16 << 10;
+constexpr size_t kInPlaceCapacityBytes = 256 << 10;
 constexpr size_t kMinOutputCapacity = 8 << 10;
 constexpr size_t kMaxInitialOutputCapacity = 256 << 10;
 
@@ -119,12 +122,13 @@ void SocketStream::receive() {
   }
   if (!is_readable_ || (should_present_input_ && !input_.empty())) return;
 
-  MutableByteSpan space = context_.receive_buffer;
   const size_t kept_bytes = input_.size();
-  if (kept_bytes > 0) {
-    input_.reserve(kept_bytes + space.size());
-    space = {input_.end(), space.size()};
-  }
+  const bool is_in_place = kept_bytes >= kInPlaceInputBytes;
+  if (is_in_place) input_.reserve(kept_bytes + kInPlaceInputBytes);
+  const MutableByteSpan space =
+      is_in_place ? MutableByteSpan(input_.end(),
+                                    std::min(input_.capacity() - kept_bytes, context_.receive_buffer.size()))
+                  : MutableByteSpan(context_.receive_buffer).subspan(kept_bytes);
   const ssize_t result = recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
   if (result == 0) return report_close({ErrorCode::kUnavailable, "the peer closed the connection"});
   if (result < 0) {
@@ -136,8 +140,13 @@ void SocketStream::receive() {
   // A short read has emptied the socket. Otherwise the next read waits for one poll of the other streams.
   is_readable_ = static_cast<size_t>(result) == space.size() || has_peer_closed_ || send_error_number_ != 0;
   if (is_readable_) context_.environment.arm_timer(receive_timer_, TimePoint::min());
-  if (kept_bytes > 0) input_.resize(kept_bytes + result);
-  deliver(kept_bytes > 0 ? ByteSpan(input_) : space.first(result));
+  if (is_in_place) {
+    input_.resize(kept_bytes + result);
+    deliver(input_);
+  } else {
+    std::ranges::copy(Buffer(std::move(input_)), context_.receive_buffer.data());
+    deliver(ByteSpan(context_.receive_buffer).first(kept_bytes + result));
+  }
 }
 
 bool SocketStream::deliver(ByteSpan bytes) {
@@ -146,10 +155,12 @@ bool SocketStream::deliver(ByteSpan bytes) {
   size_t consumed_bytes = 0;
   if (!destruction_flag_.invoke([&] { consumed_bytes = handler_->on_receive(bytes); })) return false;
   TWINBLOCK_CHECK(consumed_bytes <= bytes.size());
-  if (consumed_bytes == 0 && input.size() > input.capacity() / 8) {
+  if (consumed_bytes == 0 && !input.empty()) {
     input_ = std::move(input);
   } else if (consumed_bytes < bytes.size()) {
-    input_.append(bytes.subspan(consumed_bytes));
+    const ByteSpan rest = bytes.subspan(consumed_bytes);
+    if (rest.size() >= kInPlaceInputBytes) input_.reserve(kInPlaceCapacityBytes);
+    input_.append(rest);
   }
   return true;
 }
