@@ -20,6 +20,10 @@ constexpr uint32_t kMinQueryCount = 3;
 // Fewer silent nodes than this say nothing about the manager.
 constexpr size_t kMinMassSilenceCount = 3;
 
+TimePoint get_last_session_contact(const Attachment& attachment) {
+  return attachment.node != nullptr ? attachment.node->last_contact_time : attachment.last_session_contact_time;
+}
+
 }  // namespace
 
 bool is_owner(const Node& node, const Attachment& attachment) {
@@ -29,7 +33,7 @@ bool is_owner(const Node& node, const Attachment& attachment) {
 
 AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& detector, VolumeReconciler& reconciler,
                                        Outbox& outbox)
-    : state_(state), detector_(detector), reconciler_(reconciler), outbox_(outbox), start_time_(state.get_time()) {
+    : state_(state), detector_(detector), reconciler_(reconciler), outbox_(outbox) {
   for (auto& [id, attachment] : state.attachments) unbind_attachment(attachment);
 }
 
@@ -46,6 +50,9 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
   for (const pb::GroupEpoch& entry : registration.groups()) known_epochs[GroupId{entry.group_id()}] = entry.epoch();
   for (const pb::HeldAttachment& held : registration.attachments()) {
     Attachment* attachment = state_.find_attachment(held.attachment_id());
+    if (attachment == nullptr || node.last_contact_time - get_last_session_contact(*attachment) >= kNodeSilenceThreshold) {
+      node.last_outage_time = node.last_contact_time;
+    }
     if (attachment == nullptr || !is_owner(node, *attachment)) {
       // A higher id can only come from metadata that has been lost, and may be recovered.
       if (held.attachment_id() <= state_.cluster.last_attachment_id()) {
@@ -53,8 +60,9 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
       }
       continue;
     }
+    node.last_outage_time = std::max(node.last_outage_time, attachment->node != nullptr ? attachment->node->last_outage_time : attachment->last_outage_time);
     bind_attachment(*attachment, node);
-    const Volume& volume = *attachment->volume;
+const Volume& volume = *attachment->volume;
     if (held.state_version() < volume.get_version()) node.changed_volumes.insert(volume.get_id());
     for (const Group* group : volume.groups) {
       if (known_epochs[group->get_id()] < group->active.epoch()) node.changed_groups.insert(group->get_id());
@@ -68,9 +76,9 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
 void AttachmentRegistry::unregister_node(Node& node, bool is_closed_by_peer) {
   while (!node.attachments.empty()) {
     Attachment& attachment = state_.attachments.at(*node.attachments.begin());
-    const bool is_recent = is_closed_by_peer && !node.is_silent;
-    attachment.last_contact_time =
-        std::max(attachment.last_contact_time, is_recent ? state_.get_time() : node.last_contact_time);
+    const bool is_recent = is_closed_by_peer && !node.is_silent ;
+    attachment.last_session_contact_time = is_recent ? state_.get_time() : node.last_contact_time;
+    attachment.last_outage_time = node.last_outage_time;
     attachment.was_disconnected = is_closed_by_peer;
     unbind_attachment(attachment);
   }
@@ -161,7 +169,7 @@ bool AttachmentRegistry::query_targets(Attachment& attachment) {
 bool AttachmentRegistry::poll_silence(Attachment& attachment, Duration limit) {
   const TimePoint now = state_.get_time();
   const Duration silence =
-      now - std::max(attachment.last_contact_time, attachment.node ? attachment.node->last_contact_time : TimePoint());
+      now - std::max(attachment.last_target_contact_time, get_last_session_contact(attachment));
   if (silence < limit - kQueryLeadTime) return false;
   if (now - attachment.last_query_time > kQueryLeadTime) attachment.query_count = 0;
   if (now - attachment.last_query_time >= kQueryInterval) {
@@ -173,15 +181,15 @@ bool AttachmentRegistry::poll_silence(Attachment& attachment, Duration limit) {
 void AttachmentRegistry::handle_update_result(const pb::TargetUpdateResult& result) {
   for (const pb::AttachmentAge& silence : result.attachment_silences()) {
     if (Attachment* attachment = state_.find_attachment(silence.attachment_id())) {
-      attachment->last_contact_time =
-          std::max(attachment->last_contact_time, state_.get_time() - std::chrono::milliseconds(silence.age_ms()));
+      attachment->last_target_contact_time = std::max(attachment->last_target_contact_time, state_.get_time() - std::chrono::milliseconds(silence.age_ms()));
     }
   }
 }
 
-void AttachmentRegistry::handle_heartbeat(const pb::ShardHeartbeat& heartbeat) {
+void AttachmentRegistry::handle_heartbeat(const Shard& shard,const pb::ShardHeartbeat& heartbeat) {
   const TimePoint now = state_.get_time();
-  if (state_.is_suspicious() || now - start_time_ < kLockAgeLimit) return;
+  // A shard that has just returned may report the locks of replicas whose removal it has not heard of yet.
+  if (state_.is_suspicious() || now - shard.target->registration_time < kLockAgeLimit) return;
   for (const pb::AttachmentAge& lock : heartbeat.old_locks()) {
     Attachment* attachment = state_.find_attachment(lock.attachment_id());
     if (attachment == nullptr || attachment->mode != pb::ATTACHMENT_MODE_SHARED ||
@@ -192,7 +200,11 @@ void AttachmentRegistry::handle_heartbeat(const pb::ShardHeartbeat& heartbeat) {
     const auto is_stable = [&](const Group* group) {
       return group->is_serving() && is_writable(group->active) && now - group->last_outage_time >= kLockAgeLimit / 2;
     };
-    if (!std::ranges::all_of(attachment->volume->groups, is_stable)) continue;
+    const auto has_replica_on_shard = [&](const Group* group) {
+      return std::ranges::any_of(group->holders, [&](const Holder& holder) { return holder.is_running() && holder.drive->shard == &shard; });
+    };
+    const std::vector<Group*>& groups = attachment->volume->groups;
+    if (!std::ranges::all_of(groups, is_stable) || std::ranges::none_of(groups, has_replica_on_shard)) continue;
     mark_coverage("manager_lock_timeout_fence");
     revoke_attachment(*attachment, "it has held a block lock for too long");
   }

@@ -8,9 +8,7 @@
 
 namespace twinblock::manager {
 
-// F2. Nodes ping every second.
-constexpr Duration kAttachmentSilenceLimit = 8s;
-constexpr Duration kNodeSilenceThreshold = 2500ms;
+constexpr Duration kAttachmentSilenceLimit = 8s;  // F2
 
 class AttachmentRegistry {
  public:
@@ -30,7 +28,7 @@ class AttachmentRegistry {
   // repeated calls, because each may have to query the targets.
   bool poll_silence(Attachment& attachment, Duration limit);
   void handle_update_result(const pb::TargetUpdateResult& result);
-  void handle_heartbeat(const pb::ShardHeartbeat& heartbeat);
+  void handle_heartbeat(const Shard& shard,const pb::ShardHeartbeat& heartbeat);
   // Call about twice a second.
   void fence_silent_attachments();
 
@@ -44,7 +42,6 @@ class AttachmentRegistry {
   FailureDetector& detector_;
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
-  TimePoint start_time_;
   std::set<AttachmentId> unbound_attachments_;  // Those that silence can fence.
   bool are_most_nodes_silent_ = false;
 };

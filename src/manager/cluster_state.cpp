@@ -84,7 +84,8 @@ void ClusterState::remove_drive(Drive& drive) {
   TWINBLOCK_CHECK(drive.shard == nullptr && !drive.load_key);
   while (!drive.groups.empty()) remove_holder(*drive.groups.begin()->second, drive);
   save_drive(drive);
-  const std::string uuid = drive.get_uuid();
+loaded_revision = std::max(loaded_revision, drive.target->sent_revision);
+const std::string uuid = drive.get_uuid();
   drive.target->drives.erase(uuid);
   drives.erase(uuid);
 }
@@ -199,7 +200,7 @@ void ClusterState::remove_volume(Volume& volume) {
 Attachment& ClusterState::index_attachment(Volume& volume, const pb::AttachmentRecord& record) {
   const AttachmentId id{record.attachment_id()};
   Attachment& attachment = attachments[id] =
-      Attachment{.id = id, .volume = &volume, .mode = record.mode(), .last_contact_time = get_time()};
+      Attachment{.id = id, .volume = &volume, .mode = record.mode(), .last_session_contact_time = get_time()};
   volume.attachments.push_back(&attachment);
   return attachment;
 }

@@ -26,6 +26,8 @@ namespace twinblock::manager {
 
 enum class SessionId : uint64_t {};
 
+// Nodes ping every second.
+constexpr Duration kNodeSilenceThreshold = 2s;
 // A prepared stop defers copying for this long.
 constexpr Duration kMaxStopTime = 5min;
 
@@ -189,7 +191,10 @@ struct Attachment {
   pb::AttachmentMode mode{};
   Node* node = nullptr;
   bool was_disconnected = false;  // This leader saw its node's connection close.
-  TimePoint last_contact_time;    // With a target, or with an earlier session.
+  // These two carry the values of its node's previous session over to the next.
+  TimePoint last_session_contact_time;
+  TimePoint last_outage_time;
+  TimePoint last_target_contact_time;
   TimePoint last_query_time;
   uint32_t query_count = 0;  // Since its node became silent.
 };
@@ -201,6 +206,8 @@ struct Node {
   std::string principal;
   TimePoint last_contact_time;
   bool is_silent = false;
+  TimePoint last_outage_time;  // When it returned from a silence.
+  std::map<std::string, TimePoint> unreachable_since;  // By target name.
   std::set<AttachmentId> attachments;
 
   // The unsent delta.
@@ -328,7 +335,7 @@ struct ClusterState {
   pb::StoredCluster cluster;
   pb::StoredNumbers revoked_serials;
   pb::StoredNumbers deletion_keys;  // Idempotency keys of recent volume deletions.
-  uint64_t loaded_revision = 0;
+  uint64_t loaded_revision = 0;  // Or that which a removed drive has been sent, if it is higher.
   std::map<std::string, Target> targets;
   std::map<std::string, Drive> drives;
   boost::unordered_map<GroupId, Group> groups;

@@ -199,7 +199,7 @@ class EpochPlanner {
     pb::Replica* replica = add_replica(*holder.drive, pb::REPLICA_STATE_IN_SYNC);
     if (replica == nullptr) return;
     pb::SalvageSource& source = *replica->mutable_salvage_source();
-    source.set_complete_through_epoch(holder.stored.complete_through_epoch());
+    source.set_complete_through_epoch(group_.is_eligible(holder) ? record_.epoch() - 1 : holder.stored.complete_through_epoch());
     if (holder.replica == nullptr || holder.stored.is_rolled_back() || holder.stored.is_damaged()) return;
     source.set_continuous_since_epoch(group_.active.phase() == pb::GROUP_PHASE_SALVAGING
                                           ? holder.replica->salvage_source().continuous_since_epoch()

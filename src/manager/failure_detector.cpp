@@ -24,7 +24,12 @@ constexpr Duration kMaxBackoff = 32s;
 constexpr Duration kReportLifetime = 1500ms;
 // Reports about a target that has only just registered describe its previous state.
 constexpr Duration kReportHoldOff = 2s;
+constexpr Duration kMinReportDuration = 900ms;  // Three reports.
+// The connections of a node that was cut off need this long to recover.
+constexpr Duration kNodeRecoveryTime = 10s;
 constexpr size_t kNodesPerRequiredReport = 50;
+// Reports alone exclude at most one target in this many at a time.
+constexpr size_t kTargetsPerExclusion = 8;
 constexpr Duration kAgentReportTime = 5s;
 constexpr Duration kBlockedPeerTime = 30s;
 
@@ -144,33 +149,43 @@ void FailureDetector::handle_confirmation_timeout(Drive& drive) {
   update_availability(drive);
 }
 
-void FailureDetector::handle_unreachable_report(
-    const std::string& reporter, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
-  // A node that reaches few targets is itself the problem.
-  if (target_names.size() > 1 && 2 * static_cast<size_t>(target_names.size()) > state_.targets.size()) return;
+void FailureDetector::handle_unreachable_report(Node& node, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+  const auto earlier_reports = std::exchange(node.unreachable_since, {});
   const TimePoint now = state_.get_time();
-  for (const std::string& name : target_names) {
-    const auto entry = state_.targets.find(name);
-    if (entry == state_.targets.end()) continue;
-    Target& target = entry->second;
-    const bool is_reachable =
-        std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); });
-    if (!is_reachable || now < std::max(target.registration_time, target.excluded_until) + kReportHoldOff)
-      continue;
-    target.unreachable_reports[reporter] = now;
-    std::erase_if(target.unreachable_reports,
-                  [&](const auto& report) { return now - report.second > kReportLifetime; });
-    if (target.unreachable_reports.size() <
-        std::max<size_t>(2, state_.nodes.size() / kNodesPerRequiredReport))
-      continue;
-    mark_coverage("manager_unreachable_target");
-    spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", name,
-                 target.unreachable_reports.size());
-    target.unreachable_reports.clear();
-    record_failure(target.unreachable_history, now);
-    target.excluded_until = now + get_backoff(target.unreachable_history.count + 2);
-    for (const auto& [index, shard] : target.shards) update_drives(*shard);
+  // A node that reaches few targets, or was cut off itself a moment ago, is the problem.
+  if ((target_names.size() > 1 && 2 * static_cast<size_t>(target_names.size()) > state_.targets.size()) ||
+      now - node.last_outage_time < kNodeRecoveryTime) {
+    return;
   }
+  for (const std::string& name : target_names) {
+    const auto target = state_.targets.find(name);
+    if (target == state_.targets.end()) continue;
+    const auto earlier_report = earlier_reports.find(name);
+    const TimePoint start_time = earlier_report == earlier_reports.end() ? now : earlier_report->second;
+    node.unreachable_since[name] = start_time;
+    if (now - start_time >= kMinReportDuration) record_unreachable_target(target->second, node.name);
+  }
+}
+
+void FailureDetector::record_unreachable_target(Target& target, const std::string& node_name) {
+  const TimePoint now = state_.get_time();
+  const auto is_reachable = [](const auto& drive) { return drive.second->is_reachable(); };
+  if (std::ranges::none_of(target.drives, is_reachable) ||
+      now < std::max(target.registration_time, target.excluded_until) + kReportHoldOff) {
+    return;
+  }
+  auto& reports = target.unreachable_reports;
+  reports[node_name] = now;
+  std::erase_if(reports, [&](const auto& report) { return now - report.second > kReportLifetime; });
+  if (reports.size() < std::max<size_t>(2, state_.nodes.size() / kNodesPerRequiredReport)) return;
+  const size_t excluded_count = std::ranges::count_if(state_.targets, [&](const auto& other) { return now < other.second.excluded_until; });
+  if (excluded_count >= std::max<size_t>(1, state_.targets.size() / kTargetsPerExclusion)) return;
+  mark_coverage("manager_unreachable_target");
+  spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", target.get_name(), reports.size());
+  reports.clear();
+  record_failure(target.unreachable_history, now);
+  target.excluded_until = now + get_backoff(target.unreachable_history.count + 2);
+  for (const auto& [index, shard] : target.shards) update_drives(*shard);
 }
 
 // A copy or repair between two targets that cannot reach each other never finishes, so they stop being
@@ -182,7 +197,7 @@ void FailureDetector::handle_agent_report(
     const auto peer = state_.targets.find(name);
     if (peer == state_.targets.end() || peer->second.shards.empty()) continue;
     auto& [first_time, last_time] = agent_reports_[{shard.target->get_name(), name}];
-    if (now - last_time > kReportLifetime || first_time < peer->second.registration_time) first_time = now;
+    if (now - last_time > kReportLifetime || first_time < std::max(peer->second.registration_time, shard.target->registration_time)) first_time = now;
     last_time = now;
     TimePoint& blocked_until = shard.target->blocked_peers_until[name];
     if (now - first_time < kAgentReportTime || now < blocked_until) continue;
@@ -295,7 +310,8 @@ void FailureDetector::check_slow_drives(Duration interval) {
       latencies_us.push_back(drive.report.mean_commit_latency_us());
     }
   }
-  if (latencies_us.size() < 2) return;
+  // Without a third target, the replicas have nowhere to go.
+  if (latencies_us.size() < 2 || state_.targets.size() < 3) return;
   const auto median = latencies_us.begin() + (std::ssize(latencies_us) - 1) / 2;
   std::ranges::nth_element(latencies_us, median);
   const uint64_t limit_us = std::max<uint64_t>(kSlowFactor * *median, kMinSlowLatencyUs);

@@ -15,7 +15,7 @@ class FailureDetector {
   void update_availability(Drive& drive);
   void handle_registration(Shard& shard);
   void handle_contact(Shard& shard);
-  void handle_unreachable_report(const std::string& reporter,
+  void handle_unreachable_report(Node& node,
                                  const google::protobuf::RepeatedPtrField<std::string>& target_names);
   void handle_agent_report(const Shard& shard,
                            const google::protobuf::RepeatedPtrField<std::string>& target_names);
@@ -33,7 +33,8 @@ class FailureDetector {
  private:
   Availability compute_availability(const Drive& drive) const;
   void update_drives(const Shard& shard);
-  void await_returning_targets(Duration outage_duration);
+  void record_unreachable_target(Target& target, const std::string& node_name);
+void await_returning_targets(Duration outage_duration);
   void handle_return(Shard& shard);
   void check_startup();
   void check_silence();

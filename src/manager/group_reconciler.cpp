@@ -369,7 +369,7 @@ void GroupReconciler::delete_former_replicas(Group& group) {
 
 void GroupReconciler::update_health(Group& group) {
   const auto is_available = [&](const Holder& holder) {
-    return group.is_eligible(holder) && holder.drive->is_reachable();
+    return group.is_eligible(holder) && holder.drive->is_reachable() && (!holder.stored.is_damaged() || group.pending);
   };
   if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
     group.health = Health::kOk;

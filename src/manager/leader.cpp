@@ -122,7 +122,7 @@ class Leader final : public TermHandler {
     detector_.handle_contact(shard);
     if (message.has_shard_heartbeat()) {
       groups_.handle_heartbeat(shard, message.shard_heartbeat());
-      attachments_.handle_heartbeat(message.shard_heartbeat());
+      attachments_.handle_heartbeat(shard,message.shard_heartbeat());
       targets_.handle_heartbeat(shard, std::move(*message.mutable_shard_heartbeat()));
     } else if (message.has_target_update_result()) {
       groups_.handle_update_result(shard, message.target_update_result());
@@ -132,12 +132,13 @@ class Leader final : public TermHandler {
   }
 
   void handle_node_message(Node& node, pb::ControlMessage& message, ReplyCallback callback) {
-    node.last_contact_time = state_.get_time();
+    const TimePoint now = state_.get_time();
+    if (now - std::exchange(node.last_contact_time, now) >= kNodeSilenceThreshold) node.last_outage_time = now;
     const auto serve = [&](Task<Result<pb::ControlMessage>> request) {
       tasks_.spawn(serve_request(node.principal, true, std::move(request), std::move(callback)));
     };
     if (message.has_node_report()) {
-      detector_.handle_unreachable_report(node.name, message.node_report().unreachable_targets());
+      detector_.handle_unreachable_report(node, message.node_report().unreachable_targets());
     } else if (message.has_attach_request()) {
       serve(node_service_.attach_volume(node.id, message.attach_request()));
     } else if (message.has_detach_request()) {

@@ -68,7 +68,7 @@ bool load_volume(pb::StoredVolume& record, ClusterState& state) {
     }
   }
   Volume& volume = state.add_volume(std::move(record));
-  if (volume.stored.fence_version() != 0) state.wake_volume(volume);
+  if (volume.stored.fence_version() != 0 || volume.stored.is_being_created()) state.wake_volume(volume);
   return true;
 }
 

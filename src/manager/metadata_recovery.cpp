@@ -57,8 +57,8 @@ class MetadataBuilder {
   // current if all their replicas have reported.
   std::set<std::string> list_missing_parts() const {
     std::set<std::string> parts;
+    if (!incomplete_volume_name_.empty()) parts.insert("some that hold volume " + incomplete_volume_name_);
     for (const auto& [id, group] : groups_) {
-      if (group.is_missing()) parts.insert("the targets of some groups");
       for (const pb::Replica& replica : group.active().replicas()) {
         if (!drive_uuids_.contains(replica.drive_uuid())) parts.insert(replica.target_name());
       }
@@ -69,7 +69,8 @@ class MetadataBuilder {
   // Erases the records with `old_keys` that are not written again.
   std::vector<Mutation> encode_records(std::set<std::string> old_keys) const {
     std::vector<Mutation> mutations;
-    for (const auto& [id, group] : groups_) mutations.push_back(encode_group(group));
+mutations.reserve(groups_.size() + volumes_.size());
+for (const auto& [id, group] : groups_) mutations.push_back(encode_group(group));
     for (const auto& [id, volume] : volumes_) mutations.push_back(encode_volume(volume.stored));
     for (const Mutation& mutation : mutations) old_keys.erase(mutation.key);
     for (const std::string& key : old_keys) mutations.push_back({key, std::nullopt});
@@ -154,20 +155,25 @@ class MetadataBuilder {
       const std::string suffix = fmt::format(".{}", record.volume_id());
       record.set_name(record.name().substr(0, kMaxNameLength - suffix.size()) + suffix);
     }
+    uint64_t offset_bytes = 0;
     for (const pb::VolumeExtent& extent : record.extents()) {
       for (const uint32_t group_id : extent.group_ids()) {
-        // A group that is installed but was never active has no data, unless its other replicas are absent.
         pb::StoredGroup& group = add_group(group_id);
         if (group.active().epoch() != 0) continue;
-        group.set_is_missing(true);
         group.mutable_active()->set_copy_count(record.copy_count());
+        // An extent beyond the size belongs to an unfinished resize, and has no data.
+        if (offset_bytes >= record.size_bytes()) continue;
+        group.set_is_missing(true);
+        incomplete_volume_name_ = record.name();
       }
+      offset_bytes += get_column_bytes(extent) * extent.group_ids_size();
     }
   }
 
   pb::StoredCluster cluster_;
   uint64_t highest_number_ = 0;
-  std::set<std::string> drive_uuids_;
+  std::string incomplete_volume_name_;
+std::set<std::string> drive_uuids_;
   std::map<uint32_t, pb::StoredGroup> groups_;
   std::map<uint64_t, RecoveredVolume> volumes_;
 };

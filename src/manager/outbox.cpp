@@ -16,7 +16,8 @@ pb::TargetUpdate& Outbox::get_update(Shard& shard) {
 }
 
 void Outbox::send_volume(Shard& shard, Volume& volume) {
-  uint64_t& sent_version = volume.shard_versions[shard.id].sent;
+  if (volume.stored.is_being_created()) return;
+uint64_t& sent_version = volume.shard_versions[shard.id].sent;
   if (sent_version == volume.get_version()) return;
   sent_version = volume.get_version();
   if (std::exchange(volume.encoded_version, sent_version) != sent_version) {

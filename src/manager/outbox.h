@@ -22,7 +22,7 @@ class Outbox {
   explicit Outbox(ClusterState& state) : state_(state) {}
 
   pb::TargetUpdate& get_update(Shard& shard);
-  // Does nothing if the shard has been sent this version.
+  // Does nothing if the shard has been sent this version, or the volume is still being created.
   void send_volume(Shard& shard, Volume& volume);
   void send_revocations(Shard& shard);
 

@@ -164,7 +164,7 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
   const Drive* known_drive = state_.find_drive(report.drive_uuid());
   if (report.health() == pb::DRIVE_HEALTH_FOREIGN) return reject_drive(shard, report, "foreign");
   // The inventory of a drive that failed to open says nothing about its contents.
-  if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED) {
+  if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED || report.capacity_bytes() == 0) {
     return reject_drive(shard, report, "failed");
   }
   const bool is_restarted = known_drive == nullptr || known_drive->stored.incarnation() != shard.incarnation;

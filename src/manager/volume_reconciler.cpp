@@ -49,6 +49,11 @@ void VolumeReconciler::reconcile_woken_volumes() {
 }
 
 void VolumeReconciler::reconcile(Volume& volume) {
+  if (volume.stored.is_being_created()) {
+    if (!std::ranges::all_of(volume.groups, &Group::is_serving)) return;
+    volume.stored.set_is_being_created(false);
+    state_.save_volume(volume);
+  }
   if (volume.running_fence_version == 0 && volume.stored.fence_version() != 0) {
     volume.running_fence_version = volume.stored.fence_version();
     // Groups that a later resize adds have never admitted the revoked attachments.

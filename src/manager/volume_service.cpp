@@ -102,7 +102,9 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   record.set_copy_count(copy_count);
   *record.add_extents() = std::move(*extent);
   *record.mutable_allowed_nodes() = request.allowed_nodes();
-  state_.publish_volume(state_.add_volume(std::move(stored)));
+  Volume& volume = state_.add_volume(std::move(stored));
+  volume.stored.set_is_being_created(!std::ranges::all_of(volume.groups, &Group::is_serving));
+  state_.publish_volume(volume);
   return {};
 }
 
@@ -131,6 +133,16 @@ Status VolumeService::extend_volume(Volume& volume, uint64_t size_bytes) {
   return {};
 }
 
+// Waits until the drives have a record of each group, which metadata recovery relies on.
+Task<Status> VolumeService::wait_for_new_groups(std::shared_ptr<Volume> volume) {
+  const auto is_unconfirmed = [](const Group* group) { return group->active.epoch() == 0 || (group->health == Health::kOk && !group->is_serving()); };
+  for (const TimePoint deadline = get_deadline(); std::ranges::any_of(volume->groups, is_unconfirmed);) {
+    if (co_await state_.group_changes.wait(deadline)) continue;
+    co_return make_error(ErrorCode::kTimeout, "the new groups of volume {} are not serving", volume->get_name());
+  }
+  co_return Status();
+}
+
 Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume request) {
   const auto found_volume = state_.find_volume_by_name(request.name());
   if (!found_volume.is_ok()) co_return found_volume.get_status();
@@ -139,6 +151,7 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
   if (request.has_size_bytes()) {
     // The size grows only after the targets know the new segments, so no node can address one before that.
     TWINBLOCK_CO_RETURN_IF_ERROR(extend_volume(*volume, request.size_bytes()));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_new_groups(volume));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
     TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
     for (const Group* group : volume->groups) outbox_.notify_subscribers(*group);

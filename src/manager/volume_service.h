@@ -25,7 +25,8 @@ class VolumeService {
  private:
   Status add_volume(const pb::CreateVolume& request, uint64_t idempotency_key);
   Status extend_volume(Volume& volume, uint64_t size_bytes);
-  TimePoint get_deadline() const;
+  Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
+TimePoint get_deadline() const;
 
   ClusterState& state_;
   Placement& placement_;

@@ -108,6 +108,18 @@ TEST_F(AdministrationTest, DrainAndRemoveKeepEveryGroupWhole) {
   EXPECT_EQ(change_target("target-3", "DRAIN").get_code(), ErrorCode::kNoSpace);
 }
 
+TEST_F(AdministrationTest, RemovedTargetCanJoinAgain) {
+  start_with_one_group();
+  StubTarget& target = get_replica_target(0);
+  target.crash();
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_OK(change_target(target.name, "REMOVE").get_status());
+  target.start();
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(get_target_state(target.name), "up");
+  EXPECT_EQ(target.count_replicas(), 0);
+}
+
 TEST_F(AdministrationTest, RebalanceFillsAddedTargets) {
   start_cluster();
   create_volume("v", 5 * kGiB);

@@ -24,10 +24,16 @@ class FailoverTest : public ManagerFixture {
     target.start();
     simulation.run_for(100ms);
   }
-  void report_damage(StubTarget& target) {
+  // From all nodes, every 500 ms.
+  void send_reports(const std::vector<std::string>& target_names, int report_count) {
+    for (int count = 0; count < report_count; ++count) {
+      for (const StubNode& node : nodes) node.report_unreachable(target_names);
+      simulation.run_for(500ms);
+    }
+  }
+  void report_damage(StubTarget& target, uint32_t epoch) {
     target.send_heartbeat(parse_message<pb::ShardHeartbeat>(
-        fmt::format("epoch_requests {{ group_id: {} epoch: {} is_damaged: true }}", get_group().group_id(),
-                    get_group().epoch())));
+        fmt::format("epoch_requests {{ group_id: 1 epoch: {} is_damaged: true }}", epoch)));
     simulation.run_for(20ms);
   }
   std::string get_problems() {
@@ -260,7 +266,8 @@ TEST_F(FailoverTest, FlappingTargetIsAdmittedWithBackoff) {
 }
 
 TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
-  start();
+start();
+set_copies_completing(false);
   StubNode& node = add_node("node-1");
   StubNode& other_node = add_node("node-2");
   for (int count = 0; count < 20; ++count) {
@@ -270,9 +277,64 @@ TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
     other_node.report_unreachable({"target-1", "target-2", "target-3", "target-4"});
   }
   EXPECT_EQ(get_group().epoch(), 1);
-  other_node.report_unreachable({first->name});
-  simulation.run_for(20ms);
+  send_reports({first->name}, 1);
+  EXPECT_EQ(get_group().epoch(), 1);
+  send_reports({first->name}, 2);
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
+}
+
+TEST_F(FailoverTest, ReportsExcludeOneTargetAtATime) {
+  start(6);
+  add_node("node-1");
+  add_node("node-2");
+  simulation.run_for(1s);
+  send_reports({"target-1", "target-2"}, 6);
+  EXPECT_EQ(get_target_state("target-1"), "quarantined");
+  EXPECT_EQ(get_target_state("target-2"), "up");
+}
+
+TEST_F(FailoverTest, ReportsOfNodesThatWereCutOffEvictNothing) {
+  start();
+  for (const char* name : {"node-1", "node-2"}) ASSERT_TRUE(attach(add_node(name), "READ_ONLY").is_ok());
+  // The longer cut also closes the sessions.
+  for (const int report_count : {8, 24, 40}) {
+    for (StubNode& node : nodes) simulation.get_fabric().partition(get_process(node), managers[0].process);
+    send_reports({first->name}, report_count);
+    simulation.get_fabric().heal();
+    send_reports({first->name}, 12);
+    send_reports({}, 30);
+    EXPECT_EQ(get_group().epoch(), 1) << report_count;
+  }
+}
+
+TEST_F(FailoverTest, LockOnReturningFormerReplicaFencesNobody) {
+  start();
+  StubNode& node = add_node("node");
+  const auto heartbeat = parse_message<pb::ShardHeartbeat>(
+      fmt::format("old_locks {{ attachment_id: {} age_ms: 12000 }}", *attach(node, "SHARED")));
+  get_process(*first).pause();
+  simulation.run_for(12s);
+  get_process(*first).resume();
+  for (int count = 0; count < 50; ++count) {
+    first->send_heartbeat(heartbeat);
+    simulation.run_for(200ms);
+  }
+  EXPECT_TRUE(node.fenced_attachments.empty());
+}
+
+TEST_F(FailoverTest, DamagedReplicaWaitsForAbsentMirror) {
+  start();
+  crash_manager(0);
+  second->crash();
+  start_manager_process(0);
+  wait_for_leader();
+  simulation.run_for(600ms);
+  report_damage(*first, 1);
+  simulation.run_for(30s);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  set_copies_completing(false);
+  start_target(*second);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
 }
 
 TEST_F(FailoverTest, ReplacementThatCannotReachSourceIsExchanged) {
@@ -310,7 +372,7 @@ TEST_F(FailoverTest, CutOffOrPausedManagerChangesNothing) {
 
 TEST_F(FailoverTest, DamagedReplicaRejoinsAsSyncing) {
   start();
-  report_damage(*first);
+  report_damage(*first, 1);
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
   EXPECT_TRUE(wait_for_health("ok"));
 }

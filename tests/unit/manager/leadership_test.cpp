@@ -103,6 +103,27 @@ TEST_F(LeadershipTest, LostMetadataIsRebuiltWithoutReusingIds) {
   EXPECT_GT(*attach(node, "SHARED"), *attachment_id);
 }
 
+TEST_F(LeadershipTest, RecoveryIgnoresUnfinishedCreationAndResize) {
+  start_cluster();
+  create_volume("v", 128 << 10);
+  targets[0].is_holding_updates = targets[1].is_holding_updates = true;
+  start_task(call_admin("create_volume { name: 'new' size_bytes: 1048576 }"));
+  start_task(call_admin("update_volume { name: 'v' size_bytes: 1073741824 }"));
+  simulation.run_for(1s);
+  tasks.cancel_all();
+  crash_manager(0);
+  for (StubTarget& target : targets) {
+    target.crash();
+    target.is_holding_updates = false;
+    target.start();
+  }
+  replace_metadata({});
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(get_status().volume_count(), 1);
+  EXPECT_EQ(show_volume("v").volume().volume().size_bytes(), 128 << 10);
+}
+
 TEST_F(LeadershipTest, OldBackupDoesNotRestoreFencedAttachment) {
   start_with_one_group();
   ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
