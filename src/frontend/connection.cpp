@@ -109,6 +109,12 @@ Task<> ConnectionSet::run_connection(std::unique_ptr<Connection> owned_connectio
   removals_.notify_all();
 }
 
+bool ConnectionSet::has_open_connection(const Export& exported) const {
+  return std::ranges::any_of(connections_, [&](const auto& connection) {
+    return connection->get_export() == &exported && !connection->is_closed();
+  });
+}
+
 void ConnectionSet::close_connections(const Export& exported) {
   for (const auto& connection : connections_) {
     if (connection->get_export() == &exported) connection->close();

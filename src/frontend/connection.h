@@ -61,7 +61,8 @@ class Connection : public StreamHandler {
   void complete_handshake() { close_timer_.cancel(); }
   // Reads nothing more, and closes once all replies are sent.
   void close_after_replies();
-  // While draining, handle_message starts no request. It returns 0 or, if it must read on, defers the message.
+  // While draining, handle_message starts no request. It returns 0 or, if it must read on, defers the
+  // message.
   bool is_draining() const { return is_draining_; }
   void defer_message(ByteSpan message);
   void pause_receiving();
@@ -100,6 +101,7 @@ class ConnectionSet {
 
   // Closes `connection` if there are already kMaxConnectionCount.
   void add(std::unique_ptr<Connection> connection);
+  bool has_open_connection(const Export& exported) const;
   void close_connections(const Export& exported);
   // Waits for the requests of the closed connections to `exported`.
   Task<> wait_for_closed_connections(const Export& exported);

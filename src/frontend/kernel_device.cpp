@@ -22,6 +22,12 @@ Task<bool> KernelDevice::is_in_use() const {
   co_return is_busy;
 }
 
+uint64_t KernelDevice::read_size_bytes() const {
+  uint64_t sector_count = 0;
+  std::ifstream(fmt::format("/sys/block/{}/size", get_name())) >> sector_count;
+  return sector_count * kSectorSize;
+}
+
 Task<> KernelDevice::shorten_request_timeout() const {
   co_await environment_.run_blocking([path = fmt::format("/sys/block/{}/queue/io_timeout", get_name())] {
     if (!(std::ofstream(path) << kRequestTimeoutMs << std::flush)) {

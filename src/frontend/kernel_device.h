@@ -30,6 +30,8 @@ class KernelDevice {
   virtual Task<> update_size(uint64_t size_bytes) = 0;
   // Whether a file system or another exclusive user has the device open.
   Task<bool> is_in_use() const;
+  // The size that the kernel knows.
+  uint64_t read_size_bytes() const;
 
  protected:
   KernelDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)

@@ -92,6 +92,9 @@ class GuestNode(VirtualMachine):
         expected_count = self.read_block_statistics(device)[0] + 200
         wait_until(lambda: self.read_block_statistics(device)[0] >= expected_count, f"writes to {device}")
 
+    def wait_for_size(self, device, size_bytes):
+        wait_until(lambda: int(self.run_script(f"blockdev --getsize64 {device}")) == size_bytes, "the new size")
+
     def start_endless_writer(self, device, size_bytes):
         """Starts the job "writer", which ends with the first IO error."""
         self.start_job(

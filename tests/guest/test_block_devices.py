@@ -30,22 +30,24 @@ def test_ext4_survives_a_target_kill_and_daemon_restarts(cluster, node, frontend
     node.run_script("twinblock daemon restart")
     node.wait_for_writes(device)
     node.signal_daemon("KILL")
+    cluster.run("volume", "resize", "volume", size="384M")
     node.start_daemon()
     node.wait_for_writes(device)
+    if frontend != "ublk":
+        node.wait_for_size(device, 384 << 20)
 
     node.run_script("kill -INT $(cat fio.pid)")
     _, log = node.wait_for_job("fio")
     report = node.run_script("cat fio.json")
     job = json.loads(report[report.index("{") :])["jobs"][0]
     assert job["error"] == 0 and job["read"]["total_ios"] > 0, log
-    if frontend != "nvme-tcp":
-        assert "in use" in node.run_script("if twinblock detach volume; then exit 1; fi")
+    assert "in use" in node.run_script("if twinblock detach volume; then exit 1; fi")
     node.run_script(f"fio --name=before {FIO_OPTIONS} --verify_only; fstrim /media; umount /media; fsck.ext4 -fn {device}")
     assert not re.search(r"I/O error|EXT4-fs error|WARNING:", node.run_script("dmesg"))
     if frontend == "nbd-device":
         cluster.run("volume", "resize", "volume", size="512M")
-        wait_until(lambda: int(node.run_script(f"blockdev --getsize64 {device}")) == 512 << 20, "the new size")
-    node.run_script(f"twinblock detach volume; ! dd if={device} of=/dev/null count=1 iflag=direct 2>&1 | grep '512 bytes'")
+        node.wait_for_size(device, 512 << 20)
+    node.run_script(f"twinblock detach volume --force; ! dd if={device} of=/dev/null count=1 iflag=direct 2>&1 | grep '512 bytes'")
     cluster.wait_until_healthy()
     cluster.verify_volume("volume")
 

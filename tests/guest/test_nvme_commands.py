@@ -5,7 +5,6 @@ import json
 import pytest
 
 from guest_node import NVME_OPTIONS
-from harness.machine import wait_until
 
 
 def assert_command_fails(node, command, expected_text):
@@ -71,6 +70,6 @@ def test_commands_work_with_each_digest_combination(cluster, node, digest_option
     for size_bytes in (128 << 20, 256 << 20):
         node.run_script("twinblock daemon restart")
         cluster.run("volume", "resize", "volume", size=size_bytes)
-        wait_until(lambda: int(node.run_script(f"blockdev --getsize64 {device}")) == size_bytes, "the new size")
+        node.wait_for_size(device, size_bytes)
     assert "reconnect" not in node.run_script("dmesg").lower()
     node.run_script("nvme disconnect-all; twinblock detach volume")

@@ -34,7 +34,8 @@ Status make_changing_error(std::string_view volume_name) {
 }  // namespace
 
 std::string ExportRegistry::Entry::get_failure() const {
-  if (!record.failure().empty() || exported == nullptr || exported->get_status().is_ok()) return record.failure();
+  if (!record.failure().empty() || exported == nullptr || exported->get_status().is_ok())
+    return record.failure();
   return std::string(exported->get_status().get_message());
 }
 
@@ -54,7 +55,8 @@ std::vector<pb::ExportRecord> ExportRegistry::get_records() const {
     pb::ExportRecord& record = records.emplace_back(entry.record);
     record.set_failure(entry.get_failure());
     record.clear_device_index();
-    if (entry.device != nullptr && entry.device->get_index()) record.set_device_index(*entry.device->get_index());
+    if (entry.device != nullptr && entry.device->get_index())
+      record.set_device_index(*entry.device->get_index());
   }
   return records;
 }
@@ -66,8 +68,10 @@ pb::ExportDescription ExportRegistry::describe_export(const std::string& volume_
   description.set_mode(entry.record.mode());
   description.set_failure(entry.get_failure());
   if (entry.exported != nullptr) description.set_size_bytes(entry.exported->get_size_bytes());
-  if (entry.device != nullptr && entry.device->get_index()) description.set_device_path(entry.device->get_path());
-  if (nvme_exports_.contains(volume_name)) description.set_subsystem_nqn(nvme::get_subsystem_nqn(*entry.exported));
+  if (entry.device != nullptr && entry.device->get_index())
+    description.set_device_path(entry.device->get_path());
+  if (nvme_exports_.contains(volume_name))
+    description.set_subsystem_nqn(nvme::get_subsystem_nqn(*entry.exported));
   return description;
 }
 
@@ -124,7 +128,8 @@ Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt) {
 
 std::unique_ptr<KernelDevice> ExportRegistry::make_device(const pb::ExportRecord& record) {
   const auto index = record.has_device_index() ? std::optional(record.device_index()) : std::nullopt;
-  if (has_frontend(record, pb::FRONTEND_UBLK)) return make_ublk_device(environment_, record.instance_id(), index);
+  if (has_frontend(record, pb::FRONTEND_UBLK))
+    return make_ublk_device(environment_, record.instance_id(), index);
   if (!has_frontend(record, pb::FRONTEND_NBD_DEVICE)) return nullptr;
   return make_nbd_device(environment_, nbd_connections_, record.instance_id(), index);
 }
@@ -138,7 +143,10 @@ void ExportRegistry::publish_export(Entry& entry) {
 
 void ExportRegistry::handle_resize(Entry& entry) {
   nvme_server_.report_events();
-  if (entry.device != nullptr) resizes_.spawn(entry.device->update_size(entry.exported->get_size_bytes()));
+  const uint64_t size_bytes = entry.exported->get_size_bytes();
+  if (entry.device != nullptr && entry.device->read_size_bytes() != size_bytes) {
+    resizes_.spawn(entry.device->update_size(size_bytes));
+  }
 }
 
 Task<Status> ExportRegistry::close_export(Entry& entry) {
@@ -165,10 +173,17 @@ Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
     co_return make_error(ErrorCode::kNotFound, "volume {} is not attached to this daemon", volume_name);
   }
   Entry& entry = position->second;
+  if (!force && entry.exported != nullptr &&
+      nvme_server_.get_connections().has_open_connection(*entry.exported)) {
+    co_return make_error(ErrorCode::kBusy,
+                         "volume {} is in use: run `nvme disconnect --nqn {}`, or pass --force", volume_name,
+                         nvme::get_subsystem_nqn(*entry.exported));
+  }
   if (std::exchange(entry.is_changing, true)) co_return make_changing_error(volume_name);
   if (!force && entry.device != nullptr && co_await entry.device->is_in_use()) {
     entry.is_changing = false;
-    co_return make_error(ErrorCode::kBusy, "{} is in use: unmount it, or pass --force", entry.device->get_path());
+    co_return make_error(ErrorCode::kBusy, "{} is in use: unmount it, or pass --force",
+                         entry.device->get_path());
   }
   entry.record.set_failure("the volume was being detached");
   const Status status = co_await close_export(entry);
@@ -210,10 +225,15 @@ Task<> ExportRegistry::resume(const pb::DaemonState& state) {
       if (connection.nvme().has_controller() == selects_admin_queues) resume_connection(connection);
     }
   }
+  // A volume may have grown while no daemon ran.
+  for (auto& [name, entry] : entries_) {
+    if (entry.exported != nullptr) handle_resize(entry);
+  }
 }
 
 Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
-  if (!is_planned_restart && entry.record.mode() == pb::ATTACHMENT_MODE_SHARED && entry.record.failure().empty()) {
+  if (!is_planned_restart && entry.record.mode() == pb::ATTACHMENT_MODE_SHARED &&
+      entry.record.failure().empty()) {
     entry.record.set_failure("the daemon crashed, and a shared volume does not resume");
   }
   // The attachment of a failed export is resumed too, because only its holder can detach it.
@@ -232,21 +252,24 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
 
 Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restart) {
   const AttachmentId previous_id{entry.record.attachment_id()};
-  TWINBLOCK_CO_RETURN_IF_ERROR(
-      co_await open_attachment(entry, {.attach_timeout = kResumeTimeout, .resumed_attachment_id = previous_id}));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_attachment(
+      entry, {.attach_timeout = kResumeTimeout, .resumed_attachment_id = previous_id}));
   if (!entry.record.failure().empty()) co_return ErrorCode::kFenced;
   if (entry.device == nullptr) co_return {};
   const Status status = co_await entry.device->recover(entry.exported, is_planned_restart);
-  co_return status.get_code() == ErrorCode::kNotFound ? co_await entry.device->create(entry.exported) : status;
+  co_return status.get_code() == ErrorCode::kNotFound ? co_await entry.device->create(entry.exported)
+                                                      : status;
 }
 
 void ExportRegistry::resume_connection(const pb::ConnectionState& state) {
-  std::unique_ptr<Stream> stream = environment_.adopt_socket(FileDescriptor(state.file_descriptor()), to_bytes(state.unread_input()));
+  std::unique_ptr<Stream> stream =
+      environment_.adopt_socket(FileDescriptor(state.file_descriptor()), to_bytes(state.unread_input()));
   if (state.has_nvme()) {
     nvme_server_.resume_connection(std::move(stream), state.nvme());
   } else if (const auto found = entries_.find(state.nbd().volume_name());
              found != entries_.end() && found->second.exported != nullptr) {
-    nbd_connections_.add(std::make_unique<NbdConnection>(environment_, std::move(stream), found->second.exported));
+    nbd_connections_.add(
+        std::make_unique<NbdConnection>(environment_, std::move(stream), found->second.exported));
   }
 }
 
@@ -266,7 +289,8 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
   for (ConnectionSet* connections : connection_sets) {
     co_await connections->wait_until_drained(deadline);
     for (SuspendedConnection& connection : connections->suspend_connections()) {
-      Result<ReleasedSocket> released = co_await environment_.release_socket(std::move(connection.stream), deadline);
+      Result<ReleasedSocket> released =
+          co_await environment_.release_socket(std::move(connection.stream), deadline);
       if (!released.is_ok()) continue;
       connection.state.set_file_descriptor(released->socket.release());
       connection.state.mutable_unread_input()->append(to_text(released->unconsumed_input));

@@ -31,7 +31,7 @@ class ExportRegistry {
   bool has_export(const std::string& volume_name) const { return entries_.contains(volume_name); }
 
   Task<Status> attach(pb::DaemonAttachRequest request);
-  // Fails with kBusy if the export's device is mounted, unless `force` is set.
+  // Fails with kBusy if the export's device is mounted or an NVMe host is connected, unless `force` is set.
   Task<Status> detach(std::string volume_name, bool force);
   Task<Status> detach_all();
 
