@@ -13,7 +13,7 @@ struct FleetOptions {
   size_t first_node = 0;
   size_t node_count = 0;
   size_t total_node_count = 0;
-  double requests_per_node_second = 15;
+  double requests_per_node_second = 10;
 };
 
 // The client nodes of one process, with their attachments and their recorded load.
