@@ -49,7 +49,7 @@ Task<> ReplicaRepair::watch_unsettled_blocks() {
   Environment& environment = context_.agent.environment;
   const GroupId group_id = context_.get_group_id();
   bool has_backlog = false;
-  do {
+  while (true) {
     if (!has_backlog) co_await sleep_for(environment, environment.get_random().add_jitter(kSearchInterval));
     const uint64_t repaired_block_count = context_.agent.counters.repaired_block_count;
     std::vector<BlockRange> ranges =
@@ -60,7 +60,10 @@ Task<> ReplicaRepair::watch_unsettled_blocks() {
     if (!ranges.empty()) mark_coverage("r3_repair");
     co_await repair_ranges(std::move(ranges));
     has_backlog = is_truncated && context_.agent.counters.repaired_block_count > repaired_block_count;
-  } while (!context_.store.list_unsettled({.group_id = group_id, .max_range_count = 1}).empty());
+    // Each search visits every segment of the group, so a busy replica does not ask whether it may stop.
+    if (std::exchange(has_new_write_, false)) continue;
+    if (context_.store.list_unsettled({.group_id = group_id, .max_range_count = 1}).empty()) break;
+  }
   is_watching_ = false;
 }
 

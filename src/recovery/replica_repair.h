@@ -16,6 +16,7 @@ class ReplicaRepair {
   // Starts the search for old unsettled blocks, which stops when there are none: an idle replica has no
   // timer.
   void note_write() {
+    has_new_write_ = true;
     if (!is_watching_) start_watching();
   }
   // Restores the damaged blocks among `runs` from another replica, in the background.
@@ -34,6 +35,7 @@ class ReplicaRepair {
 
   ReplicaContext& context_;
   bool is_watching_ = false;
+  bool has_new_write_ = false;
   std::set<BlockRange> damaged_ranges_;
   TaskScope tasks_;
 };

@@ -34,16 +34,15 @@ DataConnection::Charge::~Charge() {
   connection_.server_.total_admitted_bytes_ -= size_bytes_;
   if (connection_.is_paused_) connection_.resume_if_possible();
   if (connection_.stream_ == nullptr && connection_.total_admitted_bytes_ == 0) {
-    connection_.server_.remove_connection(connection_.connection_id_);
+    connection_.server_.remove_connection(connection_.peer_.connection_id);
   }
 }
 
 DataConnection::DataConnection(DataServer& server, uint64_t connection_id, std::unique_ptr<Stream> stream)
     : server_(server),
       shard_(server.shard_),
-      connection_id_(connection_id),
       stream_(std::move(stream)),
-      peer_{stream_->get_peer(), format_principal(stream_->get_peer()), std::make_shared<TimePoint>()},
+      peer_{connection_id, {}, stream_->get_peer(), format_principal(stream_->get_peer())},
       admitted_bytes_(server.drives_.size()),
       tasks_(shard_.environment),
       lock_tasks_(shard_.environment) {
@@ -55,7 +54,7 @@ void DataConnection::close() {
   stream_.reset();
   is_paused_ = false;
   lock_tasks_.cancel_all();
-  if (total_admitted_bytes_ == 0) server_.remove_connection(connection_id_);
+  if (total_admitted_bytes_ == 0) server_.remove_connection(peer_.connection_id);
 }
 
 void DataConnection::on_close(const Status& /*status*/) { close(); }
@@ -85,7 +84,7 @@ void DataConnection::resume_if_possible() {
 }
 
 size_t DataConnection::on_receive(ByteSpan bytes) {
-  *peer_.last_request_time = shard_.environment.get_time();
+  peer_.last_request_time = shard_.environment.get_time();
   DataRequest request;
   size_t consumed_bytes = 0;
   while (consumed_bytes < bytes.size()) {

@@ -64,11 +64,10 @@ class DataConnection final : private StreamHandler {
 
   DataServer& server_;
   ShardContext& shard_;
-  uint64_t connection_id_;
   std::unique_ptr<Stream> stream_;
-  DataPeer peer_;
   bool is_paused_ = false;
   size_t total_admitted_bytes_ = 0;
+  DataPeer peer_;
   boost::container::small_vector<size_t, 10> admitted_bytes_;  // By drive.
   TaskScope tasks_;
   TaskScope lock_tasks_;  // Cancelled when the connection closes: nobody would release such a lock.

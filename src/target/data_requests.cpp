@@ -113,7 +113,7 @@ Status DataConnection::check_store_result(const RequestHeader& header, Replica& 
 // `runs` and `data` are valid until the first suspension.
 Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data) {
   const Charge charge(*this, replica, data.size());
-  const TimePoint start_time = *peer_.last_request_time;
+  const TimePoint start_time = peer_.last_request_time;
   const bool has_old_token =
       header.opcode == Opcode::kWrite && get_token_epoch(runs[0].version.major) < header.epoch;
   const WriteClass write_class =

@@ -7,12 +7,19 @@
 
 namespace twinblock {
 
+namespace {
+
+// Enough for every node to reconnect at once.
+constexpr size_t kClosedConnectionCount = 8192;
+
+}  // namespace
+
 DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives)
-    : shard_(shard), drives_(drives), admitted_bytes_(drives.size()), connection_cleanup_([this] {
-        for (const uint64_t connection_id : std::exchange(finished_connection_ids_, {})) {
-          connections_.erase(connection_id);
-        }
-      }) {}
+    : shard_(shard),
+      drives_(drives),
+      admitted_bytes_(drives.size()),
+      closed_request_times_(kClosedConnectionCount),
+      connection_cleanup_([this] { destroy_finished_connections(); }) {}
 
 DataServer::~DataServer() = default;
 
@@ -37,6 +44,24 @@ void DataServer::accept(std::unique_ptr<Stream> stream) {
 void DataServer::remove_connection(uint64_t connection_id) {
   finished_connection_ids_.push_back(connection_id);
   shard_.environment.schedule(connection_cleanup_);
+}
+
+void DataServer::destroy_finished_connections() {
+  for (const uint64_t connection_id : std::exchange(finished_connection_ids_, {})) {
+    if (const auto entry = connections_.extract(connection_id)) {
+      closed_request_times_.push_front({connection_id, entry.mapped()->get_peer().last_request_time});
+    }
+  }
+}
+
+std::optional<TimePoint> DataServer::find_last_request_time(uint64_t connection_id) const {
+  if (const auto entry = connections_.find(connection_id); entry != connections_.end()) {
+    return entry->second->get_peer().last_request_time;
+  }
+  for (const auto& [closed_id, time] : closed_request_times_) {
+    if (closed_id == connection_id) return time;
+  }
+  return std::nullopt;
 }
 
 void DataServer::set_revoked_serials(std::set<uint64_t> certificate_serials) {

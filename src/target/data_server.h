@@ -1,9 +1,10 @@
 // The data port of a shard, and the limits that its connections share.
 #pragma once
 
-#include <array>
+#include <boost/circular_buffer.hpp>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -25,6 +26,8 @@ class DataServer {
   void set_revoked_serials(std::set<uint64_t> certificate_serials);
   // After a change of a drive's health, which changes what counts against the limit of a connection.
   void resume_connections();
+  // F2. Empty for an unknown connection, or one that closed long ago.
+  std::optional<TimePoint> find_last_request_time(uint64_t connection_id) const;
   void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const;
 
  private:
@@ -33,6 +36,7 @@ class DataServer {
   void accept(std::unique_ptr<Stream> stream);
   // Destroys the connection later, so its own tasks may call this.
   void remove_connection(uint64_t connection_id);
+  void destroy_finished_connections();
 
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
@@ -42,6 +46,7 @@ class DataServer {
   std::map<ErrorCode, uint64_t> refusal_counts_;
   uint64_t last_connection_id_ = 0;
   std::vector<uint64_t> finished_connection_ids_;
+  boost::circular_buffer_space_optimized<std::pair<uint64_t, TimePoint>> closed_request_times_;
   Callback connection_cleanup_;
   std::map<uint64_t, std::unique_ptr<DataConnection>> connections_;
   std::unique_ptr<Listener> listener_;

@@ -116,14 +116,14 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
     const bool is_ignored = !is_rule_enabled("fence_check") && refusal.get_code() == ErrorCode::kFenced;
     return is_ignored ? Status() : refusal;
   }
-  const bool is_known_connection = attachment->last_request_time == peer.last_request_time;
+  const bool is_known_connection = attachment->connection_id == peer.connection_id;
   if ((!is_known_connection && *attachment->principal != peer.principal) ||
       attachment->volume_id != header.range.segment.volume_id) {
     return make_error(ErrorCode::kPermissionDenied, "{} does not hold attachment {} of volume {}",
                       peer.principal, to_integer(header.attachment_id),
                       to_integer(header.range.segment.volume_id));
   }
-  if (!is_known_connection) attachment->last_request_time = peer.last_request_time;
+  attachment->connection_id = peer.connection_id;
   TWINBLOCK_RETURN_IF_ERROR(check_access(header, *attachment));
   const bool is_author_write = header.opcode == Opcode::kWrite || header.opcode == Opcode::kLockedWrite;
   if (!replica.admits_clients() || (is_author_write && !replica.admits_authors()))

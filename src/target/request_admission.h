@@ -1,7 +1,6 @@
 // T1 and authorization. Every check is in memory, and the caller starts the request without suspending.
 #pragma once
 
-#include <memory>
 #include <string>
 
 #include "protocol/data_message.h"
@@ -11,9 +10,10 @@ namespace twinblock {
 
 // The authenticated end of a data connection.
 struct DataPeer {
+  uint64_t connection_id = 0;
+  TimePoint last_request_time;
   PeerIdentity identity;
   std::string principal;
-  std::shared_ptr<TimePoint> last_request_time;
 };
 
 // `replica` is the shard's replica of the request's group, or null. Precondition: the request is validated.

@@ -180,8 +180,10 @@ void ManagerSession::report_silence(AttachmentId attachment_id) {
   // The query is answered even if no attachment in it has been used.
   pb::TargetUpdateResult& result = get_pending_result();
   const AttachmentEntry* attachment = shard_.volumes.find_attachment(attachment_id);
-  if (attachment == nullptr || attachment->last_request_time == nullptr) return;
-  const Duration silence = shard_.environment.get_time() - *attachment->last_request_time;
+  if (attachment == nullptr || attachment->connection_id == 0) return;
+  const std::optional<TimePoint> request_time = server_.find_last_request_time(attachment->connection_id);
+  if (!request_time) return;
+  const Duration silence = shard_.environment.get_time() - *request_time;
   pb::AttachmentAge& age = *result.add_attachment_silences();
   age.set_attachment_id(to_integer(attachment_id));
   age.set_age_ms(std::clamp<int64_t>(silence / 1ms, 0, UINT32_MAX));

@@ -27,9 +27,7 @@ struct AttachmentEntry {
   bool can_read = false;
   bool can_write = false;
   uint32_t access_generation = 0;
-  // Of the connection that used the attachment last (F2). It also identifies that connection, whose principal
-  // has been checked.
-  std::shared_ptr<const TimePoint> last_request_time;
+  uint64_t connection_id = 0;  // That used the attachment last (F2). Its principal has been checked.
   std::unique_ptr<const std::string> principal;
 };
 

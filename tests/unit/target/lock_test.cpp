@@ -126,7 +126,9 @@ TEST_F(LockTest, WriteSentBeforeAGrantMustRetryUnlessSuperseded) {
 }
 
 TEST_F(LockTest, ReportsOldLocksAndAttachmentSilence) {
-  ASSERT_EQ(get_code(0, make_lock_request(Opcode::kLock, kWriter, 1)), ErrorCode::kOk);
+  ASSERT_EQ(
+      call(*connect(0, {Role::kClient, "node-1"}), make_lock_request(Opcode::kLock, kWriter, 1)).header.code,
+      ErrorCode::kOk);
   simulation.run_for(3s);
   pb::TargetUpdate update;
   update.add_queried_attachment_ids(to_integer(kWriter));
