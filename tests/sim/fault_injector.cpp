@@ -83,6 +83,10 @@ void FaultInjector::wait_for_trigger() {
   if (draw_boolean(random_, 0.4)) run_for(draw_duration(random_, scenario.fabric.delay / 2, scenario.get_request_time()));
 }
 
+void FaultInjector::wait_until_faults_end() {
+  while (active_fault_count_ > 0 || !admin_tasks_.is_empty()) run_for(100ms);
+}
+
 void FaultInjector::run_faults() {
   const Scenario& scenario = context_.scenario;
   context_.are_faults_active = true;
@@ -102,7 +106,7 @@ void FaultInjector::run_faults() {
     (this->*kind.inject)();
   }
   context_.request_observer = nullptr;
-while (active_fault_count_ > 0 || !admin_tasks_.is_empty()) run_for(100ms);
+wait_until_faults_end();
   fabric_.release_stalls();
 fabric_.options.long_delay_probability = 0;
   context_.are_faults_active = false;

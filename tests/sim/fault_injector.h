@@ -72,7 +72,8 @@ class FaultInjector {
   void disturb_metadata();
   void replace_metadata(const std::map<std::string, std::string>& content);
   void erase_metadata() { replace_metadata({}); }
-  void roll_back_metadata() { replace_metadata(choose_element(random_, metadata_backups_)); }
+  void roll_back_metadata();
+  void wait_until_faults_end();
   void hang_drive();
   void slow_drive();
   void fill_drive();

@@ -259,6 +259,15 @@ void FaultInjector::replace_metadata(const std::map<std::string, std::string>& c
   });
 }
 
+// A manager can tell that its metadata is old only from targets that it reaches, so all are reachable.
+void FaultInjector::roll_back_metadata() {
+  if (context_.scenario.damage_scope != DamageScope::kNone || is_metadata_replaced_) return;
+  wait_until_faults_end();
+  replace_metadata(choose_element(random_, metadata_backups_));
+  wait_until_faults_end();
+  run_for(5s);
+}
+
 void FaultInjector::hang_drive() {
   Disk& disk = choose_disk(choose_target());
   const Duration duration = draw_fault_duration();

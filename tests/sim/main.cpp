@@ -5,6 +5,7 @@
 
 #include "sim/seed_execution.h"
 #include "sim/fault_injector.h"
+#include "sim/rule_check.h"
 #include "sim/seed_runner.h"
 
 namespace twinblock::sim {
@@ -55,6 +56,7 @@ int run_main(int argument_count, char** arguments) {
   std::optional<uint64_t> seeds_per_job;
   std::string trace_level = "off";
   bool prints_coverage = false;
+  std::string checked_rules;
   std::vector<std::string> fault_names = FaultInjector::list_fault_names();
   fault_names.emplace_back("none");
 
@@ -81,6 +83,8 @@ int run_main(int argument_count, char** arguments) {
       ->check(CLI::IsMember(fault_names));
   app.add_option("--disable-rule", run.disabled_rules, "Disable protocol rules; seeds should then fail")
       ->delimiter(',');
+  app.add_option("--check-rules", checked_rules, "Disable each rule in turn; fail unless some seed then fails")
+      ->check(CLI::IsMember({"core", "all"}));
   app.add_flag("--coverage", prints_coverage, "Print how often each coverage mark, fault and check ran");
   try {
     app.parse(argument_count, arguments);
@@ -90,9 +94,9 @@ int run_main(int argument_count, char** arguments) {
 
   run.trace_level = spdlog::level::from_str(trace_level);
   if (seed) return replay_seed(*seed, run, prints_coverage);
-  if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
+  if (!checked_rules.empty()) return check_rules(runner, checked_rules == "all") ? 0 : 1;
+if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
   if (runner.seed_count == UINT64_MAX && runner.duration_seconds == 0) runner.duration_seconds = 60;
-  runner.prints_descriptions = runner.max_failure_count == 1;
   return print_report(run_seeds(runner, run), run, prints_coverage);
 }
 

@@ -138,9 +138,10 @@ class SeedRunner {
 
   void record_failure(uint64_t seed, const Violation& violation) {
     shared_->failures.add_entry(violation.check, seed);
-    const std::string_view description = violation.description;
+    if (!options_.prints_failures) return;
+const std::string_view description = violation.description;
     fmt::print("seed {} failed {}: {}\n", seed, violation.check,
-               options_.prints_descriptions
+               options_.max_failure_count == 1
                    ? description
                    : description.substr(0, std::min<size_t>(description.find('\n'), 240)));
     std::fflush(stdout);

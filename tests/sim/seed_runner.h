@@ -10,7 +10,7 @@ struct RunnerOptions {
   double duration_seconds = 0;  // 0 is unlimited.
   size_t job_count = 1;
   size_t max_failure_count = 1;
-  bool prints_descriptions = true;  // Otherwise only the first line of each.
+  bool prints_failures = true;
 };
 
 struct RunnerReport {
