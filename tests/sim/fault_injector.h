@@ -28,6 +28,8 @@ class FaultInjector {
 
   void run_for(Duration duration);
   void wait_for_trigger();
+  // Starts bursts, and focuses on the ends of the next such message. Returns false if there is none.
+  bool provoke_trigger(Trigger trigger);
   void focus_on_process(const Process* process);
   Duration draw_fault_duration();
   // Runs `action` after `duration`, which ends the current fault.
@@ -44,9 +46,9 @@ class FaultInjector {
 
   void stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks = {});
   void block_links(const std::vector<Process*>& sources, const std::vector<Process*>& destinations,
-                   bool is_one_way);
+                   bool is_one_way, Duration duration = {});  // By default, for a random time.
   void exclude_time(Node& node, Duration duration);
-  void pause_node(Node& node);
+  void pause_node(Node& node, Duration duration);
   Task<> call_admin(pb::AdminRequest request);
   Task<> fence_node(const VolumeScenario& volume, std::string node_name);
   Task<> restart_target_as_planned(TargetNode& target);
@@ -57,9 +59,9 @@ class FaultInjector {
   void crash_manager() { stop_node(choose_manager(), draw_boolean(random_)); }
   void cut_target_power() { stop_node(choose_target(), true); }
   void cut_all_power();
-  void pause_target() { pause_node(choose_target()); }
-  void pause_client() { pause_node(choose_client()); }
-  void pause_manager() { pause_node(choose_manager()); }
+  void pause_target() { pause_node(choose_target(), draw_fault_duration()); }
+  void pause_client() { pause_node(choose_client(), draw_fault_duration()); }
+  void pause_manager() { pause_node(choose_manager(), draw_fault_duration()); }
   void partition_link();
   void isolate_node();
   void create_island();
@@ -68,6 +70,7 @@ class FaultInjector {
   void stall_client();
   void disturb_request(const Process& source, const Process& destination);
   void interrupt_write();
+  void interrupt_repair();
   void disturb_clock();
   void disturb_metadata();
   void replace_metadata(const std::map<std::string, std::string>& content);

@@ -38,12 +38,13 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"reset", &FaultInjector::reset_connections, 2},
       {"stall", &FaultInjector::stall_connections, 5},
       {"client_stall", &FaultInjector::stall_client, 4},
-{"half_write", &FaultInjector::interrupt_write, 5},
-{"clock", &FaultInjector::disturb_clock, 1},
+      {"half_write", &FaultInjector::interrupt_write, 5},
+      {"half_repair", &FaultInjector::interrupt_repair, 3},
+      {"clock", &FaultInjector::disturb_clock, 1},
       {"metadata", &FaultInjector::disturb_metadata, 1},
       {"metadata_loss", &FaultInjector::erase_metadata, 1},
-{"metadata_rollback", &FaultInjector::roll_back_metadata, 1},
-{"hung_drive", &FaultInjector::hang_drive, 2},
+      {"metadata_rollback", &FaultInjector::roll_back_metadata, 1},
+      {"hung_drive", &FaultInjector::hang_drive, 2},
       {"slow_drive", &FaultInjector::slow_drive, 1},
       {"full_drive", &FaultInjector::fill_drive, 1},
       {"drive_error", &FaultInjector::fail_drive_io, 2},
@@ -85,9 +86,8 @@ void FaultInjector::exclude_time(Node& node, Duration duration) {
   }
 }
 
-void FaultInjector::pause_node(Node& node) {
+void FaultInjector::pause_node(Node& node, Duration duration) {
   if (node.get_process().is_paused()) return;
-  const Duration duration = draw_fault_duration();
   spdlog::info("FAULT {} pauses for {:.3f} s", node.get_name(), to_seconds(duration));
   exclude_time(node, duration);
   node.get_process().pause();
@@ -98,8 +98,9 @@ void FaultInjector::pause_node(Node& node) {
 }
 
 void FaultInjector::block_links(const std::vector<Process*>& sources,
-                                const std::vector<Process*>& destinations, bool is_one_way) {
-  const Duration duration = draw_fault_duration();
+                                const std::vector<Process*>& destinations, bool is_one_way,
+                                Duration duration) {
+  if (duration == Duration::zero()) duration = draw_fault_duration();
   const std::string description = fmt::format("partition {} {} {}", join_names(sources),
                                               is_one_way ? "->" : "<->", join_names(destinations));
   spdlog::info("FAULT {} for {:.3f} s", description, to_seconds(duration));
@@ -165,8 +166,10 @@ void FaultInjector::stall_connections() {
 void FaultInjector::stall_client() {
   const ClientMachine& client = choose_client();
   for (const TargetNode* target : choose_targets()) {
-    const Duration duration = draw_duration(random_, 2 * context_.scenario.get_request_time(), context_.scenario.max_fault_duration);
-    spdlog::info("FAULT connections {} -> {} stall for {:.3f} s", client.get_name(), target->get_name(), to_seconds(duration));
+    const Duration duration = draw_duration(random_, 2 * context_.scenario.get_request_time(),
+                                            context_.scenario.max_fault_duration);
+    spdlog::info("FAULT connections {} -> {} stall for {:.3f} s", client.get_name(), target->get_name(),
+                 to_seconds(duration));
     fabric_.stall_connections(client.get_process(), target->get_process(), duration);
     if (draw_boolean(random_)) fabric_.reset_connections(client.get_process(), target->get_process());
     schedule_end(duration, [] {});
@@ -174,8 +177,8 @@ void FaultInjector::stall_client() {
   schedule_end(2 * context_.scenario.get_request_time(), [] {});
 }
 
-// Reorders single requests, which one connection never does: the request is held up, the sender may reconnect and
-// go on, and the request arrives in the middle of a later operation.
+// Reorders single requests, which one connection never does: the request is held up, the sender may reconnect
+// and go on, and the request arrives in the middle of a later operation.
 void FaultInjector::disturb_request(const Process& source, const Process& destination) {
   const Scenario& scenario = context_.scenario;
   if (!draw_boolean(random_, scenario.request_fault_probability)) return;
@@ -183,33 +186,67 @@ void FaultInjector::disturb_request(const Process& source, const Process& destin
     spdlog::debug("all stalls end");
     fabric_.release_stalls();
   }
-  if (scenario.damage_scope == DamageScope::kOneTarget && &destination != &choose_target().get_process()) return;
-  const Duration duration = draw_duration(random_, scenario.get_request_time(), std::min<Duration>(256 * scenario.get_request_time(), 2s));
+  if (scenario.damage_scope == DamageScope::kOneTarget && &destination != &choose_target().get_process())
+    return;
+  const Duration duration = draw_duration(random_, scenario.get_request_time(),
+                                          std::min<Duration>(256 * scenario.get_request_time(), 2s));
   const bool is_reset = draw_boolean(random_);
-  spdlog::debug("FAULT connections to {} stall for {:.6f} s{}", destination.get_name(), to_seconds(duration), is_reset ? ", and are reset" : "");
+  spdlog::debug("FAULT connections to {} stall for {:.6f} s{}", destination.get_name(), to_seconds(duration),
+                is_reset ? ", and are reset" : "");
   context_.count_event("fault.held_request");
   fabric_.stall_connections(source, destination, duration);
   if (!is_reset) return;
-  context_.simulation.schedule_event(scenario.fabric.delay / 4, [this, &source, &destination] { fabric_.reset_connections(source, destination); });
+  context_.simulation.schedule_event(scenario.fabric.delay / 4, [this, &source, &destination] {
+    fabric_.reset_connections(source, destination);
+  });
+}
+
+bool FaultInjector::provoke_trigger(Trigger trigger) {
+  const auto index = static_cast<size_t>(trigger);
+  const uint64_t previous_count = context_.trigger_counts.at(index);
+  start_bursts();
+  if (!context_.simulation.run_until([&] { return context_.trigger_counts.at(index) > previous_count; },
+                                     4 * context_.scenario.get_request_time())) {
+    return false;
+  }
+  focus_on_process(context_.trigger_links.at(index).first);
+  focus_on_process(context_.trigger_links.at(index).second);
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget) focused_target_ = &choose_target();
+  return true;
+}
+
+// Holds up the repair of a half-written block while the replicas that have it fail and its author is fenced.
+void FaultInjector::interrupt_repair() {
+  if (!provoke_trigger(Trigger::kWrite)) return;
+  ClientMachine& author = *focused_client_;
+  block_links({&author.get_process()}, {&focused_target_->get_process()}, true);
+  run_for(context_.scenario.get_request_time());
+  if (!provoke_trigger(Trigger::kRepair)) return;
+  const Duration duration = 2s + draw_fault_duration() / 4;
+  block_links({&focused_client_->get_process()}, {&focused_target_->get_process()}, true, duration);
+  pause_node(*focused_client_, duration);
+  for (TargetNode* target : choose_targets()) {
+    if (target != focused_target_ && draw_boolean(random_, 0.6)) stop_node(*target, false);
+  }
+  for (const VolumeScenario& volume : context_.scenario.volumes)
+    admin_tasks_.spawn(fence_node(volume, author.get_name()));
+  if (draw_boolean(random_)) run_for(duration);
 }
 
 // Leaves a write on some replicas only, then removes its author, a replica, or both.
 void FaultInjector::interrupt_write() {
-  const auto write_index = static_cast<size_t>(Trigger::kWrite);
-  const uint64_t write_count = context_.trigger_counts[write_index];
-  const auto has_new_write = [&] { return context_.trigger_counts[write_index] > write_count; };
-  start_bursts();
-  if (!context_.simulation.run_until(has_new_write, 4 * context_.scenario.get_request_time())) return;
-  focus_on_process(context_.trigger_links[write_index].first);
-  focus_on_process(context_.trigger_links[write_index].second);
+  if (!provoke_trigger(Trigger::kWrite)) return;
   ClientMachine& client = *focused_client_;
-  const bool has_one_victim = context_.scenario.damage_scope == DamageScope::kOneTarget;
-  block_links({&client.get_process()}, {&(has_one_victim ? choose_target() : *focused_target_).get_process()}, true);
-  const auto draw_delay = [this] { return draw_duration(random_, context_.scenario.get_request_time(), 500ms); };
+  block_links({&client.get_process()}, {&focused_target_->get_process()}, true);
+  const auto draw_delay = [this] {
+    return draw_duration(random_, context_.scenario.get_request_time(), 500ms);
+  };
   if (draw_boolean(random_, 0.35)) schedule_end(draw_delay(), [this, &client] { stop_node(client, true); });
   if (draw_boolean(random_, 0.35)) schedule_end(draw_delay(), [this] { fence_client(); });
   const double crash_probability = choose_value(random_, {0.1, 0.3, 0.9});
- for (TargetNode* target : choose_targets()) { if (draw_boolean(random_, crash_probability)) schedule_end(draw_delay(), [this, target] { stop_node(*target, draw_boolean(random_)); });
+  for (TargetNode* target : choose_targets()) {
+    if (draw_boolean(random_, crash_probability))
+      schedule_end(draw_delay(), [this, target] { stop_node(*target, draw_boolean(random_)); });
   }
 }
 
@@ -248,7 +285,8 @@ void FaultInjector::disturb_metadata() {
 
 // At most once per run. If this attempt to recover is refused, the healing phase repeats it.
 void FaultInjector::replace_metadata(const std::map<std::string, std::string>& content) {
-  if (context_.scenario.damage_scope != DamageScope::kNone || std::exchange(is_metadata_replaced_, true)) return;
+  if (context_.scenario.damage_scope != DamageScope::kNone || std::exchange(is_metadata_replaced_, true))
+    return;
   for (Node& manager : cluster_.managers) stop_node(manager, false);
   spdlog::info("FAULT the metadata is {}", content.empty() ? "lost" : "restored from a backup");
   cluster_.metadata.content = content;
@@ -310,7 +348,8 @@ void FaultInjector::fail_drive_io() {
 
 void FaultInjector::flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets) {
   for (uint64_t count = page_offsets.empty() ? 0 : 1 + random_.draw_below(4); count > 0; --count) {
-    const uint64_t offset_bytes = choose_element(random_, page_offsets) + random_.draw_below(draw_boolean(random_) ? 128 : kBlockSize);
+    const uint64_t offset_bytes =
+        choose_element(random_, page_offsets) + random_.draw_below(draw_boolean(random_) ? 128 : kBlockSize);
     spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
     disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
   }
@@ -319,14 +358,16 @@ void FaultInjector::flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& 
 void FaultInjector::flip_bits() {
   TargetNode& target = choose_target();
   Disk& disk = choose_disk(target);
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget) return flip_bits_in_pages(disk, disk.list_written_pages());
-  // Rot in the newest commit of a crashed drive equals a torn write, and only a mirror can tell them apart. When
-  // the mirror may be gone, rot spares what the store has not had a second to follow with another commit.
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget)
+    return flip_bits_in_pages(disk, disk.list_written_pages());
+  // Rot in the newest commit of a crashed drive equals a torn write, and only a mirror can tell them apart.
+  // When the mirror may be gone, rot spares what the store has not had a second to follow with another
+  // commit.
   const std::shared_ptr<Disk> snapshot = disk.clone();
   const uint64_t start_count = target.get_start_count();
   const auto is_working = [&target, &disk, start_count] {
-    return target.is_running() && target.get_start_count() == start_count && !target.get_process().is_paused() &&
-           !disk.faults.is_hung && !disk.faults.is_full;
+    return target.is_running() && target.get_start_count() == start_count &&
+           !target.get_process().is_paused() && !disk.faults.is_hung && !disk.faults.is_full;
   };
   if (!is_working()) return;
   schedule_end(1s, [this, &disk, snapshot, is_working] {
