@@ -70,6 +70,9 @@ struct Target {
   // Whether its last session ended with a reset, which is evidence about the target and not the manager.
   bool is_known_dead = false;
   TimePoint registration_time;
+  // The longest recent silence that ended without a restart.
+  Duration longest_gap{};
+  TimePoint longest_gap_time;
   uint64_t sent_revision = 0;
   std::map<std::string, TimePoint> unreachable_reports;  // By reporter.
   FailureHistory unreachable_history;
@@ -206,7 +209,7 @@ struct Node {
   std::string principal;
   TimePoint last_contact_time;
   bool is_silent = false;
-  TimePoint last_outage_time;  // When it returned from a silence.
+  TimePoint last_outage_time;                          // When it returned from a silence.
   std::map<std::string, TimePoint> unreachable_since;  // By target name.
   std::set<AttachmentId> attachments;
 
@@ -335,7 +338,7 @@ struct ClusterState {
   pb::StoredCluster cluster;
   pb::StoredNumbers revoked_serials;
   pb::StoredNumbers deletion_keys;  // Idempotency keys of recent volume deletions.
-  uint64_t loaded_revision = 0;  // Or that which a removed drive has been sent, if it is higher.
+  uint64_t loaded_revision = 0;     // Or that which a removed drive has been sent, if it is higher.
   std::map<std::string, Target> targets;
   std::map<std::string, Drive> drives;
   boost::unordered_map<GroupId, Group> groups;
@@ -348,6 +351,7 @@ struct ClusterState {
   std::map<Drive::LoadKey, Drive*> placeable_drives;  // Least provisioned first.
   uint64_t capacity_version = 1;                      // Raised by update_placeability().
   std::set<GroupId> unsettled_groups;                 // Those that are not whole, or are changing.
+  std::set<GroupId> short_groups;                     // Those of them that wait for any further target.
   bool is_starting = true;                            // Targets may not have had time to register.
   TimePoint suspicious_until;
 
@@ -356,6 +360,7 @@ struct ClusterState {
   std::set<VolumeId> woken_volumes;
   std::set<std::pair<TimePoint, GroupId>> group_timers;
   bool should_wake_unsettled_groups = false;
+  bool should_wake_short_groups = false;
 
   uint64_t activated_epoch_count = 0;
   uint64_t abandoned_epoch_count = 0;

@@ -15,8 +15,8 @@ bool is_nearly_complete(const pb::CopyProgress& copy) {
 
 class EpochPlanner {
  public:
-  EpochPlanner(const Group& group, ClusterState& state, Placement& placement)
-      : group_(group), state_(state), placement_(placement) {
+  EpochPlanner(const Group& group, ClusterState& state, Placement& placement, bool ignores_node_reports)
+      : group_(group), state_(state), placement_(placement), ignores_node_reports_(ignores_node_reports) {
     record_.set_group_id(group.active.group_id());
     record_.set_epoch(group.last_epoch + 1);
     record_.set_copy_count(group.active.copy_count());
@@ -46,6 +46,12 @@ class EpochPlanner {
   }
 
  private:
+  Availability get_availability(const Drive& drive) const {
+    const bool is_only_reported = drive.availability == Availability::kExcluded &&
+                                  !drive.stored.is_stopping() && state_.get_time() >= drive.excluded_until;
+    return ignores_node_reports_ && is_only_reported ? Availability::kQuarantined : drive.availability;
+  }
+
   bool is_short() const { return std::ssize(members_) < group_.get_copy_count(); }
 
   bool is_target_used(const Drive& drive) const {
@@ -82,7 +88,7 @@ class EpochPlanner {
   std::vector<const Holder*> select_eligible_holders(bool must_be_running, Availability minimum) const {
     std::vector<const Holder*> holders = current_holders_;
     std::erase_if(holders, [&](const Holder* holder) {
-      return !group_.is_eligible(*holder) || holder->drive->availability < minimum ||
+      return !group_.is_eligible(*holder) || get_availability(*holder->drive) < minimum ||
              (must_be_running && !holder->is_running());
     });
     return holders;
@@ -138,7 +144,7 @@ class EpochPlanner {
     // degraded.
     for (const Holder* holder : current_holders_) {
       const Availability minimum = holder->is_running() ? Availability::kQuarantined : Availability::kUp;
-      if (holder->drive->availability < minimum || !can_add(*holder->drive)) continue;
+      if (get_availability(*holder->drive) < minimum || !can_add(*holder->drive)) continue;
       add_replica(*holder->drive, pb::REPLICA_STATE_SYNCING);
       if (holder->stored.was_in_sync() || is_nearly_complete(holder->copy)) --missing_count;
     }
@@ -164,7 +170,7 @@ class EpochPlanner {
     if (group_.volumes.empty()) return;
     // Writes stall on one copy, so a flapping or draining drive is better than none.
     const auto add_last_resort = [&](Drive& drive) {
-      if (members_.size() < 2 && drive.availability >= Availability::kQuarantined)
+      if (members_.size() < 2 && get_availability(drive) >= Availability::kQuarantined)
         add_replica(drive, replica_state);
     };
     for (const Holder* holder : current_holders_) add_last_resort(*holder->drive);
@@ -199,7 +205,8 @@ class EpochPlanner {
     pb::Replica* replica = add_replica(*holder.drive, pb::REPLICA_STATE_IN_SYNC);
     if (replica == nullptr) return;
     pb::SalvageSource& source = *replica->mutable_salvage_source();
-    source.set_complete_through_epoch(group_.is_eligible(holder) ? record_.epoch() - 1 : holder.stored.complete_through_epoch());
+    source.set_complete_through_epoch(group_.is_eligible(holder) ? record_.epoch() - 1
+                                                                 : holder.stored.complete_through_epoch());
     if (holder.replica == nullptr || holder.stored.is_rolled_back() || holder.stored.is_damaged()) return;
     source.set_continuous_since_epoch(group_.active.phase() == pb::GROUP_PHASE_SALVAGING
                                           ? holder.replica->salvage_source().continuous_since_epoch()
@@ -209,6 +216,7 @@ class EpochPlanner {
   const Group& group_;
   ClusterState& state_;
   Placement& placement_;
+  bool ignores_node_reports_;
   std::vector<const Holder*> current_holders_;  // In the order of the active record.
   std::vector<const Holder*> ranked_holders_;   // All holders, the most complete first.
   pb::GroupRecord record_;
@@ -219,7 +227,10 @@ class EpochPlanner {
 
 std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& state, Placement& placement) {
   if (group.last_epoch >= kMaxEpoch) return std::nullopt;
-  return EpochPlanner(group, state, placement).plan();
+  std::optional<pb::GroupRecord> record = EpochPlanner(group, state, placement, false).plan();
+  if (!record || record->phase() != pb::GROUP_PHASE_SERVING || is_writable(*record)) return record;
+  // A target that some nodes cannot reach is better than no second copy.
+  return EpochPlanner(group, state, placement, true).plan();
 }
 
 }  // namespace twinblock::manager

@@ -17,6 +17,12 @@ constexpr Duration kPauseThreshold = 1s;
 // Covers the retransmission backoff of TCP, which spreads out the return of the targets.
 constexpr Duration kMaxReturnTime = 6s;
 
+constexpr Duration kGapMemory = 10s;
+constexpr size_t kMinWidespreadCount = 3;
+constexpr size_t kTargetsPerWidespreadGap = 7;
+constexpr int kStretchFactor = 3;
+constexpr Duration kMaxSilenceTimeout = 6s;  // Leaves time for a failover within G5.
+
 constexpr Duration kFailureMemory = 60s;
 constexpr uint32_t kToleratedFailureCount = 2;
 constexpr Duration kMaxBackoff = 32s;
@@ -28,8 +34,8 @@ constexpr Duration kMinReportDuration = 900ms;  // Three reports.
 // The connections of a node that was cut off need this long to recover.
 constexpr Duration kNodeRecoveryTime = 10s;
 constexpr size_t kNodesPerRequiredReport = 50;
-// Reports alone exclude at most one target in this many at a time.
-constexpr size_t kTargetsPerExclusion = 8;
+constexpr size_t kMinReporterCount = 2;
+constexpr size_t kTargetsPerOutlier = 50;
 constexpr Duration kAgentReportTime = 5s;
 constexpr Duration kBlockedPeerTime = 30s;
 
@@ -73,7 +79,8 @@ void FailureDetector::update_availability(Drive& drive) {
   Availability availability = compute_availability(drive);
   const bool is_reachable = availability >= Availability::kExcluded;
   if (drive.is_reachable() && !is_reachable) {
-    if (!drive.stored.is_stopping() && !isolation_start_time_ && now >= return_deadline_) {
+    if (!drive.stored.is_stopping() && !isolation_start_time_ && now >= return_deadline_ &&
+        !is_timeout_stretched_) {
       record_failure(drive.failure_history, now);
     }
     // E4: a later leader needs the last commit sequence to detect a rollback.
@@ -89,7 +96,7 @@ void FailureDetector::update_availability(Drive& drive) {
   if (!is_changed && drive.is_placeable() == drive.load_key.has_value()) return;
   state_.update_placeability(drive);
   for (const auto& [id, group] : drive.groups) state_.wake_group(*group);
-  state_.should_wake_unsettled_groups |= availability >= Availability::kQuarantined;
+  state_.should_wake_short_groups |= is_reachable;
   state_.request_round();
 }
 
@@ -108,7 +115,13 @@ void FailureDetector::handle_registration(Shard& shard) {
 }
 
 void FailureDetector::handle_contact(Shard& shard) {
-  shard.last_contact_time = state_.get_time();
+  const TimePoint now = state_.get_time();
+  const Duration gap = now - std::exchange(shard.last_contact_time, now);
+  Target& target = *shard.target;
+  if (gap >= state_.options.target_silence_timeout / 2) {
+    target.longest_gap = now - target.longest_gap_time < kGapMemory ? std::max(target.longest_gap, gap) : gap;
+    target.longest_gap_time = now;
+  }
   if (!std::exchange(shard.is_silent, false)) return;
   spdlog::info("target {} shard {} is responding again", shard.target->get_name(), shard.index);
   handle_return(shard);
@@ -149,7 +162,8 @@ void FailureDetector::handle_confirmation_timeout(Drive& drive) {
   update_availability(drive);
 }
 
-void FailureDetector::handle_unreachable_report(Node& node, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+void FailureDetector::handle_unreachable_report(
+    Node& node, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
   const auto earlier_reports = std::exchange(node.unreachable_since, {});
   const TimePoint now = state_.get_time();
   // A node that reaches few targets, or was cut off itself a moment ago, is the problem.
@@ -163,29 +177,44 @@ void FailureDetector::handle_unreachable_report(Node& node, const google::protob
     const auto earlier_report = earlier_reports.find(name);
     const TimePoint start_time = earlier_report == earlier_reports.end() ? now : earlier_report->second;
     node.unreachable_since[name] = start_time;
-    if (now - start_time >= kMinReportDuration) record_unreachable_target(target->second, node.name);
+    if (now - start_time >= kMinReportDuration) target->second.unreachable_reports[node.name] = now;
   }
 }
 
-void FailureDetector::record_unreachable_target(Target& target, const std::string& node_name) {
+// Only outliers are excluded. If many targets are reported, the nodes or the network are overloaded, and
+// failovers and copies would add to that.
+void FailureDetector::check_unreachable_reports() {
   const TimePoint now = state_.get_time();
-  const auto is_reachable = [](const auto& drive) { return drive.second->is_reachable(); };
-  if (std::ranges::none_of(target.drives, is_reachable) ||
-      now < std::max(target.registration_time, target.excluded_until) + kReportHoldOff) {
-    return;
+  std::vector<Target*> suspects;
+  for (auto& [name, target] : state_.targets) {
+    std::erase_if(target.unreachable_reports,
+                  [&](const auto& report) { return now - report.second > kReportLifetime; });
+    if (target.unreachable_reports.size() < kMinReporterCount && now >= target.excluded_until) continue;
+    if (std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); }))
+      suspects.push_back(&target);
   }
-  auto& reports = target.unreachable_reports;
-  reports[node_name] = now;
-  std::erase_if(reports, [&](const auto& report) { return now - report.second > kReportLifetime; });
-  if (reports.size() < std::max<size_t>(2, state_.nodes.size() / kNodesPerRequiredReport)) return;
-  const size_t excluded_count = std::ranges::count_if(state_.targets, [&](const auto& other) { return now < other.second.excluded_until; });
-  if (excluded_count >= std::max<size_t>(1, state_.targets.size() / kTargetsPerExclusion)) return;
-  mark_coverage("manager_unreachable_target");
-  spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", target.get_name(), reports.size());
-  reports.clear();
-  record_failure(target.unreachable_history, now);
-  target.excluded_until = now + get_backoff(target.unreachable_history.count + 2);
-  for (const auto& [index, shard] : target.shards) update_drives(*shard);
+  const auto is_in_first_rack = [&](const Target* target) {
+    return !target->stored.rack().empty() && target->stored.rack() == suspects.front()->stored.rack();
+  };
+  const bool is_one_rack =
+      std::ranges::all_of(suspects, is_in_first_rack) && 2 * suspects.size() <= state_.targets.size();
+  if (!is_one_rack && suspects.size() > std::max<size_t>(1, state_.targets.size() / kTargetsPerOutlier)) {
+    last_widespread_report_time_ = now;
+  }
+  if (now - last_widespread_report_time_ < kReportHoldOff) return;
+  for (Target* target : suspects) {
+    const size_t report_count = target->unreachable_reports.size();
+    if (report_count < std::max(kMinReporterCount, state_.nodes.size() / kNodesPerRequiredReport) ||
+        now < std::max(target->registration_time, target->excluded_until) + kReportHoldOff) {
+      continue;
+    }
+    mark_coverage("manager_unreachable_target");
+    spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", target->get_name(),
+                 report_count);
+    record_failure(target->unreachable_history, now);
+    target->excluded_until = now + get_backoff(target->unreachable_history.count + 2);
+    for (const auto& [index, shard] : target->shards) update_drives(*shard);
+  }
 }
 
 // A copy or repair between two targets that cannot reach each other never finishes, so they stop being
@@ -197,7 +226,9 @@ void FailureDetector::handle_agent_report(
     const auto peer = state_.targets.find(name);
     if (peer == state_.targets.end() || peer->second.shards.empty()) continue;
     auto& [first_time, last_time] = agent_reports_[{shard.target->get_name(), name}];
-    if (now - last_time > kReportLifetime || first_time < std::max(peer->second.registration_time, shard.target->registration_time)) first_time = now;
+    if (now - last_time > kReportLifetime ||
+        first_time < std::max(peer->second.registration_time, shard.target->registration_time))
+      first_time = now;
     last_time = now;
     TimePoint& blocked_until = shard.target->blocked_peers_until[name];
     if (now - first_time < kAgentReportTime || now < blocked_until) continue;
@@ -212,6 +243,7 @@ void FailureDetector::handle_agent_report(
 void FailureDetector::check_timeouts() {
   check_startup();
   check_silence();
+  check_unreachable_reports();
   if (return_deadline_ != TimePoint() && state_.get_time() >= return_deadline_) {
     return_deadline_ = {};
     for (auto& [uuid, drive] : state_.drives) update_availability(drive);
@@ -231,8 +263,30 @@ void FailureDetector::check_startup() {
   state_.request_round();
 }
 
-void FailureDetector::check_silence() {
+// Targets that are late together, or keep being late and returning, are overloaded and not dead.
+Duration FailureDetector::get_silence_timeout() const {
   const Duration timeout = state_.options.target_silence_timeout;
+  const TimePoint now = state_.get_time();
+  std::vector<Duration> gaps;
+  for (const auto& [name, target] : state_.targets) {
+    const bool is_late = std::ranges::any_of(target.shards, [&](const auto& entry) {
+      return !entry.second->is_silent && now - entry.second->last_contact_time >= timeout / 2;
+    });
+    const Duration gap =
+        std::max(now - target.longest_gap_time < kGapMemory ? target.longest_gap : Duration(),
+                 is_late ? timeout : Duration());
+    if (gap > Duration()) gaps.push_back(gap);
+  }
+  const size_t widespread_count =
+      std::max(kMinWidespreadCount, state_.targets.size() / kTargetsPerWidespreadGap + 1);
+  if (gaps.size() < widespread_count) return timeout;
+  std::ranges::sort(gaps, std::greater());
+  return std::max(timeout, std::min(kStretchFactor * gaps[widespread_count - 1], kMaxSilenceTimeout));
+}
+
+void FailureDetector::check_silence() {
+  const Duration timeout = get_silence_timeout();
+  is_timeout_stretched_ = timeout > state_.options.target_silence_timeout;
   const TimePoint now = state_.get_time();
   size_t late_count = 0;
   bool has_timeout = false;

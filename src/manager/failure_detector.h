@@ -33,8 +33,9 @@ class FailureDetector {
  private:
   Availability compute_availability(const Drive& drive) const;
   void update_drives(const Shard& shard);
-  void record_unreachable_target(Target& target, const std::string& node_name);
-void await_returning_targets(Duration outage_duration);
+  void check_unreachable_reports();
+  Duration get_silence_timeout() const;
+  void await_returning_targets(Duration outage_duration);
   void handle_return(Shard& shard);
   void check_startup();
   void check_silence();
@@ -46,6 +47,8 @@ void await_returning_targets(Duration outage_duration);
   TimePoint startup_deadline_;
   std::optional<TimePoint> isolation_start_time_;  // Set while most targets are silent.
   TimePoint return_deadline_;                      // Until then, absent targets count as unknown.
+  TimePoint last_widespread_report_time_;
+  bool is_timeout_stretched_ = false;
   // By reporting target and unreachable target: when the reports began, and the latest.
   std::map<std::pair<std::string, std::string>, std::pair<TimePoint, TimePoint>> agent_reports_;
 };

@@ -42,9 +42,25 @@ bool has_lost_replica(const Group& group) {
       group.holders, [](const Holder& holder) { return holder.replica != nullptr && !holder.is_running(); });
 }
 
+void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) {
+  if (is_member) {
+    ids.insert(group.get_id());
+  } else {
+    ids.erase(group.get_id());
+  }
+}
+
 bool is_whole(const Group& group) {
   return !group.needs_epoch() && group.count_running_copies() == group.active.replicas_size() &&
          group.active.replicas_size() >= group.get_copy_count();
+}
+
+// Most events concern such a group, whose plan is its active record.
+bool is_steady(const Group& group) {
+  return is_whole(group) && group.active.replicas_size() == group.get_copy_count() &&
+         group.move_source == nullptr && !group.is_salvage_requested &&
+         std::ranges::all_of(group.holders,
+                             [](const Holder& holder) { return holder.drive->is_placeable(); });
 }
 
 // A replica reports damage until it receives an activation that resynchronizes it.
@@ -152,6 +168,9 @@ void GroupReconciler::reconcile_woken_groups() {
   if (std::exchange(state_.should_wake_unsettled_groups, false)) {
     state_.woken_groups.insert(state_.unsettled_groups.begin(), state_.unsettled_groups.end());
   }
+  if (std::exchange(state_.should_wake_short_groups, false)) {
+    state_.woken_groups.insert(state_.short_groups.begin(), state_.short_groups.end());
+  }
   if (state_.woken_groups.empty()) return;
   for (const GroupId id : std::exchange(state_.woken_groups, {})) reconcile(state_.groups.at(id));
   state_.group_changes.notify_all();
@@ -160,7 +179,7 @@ void GroupReconciler::reconcile_woken_groups() {
 void GroupReconciler::reconcile(Group& group) {
   check_confirmation_timeouts(group);
   if (is_pending_epoch_valid(group) && install_pending_epoch(group)) activate_pending_epoch(group);
-  if (!is_pending_epoch_valid(group)) update_plan(group);
+  if (!is_pending_epoch_valid(group) && !is_steady(group)) update_plan(group);
   if (!group.needs_epoch() && group.active.epoch() != 0) {
     publish_active_epoch(group);
     permit_copies(group);
@@ -369,7 +388,8 @@ void GroupReconciler::delete_former_replicas(Group& group) {
 
 void GroupReconciler::update_health(Group& group) {
   const auto is_available = [&](const Holder& holder) {
-    return group.is_eligible(holder) && holder.drive->is_reachable() && (!holder.stored.is_damaged() || group.pending);
+    return group.is_eligible(holder) && holder.drive->is_reachable() &&
+           (!holder.stored.is_damaged() || group.pending);
   };
   if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
     group.health = Health::kOk;
@@ -389,11 +409,11 @@ void GroupReconciler::update_health(Group& group) {
   } else if (state_.get_time() >= *group.change_start_time + kChangeGraceTime) {
     group.health = std::max(group.health, Health::kDegraded);
   }
-  if (is_whole(group) && group.health == Health::kOk) {
-    state_.unsettled_groups.erase(group.get_id());
-  } else {
-    state_.unsettled_groups.insert(group.get_id());
-  }
+  set_membership(state_.unsettled_groups, group, !is_whole(group) || group.health != Health::kOk);
+  const bool has_full_record =
+      (group.pending ? *group.pending : group.active).replicas_size() >= group.get_copy_count();
+  set_membership(state_.short_groups, group,
+                 !has_full_record || (!group.has_data() && !is_whole(group)) || group.is_salvage_requested);
 }
 
 }  // namespace twinblock::manager

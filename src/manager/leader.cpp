@@ -97,8 +97,7 @@ class Leader final : public TermHandler {
 
  private:
   Task<Status> save_staleness() {
-    std::vector<Mutation> mutations{encode_cluster(state_.cluster)};
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, state_.cluster));
     co_return Status(ErrorCode::kDataLoss, "the metadata is older than the drives");
   }
 
@@ -122,7 +121,7 @@ class Leader final : public TermHandler {
     detector_.handle_contact(shard);
     if (message.has_shard_heartbeat()) {
       groups_.handle_heartbeat(shard, message.shard_heartbeat());
-      attachments_.handle_heartbeat(shard,message.shard_heartbeat());
+      attachments_.handle_heartbeat(shard, message.shard_heartbeat());
       targets_.handle_heartbeat(shard, std::move(*message.mutable_shard_heartbeat()));
     } else if (message.has_target_update_result()) {
       groups_.handle_update_result(shard, message.target_update_result());
@@ -133,7 +132,8 @@ class Leader final : public TermHandler {
 
   void handle_node_message(Node& node, pb::ControlMessage& message, ReplyCallback callback) {
     const TimePoint now = state_.get_time();
-    if (now - std::exchange(node.last_contact_time, now) >= kNodeSilenceThreshold) node.last_outage_time = now;
+    if (now - std::exchange(node.last_contact_time, now) >= kNodeSilenceThreshold)
+      node.last_outage_time = now;
     const auto serve = [&](Task<Result<pb::ControlMessage>> request) {
       tasks_.spawn(serve_request(node.principal, true, std::move(request), std::move(callback)));
     };

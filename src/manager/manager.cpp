@@ -107,6 +107,13 @@ class ManagerServer final : public Manager, private SessionTable {
     std::optional<pb::ControlMessage> reply;
   };
 
+  // The certificate serial and the instance id.
+  using InstanceKey = std::pair<uint64_t, uint64_t>;
+  struct Instance {
+    SessionId newest_session_id{};
+    int session_count = 0;
+  };
+
   struct Session final : ControlChannel::Handler {
     Session(ManagerServer& owner, SessionId session_id, std::unique_ptr<Stream> stream)
         : server(owner), id(session_id), channel(owner.environment_, std::move(stream), *this) {}
@@ -121,6 +128,7 @@ class ManagerServer final : public Manager, private SessionTable {
     void on_close(const Status& /*status*/) override { server.remove_session(*this, true); }
 
     const PeerIdentity& get_peer() const { return channel.get_peer(); }
+    InstanceKey get_instance_key() const { return {get_peer().certificate_serial, instance_id}; }
     void add_byte_counts(TrafficCounters& counters) const {
       counters.sent_bytes += channel.get_sent_bytes();
       counters.received_bytes += channel.get_received_bytes();
@@ -130,6 +138,7 @@ class ManagerServer final : public Manager, private SessionTable {
     SessionId id;
     ControlChannel channel;
     bool has_hello = false;
+    uint64_t instance_id = 0;
     int idle_sweep_count = 0;
   };
 
@@ -157,8 +166,17 @@ class ManagerServer final : public Manager, private SessionTable {
   void remove_session(Session& session, bool is_closed_by_peer) {
     const SessionId id = session.id;
     session.add_byte_counts(traffic_[session.get_peer().role]);
+    if (const auto instance = instances_.find(session.get_instance_key());
+        instance != instances_.end() && --instance->second.session_count == 0) {
+      instances_.erase(instance);
+    }
     sessions_.erase(id);
     if (handler_) handler_->handle_close(id, is_closed_by_peer);
+  }
+
+  bool is_superseded(const Session& session) const {
+    const auto instance = instances_.find(session.get_instance_key());
+    return instance != instances_.end() && instance->second.newest_session_id != session.id;
   }
 
   Task<> close_idle_sessions() {
@@ -198,6 +216,7 @@ class ManagerServer final : public Manager, private SessionTable {
     }
     if (message.has_hello()) return handle_hello(session, message.hello());
     if (!session.has_hello) return {ErrorCode::kInvalidArgument, "the first control message must be Hello"};
+    if (is_superseded(session)) return {};
     session.idle_sweep_count = 0;
     if (message.has_ping()) send(session.id, message);
     ReplyCallback callback = make_reply_callback(session.id, message.request_id());
@@ -216,7 +235,12 @@ class ManagerServer final : public Manager, private SessionTable {
                         "control protocol version {} is not supported; this manager supports version {}",
                         hello.protocol_version(), kControlProtocolVersion);
     }
-    session.has_hello = true;
+    if (!std::exchange(session.has_hello, true) && hello.instance_id() != 0) {
+      session.instance_id = hello.instance_id();
+      Instance& instance = instances_[session.get_instance_key()];
+      instance.newest_session_id = std::max(instance.newest_session_id, session.id);
+      ++instance.session_count;
+    }
     // Either this manager has been deposed, or the store has lost the terms with the metadata.
     const bool is_trusted = session.get_peer().role != Role::kClient ||
                             environment_.get_time() < start_time_ + kClientTermTrustTime;
@@ -350,6 +374,7 @@ class ManagerServer final : public Manager, private SessionTable {
   std::unique_ptr<Listener> listener_;
   uint64_t last_session_id_ = 0;
   std::map<SessionId, std::unique_ptr<Session>> sessions_;
+  std::map<InstanceKey, Instance> instances_;
   std::vector<std::weak_ptr<LocalCall>> local_calls_;
   std::map<Role, TrafficCounters> traffic_;  // Bytes are added when a session ends.
   uint64_t refusal_count_ = 0;

@@ -5,6 +5,7 @@
 namespace twinblock::manager {
 namespace {
 
+constexpr std::string_view kClusterKey = "cluster";
 constexpr std::string_view kRevocationsKey = "revocations";
 constexpr std::string_view kDeletionsKey = "deletions";
 constexpr std::string_view kTargetPrefix = "target/";
@@ -37,7 +38,8 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   for (const pb::Replica& replica : record.active().replicas()) {
     Drive* drive = state.find_drive(replica.drive_uuid());
     // The drive's own record comes later in a commit, and may be missing.
-    if (drive == nullptr) drive = &state.add_drive(replica.drive_uuid(), state.add_target(replica.target_name()));
+    if (drive == nullptr)
+      drive = &state.add_drive(replica.drive_uuid(), state.add_target(replica.target_name()));
     state.add_holder(group, *drive);
   }
   for (pb::StoredHolder& holder : *record.mutable_holders()) {
@@ -96,11 +98,15 @@ void encode_named_records(std::string_view prefix, const std::set<std::string>& 
   }
 }
 
-}  // namespace
-
 Mutation encode_cluster(pb::StoredCluster cluster) {
   cluster.set_format_version(kMetadataFormatVersion);
   return {std::string(kClusterKey), cluster.SerializeAsString()};
+}
+
+}  // namespace
+
+Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster) {
+  return store.commit({encode_cluster(cluster)});
 }
 
 Mutation encode_group(const pb::StoredGroup& group) {
@@ -149,12 +155,13 @@ Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
         state.add_drive(record.uuid(), state.add_target(record.target_name())).stored = record;
         return true;
       }));
-  TWINBLOCK_RETURN_IF_ERROR(decode_records<pb::StoredGroup>(snapshot, kGroupPrefix, [&](pb::StoredGroup& record) {
-    load_group(record, state);
-    return true;
-  }));
-  return decode_records<pb::StoredVolume>(snapshot, kVolumePrefix,
-                                          [&](pb::StoredVolume& record) { return load_volume(record, state); });
+  TWINBLOCK_RETURN_IF_ERROR(
+      decode_records<pb::StoredGroup>(snapshot, kGroupPrefix, [&](pb::StoredGroup& record) {
+        load_group(record, state);
+        return true;
+      }));
+  return decode_records<pb::StoredVolume>(
+      snapshot, kVolumePrefix, [&](pb::StoredVolume& record) { return load_volume(record, state); });
 }
 
 std::vector<Mutation> take_mutations(ClusterState& state) {
@@ -171,11 +178,14 @@ std::vector<Mutation> take_mutations(ClusterState& state) {
     mutations.push_back({std::string(kDeletionsKey), state.deletion_keys.SerializeAsString()});
   }
   for (const VolumeId id : changes.volumes) {
-    if (!state.volumes.contains(id)) mutations.push_back({make_key(kVolumePrefix, to_integer(id)), std::nullopt});
+    if (!state.volumes.contains(id))
+      mutations.push_back({make_key(kVolumePrefix, to_integer(id)), std::nullopt});
   }
-  for (const GroupId id : changes.groups) mutations.push_back(encode_group(make_stored_group(state.groups.at(id))));
+  for (const GroupId id : changes.groups)
+    mutations.push_back(encode_group(make_stored_group(state.groups.at(id))));
   for (const VolumeId id : changes.volumes) {
-    if (const Volume* volume = state.find_volume(to_integer(id))) mutations.push_back(encode_volume(volume->stored));
+    if (const Volume* volume = state.find_volume(to_integer(id)))
+      mutations.push_back(encode_volume(volume->stored));
   }
   encode_named_records(kTargetPrefix, changes.targets, state.targets, mutations);
   encode_named_records(kDrivePrefix, changes.drives, state.drives, mutations);

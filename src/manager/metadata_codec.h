@@ -5,7 +5,8 @@
 //   2. Erasures of "volume/<id>": a group is treated as empty only after its volumes are gone.
 //   3. "group/<id>": a group exists before a volume refers to it.
 //   4. "volume/<id>".
-//   5. "target/<name>", "drive/<uuid>": a drive's groups record a rollback before its commit sequence is reset.
+//   5. "target/<name>", "drive/<uuid>": a drive's groups record a rollback before its commit sequence is
+//   reset.
 #pragma once
 
 #include <map>
@@ -20,11 +21,11 @@ namespace twinblock::manager {
 using MetadataSnapshot = std::map<std::string, std::string>;
 
 constexpr uint32_t kMetadataFormatVersion = 1;
-constexpr std::string_view kClusterKey = "cluster";
 constexpr std::string_view kGroupPrefix = "group/";
 constexpr std::string_view kVolumePrefix = "volume/";
 
-Mutation encode_cluster(pb::StoredCluster cluster);
+// Writes the cluster record alone.
+Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster);
 Mutation encode_group(const pb::StoredGroup& group);
 Mutation encode_volume(const pb::StoredVolume& volume);
 

@@ -51,6 +51,7 @@ class MetadataBuilder {
     cluster_.set_last_volume_id(base);
     cluster_.set_last_attachment_id(base);
     cluster_.set_is_stale(false);
+    cluster_.clear_awaited_targets();
   }
 
   // A newer epoch can have served only if a replica of the newest reported one knows it. So the records are
@@ -69,8 +70,8 @@ class MetadataBuilder {
   // Erases the records with `old_keys` that are not written again.
   std::vector<Mutation> encode_records(std::set<std::string> old_keys) const {
     std::vector<Mutation> mutations;
-mutations.reserve(groups_.size() + volumes_.size());
-for (const auto& [id, group] : groups_) mutations.push_back(encode_group(group));
+    mutations.reserve(groups_.size() + volumes_.size());
+    for (const auto& [id, group] : groups_) mutations.push_back(encode_group(group));
     for (const auto& [id, volume] : volumes_) mutations.push_back(encode_volume(volume.stored));
     for (const Mutation& mutation : mutations) old_keys.erase(mutation.key);
     for (const std::string& key : old_keys) mutations.push_back({key, std::nullopt});
@@ -173,7 +174,7 @@ for (const auto& [id, group] : groups_) mutations.push_back(encode_group(group))
   pb::StoredCluster cluster_;
   uint64_t highest_number_ = 0;
   std::string incomplete_volume_name_;
-std::set<std::string> drive_uuids_;
+  std::set<std::string> drive_uuids_;
   std::map<uint32_t, pb::StoredGroup> groups_;
   std::map<uint64_t, RecoveredVolume> volumes_;
 };
@@ -182,6 +183,7 @@ class MetadataRecovery final : public TermHandler {
  public:
   MetadataRecovery(const TermContext& context, const MetadataSnapshot& snapshot, pb::StoredCluster cluster)
       : context_(context), cluster_(std::move(cluster)), revoked_serials_(decode_revoked_serials(snapshot)) {
+    cluster_.set_is_stale(true);
     for (const auto& [key, value] : snapshot) {
       if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix)) old_keys_.insert(key);
     }
@@ -191,7 +193,11 @@ class MetadataRecovery final : public TermHandler {
     spdlog::error("{}; {}", kRefusal, kRemedy);
     const TimePoint registration_deadline = context_.environment.get_time() + context_.startup_timeout;
     for (;;) {
-      while (requests_.empty()) co_await events_.wait();
+      while (requests_.empty() && !has_unsaved_targets_) co_await events_.wait();
+      if (std::exchange(has_unsaved_targets_, false)) {
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, cluster_));
+        continue;
+      }
       co_await sleep_until(context_.environment, registration_deadline);
       const auto [request, callback] = std::move(requests_.front());
       requests_.erase(requests_.begin());
@@ -201,8 +207,10 @@ class MetadataRecovery final : public TermHandler {
         continue;
       }
       const MetadataBuilder builder(shards_, cluster_);
-      if (const auto parts = builder.list_missing_parts();
-          !parts.empty() && !request.allow_missing_targets()) {
+      std::set<std::string> parts(cluster_.awaited_targets().begin(), cluster_.awaited_targets().end());
+      for (const auto& [id, shard] : shards_) parts.erase(shard.target_name);
+      parts.merge(builder.list_missing_parts());
+      if (!parts.empty() && !request.allow_missing_targets()) {
         callback(make_error_reply(
             make_error(ErrorCode::kUnavailable,
                        "drives that may hold newer data have not reported ({}); start their targets, or pass "
@@ -212,8 +220,7 @@ class MetadataRecovery final : public TermHandler {
       }
       // The cluster record, which ends the refusal, has a commit of its own after all the others.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(builder.encode_records(old_keys_)));
-      std::vector<Mutation> mutations{encode_cluster(builder.get_cluster())};
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, builder.get_cluster()));
       mark_coverage("manager_metadata_recovered");
       pb::ControlMessage reply;
       reply.mutable_admin_reply()->set_message(fmt::format("recovered {} volumes from {} target shards",
@@ -232,6 +239,12 @@ class MetadataRecovery final : public TermHandler {
                         ReplyCallback callback) override {
     if (message.has_register_shard()) {
       shards_[id] = {peer.name, std::move(*message.mutable_register_shard()), std::nullopt};
+      if (shards_[id].registration.volumes_size() > 0 &&
+          std::ranges::count(cluster_.awaited_targets(), peer.name) == 0) {
+        cluster_.add_awaited_targets(peer.name);
+        has_unsaved_targets_ = true;
+        events_.notify_all();
+      }
       if (is_collecting_) request_inventory(id);
     } else if (message.target_update_result().has_volume_inventory() && shards_.contains(id)) {
       const auto& volumes = message.target_update_result().volume_inventory();
@@ -323,6 +336,7 @@ class MetadataRecovery final : public TermHandler {
   pb::StoredCluster cluster_;
   std::set<uint64_t> revoked_serials_;
   std::set<std::string> old_keys_;
+  bool has_unsaved_targets_ = false;
   std::map<SessionId, ShardInventory> shards_;
   std::vector<std::pair<pb::RecoverMetadata, ReplyCallback>> requests_;
   bool is_collecting_ = false;

@@ -41,7 +41,8 @@ Attachment* find_earlier_result(const Volume& volume, const Node& node, uint64_t
 
 Status make_busy_error(const Attachment& attachment) {
   const bool is_exclusive = attachment.mode == pb::ATTACHMENT_MODE_EXCLUSIVE;
-  return make_error(ErrorCode::kBusy, "volume {} is attached in {} mode by node {}; use --preempt to fence it",
+  return make_error(ErrorCode::kBusy,
+                    "volume {} is attached in {} mode by node {}; use --preempt to fence it",
                     attachment.volume->get_name(), is_exclusive ? "exclusive" : "shared",
                     attachment.volume->get_attachment_record(attachment).node_name());
 }
@@ -54,17 +55,23 @@ Status make_fenced_error(uint64_t attachment_id) {
 
 Result<Node*> NodeService::find_node(SessionId session_id) {
   const auto entry = state_.nodes.find(session_id);
-  if (entry == state_.nodes.end()) return Status(ErrorCode::kNotLeader, "the node has not registered with this leader");
+  if (entry == state_.nodes.end())
+    return Status(ErrorCode::kNotLeader, "the node has not registered with this leader");
   return &entry->second;
 }
 
 Result<Attachment*> NodeService::find_own_attachment(SessionId session_id, uint64_t attachment_id) {
   const auto node = find_node(session_id);
   if (!node.is_ok()) return node.get_status();
+  // It may come from metadata that has been lost, so it must not be reported as fenced.
+  if (attachment_id > state_.cluster.last_attachment_id()) {
+    return make_error(ErrorCode::kNotFound, "attachment {} has not been issued", attachment_id);
+  }
   Attachment* attachment = state_.find_attachment(attachment_id);
   if (attachment == nullptr || is_owner(**node, *attachment)) return attachment;
-  return make_error(ErrorCode::kPermissionDenied, "attachment {} does not belong to node {} with credential {}",
-                    attachment_id, (*node)->name, (*node)->principal);
+  return make_error(ErrorCode::kPermissionDenied,
+                    "attachment {} does not belong to node {} with credential {}", attachment_id,
+                    (*node)->name, (*node)->principal);
 }
 
 Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::AttachRequest& request,
@@ -100,8 +107,9 @@ Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::Atta
       revocations.emplace_back(other, "another attachment preempts it");
     } else if (registry_.poll_silence(*other, is_restart ? kRestartSilenceLimit : kAttachmentSilenceLimit)) {
       revocations.emplace_back(other, "its node is silent and the volume is requested");
-    } else if (is_last_attempt || (other->node != nullptr &&
-                                   state_.get_time() - other->node->last_contact_time < kNodeSilenceThreshold)) {
+    } else if (is_last_attempt ||
+               (other->node != nullptr &&
+                state_.get_time() - other->node->last_contact_time < kNodeSilenceThreshold)) {
       return make_busy_error(*other);
     } else {
       is_undecided = true;
@@ -109,8 +117,8 @@ Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::Atta
   }
   if (is_undecided) return nullptr;
   if (volume.attachments.size() - revocations.size() >= kMaxAttachmentCount) {
-    return make_error(ErrorCode::kBusy, "volume {} has reached the limit of {} attachments", volume.get_name(),
-                      kMaxAttachmentCount);
+    return make_error(ErrorCode::kBusy, "volume {} has reached the limit of {} attachments",
+                      volume.get_name(), kMaxAttachmentCount);
   }
   for (const auto& [attachment, reason] : revocations) registry_.revoke_attachment(*attachment, reason);
   return &registry_.add_attachment(volume, node, request);
@@ -120,9 +128,9 @@ Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::Atta
 // after the fence of the attachments that it replaces.
 Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id, pb::AttachRequest request) {
   Environment& environment = state_.environment;
-  const TimePoint deadline = environment.get_time() + (request.timeout_ms() == 0
-                                                           ? kRequestTimeout
-                                                           : std::chrono::milliseconds(request.timeout_ms()));
+  const TimePoint deadline =
+      environment.get_time() +
+      (request.timeout_ms() == 0 ? kRequestTimeout : std::chrono::milliseconds(request.timeout_ms()));
   const TimePoint conflict_deadline = std::min(deadline, environment.get_time() + kConflictTimeout);
   auto result = try_attach(session_id, request, false);
   while (result.is_ok() && *result == nullptr) {
@@ -159,14 +167,15 @@ Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id
   Volume* volume = *attachment != nullptr ? (*attachment)->volume : state_.find_volume(request.volume_id());
   if (*attachment != nullptr) registry_.remove_attachment(**attachment);
   if (volume != nullptr) {
-    const Status status =
-        co_await reconciler_.wait_for_fence(volume->shared_from_this(), state_.environment.get_time() + kRequestTimeout);
+    const Status status = co_await reconciler_.wait_for_fence(
+        volume->shared_from_this(), state_.environment.get_time() + kRequestTimeout);
     if (status.get_code() == ErrorCode::kTimeout) co_return status;
   }
   co_return pb::ControlMessage();
 }
 
-Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId session_id, pb::ReservationRequest request) {
+Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId session_id,
+                                                                 pb::ReservationRequest request) {
   const auto found_attachment = find_own_attachment(session_id, request.attachment_id());
   if (!found_attachment.is_ok()) co_return found_attachment.get_status();
   if (*found_attachment == nullptr) co_return make_fenced_error(request.attachment_id());

@@ -97,6 +97,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
     mark_coverage("manager_stale_metadata");
     spdlog::error("target {} has seen {}, which the metadata lacks", target_name, evidence);
     state_.cluster.set_is_stale(true);
+    if (registration.volumes_size() > 0) state_.cluster.add_awaited_targets(target_name);
     state_.save_cluster();
     return {};
   }
@@ -164,7 +165,8 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
   const Drive* known_drive = state_.find_drive(report.drive_uuid());
   if (report.health() == pb::DRIVE_HEALTH_FOREIGN) return reject_drive(shard, report, "foreign");
   // The inventory of a drive that failed to open says nothing about its contents.
-  if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED || report.capacity_bytes() == 0) {
+  if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED ||
+      report.capacity_bytes() == 0) {
     return reject_drive(shard, report, "failed");
   }
   const bool is_restarted = known_drive == nullptr || known_drive->stored.incarnation() != shard.incarnation;

@@ -266,8 +266,8 @@ TEST_F(FailoverTest, FlappingTargetIsAdmittedWithBackoff) {
 }
 
 TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
-start();
-set_copies_completing(false);
+  start();
+  set_copies_completing(false);
   StubNode& node = add_node("node-1");
   StubNode& other_node = add_node("node-2");
   for (int count = 0; count < 20; ++count) {
@@ -283,14 +283,42 @@ set_copies_completing(false);
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
 }
 
-TEST_F(FailoverTest, ReportsExcludeOneTargetAtATime) {
+TEST_F(FailoverTest, ReportsExcludeOnlyOutliers) {
   start(6);
   add_node("node-1");
   add_node("node-2");
   simulation.run_for(1s);
   send_reports({"target-1", "target-2"}, 6);
-  EXPECT_EQ(get_target_state("target-1"), "quarantined");
+  EXPECT_EQ(get_target_state("target-1"), "up");
   EXPECT_EQ(get_target_state("target-2"), "up");
+}
+
+TEST_F(FailoverTest, ReportedTargetStaysIfNothingCanReplaceIt) {
+  start(2);
+  add_node("node-1");
+  add_node("node-2");
+  send_reports({first->name}, 10);
+  EXPECT_EQ(get_target_state(first->name), "quarantined");
+  EXPECT_EQ(get_group().epoch(), 1);
+}
+
+TEST_F(FailoverTest, OverloadStretchesSilenceTimeout) {
+  start_cluster(20);
+  create_volume("v", 8 * kGiB);
+  // Each target stalls now and then, for longer and longer.
+  for (int count = 0; count < 300; ++count) {
+    sim::Process& process = get_process(targets[count % targets.size()]);
+    process.pause();
+    simulation.schedule_event(std::min<Duration>(600ms + count * 20ms, 3s), [&process] { process.resume(); });
+    simulation.run_for(200ms);
+  }
+  simulation.run_for(20s);
+  for (const pb::AdminReply reply = show_volume("v"); const pb::GroupRecord& group : reply.groups()) {
+    ASSERT_EQ(group.epoch(), 1);
+  }
+  get_process(targets[0]).pause();
+  simulation.run_for(1150ms);
+  EXPECT_EQ(get_target_state("target-1"), "down");
 }
 
 TEST_F(FailoverTest, ReportsOfNodesThatWereCutOffEvictNothing) {

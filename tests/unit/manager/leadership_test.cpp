@@ -18,13 +18,14 @@ class LeadershipTest : public ManagerFixture {
   void expect_refusal() {
     EXPECT_FALSE(managers[0].manager->is_leader());
     EXPECT_EQ(get_status().health(), "unavailable");
-    EXPECT_THAT(std::string(run_admin("create_volume { name: 'x' size_bytes: 4096 }").get_status().get_message()),
-                HasSubstr("recover-metadata"));
+    EXPECT_THAT(
+        std::string(run_admin("create_volume { name: 'x' size_bytes: 4096 }").get_status().get_message()),
+        HasSubstr("recover-metadata"));
   }
 };
 
-// The leader dies after each transaction of a failover and a concurrent fence. With one record per transaction,
-// that covers every prefix of every commit.
+// The leader dies after each transaction of a failover and a concurrent fence. With one record per
+// transaction, that covers every prefix of every commit.
 class CrashPointTest : public ManagerFixture, public testing::WithParamInterface<int> {};
 
 TEST_P(CrashPointTest, StandbyCompletesFailoverFenceAndCreation) {
@@ -141,12 +142,24 @@ TEST_F(LeadershipTest, RecoveryWaitsForTargetsThatRecordsName) {
   crash_manager(0);
   absent_target.crash();
   replace_metadata({});
-  EXPECT_THAT(std::string(run_admin("recover_metadata {}").get_status().get_message()), HasSubstr(absent_target.name));
+  EXPECT_THAT(std::string(run_admin("recover_metadata {}").get_status().get_message()),
+              HasSubstr(absent_target.name));
   expect_admin("recover_metadata { allow_missing_targets: true }");
   EXPECT_TRUE(wait_for_health("ok"));
   absent_target.start();
   simulation.run_for(1s);
   EXPECT_TRUE(managers[0].manager->is_leader());
+}
+
+TEST_F(LeadershipTest, RecoveryWaitsForTargetsThatHaveShownData) {
+  start_with_one_group();
+  replace_metadata({});
+  crash_manager(0);
+  for (StubTarget& target : targets) {
+    if (target.count_replicas() > 0) target.crash();
+  }
+  start_manager_process(0);
+  EXPECT_EQ(run_admin("recover_metadata {}").get_code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(LeadershipTest, DamagedRecordIsRecoveredAndNewerFormatIsRefused) {
