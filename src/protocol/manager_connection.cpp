@@ -40,6 +40,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
     pb::ControlMessage message;
     message.mutable_hello()->set_protocol_version(kControlProtocolVersion);
     message.mutable_hello()->set_highest_term(owner_.highest_term_);
+    message.mutable_hello()->set_instance_id(owner_.instance_id_);
     send(message);
   }
 

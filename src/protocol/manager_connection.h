@@ -57,6 +57,7 @@ class ManagerConnection {
   Network& network_;
   Handler* handler_;
   Link* leader_ = nullptr;
+  uint64_t instance_id_ = environment_.get_random()();
   uint64_t highest_term_ = 0;
   uint64_t last_request_id_ = 0;
   TimePoint last_contact_time_;
