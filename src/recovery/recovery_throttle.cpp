@@ -52,7 +52,7 @@ void RecoveryThrottle::arm_timer(TimePoint now) {
 
 void RecoveryThrottle::run() {
   const TimePoint now = environment_.get_time();
-  loop_delays_.add(now - timer_deadline_ > slow_latency_);
+  stall_time_ += std::max(now - timer_deadline_ - slow_latency_, Duration::zero());
   adapt_rate(now);
   next_grant_time_ = std::max(next_grant_time_, now - kBurstDuration);
   if (!requests_.empty() && next_grant_time_ <= now) {
@@ -70,14 +70,15 @@ void RecoveryThrottle::adapt_rate(TimePoint now) {
   if (window < kWindowDuration) return;
   if (window > kIdleDuration) {
     bytes_per_second_ = kInitialBytesPerSecond;
-  } else if (latencies_.is_p99_slow() || (latencies_.count > 0 && loop_delays_.is_p99_slow())) {
+  } else if (slow_sample_count_ * 100 > sample_count_ || (sample_count_ > 0 && stall_time_ * 100 > window)) {
     bytes_per_second_ *= kDecreaseFactor;
   } else if (was_limiting_) {
-    bytes_per_second_ *= latencies_.count == 0 ? kIdleIncreaseFactor : kIncreaseFactor;
+    bytes_per_second_ *= sample_count_ == 0 ? kIdleIncreaseFactor : kIncreaseFactor;
   }
   bytes_per_second_ = std::clamp(bytes_per_second_, kMinimumBytesPerSecond, kMaximumBytesPerSecond);
   window_start_time_ = now;
-  latencies_ = loop_delays_ = {};
+  sample_count_ = slow_sample_count_ = 0;
+  stall_time_ = {};
   was_limiting_ = false;
 }
 

@@ -11,7 +11,7 @@ namespace twinblock {
 // rate falls while over 1% of the drive's foreground requests are slow, and rises while it is the limit.
 class RecoveryThrottle final : private Runnable {
  public:
-  static constexpr double kMinimumBytesPerSecond = 32 << 20;
+  static constexpr double kMinimumBytesPerSecond = 64 << 20;
   static constexpr double kMaximumBytesPerSecond = 4.0 * (1 << 30);
   // The price of a request, and of each run of metadata that it scans, in bytes of data.
   static constexpr int64_t kRequestCostBytes = 4096;
@@ -19,7 +19,10 @@ class RecoveryThrottle final : private Runnable {
 
   explicit RecoveryThrottle(Environment& environment);
 
-  void record_foreground_latency(Duration latency) { latencies_.add(latency > slow_latency_); }
+  void record_foreground_latency(Duration latency) {
+    ++sample_count_;
+    slow_sample_count_ += latency > slow_latency_ ? 1 : 0;
+  }
   // Takes the foreground p99 of the last second. A medium that is slow without recovery gets a higher limit.
   void update_baseline(Duration p99_latency);
 
@@ -36,17 +39,6 @@ class RecoveryThrottle final : private Runnable {
     WaitQueue grant;
   };
 
-  struct Samples {
-    uint64_t count = 0;
-    uint64_t slow_count = 0;
-
-    void add(bool is_slow) {
-      ++count;
-      slow_count += is_slow ? 1 : 0;
-    }
-    bool is_p99_slow() const { return slow_count * 100 > count; }
-  };
-
   void arm_timer(TimePoint now);
   // Grants the next request, if it is due.
   void run() override;
@@ -56,9 +48,11 @@ class RecoveryThrottle final : private Runnable {
   double bytes_per_second_;
   Duration slow_latency_;
   Duration baseline_latency_{};
-  Samples latencies_;
-  // How late the timer ran. A request waits as long in its socket, which its own latency does not show.
-  Samples loop_delays_;
+  uint64_t sample_count_ = 0;
+  uint64_t slow_sample_count_ = 0;
+  // The time in which an arriving request would have waited in its socket for longer than slow_latency_,
+  // which its own latency does not show. The lateness of the timer measures it.
+  Duration stall_time_{};
   bool was_limiting_ = false;
   TimePoint window_start_time_;
   TimePoint next_grant_time_;

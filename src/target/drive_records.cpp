@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "protocol/admin.pb.h"
 
 namespace twinblock {
 namespace {
@@ -55,6 +56,10 @@ std::string encode_volume(const pb::VolumeState& descriptor, uint64_t metadata_r
   return encode_record({.metadata_revision = metadata_revision}, descriptor);
 }
 
+std::string encode_revision(uint64_t metadata_revision) {
+  return encode_record({.metadata_revision = metadata_revision}, pb::EmptyMessage());
+}
+
 Result<pb::VolumeState> decode_volume(const std::string& value) {
   pb::VolumeState descriptor;
   TWINBLOCK_RETURN_IF_ERROR(decode_record(value, descriptor).get_status());
@@ -65,9 +70,12 @@ Result<DriveRecords> decode_records(const std::map<std::string, std::string>& re
   DriveRecords result;
   for (const auto& [key, value] : records) {
     const bool is_replica = key.starts_with(kReplicaPrefix);
-    if (!is_replica && !key.starts_with(kVolumePrefix)) continue;
-    const auto header = is_replica ? decode_record(value, result.replicas.emplace_back().report)
-                                   : decode_record(value, result.volumes.emplace_back());
+    pb::EmptyMessage empty_message;
+    google::protobuf::MessageLite* message = key == kRevisionKey ? &empty_message : nullptr;
+    if (is_replica) message = &result.replicas.emplace_back().report;
+    if (key.starts_with(kVolumePrefix)) message = &result.volumes.emplace_back();
+    if (message == nullptr) continue;
+    const auto header = decode_record(value, *message);
     if (!header.is_ok()) return header.get_status();
     if (is_replica) result.replicas.back().has_damage = (header->flags & kHasDamageFlag) != 0;
     result.highest_metadata_revision = std::max(result.highest_metadata_revision, header->metadata_revision);

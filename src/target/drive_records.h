@@ -24,10 +24,14 @@ struct DriveRecords {
   uint64_t highest_metadata_revision = 0;
 };
 
+// Its value is only the header.
+constexpr std::string_view kRevisionKey = "metadata-revision";
+
 std::string make_replica_key(GroupId group_id);
 std::string make_volume_key(VolumeId volume_id);
 std::string encode_replica(const StoredReplica& replica, uint64_t metadata_revision);
 std::string encode_volume(const pb::VolumeState& descriptor, uint64_t metadata_revision);
+std::string encode_revision(uint64_t metadata_revision);
 
 // Ignores the keys of other modules.
 Result<DriveRecords> decode_records(const std::map<std::string, std::string>& records);

@@ -180,6 +180,17 @@ Task<> TargetDrive::write_descriptor(VolumeId volume_id) {
   if (--write_count == 0) pending_descriptors_.erase(volume_id);
 }
 
+void TargetDrive::store_metadata_revision() {
+  if (std::exchange(stored_revision_, shard_.metadata_revision) != shard_.metadata_revision && !is_failed()) {
+    tasks_.spawn(write_metadata_revision());
+  }
+}
+
+// Not repeated on a full file system: every later record carries the revision too.
+Task<> TargetDrive::write_metadata_revision() {
+  check_result(co_await store_->put_record(std::string(kRevisionKey), encode_revision(stored_revision_)));
+}
+
 Task<bool> TargetDrive::erase_descriptor(VolumeId volume_id) {
   if (described_volume_ids_.erase(volume_id) == 0) co_return true;
   co_return co_await commit_change(

@@ -45,6 +45,8 @@ class TargetDrive {
 
   // Starts storing the descriptor, unless the drive has it. Later store operations are ordered after it.
   void store_descriptor(const pb::VolumeState& descriptor);
+  // The same for the shard's metadata revision, by which a manager notices that its metadata is too old.
+  void store_metadata_revision();
   const std::set<VolumeId>& get_described_volume_ids() const { return described_volume_ids_; }
   std::optional<pb::VolumeState> load_descriptor(VolumeId volume_id) const;
   Task<> delete_volume(VolumeId volume_id);
@@ -67,6 +69,7 @@ class TargetDrive {
  private:
   Task<Status> open_store();
   Task<> write_descriptor(VolumeId volume_id);
+  Task<> write_metadata_revision();
   Task<bool> erase_descriptor(VolumeId volume_id);
   void set_failed(const Status& reason);
 
@@ -86,6 +89,7 @@ class TargetDrive {
   std::array<LatencyHistogram, 2> window_latencies_;  // By RequestKind.
   std::array<LatencyHistogram, 2> total_latencies_;
   DriveBudget budget_;
+  uint64_t stored_revision_ = 0;
   std::set<VolumeId> described_volume_ids_;
   // Descriptors that are not yet durable, with the number of their unfinished writes.
   std::map<VolumeId, std::pair<pb::VolumeState, int>> pending_descriptors_;

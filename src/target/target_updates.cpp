@@ -63,7 +63,8 @@ void ManagerSession::apply_volume_state(const pb::VolumeState& state) {
   if (const VolumeEntry* volume = shard_.volumes.find_volume(volume_id)) {
     release_locks(volume->layout, change.restricted_ids);
     // A state also confirms the earlier ones, so it must not overtake them.
-    const bool needs_drain = change.is_descriptor_changed || !change.restricted_ids.empty() ||
+    const bool needs_drain = change.is_descriptor_changed || change.is_attachment_list_changed ||
+                             !change.restricted_ids.empty() ||
                              std::ranges::any_of(pending_states_, [&](const PendingState& other) {
                                return other.version.volume_id() == to_integer(volume_id);
                              });
@@ -71,6 +72,7 @@ void ManagerSession::apply_volume_state(const pb::VolumeState& state) {
       const Replica* replica = shard_.find_replica(group_id);
       if (!needs_drain || replica == nullptr || !replica->is_member()) continue;
       if (change.is_descriptor_changed) replica->get_drive().store_descriptor(volume->descriptor);
+      if (change.is_attachment_list_changed) replica->get_drive().store_metadata_revision();
       if (!is_rule_enabled("f1_drain")) continue;
       drain_states_[replica->get_drive().get_index()].started_id = last_drain_id_;
       pending.replicas.push_back(replica);
@@ -212,6 +214,8 @@ void ManagerSession::report_volume_inventory() {
   }
   pb::TargetUpdateResult& result = get_pending_result();
   result.set_has_volume_inventory(true);
+  for (const VolumeId volume_id : shard_.volumes.get_deleted_ids())
+    result.add_deleted_volume_ids(to_integer(volume_id));
   for (auto& [volume_id, descriptor] : newest_descriptors)
     *result.add_volume_inventory() = std::move(descriptor);
 }

@@ -12,10 +12,8 @@ bool is_same_descriptor(const pb::VolumeState& left, const pb::VolumeState& righ
 VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
   const VolumeId volume_id{state.volume().volume_id()};
   const VolumeEntry* previous = find_volume(volume_id);
-  if (is_deleted(volume_id) ||
-      (previous != nullptr && previous->descriptor.state_version() >= state.state_version())) {
-    return {};
-  }
+  if (previous != nullptr && previous->descriptor.state_version() >= state.state_version()) return {};
+  deleted_ids_.erase(volume_id);
   Change change{.is_descriptor_changed =
                     previous == nullptr || !is_same_descriptor(previous->descriptor, state)};
   if (previous == nullptr) volumes_.emplace(volume_id, VolumeEntry{VolumeLayout(state.volume())});
@@ -54,12 +52,13 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
     attachments_.erase(attachment_id);
     change.restricted_ids.push_back(attachment_id);
   }
+  change.is_attachment_list_changed = volume.attachment_ids != attachment_ids;
   volume.attachment_ids = std::move(attachment_ids);
   return change;
 }
 
 void VolumeTable::delete_volume(VolumeId volume_id) {
-  deleted_ids_.insert(to_integer(volume_id));
+  deleted_ids_.insert(volume_id);
   auto node = volumes_.extract(volume_id);
   if (node.empty()) return;
   for (const GroupId group_id : node.mapped().layout.get_group_ids()) {

@@ -1,8 +1,8 @@
 // The volume states that this incarnation has received from the manager: the input of T1.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <memory>
 #include <set>
@@ -35,11 +35,13 @@ class VolumeTable final : public VolumeCatalog {
  public:
   struct Change {
     bool is_descriptor_changed = false;
+    bool is_attachment_list_changed = false;
     // Fenced, or left with less access. Their locks must be dropped and their admitted IO must finish.
     std::vector<AttachmentId> restricted_ids;
   };
 
-  // Ignores a state that is not newer than the one in force, and one of a deleted volume.
+  // Ignores a state that is not newer than the one in force. A state of a deleted volume comes only from a
+  // manager that has rebuilt its metadata, and restores the volume.
   Change apply_state(const pb::VolumeState& state);
   void delete_volume(VolumeId volume_id);
 
@@ -53,7 +55,8 @@ class VolumeTable final : public VolumeCatalog {
     const auto entry = segment_block_counts_.find(segment);
     return entry == segment_block_counts_.end() ? look_up_block_count(segment) : entry->second;
   }
-  bool is_deleted(VolumeId volume_id) const { return deleted_ids_.contains(to_integer(volume_id)); }
+  bool is_deleted(VolumeId volume_id) const { return deleted_ids_.contains(volume_id); }
+  const auto& get_deleted_ids() const { return deleted_ids_; }
   const std::map<VolumeId, VolumeEntry>& get_volumes() const { return volumes_; }
   const std::set<VolumeId>& get_volume_ids(GroupId group_id) const;
 
@@ -69,7 +72,7 @@ class VolumeTable final : public VolumeCatalog {
   // The segments that requests have used. Their sizes never change, and the layout costs three cache misses.
   boost::unordered_flat_map<SegmentId, uint32_t> segment_block_counts_;
   std::map<GroupId, std::set<VolumeId>> group_volume_ids_;
-  boost::unordered_flat_set<uint64_t> deleted_ids_;
+  boost::container::flat_set<VolumeId> deleted_ids_;
 };
 
 // Whether both describe the same volume record and reservation.

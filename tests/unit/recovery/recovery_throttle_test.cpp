@@ -37,6 +37,15 @@ TEST_F(RecoveryThrottleTest, FallsToTheFloorAndRecovers) {
   EXPECT_GT(simulation.run_task(measure_rate(1s, 100us)), 1e9);
 }
 
+TEST_F(RecoveryThrottleTest, FallsWhenTheEventLoopStallsRarelyButLong) {
+  for (int count = 0; count < 100; ++count) {
+    simulation.schedule_event(count * 40ms, [&] { process.pause(); });
+    simulation.schedule_event(count * 40ms + 8ms, [&] { process.resume(); });
+  }
+  simulation.run_task(measure_rate(3s, 100us));
+  EXPECT_LT(throttle.get_bytes_per_second(), 2 * RecoveryThrottle::kMinimumBytesPerSecond);
+}
+
 TEST_F(RecoveryThrottleTest, ToleratesAMediumThatIsSlowWithoutRecovery) {
   for (int count = 0; count < 10; ++count) throttle.update_baseline(3ms);
   EXPECT_GT(simulation.run_task(measure_rate(2s, 3ms)), 4 * RecoveryThrottle::kMinimumBytesPerSecond);

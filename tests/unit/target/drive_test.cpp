@@ -126,10 +126,34 @@ TEST_F(DriveTest, DeletedVolumeFreesSpaceAndRejectsItsAttachments) {
   simulation.run_for(1s);
   EXPECT_THAT(targets[0]->results.deleted_volume_ids(), testing::ElementsAre(to_integer(kVolumeId)));
   EXPECT_LE(targets[0]->heartbeat.drives(0).used_bytes() + 64 * kBlockSize, used_bytes);
-  publish_volume();
   EXPECT_EQ(get_code(0, make_write(0, {1, 2}, 'b')), ErrorCode::kFenced);
   start_target(0);
   EXPECT_EQ(targets[0]->registration.volumes_size(), 1);
+}
+
+TEST_F(DriveTest, ReportsDeletedVolumeAndServesItIfTheManagerRestoresIt) {
+  pb::TargetUpdate update;
+  update.add_deleted_volume_ids(to_integer(kVolumeId));
+  update.set_is_volume_inventory_requested(true);
+  targets[0]->disks[0]->faults.latency = 10ms;
+  send_update(0, update);
+  ASSERT_TRUE(simulation.run_until([&] { return targets[0]->results.has_volume_inventory(); }));
+  EXPECT_EQ(targets[0]->results.deleted_volume_ids_size(), 1);
+  simulation.run_for(1s);
+  publish_volume();
+  EXPECT_EQ(read_block(0, 0), "unwritten");
+}
+
+TEST_F(DriveTest, StoresMetadataRevisionBeforeConfirmingAnAttachment) {
+  pb::TargetUpdate update;
+  update.set_metadata_revision(77);
+  send_update(0, update);
+  volume.add_attachments()->set_attachment_id(9);
+  targets[0]->disks[0]->faults.latency = 20ms;
+  publish_volume();
+  ASSERT_TRUE(simulation.run_until([&] { return is_volume_confirmed(0); }));
+  start_target(0);
+  EXPECT_EQ(targets[0]->registration.highest_metadata_revision(), 77);
 }
 
 TEST_F(DriveTest, DeletesReplicaUnlessItHasANewerEpoch) {
