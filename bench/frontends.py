@@ -22,10 +22,18 @@ def compare_frontends(cluster: LocalCluster, seconds: float) -> Json:
     figures = {}
     with start_process(serve, cluster.environment) as server:
         wait_for_path(state_directory / "control.sock", server)
-        export = json.loads(cluster.run("attach volume --frontend nbd,nvme-tcp --json --state-directory", state_directory))
+        export = json.loads(
+            cluster.run("attach volume --frontend nbd,nvme-tcp --json --state-directory", state_directory)
+        )
         connections = {
             "nbd": [f"unix:{export['nbd_socket']}", "--nbd-export", "volume"],
-            "nvme_tcp": [export["nvme_address"], "--subsystem-nqn", export["subsystem_nqn"], "--host-nqn", export["host_nqn"]],
+            "nvme_tcp": [
+                export["nvme_address"],
+                "--subsystem-nqn",
+                export["subsystem_nqn"],
+                "--host-nqn",
+                export["host_nqn"],
+            ],
         }
         program = Path(cluster.binary).with_name("initiator_load")
         for workload, (flags, figure) in WORKLOADS.items():
@@ -33,7 +41,9 @@ def compare_frontends(cluster: LocalCluster, seconds: float) -> Json:
             for protocol, arguments in connections.items():
                 report = json.loads(subprocess.check_output([program, *arguments, *flags.split()]))
                 figures[f"{workload}.{protocol}.{figure}"] = report[figure]
-            report = cluster.run_bench(f"--clients 1 --volumes 1 --volume-size {VOLUME_SIZE} --distribution uniform {flags}")
+            report = cluster.run_bench(
+                f"--clients 1 --volumes 1 --volume-size {VOLUME_SIZE} --distribution uniform {flags}"
+            )
             figures[f"{workload}.library.{figure}"] = report[figure]
         cluster.run("volume verify volume")
     return figures

@@ -13,7 +13,9 @@ HOST_NQN = "nqn.2027-01.io.twinblock.node:test"
 
 def run_program(*command, **options):
     result = subprocess.run([*map(str, command)], capture_output=True, text=True, **options)
-    assert result.returncode == 0, f"{command}: exit status {result.returncode}\n{result.stdout}\n{result.stderr}"
+    assert (
+        result.returncode == 0
+    ), f"{command}: exit status {result.returncode}\n{result.stdout}\n{result.stderr}"
     return result.stdout.strip()
 
 
@@ -61,7 +63,8 @@ class Daemon:
             + ["--nbd", self.socket_path, "--nvme-tcp", "0", "--nvme-host-nqn", HOST_NQN],
         )
         wait_until(
-            lambda: self.process.assert_running() or self.run("daemon", "status", check=False).returncode == 0,
+            lambda: self.process.assert_running()
+            or self.run("daemon", "status", check=False).returncode == 0,
             "the daemon's control socket",
         )
 

@@ -32,7 +32,11 @@ def test_attach_and_detach_on_a_running_daemon(cluster):
     first, second = connect_nbd(daemon.get_uri("first")), connect_nbd(daemon.get_uri("second"))
     first.pwrite(BLOCK, 0)
     assert second.is_read_only() and "subsystem_nqn" not in daemon.get_exports()["second"]
-    for command, cause in ((["attach", "first"], "already"), (["attach", "x"], "x"), (["detach", "x"], "not attached")):
+    for command, cause in (
+        (["attach", "first"], "already"),
+        (["attach", "x"], "x"),
+        (["detach", "x"], "not attached"),
+    ):
         result = daemon.run(*command, check=False)
         assert result.returncode == 1 and cause in result.stderr
 
@@ -53,13 +57,21 @@ def test_attach_and_detach_on_a_running_daemon(cluster):
 def test_planned_restarts_under_load_cause_no_io_error(cluster, mode):
     daemon = Daemon(cluster)
     daemon.attach(cluster.create_volume("nbd"), mode=mode)
-    commands = [make_fio_command(daemon.get_uri("nbd"), "--size=16M", "--verify_backlog=256", "--time_based", "--runtime=6")]
+    commands = [
+        make_fio_command(
+            daemon.get_uri("nbd"), "--size=16M", "--verify_backlog=256", "--time_based", "--runtime=6"
+        )
+    ]
     for name, request_bytes in (("in-capsule", 4096), ("requested-data", 256 << 10)):
         export = daemon.attach(cluster.create_volume(name), mode=mode)
-        options = f"--request-bytes {request_bytes} --queue-depth 16 --read-percent 30 --digests 3 --seconds 6"
+        options = (
+            f"--request-bytes {request_bytes} --queue-depth 16 --read-percent 30 --digests 3 --seconds 6"
+        )
         commands.append(make_nvme_load_command(export, *options.split()))
     loads = [cluster.spawn("load", command) for command in commands]
-    wait_until(lambda: len(run_program("ss", "-Htn", "dst", export["nvme_address"]).splitlines()) == 4, "NVMe queues")
+    wait_until(
+        lambda: len(run_program("ss", "-Htn", "dst", export["nvme_address"]).splitlines()) == 4, "NVMe queues"
+    )
     wait_until(lambda: run_program("ss", "-Hx", "src", daemon.socket_path), "the NBD connection")
     time.sleep(1)  # A restart closes connections that are still negotiating.
 
@@ -78,7 +90,10 @@ def test_planned_restarts_under_load_cause_no_io_error(cluster, mode):
 
 def test_only_exclusive_and_read_only_exports_resume_after_a_crash(cluster):
     daemon = Daemon(cluster)
-    exports = {mode: daemon.attach(cluster.create_volume(mode), mode=mode) for mode in ("exclusive", "read-only", "shared")}
+    exports = {
+        mode: daemon.attach(cluster.create_volume(mode), mode=mode)
+        for mode in ("exclusive", "read-only", "shared")
+    }
     connect_nbd(daemon.get_uri("exclusive")).pwrite(BLOCK, 100 << 20)
     daemon.run("daemon", "restart")  # The crash of the next process must not count as planned.
     for _ in range(2):

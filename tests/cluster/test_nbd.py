@@ -18,7 +18,9 @@ MIB = 1 << 20
 def test_fio_verifies_mixed_sizes_on_several_connections(cluster):
     server = cluster.serve(cluster.create_volume("volume"))
     sizes = "--bssplit=512/20:4k/50:12k/20:1m/10 --blockalign=512".split()
-    run_program(*make_fio_command(server.get_uri(), *sizes, "--numjobs=4", "--size=32M", "--offset_increment=32M"))
+    run_program(
+        *make_fio_command(server.get_uri(), *sizes, "--numjobs=4", "--size=32M", "--offset_increment=32M")
+    )
     cluster.verify_volume("volume")
 
     assert server.terminate() == 0

@@ -1,4 +1,4 @@
-"""PostgreSQL with data checksums on ext4 on a volume, through target kills and a crash of the node's daemon."""
+"""PostgreSQL with data checksums on a volume, through target kills and a crash of the node's daemon."""
 
 import contextlib
 import shutil
@@ -33,7 +33,12 @@ def wait_for_transactions():
 @contextlib.contextmanager
 def run_postgresql(cluster, data_directory):
     # Small limits, so that data pages and checkpoints are written during the test.
-    settings = ["unix_socket_directories=", "shared_buffers=4MB", "max_wal_size=32MB", "restart_after_crash=off"]
+    settings = [
+        "unix_socket_directories=",
+        "shared_buffers=4MB",
+        "max_wal_size=32MB",
+        "restart_after_crash=off",
+    ]
     server = cluster.spawn(
         "postgres",
         ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups", PROGRAM_DIRECTORY / "postgres"]
@@ -61,7 +66,9 @@ def test_no_committed_transaction_is_lost(cluster, work_directory):
             with run_postgresql(cluster, data_directory):
                 run_program(*pgbench, "--initialize", "--scale=2")
                 log_arguments = ["--log", f"--log-prefix={work_directory}/committed"]
-                load = cluster.spawn("pgbench", [*pgbench, "-n", "-c", CLIENT_COUNT, "-T", 3600, *log_arguments])
+                load = cluster.spawn(
+                    "pgbench", [*pgbench, "-n", "-c", CLIENT_COUNT, "-T", 3600, *log_arguments]
+                )
                 for _ in range(2):
                     wait_for_transactions()
                     target_id = cluster.get_replica_targets("database")[0]
@@ -82,8 +89,15 @@ def test_no_committed_transaction_is_lost(cluster, work_directory):
     with open_loop_device(cluster, daemon.get_uri("database")) as device:
         with mount_filesystem(cluster, device), run_postgresql(cluster, data_directory):
             assert committed_count <= count_transactions() <= committed_count + CLIENT_COUNT
-            columns = {"history": "delta", "accounts": "abalance", "tellers": "tbalance", "branches": "bbalance"}
-            sums = {run_query(f"SELECT sum({column}) FROM pgbench_{table}") for table, column in columns.items()}
+            columns = {
+                "history": "delta",
+                "accounts": "abalance",
+                "tellers": "tbalance",
+                "branches": "bbalance",
+            }
+            sums = {
+                run_query(f"SELECT sum({column}) FROM pgbench_{table}") for table, column in columns.items()
+            }
             assert len(sums) == 1
             amcheck = [PROGRAM_DIRECTORY / "pg_amcheck", *CONNECTION_ARGUMENTS, "postgres"]
             assert run_program(*amcheck, "--install-missing", "--heapallindexed", "--parent-check") == ""

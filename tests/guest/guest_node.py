@@ -56,7 +56,9 @@ class GuestNode(VirtualMachine):
         return (self.exchange_directory / "daemon.log").read_text(errors="replace")
 
     def attach_export(self, volume_name, frontend, mode="exclusive"):
-        return json.loads(self.run_script(f"twinblock attach {volume_name} --frontend {frontend} --mode {mode} --json"))
+        return json.loads(
+            self.run_script(f"twinblock attach {volume_name} --frontend {frontend} --mode {mode} --json")
+        )
 
     def attach_device(self, volume_name, frontend, mode="exclusive"):
         """Returns the path of the block device."""
@@ -75,11 +77,13 @@ class GuestNode(VirtualMachine):
         )
 
     def start_job(self, name, command):
-        self.run_script(f"(status=0; {command} >{name}.log 2>&1 || status=$?; echo $status >{name}.status) &>/dev/null &")
+        self.run_script(f"set +e; ({command} >{name}.log 2>&1; echo $? >{name}.status) &>/dev/null &")
 
     def wait_for_job(self, name):
         """Returns the exit status and the output."""
-        output = self.run_script(f"until [ -s {name}.status ]; do sleep 0.1; done; cat {name}.status {name}.log")
+        output = self.run_script(
+            f"until [ -s {name}.status ]; do sleep 0.1; done; cat {name}.status {name}.log"
+        )
         status, _, log = output.partition("\n")
         return int(status), log
 
@@ -93,12 +97,14 @@ class GuestNode(VirtualMachine):
         wait_until(lambda: self.read_block_statistics(device)[0] >= expected_count, f"writes to {device}")
 
     def wait_for_size(self, device, size_bytes):
-        wait_until(lambda: int(self.run_script(f"blockdev --getsize64 {device}")) == size_bytes, "the new size")
+        wait_until(
+            lambda: int(self.run_script(f"blockdev --getsize64 {device}")) == size_bytes, "the new size"
+        )
 
-    def start_endless_writer(self, device, size_bytes):
-        """Starts the job "writer", which ends with the first IO error."""
+    def start_endless_writer(self, device, size_bytes, job_name="writer"):
+        """Starts a job that ends with the first IO error."""
         self.start_job(
-            "writer",
+            job_name,
             f"fio --name=writer --filename={device} --direct=1 --ioengine=libaio --iodepth=32 --rw=randwrite "
             f"--size={size_bytes} --time_based --runtime=1h",
         )

@@ -8,7 +8,7 @@ import pytest
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 
-pytestmark = pytest.mark.parametrize("frontend", ["nvme-tcp", "ublk", "nbd-device"])
+FRONTENDS = ["nvme-tcp", "ublk", "nbd-device"]
 
 FIO_OPTIONS = (
     "--directory=/media --ioengine=libaio --direct=1 --iodepth=32 --rw=randwrite --size=8M "
@@ -16,10 +16,14 @@ FIO_OPTIONS = (
 )
 
 
+@pytest.mark.parametrize("frontend", FRONTENDS)
 def test_ext4_survives_a_target_kill_and_daemon_restarts(cluster, node, frontend):
     device = node.attach_device(cluster.create_volume("volume"), frontend)
-    node.run_script(f"mkfs.ext4 -q {device}; mount {device} /media; fio --name=before {FIO_OPTIONS} --do_verify=0")
-    load_options = "--verify_backlog=128 --fsync=64 --time_based --runtime=1h --output-format=json --output=fio.json"
+    node.run_script(
+        f"mkfs.ext4 -q {device}; mount {device} /media; fio --name=before {FIO_OPTIONS} --do_verify=0"
+    )
+    load_options = "--verify_backlog=128 --fsync=64 --time_based --runtime=1h"
+    load_options += " --output-format=json --output=fio.json"
     node.start_job("fio", f"sh -c 'echo $$ >fio.pid; exec fio --name=during {FIO_OPTIONS} {load_options}'")
     node.wait_for_writes(device)
 
@@ -42,17 +46,20 @@ def test_ext4_survives_a_target_kill_and_daemon_restarts(cluster, node, frontend
     job = json.loads(report[report.index("{") :])["jobs"][0]
     assert job["error"] == 0 and job["read"]["total_ios"] > 0, log
     assert "in use" in node.run_script("if twinblock detach volume; then exit 1; fi")
-    node.run_script(f"fio --name=before {FIO_OPTIONS} --verify_only; fstrim /media; umount /media; fsck.ext4 -fn {device}")
+    node.run_script(f"fio --name=before {FIO_OPTIONS} --verify_only")
+    node.run_script(f"fstrim /media; umount /media; fsck.ext4 -fn {device}")
     assert not re.search(r"I/O error|EXT4-fs error|WARNING:", node.run_script("dmesg"))
     if frontend == "nbd-device":
         cluster.run("volume", "resize", "volume", size="512M")
         node.wait_for_size(device, 512 << 20)
-    node.run_script(f"twinblock detach volume --force; ! dd if={device} of=/dev/null count=1 iflag=direct 2>&1 | grep '512 bytes'")
+    node.run_script("twinblock detach volume --force")
+    assert node.run_script(f"(dd if={device} count=1 iflag=direct 2>/dev/null || true) | wc -c") == "0"
     cluster.wait_until_healthy()
     cluster.verify_volume("volume")
 
 
 @pytest.mark.parametrize("signal_name", ["STOP", "KILL"])
+@pytest.mark.parametrize("frontend", FRONTENDS)
 def test_no_write_that_the_kernel_holds_lands_after_a_fence(cluster, node, frontend, signal_name):
     expected = b"n" * (1 << 20)
     device = node.attach_device(cluster.create_volume("volume"), frontend)
@@ -73,4 +80,23 @@ def test_no_write_that_the_kernel_holds_lands_after_a_fence(cluster, node, front
     assert node.wait_for_job("writer")[0] != 0
 
     cluster.verify_volume("volume")
-    assert connect_nbd(cluster.serve("volume", node="other", mode="read-only").get_uri()).pread(len(expected), 0) == expected
+    assert (
+        connect_nbd(cluster.serve("volume", node="other", mode="read-only").get_uri()).pread(len(expected), 0)
+        == expected
+    )
+
+
+def test_shared_devices_survive_a_planned_restart_but_not_a_crash(cluster, node):
+    devices = {name: node.attach_device(cluster.create_volume(name), name, "shared") for name in FRONTENDS}
+    for name, device in devices.items():
+        node.start_endless_writer(device, 1 << 20, name)
+    node.run_script("twinblock daemon restart")
+    for name, device in devices.items():
+        node.wait_for_writes(device)
+        node.run_script(f"[ ! -e {name}.status ]")
+
+    node.signal_daemon("KILL")
+    node.start_daemon()
+    for name in FRONTENDS:
+        assert node.wait_for_job(name)[0] != 0
+        assert cluster.show_volume(name)["attachments"] == []

@@ -52,17 +52,23 @@ def check_reservation_commands(node, device):
     assert get_report()["regctl"] == 0
 
 
-@pytest.mark.parametrize("digest_options", ["", "--hdr-digest", "--data-digest", "--hdr-digest --data-digest"])
+@pytest.mark.parametrize(
+    "digest_options", ["", "--hdr-digest", "--data-digest", "--hdr-digest --data-digest"]
+)
 def test_commands_work_with_each_digest_combination(cluster, node, digest_options):
     export = node.attach_export(cluster.create_volume("volume", "64M"), "nvme-tcp", "shared")
     discovery = f"nvme discover {NVME_OPTIONS} {digest_options}"
     records = json.loads(node.run_script(f"{discovery} --output-format json"))["records"]
     assert [record["subnqn"] for record in records] == [export["subsystem_nqn"]]
-    assert_command_fails(node, f"nvme connect {NVME_OPTIONS} --nqn {export['subsystem_nqn']} --hostnqn nqn.other", "")
+    assert_command_fails(
+        node, f"nvme connect {NVME_OPTIONS} --nqn {export['subsystem_nqn']} --hostnqn nqn.other", ""
+    )
     assert "is not allowed" in node.run_script("dmesg")
 
     device = node.connect_nvme(export, digest_options)
-    assert json.loads(node.run_script(f"nvme id-ns {device} --output-format json"))["nsze"] == (64 << 20) // 512
+    assert (
+        json.loads(node.run_script(f"nvme id-ns {device} --output-format json"))["nsze"] == (64 << 20) // 512
+    )
     assert node.run_script(f"blockdev --getss --getpbsz {device}").split() == ["512", "4096"]
     check_data_commands(node, device)
     check_reservation_commands(node, device)

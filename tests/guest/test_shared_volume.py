@@ -12,11 +12,14 @@ PREEMPT_AND_ABORT = 2
 def test_no_write_of_a_preempted_paused_node_lands(cluster, start_nodes):
     victim, survivor = start_nodes(2)
     cluster.create_volume("volume")
-    victim_device, survivor_device = (node.attach_device("volume", "nvme-tcp", "shared") for node in (victim, survivor))
-    assert victim.run_script(f"nvme ns-descs {victim_device}") == survivor.run_script(f"nvme ns-descs {survivor_device}")
-    victim.run_script(
-        f"nvme resv-register {victim_device} --nrkey 1; nvme resv-acquire {victim_device} --crkey 1 --rtype {WRITE_EXCLUSIVE}"
+    victim_device, survivor_device = (
+        node.attach_device("volume", "nvme-tcp", "shared") for node in (victim, survivor)
     )
+    assert victim.run_script(f"nvme ns-descs {victim_device}") == survivor.run_script(
+        f"nvme ns-descs {survivor_device}"
+    )
+    victim.run_script(f"nvme resv-register {victim_device} --nrkey 1")
+    victim.run_script(f"nvme resv-acquire {victim_device} --crkey 1 --rtype {WRITE_EXCLUSIVE}")
     overwrite = f"dd if=/mnt/expected of={survivor_device} bs={RANGE_BYTES} oflag=direct"
     expected = b"n" * RANGE_BYTES
     (survivor.exchange_directory / "expected").write_bytes(expected)
@@ -29,7 +32,8 @@ def test_no_write_of_a_preempted_paused_node_lands(cluster, start_nodes):
     victim.pause()
     survivor.run_script(
         f"""
-        nvme resv-acquire {survivor_device} --crkey 2 --prkey 1 --rtype {WRITE_EXCLUSIVE} --racqa {PREEMPT_AND_ABORT}
+        nvme resv-acquire {survivor_device} --crkey 2 --prkey 1 --rtype {WRITE_EXCLUSIVE} \\
+            --racqa {PREEMPT_AND_ABORT}
         {overwrite}
         """
     )
@@ -37,14 +41,18 @@ def test_no_write_of_a_preempted_paused_node_lands(cluster, start_nodes):
     victim.run_script("ip link set eth0 up; ip route add 127.0.0.0/8 via 10.0.2.2")
     status, log = victim.wait_for_job("writer")
     assert status != 0, log
-    print(log)
 
     cluster.verify_volume("volume")
-    assert connect_nbd(cluster.serve("volume", node="host", mode="read-only").get_uri()).pread(RANGE_BYTES, 0) == expected
+    assert (
+        connect_nbd(cluster.serve("volume", node="host", mode="read-only").get_uri()).pread(RANGE_BYTES, 0)
+        == expected
+    )
     cluster.kill("manager-1")
     cluster.start()
     survivor.run_script("twinblock daemon restart")
-    report = json.loads(survivor.run_script(f"nvme resv-report {survivor_device} --eds --numd 63 --output-format json"))
+    report = json.loads(
+        survivor.run_script(f"nvme resv-report {survivor_device} --eds --numd 63 --output-format json")
+    )
     assert [(entry["rkey"], entry["rcsts"]) for entry in report["regctlext"]] == [(2, 1)]
 
 
@@ -55,7 +63,9 @@ def test_ocfs2_on_two_nodes_passes_fsck(cluster, start_nodes):
     nodes[0].run_script(f"mkfs.ocfs2 --quiet -b 4K -C 4K -N 2 -J size=8M {devices[0]}")
     for node, device in zip(nodes, devices):
         members = "\n".join(f"o2cb add-node --ip {member.address} test {member.name}" for member in nodes)
-        node.run_script(f"o2cb add-cluster test\n{members}\no2cb register-cluster test; mount -t ocfs2 {device} /media")
+        node.run_script(
+            f"o2cb add-cluster test\n{members}\no2cb register-cluster test; mount -t ocfs2 {device} /media"
+        )
 
     # On any disk, OCFS2 loses concurrent buffered appends from two nodes unless they hold a lock.
     nodes[0].run_script("touch /media/checksums")

@@ -11,6 +11,7 @@ from guest_image import GuestImage
 
 BOOT_TIMEOUT_SECONDS = 300
 SCRIPT_TIMEOUT_SECONDS = 600
+KERNEL_ARGUMENTS = "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests tsc=reliable no_timer_check"
 SCRIPT_PROLOGUE = "set -euo pipefail\nexport PATH=/run/bin:/usr/sbin:/usr/bin TMPDIR=/run\ncd /run\n"
 
 
@@ -31,7 +32,7 @@ class VirtualMachine:
             "-display": "none",
             "-kernel": str(image.kernel),
             "-initrd": str(image.initramfs),
-            "-append": "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests tsc=reliable no_timer_check",
+            "-append": KERNEL_ARGUMENTS,
             "-serial": f"file:{exchange_directory}/console.log",
             "-nic": "user,model=virtio-net-pci,ipv6=off",
             "-chardev": f"socket,id=control,fd={guest_socket.fileno()}",
