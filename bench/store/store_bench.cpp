@@ -17,6 +17,7 @@ namespace twinblock {
 namespace {
 
 constexpr uint32_t kPatternCount = 61;
+constexpr uint32_t kMaxOutstandingCount = 1024;
 constexpr uint32_t kVerifiedBlockCount = 5000;
 
 struct Options {
@@ -177,12 +178,17 @@ class StoreBenchmark {
     co_await tasks.wait_for_all();
   }
 
+  Task<> write_with_permit([[maybe_unused]] Semaphore::Permit permit, TimePoint start) {
+    co_await write_blocks(draw_block(), 1, start);
+  }
+
   // Poisson arrivals, timed from the intended submission.
   Task<> run_open_loop(TimePoint deadline) {
+    Semaphore permits(loop_, kMaxOutstandingCount);
     TaskScope tasks(loop_);
     for (TimePoint next = loop_.get_time(); next < deadline;) {
       while (loop_.get_time() < next) co_await sleep_until(loop_, TimePoint::min());
-      tasks.spawn(write_blocks(draw_block(), 1, next));
+      tasks.spawn(write_with_permit(co_await permits.acquire(), next));
       next += Duration(static_cast<int64_t>(-std::log1p(-random_.draw_fraction()) * 1e9 / options_.rate));
     }
     co_await tasks.wait_for_all();

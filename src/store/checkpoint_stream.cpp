@@ -220,9 +220,11 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
   for (uint32_t index = 1; index < state.zones.get_zone_limit(); ++index) {
     const ZoneAllocator::Zone& zone = state.zones.get_zone(index);
     if (zone.state == ZoneState::kUnbacked) continue;
-    const CheckpointZone saved{.zone = index,
-                               .log_block_count = zone.state == ZoneState::kEvacuating ? 0U : zone.live_count,
-                               .used_slots = zone.used_slots};
+    const CheckpointZone saved{
+        .zone = index,
+        .is_log_zone = zone.state != ZoneState::kSlots,
+        .has_unaligned_block = zone.has_unaligned_block,
+        .used_slots = zone.state == ZoneState::kEvacuating ? SlotBitmap{} : zone.used_slots};
     co_await stream.append(get_object_bytes(saved));
     co_await pacer.add_work(4 * kExtentCost);
   }

@@ -5,6 +5,12 @@
 #include "store/map_merger.h"
 
 namespace twinblock::store {
+namespace {
+
+// The largest write in the smallest zones, and the zones that it must leave free.
+constexpr uint32_t kMaxZonesPerWrite = 12;
+
+}  // namespace
 
 Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   const LogPosition log_start = state_.log.begin_new_tail();
@@ -12,21 +18,22 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   const BlockMap::Snapshot snapshot = state_.map.freeze();
   if (!(co_await state_.log.wait_until_durable(log_start.record_sequence - 1)).is_ok()) co_return false;
 
-  pacer_.start({}, state_.budget.get_tail_limit_bytes());
-  const std::optional<uint64_t> evacuation_count = co_await select_zones_to_evacuate(is_space_short);
+  const uint64_t evacuation_count = co_await select_zones_to_evacuate(is_space_short);
+  const uint64_t tail_limit_bytes = state_.budget.get_tail_limit_bytes();
   const uint64_t leaf_count = state_.map.get_leaf_count();
   const uint64_t page_count =
-      evacuation_count ? leaf_count : std::min(leaf_count, snapshot.changes.write_count);
+      evacuation_count > 0 ? leaf_count : std::min(leaf_count, snapshot.changes.write_count);
   pacer_.start(
       (page_count + snapshot.changes.write_count / kExtentsPerPage) * (2 * kPageCost + kBlockIoCost) +
-          evacuation_count.value_or(0) * 2 * kBlockIoCost,
-      std::min(state_.budget.get_tail_limit_bytes(), state_.budget.get_log_room_bytes() / 2));
+          evacuation_count * 2 * kBlockIoCost,
+      std::clamp(state_.budget.get_log_room_bytes() / 2, tail_limit_bytes / 8, tail_limit_bytes * 3 / 4));
 
   const uint64_t initial_written_count =
       state_.counters.written_page_count + state_.counters.evacuated_block_count;
   SlotWriter writer(state_, pacer_);
-  MapMerger merger(state_, pacer_, writer, evacuation_count.has_value());
+  MapMerger merger(state_, pacer_, writer, evacuation_count > 0);
   co_await merger.merge_snapshot(snapshot);
+  pacer_.stop_throttling();
   state_.budget.reserved_slot_count = 0;
   if (!state_.drive.get_failure().is_ok()) co_return false;
   std::vector<Sector> sectors = co_await write_checkpoint(state_, pacer_, writer, snapshot.segments);
@@ -43,47 +50,73 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
       state_.counters.written_page_count + state_.counters.evacuated_block_count - initial_written_count;
 }
 
-Task<std::optional<uint64_t>> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
+// Returns the log zones that are not empty, with an upper bound of their live blocks, fewest first.
+Task<std::vector<Checkpointer::Candidate>> Checkpointer::list_candidates() {
   const uint32_t slots_per_zone = state_.geometry.get_slots_per_zone();
-  std::vector<std::vector<uint32_t>> zones_by_live_count(slots_per_zone);
-  uint64_t live_count = 0;
-  uint64_t garbage_count = 0;
+  std::vector<std::vector<Candidate>> buckets(slots_per_zone);
   for (uint32_t index = 1; index < state_.zones.get_zone_limit(); ++index) {
     const ZoneAllocator::Zone& zone = state_.zones.get_zone(index);
-    const uint32_t zone_live_count =
-        std::min<uint32_t>(zone.live_count + zone.unmerged_count, slots_per_zone - 1);
-    if (zone.state == ZoneState::kLog && zone_live_count > 0) {
-      zones_by_live_count[zone_live_count].push_back(index);
-      live_count += zone_live_count;
-      garbage_count += slots_per_zone - zone_live_count;
+    if (zone.state == ZoneState::kLog) {
+      const uint32_t live_count = std::min(zone.count_used_slots() + zone.unmerged_count, slots_per_zone - 1);
+      if (live_count > 0) buckets[live_count].push_back({index, live_count});
     }
-    co_await pacer_.add_work(kExtentCost);
+    co_await pacer_.add_work(2 * kExtentCost);
   }
+  std::vector<Candidate> candidates;
+  for (const auto& bucket : buckets) candidates.insert(candidates.end(), bucket.begin(), bucket.end());
+  co_return candidates;
+}
 
-  const bool is_eager = is_space_short || should_inject_fault("store_evacuate_eagerly");
-  const uint64_t garbage_limit = is_eager ? 0 : state_.budget.get_garbage_limit(live_count);
+Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
+  const uint32_t slots_per_zone = state_.geometry.get_slots_per_zone();
+  SpaceBudget& budget = state_.budget;
+  ZoneAllocator& zones = state_.zones;
+  const std::vector<Candidate> candidates = co_await list_candidates();
+  uint64_t live_count = 0;
+  for (const Candidate& candidate : candidates) live_count += candidate.live_count;
+  const uint64_t garbage_limit =
+      should_inject_fault("store_evacuate_eagerly") ? 0 : budget.get_garbage_limit(live_count);
+  int64_t excess_garbage_count =
+      static_cast<int64_t>(candidates.size() * slots_per_zone - live_count - garbage_limit);
+  // Replaces what the next tail takes, and closes a third of the distance to a room of 2.5 tails, so that the
+  // work starts early and varies little between checkpoints.
+  const auto tail_bytes = static_cast<int64_t>(budget.get_tail_limit_bytes());
+  const auto room_bytes = static_cast<int64_t>(budget.get_log_room_bytes());
+  int64_t missing_count = (tail_bytes + (tail_bytes * 5 / 2 - room_bytes) / 3) / kBlockSize;
+  if (is_space_short) missing_count = std::max<int64_t>(missing_count, kMaxZonesPerWrite * slots_per_zone);
   // On a full file system, copying a zone that is nearly all live would take long and gain little.
-  const uint32_t max_live_count =
-      slots_per_zone - (state_.zones.is_backing_exhausted() ? slots_per_zone / 8 : 1);
-  uint64_t limit = state_.budget.get_evacuation_limit();
-  // Writes wait for this checkpoint, so it should not move more than they need.
-  if (is_space_short) limit = std::min(limit, 4 * state_.budget.get_tail_limit_bytes() / kBlockSize);
-  // The next checkpoint should start with room for two tails.
-  int64_t missing_count = static_cast<int64_t>(3 * state_.budget.get_tail_limit_bytes() / kBlockSize) -
-                          static_cast<int64_t>(state_.budget.get_log_room_bytes() / kBlockSize);
+  const uint32_t max_live_count = slots_per_zone - (zones.is_backing_exhausted() ? slots_per_zone / 8 : 1);
+
   uint64_t selected_count = 0;
-  for (uint32_t count = 1; count <= max_live_count; ++count) {
-    for (const uint32_t zone : zones_by_live_count[count]) {
-      if ((garbage_count <= garbage_limit && missing_count <= 0) || selected_count + count > limit) break;
-      state_.zones.mark_evacuating(zone);
-      selected_count += count;
-      garbage_count -= slots_per_zone - count;
-      missing_count -= slots_per_zone - (selected_count <= state_.zones.get_hole_count() ? 0 : count);
+  auto fullest = candidates.end();
+  for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
+    if ((excess_garbage_count <= 0 && missing_count <= 0) || candidate->live_count > max_live_count) break;
+    if (zones.get_zone(candidate->zone).state != ZoneState::kLog) continue;
+    // Moving a zone that is mostly live to a free one gains little, so it goes into the garbage of others.
+    while (candidate->live_count > slots_per_zone / 2 && fullest > candidate + 1 &&
+           zones.get_hole_count() < selected_count + candidate->live_count) {
+      --fullest;
+      if (zones.try_convert_to_slots(fullest->zone))
+        excess_garbage_count -= slots_per_zone - fullest->live_count;
     }
+    // The log needs room while this checkpoint runs, unless it waits for it anyway.
+    const uint64_t kept_count =
+        is_space_short || zones.get_hole_count() >= selected_count + candidate->live_count
+            ? 0
+            : budget.get_tail_limit_bytes() / kBlockSize;
+    if (budget.get_log_room_bytes() < kept_count * kBlockSize) break;
+    while (budget.get_evacuation_limit() < candidate->live_count + slots_per_zone &&
+           budget.get_growth_zone_count() > 0 && co_await zones.back_zone()) {
+    }
+    if (budget.get_evacuation_limit() < candidate->live_count) break;
+    zones.mark_evacuating(candidate->zone);
+    selected_count += candidate->live_count;
+    budget.reserved_slot_count = selected_count;
+    excess_garbage_count -= slots_per_zone - candidate->live_count;
+    missing_count -= slots_per_zone - (selected_count <= zones.get_hole_count() ? 0 : candidate->live_count);
+    mark_coverage("store_evacuation");
+    co_await pacer_.add_work(20 * kExtentCost);
   }
-  state_.budget.reserved_slot_count = selected_count;
-  if (selected_count == 0) co_return std::nullopt;
-  mark_coverage("store_evacuation");
   co_return selected_count;
 }
 

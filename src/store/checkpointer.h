@@ -13,9 +13,17 @@ class Checkpointer {
   // A failure is recorded in the drive. Precondition: the invariant of the space budget holds.
   Task<bool> write_next_checkpoint(bool is_space_short);
 
+  bool is_throttling() const { return pacer_.is_throttling(); }
+
  private:
+  struct Candidate {
+    uint32_t zone = 0;
+    uint32_t live_count = 0;
+  };
+
+  Task<std::vector<Candidate>> list_candidates();
   // Marks the log zones with the fewest live blocks, and returns an upper bound of the blocks to move.
-  Task<std::optional<uint64_t>> select_zones_to_evacuate(bool is_space_short);
+  Task<uint64_t> select_zones_to_evacuate(bool is_space_short);
   Task<Status> write_superblocks(const LogPosition& log_start, Sector checkpoint_sector);
   Task<uint64_t> release_freed_space();
 

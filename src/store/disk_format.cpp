@@ -70,15 +70,16 @@ void encode_record(const Geometry& geometry, RecordHeader header, std::span<cons
                    Buffer& record) {
   const size_t data_end = record.size();
   header.entry_count = entries.size();
-  header.data_block_count = (data_end - geometry.write_unit_bytes) / kBlockSize;
+  header.data_block_count = (data_end - header.head_size_bytes) / kBlockSize;
   const ByteSpan entry_bytes = std::as_bytes(entries);
   header.checksum = compute_record_checksum(header, entries);
 
-  record.resize(get_record_size(geometry, header.entry_count, header.data_block_count));
-  const size_t head_size = std::min(entry_bytes.size(), geometry.write_unit_bytes - sizeof(header));
+  record.resize(
+      get_record_size(geometry, header.head_size_bytes, header.entry_count, header.data_block_count));
+  const size_t head_size = std::min(entry_bytes.size(), header.head_size_bytes - sizeof(header));
   std::byte* end = std::ranges::copy(get_object_bytes(header), record.data()).out;
   end = std::ranges::copy(entry_bytes.first(head_size), end).out;
-  std::fill(end, record.data() + geometry.write_unit_bytes, std::byte{});
+  std::fill(end, record.data() + header.head_size_bytes, std::byte{});
   end = std::ranges::copy(entry_bytes.subspan(head_size), record.data() + data_end).out;
   std::fill(end, record.end(), std::byte{});
 }

@@ -165,8 +165,8 @@ inline uint64_t get_entry_length(const LogEntry& entry) {
   return 1 + divide_rounding_up(sizes.major + sizes.minor, sizeof(LogEntry));
 }
 
-// A record is one write unit with this header and the first entries, then the data blocks, then the other
-// entries. The address of a block is therefore known before the record is complete.
+// A record is a head with this header and the first entries, then the data blocks, then the other entries.
+// The address of a block is therefore known before the record is complete.
 struct RecordHeader {
   uint32_t checksum = 0;  // Of the rest of the header and all entries.
   uint32_t next_zone = 0;
@@ -174,7 +174,8 @@ struct RecordHeader {
   uint64_t record_sequence = 0;
   uint64_t commit_sequence = 0;  // Counts only the records that hold more than settle entries.
   uint32_t entry_count = 0;
-  uint32_t data_block_count = 0;
+  uint16_t data_block_count = 0;
+  uint16_t head_size_bytes = 0;  // Whole write units, at most 4 KiB.
 };
 static_assert(sizeof(RecordHeader) == 40);
 
@@ -183,14 +184,15 @@ static_assert(sizeof(RecordHeader) == 40);
 // record as its major version, and the entries of all records follow.
 constexpr uint64_t get_summary_salt(uint64_t salt) { return ~salt; }
 
-constexpr uint64_t get_record_size(const Geometry& geometry, uint64_t entry_count,
+constexpr uint64_t get_record_size(const Geometry& geometry, uint64_t head_size_bytes, uint64_t entry_count,
                                    uint64_t data_block_count) {
-  return round_up(sizeof(RecordHeader) + entry_count * sizeof(LogEntry), geometry.write_unit_bytes) +
+  const uint64_t metadata_bytes = sizeof(RecordHeader) + entry_count * sizeof(LogEntry);
+  return std::max(head_size_bytes, round_up(metadata_bytes, geometry.write_unit_bytes)) +
          data_block_count * kBlockSize;
 }
 
 uint32_t compute_record_checksum(const RecordHeader& header, std::span<const LogEntry> entries);
-// Writes the header and the entries around the data blocks that `record` holds after its first write unit.
+// Writes the header and the entries around the data blocks that `record` holds after its head.
 void encode_record(const Geometry& geometry, RecordHeader header, std::span<const LogEntry> entries,
                    Buffer& record);
 
@@ -230,9 +232,9 @@ using SlotBitmap = std::array<uint64_t, kMaxSlotsPerZone / 64>;
 struct CheckpointZone {
   CheckpointTag tag = CheckpointTag::kZone;
   uint32_t zone = 0;
-  uint32_t log_block_count = 0;  // Blocks in log records that the map pages refer to.
-  uint32_t padding = 0;
-  SlotBitmap used_slots{};
+  uint32_t is_log_zone = 0;
+  uint32_t has_unaligned_block = 0;
+  SlotBitmap used_slots{};  // In a log zone: the slots in which a live block starts.
 };
 
 }  // namespace twinblock::store

@@ -122,7 +122,7 @@ class LogReader {
 
   bool has_intact_data(const LogRecord& record) const {
     const ByteSpan data = ByteSpan(zone_bytes_)
-                              .subspan(record.offset_bytes + geometry_.write_unit_bytes,
+                              .subspan(record.offset_bytes + record.header.head_size_bytes,
                                        record.header.data_block_count * kBlockSize);
     size_t offset = 0;
     for (size_t index = 0; index < record.entries.size(); index += get_entry_length(record.entries[index])) {
@@ -155,16 +155,18 @@ class LogReader {
 std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, ByteSpan bytes) {
   if (bytes.size() < geometry.write_unit_bytes) return std::nullopt;
   const auto header = load_object<RecordHeader>(bytes);
-  const uint64_t size_bytes = get_record_size(geometry, header.entry_count, header.data_block_count);
-  if (header.salt != salt || size_bytes > bytes.size() || !geometry.is_valid_zone(header.next_zone)) {
+  const uint64_t size_bytes =
+      get_record_size(geometry, header.head_size_bytes, header.entry_count, header.data_block_count);
+  if (header.salt != salt || size_bytes > bytes.size() || header.head_size_bytes == 0 ||
+      header.head_size_bytes % geometry.write_unit_bytes != 0 || !geometry.is_valid_zone(header.next_zone)) {
     return std::nullopt;
   }
   LogRecord record{.header = header, .size_bytes = static_cast<uint32_t>(size_bytes)};
   record.entries.resize(header.entry_count);
   const MutableByteSpan entry_bytes = std::as_writable_bytes(std::span(record.entries));
-  const size_t head_size = std::min(entry_bytes.size(), geometry.write_unit_bytes - sizeof(header));
+  const size_t head_size = std::min(entry_bytes.size(), header.head_size_bytes - sizeof(header));
   std::copy_n(bytes.begin() + sizeof(header), head_size, entry_bytes.begin());
-  std::copy_n(bytes.begin() + geometry.write_unit_bytes + header.data_block_count * kBlockSize,
+  std::copy_n(bytes.begin() + header.head_size_bytes + header.data_block_count * kBlockSize,
               entry_bytes.size() - head_size, entry_bytes.begin() + head_size);
   if (header.checksum != compute_record_checksum(header, record.entries)) return std::nullopt;
   return record;

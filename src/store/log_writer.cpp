@@ -8,6 +8,7 @@ namespace {
 
 // Recovery reads this many zones quickly enough without summaries.
 constexpr uint64_t kUnsummarizedZoneCount = 32;
+constexpr uint64_t kMinAlignedRecordSize = 24 << 10;
 
 }  // namespace
 
@@ -33,26 +34,36 @@ void LogWriter::start(const LogPosition& position, uint64_t tail_bytes) {
 
 uint64_t LogWriter::get_open_record_size() const {
   if (open_record_ == nullptr) return 0;
-  return get_record_size(geometry_, open_record_->entries.size(), open_record_->header.data_block_count);
+  return get_record_size(geometry_, open_record_->header.head_size_bytes, open_record_->entries.size(),
+                         open_record_->header.data_block_count);
+}
+
+// A zone in which all blocks are aligned can later hold slots without being copied. The padding is worth that
+// only in large records.
+uint16_t LogWriter::get_head_size(uint64_t offset_bytes) const {
+  return mean_record_size_bytes_ < kMinAlignedRecordSize ? geometry_.write_unit_bytes
+                                                         : kBlockSize - offset_bytes % kBlockSize;
 }
 
 bool LogWriter::fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const {
   return open_record_ != nullptr &&
-         position_.offset_bytes + get_record_size(geometry_, open_record_->entries.size() + entry_count,
+         position_.offset_bytes + get_record_size(geometry_, open_record_->header.head_size_bytes,
+                                                  open_record_->entries.size() + entry_count,
                                                   open_record_->header.data_block_count + data_block_count) <=
              zone_limit_bytes_;
 }
 
 bool LogWriter::fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const {
-  return position_.offset_bytes + get_open_record_size() +
-             get_record_size(geometry_, entry_count, data_block_count) <=
+  const uint64_t offset_bytes = position_.offset_bytes + get_open_record_size();
+  return offset_bytes +
+             get_record_size(geometry_, get_head_size(offset_bytes), entry_count, data_block_count) <=
          zone_limit_bytes_;
 }
 
 uint32_t LogWriter::count_required_zones(uint64_t entry_count, uint64_t data_block_count) const {
   if (fits_in_new_record(entry_count, data_block_count)) return 0;
   // Each zone loses up to a header, padding and the space of a block that did not fit.
-  return divide_rounding_up(get_record_size(geometry_, entry_count, data_block_count),
+  return divide_rounding_up(get_record_size(geometry_, kBlockSize, entry_count, data_block_count),
                             geometry_.zone_size_bytes - geometry_.get_summary_size_bytes() - 3 * kBlockSize);
 }
 
@@ -68,11 +79,13 @@ LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_
   }
   records_.push_back(spare_record_ ? std::move(spare_record_) : std::make_unique<Record>(environment_));
   Record& record = *records_.back();
-  record.header = {
-      .next_zone = position_.next_zone, .salt = salt_, .record_sequence = position_.record_sequence};
+  record.header = {.next_zone = position_.next_zone,
+                   .salt = salt_,
+                   .record_sequence = position_.record_sequence,
+                   .head_size_bytes = get_head_size(position_.offset_bytes)};
   record.offset_bytes = geometry_.get_zone_offset(position_.zone) + position_.offset_bytes;
   record.bytes.reserve(2 * kBlockSize);
-  record.bytes.resize(geometry_.write_unit_bytes);
+  record.bytes.resize(record.header.head_size_bytes);
   record.entries.clear();
   record.has_change = false;
   record.is_summarized = zone_limit_bytes_ < geometry_.zone_size_bytes;
@@ -206,7 +219,8 @@ void LogWriter::add_to_summary(const Record& record) {
   if (summary_entries_.empty()) return;
   summary_header_ = record.header;
   summary_entries_.insert(summary_entries_.end(), record.entries.begin(), record.entries.end());
-  if (get_record_size(geometry_, summary_entries_.size(), 0) > geometry_.get_summary_size_bytes()) {
+  if (get_record_size(geometry_, kBlockSize, summary_entries_.size(), 0) >
+      geometry_.get_summary_size_bytes()) {
     summary_entries_.clear();
   }
 }
@@ -215,7 +229,7 @@ void LogWriter::add_to_summary(const Record& record) {
 Task<> LogWriter::write_summary() {
   const AddressPins::Pin pin(pins_);
   Buffer bytes(geometry_.get_summary_size_bytes());
-  bytes.resize(geometry_.write_unit_bytes);
+  bytes.resize(summary_header_.head_size_bytes);
   summary_header_.salt = get_summary_salt(salt_);
   encode_record(geometry_, summary_header_, summary_entries_, bytes);
   const DriveWrite write{

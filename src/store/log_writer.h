@@ -70,6 +70,7 @@ class LogWriter {
   };
 
   uint64_t get_open_record_size() const;
+  uint16_t get_head_size(uint64_t offset_bytes) const;
   bool fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const;
   bool fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const;
   Record& reserve(uint64_t entry_count, uint64_t data_block_count);

@@ -16,11 +16,19 @@ class Pacer {
 
   // The checkpoint should finish this much work before the new log tail reaches `tail_limit_bytes`.
   void start(Duration expected_work, uint64_t tail_limit_bytes) {
+    can_throttle_ = true;
     expected_work_ = std::max(expected_work, kSlice);
     tail_limit_bytes_ = std::max<uint64_t>(tail_limit_bytes, 1);
     completed_work_ = {};
-    slice_end_ = kSlice;
+    slice_end_ = {};
   }
+  // For the last steps of a checkpoint, which mostly wait for the drive.
+  void stop_throttling() {
+    can_throttle_ = false;
+    set_allowed_tail_bytes(UINT64_MAX);
+  }
+  // Whether writes have to wait for StoreState::checkpoint_progress.
+  bool is_throttling() const { return state_.log.get_tail_bytes() > allowed_tail_bytes_; }
 
   // Counts `work`, and suspends if it completes a slice.
   auto add_work(Duration work) {
@@ -41,21 +49,35 @@ class Pacer {
  private:
   static constexpr Duration kSlice = 8us;
   static constexpr Duration kPause = 40us;
-  static constexpr int kMaxSliceFactor = 128;
+  static constexpr int kMaxSliceFactor = 5;
+  // How far the log may be ahead of the checkpoint, as a fraction of the tail limit.
+  static constexpr double kMaxLag = 0.4;
 
   // A checkpoint that is ahead of the log pauses, so that those of several drives do not add up in one loop
-  // iteration. One that is behind takes longer slices, so that writes slow down before they have to stop.
+  // iteration. One that is behind takes longer slices, and then admits writes only as fast as it advances.
   TimePoint plan_next_slice() {
-    const double tail_fraction = static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_;
-    const double work_fraction = std::min(1.0, 1.0 * completed_work_ / expected_work_);
-    const double lag = state_.space_changes.has_waiters() ? 1 : std::min(tail_fraction - work_fraction, 1.0);
-    slice_end_ = completed_work_ + kSlice * static_cast<int>(1 + (lag > 0 ? lag * lag * kMaxSliceFactor : 0));
+    const double work_fraction = 1.0 * completed_work_ / expected_work_;
+    if (can_throttle_)
+      set_allowed_tail_bytes(static_cast<uint64_t>((work_fraction + kMaxLag) * tail_limit_bytes_));
+    const double lag = state_.space_changes.has_waiters()
+                           ? kMaxLag
+                           : static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_ -
+                                 std::min(work_fraction, 1.0);
+    slice_end_ = completed_work_ +
+                 kSlice * static_cast<int>(1 + std::clamp(lag / kMaxLag, 0.0, 1.0) * (kMaxSliceFactor - 1));
     return state_.environment.get_time() + (lag < -0.1 && state_.drive.is_inline() ? kPause : 0us);
+  }
+
+  void set_allowed_tail_bytes(uint64_t size_bytes) {
+    allowed_tail_bytes_ = size_bytes;
+    if (!is_throttling()) state_.checkpoint_progress.notify_all();
   }
 
   StoreState& state_;
   Duration expected_work_ = kSlice;
   uint64_t tail_limit_bytes_ = 1;
+  uint64_t allowed_tail_bytes_ = UINT64_MAX;
+  bool can_throttle_ = false;
   Duration completed_work_{};
   Duration slice_end_ = kSlice;
 };

@@ -101,7 +101,8 @@ uint32_t SpaceBudget::get_growth_zone_count() const {
 uint64_t SpaceBudget::get_evacuation_limit() const {
   const int64_t slot_zone_limit = geometry_.zone_count - 1 - geometry_.log_zone_count;
   const int64_t slot_count = (slot_zone_limit - zones_.get_slot_zone_count()) * slots_per_zone_ +
-                             zones_.get_hole_count() + metadata_slot_count - 2 * get_metadata_bound(0);
+                             zones_.get_hole_count() + metadata_slot_count - 2 * get_metadata_bound(0) -
+                             reserved_slot_count;
   return std::max<int64_t>(0, std::min(slot_count, get_spare_slot_count({SpaceClass::kWithoutData})));
 }
 
@@ -116,9 +117,9 @@ uint64_t SpaceBudget::get_garbage_limit(uint64_t live_log_block_count) const {
 uint64_t SpaceBudget::get_tail_limit_bytes() const {
   uint64_t limit = std::max(kMinTailBytes, metadata_slot_count * kTailBlocksPerPage * kBlockSize);
   const uint64_t slot_count = (geometry_.zone_count - 1) * slots_per_zone_;
-  const uint64_t spare_count = std::min(slot_count - std::min(slot_count, get_used_block_count()),
-                                        slot_count - zones_.get_slot_zone_count() * slots_per_zone_);
-  limit = std::min(limit, spare_count * kBlockSize / 6);
+  const uint64_t unused_count = slot_count - std::min(slot_count, get_used_block_count());
+  const uint64_t log_slot_count = slot_count - zones_.get_slot_zone_count() * slots_per_zone_;
+  limit = std::min(limit, std::min(unused_count / 7, log_slot_count / 5) * kBlockSize);
   if (options_.log_size_bytes != 0) limit = std::min(limit, options_.log_size_bytes / 2);
   return std::max<uint64_t>(limit, geometry_.zone_size_bytes);
 }

@@ -39,9 +39,11 @@ class SpaceBudget {
   bool can_write_checkpoint() const { return zones_.get_free_slot_count() >= get_metadata_bound(0); }
   // How many more zones are free than a data write needs. Negative if it would have to wait.
   int64_t get_spare_zone_count() const;
+  // How many zones a sparse file can still grow by.
+  uint32_t get_growth_zone_count() const;
   // How much more the log can take, if the file grows to its full size.
   uint64_t get_log_room_bytes() const;
-  // How many blocks a checkpoint that starts now can move into slots.
+  // How many blocks more blocks the running checkpoint can move into slots.
   uint64_t get_evacuation_limit() const;
   // How many blocks of garbage the log zones may hold after a checkpoint.
   uint64_t get_garbage_limit(uint64_t live_log_block_count) const;
@@ -56,7 +58,6 @@ class SpaceBudget {
   uint64_t metadata_slot_count = 0;
 
  private:
-  uint32_t get_growth_zone_count() const;
   uint64_t get_metadata_bound(uint64_t added_entry_count) const;
   int64_t get_spare_slot_count(const SpaceRequest& request) const;
 

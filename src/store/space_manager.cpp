@@ -17,6 +17,7 @@ constexpr uint64_t kMaxFutileCheckpointCount = 2;
 SpaceManager::SpaceManager(StoreState& state)
     : state_(state),
       checkpointer_(state),
+      admission_turns_{{{state.environment, 1}, {state.environment, 1}, {state.environment, 1}}},
       checkpoint_requests_(state.environment),
       backing_requests_(state.environment),
       backing_results_(state.environment),
@@ -48,16 +49,23 @@ bool SpaceManager::is_tail_above(uint64_t limit_factor) const {
 
 bool SpaceManager::can_append(const SpaceRequest& request) const {
   // An epoch change does not wait for a checkpoint.
-  const bool is_throttled = request.space_class != SpaceClass::kControl &&
-                            (state_.log.get_queued_bytes() >= kMaxQueuedBytes || is_tail_above(2));
+  const bool is_throttled =
+      request.space_class != SpaceClass::kControl &&
+      (state_.log.get_queued_bytes() >= kMaxQueuedBytes || is_tail_above(2) || checkpointer_.is_throttling());
   return !is_throttled && has_room(request);
 }
 
 Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
-  std::optional<uint64_t> first_checkpoint;
+  const uint64_t first_checkpoint = finished_checkpoint_count_;
+  // Only the first of a class waits for the conditions below, so a change does not wake a long queue.
+  const auto permit = co_await admission_turns_[to_integer(request.space_class)].acquire();
   while (state_.drive.get_failure().is_ok() && !can_append(request)) {
     if (state_.log.get_queued_bytes() >= kMaxQueuedBytes) {
       co_await state_.log.wait_for_next_commit();
+      continue;
+    }
+    if (request.space_class != SpaceClass::kControl && checkpointer_.is_throttling()) {
+      co_await state_.checkpoint_progress.wait();
       continue;
     }
     if (has_room(request)) {
@@ -69,9 +77,9 @@ Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
         co_await backing_results_.wait();
         if (!state_.zones.is_backing_exhausted() || has_room(request)) continue;
       }
-      if (!first_checkpoint) first_checkpoint = finished_checkpoint_count_;
+
       if (futile_checkpoint_count_ >= kMaxFutileCheckpointCount &&
-          (finished_checkpoint_count_ > *first_checkpoint + 1 || state_.log.get_tail_bytes() == 0)) {
+          (finished_checkpoint_count_ > first_checkpoint + 1 || state_.log.get_tail_bytes() == 0)) {
         mark_coverage("store_out_of_room");
         co_return make_error(ErrorCode::kNoSpace, "{} is full",
                              (state_.zones.is_backing_exhausted() ? "the file system of drive " : "drive ") +

@@ -50,6 +50,7 @@ class SpaceManager {
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
   int idle_period_count_ = 0;
+  std::array<Semaphore, 3> admission_turns_;  // By SpaceClass.
   WaitQueue checkpoint_requests_;
   WaitQueue backing_requests_;
   WaitQueue backing_results_;

@@ -33,7 +33,8 @@ struct StoreState {
         pins(shard),
         log(shard, drive, zones, pins, loaded),
         order(shard),
-        space_changes(shard) {}
+        space_changes(shard),
+        checkpoint_progress(shard) {}
 
   Environment& environment;
   Superblock superblock;
@@ -47,6 +48,7 @@ struct StoreState {
   LogWriter log;
   OperationOrder order;
   WaitQueue space_changes;
+  WaitQueue checkpoint_progress;
   std::vector<Sector> checkpoint_sectors;
   uint64_t last_delete_sequence = 0;  // The log record of the last deletion of a segment.
   StoreCounters counters;
@@ -56,6 +58,7 @@ struct StoreState {
   void notify_failure() {
     log.notify_failure();
     space_changes.notify_all();
+    checkpoint_progress.notify_all();
   }
   void report_damage(const BlockRange& range) {
     ++counters.damaged_page_count;

@@ -26,6 +26,8 @@ void set_slot(SlotBitmap& bitmap, uint32_t slot) { bitmap[slot / 64] |= uint64_t
 
 }  // namespace
 
+uint32_t ZoneAllocator::Zone::count_used_slots() const { return count_slots(used_slots); }
+
 uint32_t ZoneAllocator::get_slot_index(Sector sector) const {
   return (get_offset_bytes(sector) & (geometry_.zone_size_bytes - 1)) / kBlockSize;
 }
@@ -36,15 +38,20 @@ ZoneAllocator::Zone& ZoneAllocator::get_restored_zone(uint32_t zone) {
 }
 
 bool ZoneAllocator::restore_zone(const CheckpointZone& saved) {
-  const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
-  if (!geometry_.is_valid_zone(saved.zone) || saved.log_block_count > slots_per_zone) return false;
+  if (!geometry_.is_valid_zone(saved.zone)) return false;
   Zone& zone = get_restored_zone(saved.zone);
-  const uint32_t used_count = count_slots(saved.used_slots);
-  if (zone.state != ZoneState::kUnbacked || used_count > slots_per_zone) return false;
-  zone.live_count = saved.log_block_count;
+  if (zone.state != ZoneState::kUnbacked) return false;
   zone.used_slots = saved.used_slots;
-  zone.state = used_count > 0 ? ZoneState::kSlots : zone.live_count > 0 ? ZoneState::kLog : ZoneState::kFree;
-  return used_count == 0 || zone.live_count == 0;
+  zone.has_unaligned_block = saved.has_unaligned_block != 0;
+  const uint32_t used_count = zone.count_used_slots();
+  zone.state = used_count == 0          ? ZoneState::kFree
+               : saved.is_log_zone != 0 ? ZoneState::kLog
+                                        : ZoneState::kSlots;
+  SlotBitmap all_slots = zone.used_slots;
+  for (uint32_t slot = 0; slot < geometry_.get_slots_per_zone(); slot += 64) {
+    all_slots[slot / 64] |= UINT64_MAX >> (64 - std::min(geometry_.get_slots_per_zone(), 64U));
+  }
+  return count_slots(all_slots) == geometry_.get_slots_per_zone();
 }
 
 bool ZoneAllocator::restore_slot(Sector sector) {
@@ -52,7 +59,7 @@ bool ZoneAllocator::restore_slot(Sector sector) {
   if (zone.state == ZoneState::kLog) return false;
   zone.state = ZoneState::kSlots;
   set_slot(zone.used_slots, get_slot_index(sector));
-  return count_slots(zone.used_slots) <= geometry_.get_slots_per_zone();
+  return true;
 }
 
 bool ZoneAllocator::restore_tail_zone(uint32_t zone_index) {
@@ -75,10 +82,7 @@ void ZoneAllocator::finish_restore() {
       zone.state = ZoneState::kUnbacked;
       formerly_backed.push_back(index);
     }
-    if (zone.state != ZoneState::kSlots) continue;
-    ++slot_zone_count_;
-    zone.reserved_count = geometry_.get_slots_per_zone();
-    release_freed_space(index);
+    if (zone.state == ZoneState::kSlots) add_slot_zone(index);
   }
   unbacked_zones_.insert(unbacked_zones_.end(), formerly_backed.begin(), formerly_backed.end());
 }
@@ -141,21 +145,26 @@ void ZoneAllocator::truncate_tail() {
 
 uint32_t ZoneAllocator::open_slot_zone(SlotUse use) {
   const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
-  const bool can_take_zone = get_free_zone_count() > kMinFreeZoneCount &&
-                             slot_zone_count_ + 1 + 2 * geometry_.log_zone_count < geometry_.zone_count;
-  if (!zones_by_hole_count_.empty()) {
-    const auto emptiest = std::prev(zones_by_hole_count_.end());
-    // Scattered holes cost one device write each, so they are filled only when space is short.
-    if (!can_take_zone || emptiest->first >= slots_per_zone / 2) {
-      return zones_by_hole_count_.extract(emptiest).value().second;
-    }
-  } else if (hole_count_ > 0 && !can_take_zone) {
-    return std::exchange(open_slot_zones_[1 - to_integer(use)], 0);
+  // Each zone that data takes shortens the log, which makes checkpoints more frequent.
+  const uint32_t kept_count =
+      std::max(2 * geometry_.log_zone_count, use == SlotUse::kData ? geometry_.zone_count / 2 : 0);
+  const bool can_take_zone =
+      get_free_zone_count() > kMinFreeZoneCount && slot_zone_count_ + 1 + kept_count < geometry_.zone_count;
+  auto& own_zones = zones_by_hole_count_[to_integer(use)];
+  auto& other_zones = zones_by_hole_count_[1 - to_integer(use)];
+  // Scattered holes cost one device write each, so they are filled only when space is short.
+  const bool is_mostly_free = !own_zones.empty() && own_zones.rbegin()->first >= slots_per_zone / 2;
+  if (is_mostly_free || (!can_take_zone && hole_count_ > 0)) {
+    auto& zones = own_zones.empty() ? other_zones : own_zones;
+    if (zones.empty()) return std::exchange(open_slot_zones_[1 - to_integer(use)], 0);
+    return zones.extract(std::prev(zones.end())).value().second;
   }
   if (free_zones_.empty()) return 0;
   ++slot_zone_count_;
   hole_count_ += slots_per_zone;
-  return take_free_zone(ZoneState::kSlots);
+  const uint32_t zone = take_free_zone(ZoneState::kSlots);
+  zones_[zone].use = use;
+  return zone;
 }
 
 std::optional<Sector> ZoneAllocator::allocate_slot(SlotUse use) {
@@ -173,39 +182,56 @@ std::optional<Sector> ZoneAllocator::allocate_slot(SlotUse use) {
   return sector;
 }
 
+void ZoneAllocator::add_log_reference(Sector sector) {
+  set_slot(zones_[geometry_.get_zone(sector)].used_slots, get_slot_index(sector));
+}
+
 void ZoneAllocator::remove_reference(Sector sector) {
-  const ZoneState state = get_state(sector);
-  if (state == ZoneState::kUnbacked) return;
-  Zone& zone = zones_[geometry_.get_zone(sector)];
-  if (state == ZoneState::kSlots) {
-    const uint32_t slot = get_slot_index(sector);
-    zone.used_slots[slot / 64] &= ~(uint64_t{1} << slot % 64);
-  } else if (zone.live_count > 0) {
-    --zone.live_count;
+  if (get_state(sector) == ZoneState::kUnbacked) return;
+  const uint32_t slot = get_slot_index(sector);
+  zones_[geometry_.get_zone(sector)].used_slots[slot / 64] &= ~(uint64_t{1} << slot % 64);
+}
+
+void ZoneAllocator::add_slot_zone(uint32_t zone) {
+  ++slot_zone_count_;
+  zones_[zone].state = ZoneState::kSlots;
+  zones_[zone].reserved_count = geometry_.get_slots_per_zone();
+  release_freed_space(zone);
+}
+
+bool ZoneAllocator::try_convert_to_slots(uint32_t index) {
+  const Zone& zone = zones_[index];
+  if (zone.state != ZoneState::kLog || zone.has_unaligned_block || zone.unmerged_count > 0 ||
+      slot_zone_count_ + 1 + 2 * geometry_.log_zone_count >= geometry_.zone_count) {
+    return false;
   }
+  mark_coverage("store_zone_converted");
+  add_slot_zone(index);
+  return true;
 }
 
 uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
   Zone& zone = zones_[index];
   const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
   // An evacuated zone still counts the blocks of damaged map pages, which nothing refers to any more.
-  if (zone.state == ZoneState::kEvacuating || (zone.state == ZoneState::kLog && zone.live_count == 0)) {
+  if (zone.state == ZoneState::kEvacuating ||
+      (zone.state == ZoneState::kLog && zone.count_used_slots() == 0)) {
     free_zone(index);
     return slots_per_zone;
   }
   if (zone.state == ZoneState::kLog) zone.unmerged_count = 0;
   if (zone.state != ZoneState::kSlots) return 0;
 
-  const uint32_t used_count = count_slots(zone.used_slots);
+  const uint32_t used_count = zone.count_used_slots();
   const uint32_t released_count = zone.reserved_count - used_count;
   if (released_count == 0) return 0;
-  zones_by_hole_count_.erase({get_zone_hole_count(zone), index});
+  zones_by_hole_count_[to_integer(zone.use)].erase({get_zone_hole_count(zone), index});
   std::ranges::replace(open_slot_zones_, index, 0U);
   zone.reserved_slots = zone.used_slots;
   zone.reserved_count = used_count;
   hole_count_ += released_count;
   if (used_count > 0) {
-    zones_by_hole_count_.emplace(get_zone_hole_count(zone), index);
+    zones_by_hole_count_[to_integer(zone.use)].emplace(get_zone_hole_count(zone), index);
   } else {
     hole_count_ -= slots_per_zone;
     --slot_zone_count_;

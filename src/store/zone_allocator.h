@@ -30,11 +30,14 @@ class ZoneAllocator {
  public:
   struct Zone {
     ZoneState state = ZoneState::kUnbacked;
-    uint16_t live_count = 0;      // Blocks of a log zone that the map pages refer to.
+    SlotUse use = SlotUse::kData;
+    bool has_unaligned_block = false;
     uint16_t unmerged_count = 0;  // Blocks of a log zone that no checkpoint has merged yet.
     uint16_t reserved_count = 0;
-    SlotBitmap used_slots{};
+    SlotBitmap used_slots{};      // In a log zone: the slots in which a block of the map pages starts.
     SlotBitmap reserved_slots{};  // Used, or freed since the last checkpoint.
+
+    uint32_t count_used_slots() const;
   };
 
   ZoneAllocator(Environment& environment, StoreDrive& drive, const Geometry& geometry)
@@ -67,14 +70,21 @@ class ZoneAllocator {
 
   // Precondition: a zone is free.
   uint32_t allocate_log_zone();
-  void add_unmerged_block(Sector sector) { ++zones_[geometry_.get_zone(sector)].unmerged_count; }
+  void add_unmerged_block(Sector sector) {
+    Zone& zone = zones_[geometry_.get_zone(sector)];
+    ++zone.unmerged_count;
+    zone.has_unaligned_block |= to_integer(sector) % kSectorsPerBlock != 0;
+  }
   // Moves all of the tail but its current and next zone out of it, for a checkpoint that covers them.
   void truncate_tail();
+  // Turns a log zone into a slot zone whose holes are its garbage, if its blocks are aligned and merged.
+  // Call only before a checkpoint changes any reference.
+  bool try_convert_to_slots(uint32_t zone);
   void mark_evacuating(uint32_t zone) { zones_[zone].state = ZoneState::kEvacuating; }
   bool is_evacuating(Sector sector) const { return get_state(sector) == ZoneState::kEvacuating; }
 
   std::optional<Sector> allocate_slot(SlotUse use);
-  void add_log_reference(Sector sector) { ++zones_[geometry_.get_zone(sector)].live_count; }
+  void add_log_reference(Sector sector);
   void remove_reference(Sector sector);
 
   // After a checkpoint is durable: makes what it freed in one zone reusable, and returns how many slots.
@@ -93,6 +103,7 @@ class ZoneAllocator {
   uint32_t take_free_zone(ZoneState state);
   uint32_t open_slot_zone(SlotUse use);
   void free_zone(uint32_t zone);
+  void add_slot_zone(uint32_t zone);
 
   StoreDrive& drive_;
   const Geometry geometry_;
@@ -101,8 +112,9 @@ class ZoneAllocator {
   std::vector<uint32_t> unbacked_zones_;  // Below the zone limit; the last is backed first.
   std::vector<uint32_t> free_zones_;      // The last is used first, while it may still be in a cache.
   std::deque<uint32_t> tail_zones_;
-  std::set<std::pair<uint32_t, uint32_t>> zones_by_hole_count_;  // Slot zones with holes that are not open.
-  std::array<uint32_t, 2> open_slot_zones_{};                    // By SlotUse.
+  // By SlotUse: the hole count and index of each slot zone that has holes and is not open.
+  std::array<std::set<std::pair<uint32_t, uint32_t>>, 2> zones_by_hole_count_;
+  std::array<uint32_t, 2> open_slot_zones_{};  // By SlotUse.
   uint32_t slot_zone_count_ = 0;
   uint64_t hole_count_ = 0;
   bool is_backing_exhausted_ = false;

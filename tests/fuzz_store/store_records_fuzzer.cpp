@@ -89,8 +89,9 @@ class DiskEditor {
     while (std::optional<LogRecord> record =
                decode_record(geometry, superblock.salt, ByteSpan(zone).subspan(offset))) {
       Buffer bytes(ByteSpan(zone).subspan(
-          offset, geometry.write_unit_bytes + record->header.data_block_count * kBlockSize));
-      edit_bytes(std::as_writable_bytes(std::span(&record->header, 1)));
+          offset, record->header.head_size_bytes + record->header.data_block_count * kBlockSize));
+      edit_bytes(
+          std::as_writable_bytes(std::span(&record->header, 1)).first(offsetof(RecordHeader, entry_count)));
       edit_bytes(std::as_writable_bytes(std::span(record->entries)));
       encode_record(geometry, record->header, record->entries, bytes);
       edit_bytes(MutableByteSpan(bytes).first(sizeof(RecordHeader)));

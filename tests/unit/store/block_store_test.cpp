@@ -75,13 +75,19 @@ TEST_F(BlockStoreTest, FormattingAgainHidesTheOldLog) {
 
 TEST_F(BlockStoreTest, ConcurrentWritesShareOneDurableWriteAndReadNothing) {
   write_and_checkpoint();
-  write({0, 1, 11});
+  uint64_t version = 10;
+  // A record ends at the end of its zone, so this starts a new zone: until a write takes a second commit.
+  for (uint64_t commit_count = 0; commit_count < 2;) {
+    commit_count = store->get_statistics().commit_count;
+    write({2000, 2, ++version});
+    commit_count = store->get_statistics().commit_count - commit_count;
+  }
   simulation.run_for(10ms);
   const sim::DiskStatistics before = disk->statistics;
   TaskScope tasks(process);
   // Slightly out of order, as on a shared attachment.
   for (uint32_t index = 0; index < 4; ++index)
-    tasks.spawn(write_ignoring_result(*store, {index * 200, 1, 20 - index}));
+    tasks.spawn(write_ignoring_result(*store, {index * 200, 1, version + 10 - index}));
   simulation.run_task(tasks.wait_for_all());
   EXPECT_EQ(disk->statistics.write_count, before.write_count + 1);
   EXPECT_EQ(disk->statistics.read_count, before.read_count);
