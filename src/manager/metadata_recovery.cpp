@@ -25,7 +25,7 @@ constexpr std::string_view kRemedy = "start all targets and run `twinblock clust
 struct ShardInventory {
   std::string target_name;
   pb::RegisterShard registration;
-  std::optional<std::vector<pb::VolumeState>> volumes;
+  std::optional<pb::TargetUpdateResult> volumes;
 };
 
 // Derives the group and volume records from the inventories of all shards.
@@ -37,6 +37,10 @@ class MetadataBuilder {
         std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
     for (const auto& [id, shard] : shards) add_groups(shard.registration);
     for (const auto& [id, shard] : shards) add_volumes(shard);
+    // Some drives may have missed a deletion that others have carried out.
+    for (const auto& [id, shard] : shards) {
+      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids()) volumes_.erase(volume_id);
+    }
     const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
     std::set<std::string> names;
     // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.
@@ -124,7 +128,7 @@ class MetadataBuilder {
         }
       }
     }
-    for (const pb::VolumeState& state : *shard.volumes) {
+    for (const pb::VolumeState& state : shard.volumes->volume_inventory()) {
       highest_number_ = std::max(
           {highest_number_, state.volume().volume_id(), state.state_version(), state.last_attachment_id()});
       RecoveredVolume& volume = volumes_[state.volume().volume_id()];
@@ -247,8 +251,7 @@ class MetadataRecovery final : public TermHandler {
       }
       if (is_collecting_) request_inventory(id);
     } else if (message.target_update_result().has_volume_inventory() && shards_.contains(id)) {
-      const auto& volumes = message.target_update_result().volume_inventory();
-      shards_[id].volumes.emplace(volumes.begin(), volumes.end());
+      shards_[id].volumes = std::move(*message.mutable_target_update_result());
       events_.notify_all();
     } else if (message.request_id() != 0) {
       callback(make_refusal());

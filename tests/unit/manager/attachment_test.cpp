@@ -13,7 +13,8 @@ class AttachmentTest : public ManagerFixture {
     node_b = &add_node("b");
   }
   int count_attachments() { return show_volume("v").volume().attachments_size(); }
-  Task<Result<pb::ControlMessage>> change_reservation(StubNode& node, uint64_t attachment_id, const std::string& fields) {
+  Task<Result<pb::ControlMessage>> change_reservation(StubNode& node, uint64_t attachment_id,
+                                                      const std::string& fields) {
     return node.call(parse_message<pb::ControlMessage>(
         fmt::format("reservation_request {{ attachment_id: {} {} }}", attachment_id, fields)));
   }
@@ -47,7 +48,8 @@ TEST_F(AttachmentTest, PreemptionWaitsForRevocationAndThenForRepair) {
   StubTarget& slow_target = get_replica_target(0);
   StubTarget& other_target = get_replica_target(1);
   slow_target.is_holding_updates = other_target.is_holding_repairs = true;
-  const auto attachment = start_task(node_b->attach(parse_message<pb::AttachRequest>("volume_name: 'v' preempt: true")));
+  const auto attachment =
+      start_task(node_b->attach(parse_message<pb::AttachRequest>("volume_name: 'v' preempt: true")));
   EXPECT_FALSE(wait_for_success(attachment, 3s));
   EXPECT_TRUE(other_target.held_repairs.empty());
   slow_target.release_updates();
@@ -136,8 +138,8 @@ TEST_F(AttachmentTest, OldLockFencesItsHolder) {
   const auto id = attach(*node_a, "SHARED");
   simulation.run_for(10s);
   for (const auto& [age_ms, expected_count] : {std::pair(4900, 1), std::pair(5100, 0)}) {
-    get_replica_target(0).send_heartbeat(
-        parse_message<pb::ShardHeartbeat>(fmt::format("old_locks {{ attachment_id: {} age_ms: {} }}", *id, age_ms)));
+    get_replica_target(0).send_heartbeat(parse_message<pb::ShardHeartbeat>(
+        fmt::format("old_locks {{ attachment_id: {} age_ms: {} }}", *id, age_ms)));
     simulation.run_for(10ms);
     EXPECT_EQ(count_attachments(), expected_count);
   }
@@ -145,7 +147,8 @@ TEST_F(AttachmentTest, OldLockFencesItsHolder) {
 
 TEST_F(AttachmentTest, ResumeFailsAfterAnotherFence) {
   const auto resume = [&](uint64_t id) {
-    return attach(*node_a, "EXCLUSIVE", fmt::format("resume_kind: RESUME_KIND_REPLACE resumed_attachment_id: {}", id));
+    return attach(*node_a, "EXCLUSIVE",
+                  fmt::format("resume_kind: RESUME_KIND_REPLACE resumed_attachment_id: {}", id));
   };
   const auto id = resume(*attach(*node_a, "EXCLUSIVE"));
   EXPECT_EQ(count_attachments(), 1);
@@ -162,7 +165,8 @@ TEST_F(AttachmentTest, TimedOutRequestLeavesNoAttachment) {
 TEST_F(AttachmentTest, NodeLearnsNewSizeOnlyAfterTargets) {
   ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
   get_replica_target(0).is_holding_updates = true;
-  const auto resize = start_task(call_admin(fmt::format("update_volume {{ name: 'v' size_bytes: {} }}", kGiB)));
+  const auto resize =
+      start_task(call_admin(fmt::format("update_volume {{ name: 'v' size_bytes: {} }}", kGiB)));
   EXPECT_FALSE(wait_for_success(resize, 2s));
   EXPECT_EQ(node_a->volumes.begin()->second.volume().size_bytes(), 64 * kMiB);
   get_replica_target(0).release_updates();
@@ -170,7 +174,22 @@ TEST_F(AttachmentTest, NodeLearnsNewSizeOnlyAfterTargets) {
   simulation.run_for(1s);
   EXPECT_EQ(node_a->volumes.begin()->second.volume().size_bytes(), kGiB);
   EXPECT_EQ(node_a->epochs.size(), show_volume("v").groups_size());
-  EXPECT_EQ(run_admin("update_volume { name: 'v' size_bytes: 4096 }").get_code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(run_admin("update_volume { name: 'v' size_bytes: 4096 }").get_code(),
+            ErrorCode::kInvalidArgument);
+}
+
+TEST_F(AttachmentTest, RequestDelayedInEarlierConnectionIsIgnored) {
+  const auto id = attach(*node_a, "SHARED");
+  simulation.get_fabric().stall_connections(get_process(*node_a), managers[0].process, 13s);
+  get_replica_target(0).active_attachments = {*id};
+  const auto refusal = start_task(change_reservation(
+      *node_a, *id, "action: RESERVATION_ACTION_UNREGISTER current_key: 5 idempotency_key: 1"));
+  ASSERT_TRUE(simulation.run_until([&] { return refusal->has_value(); }, 12500ms));
+  EXPECT_EQ((*refusal)->get_code(), ErrorCode::kReservationConflict);
+  EXPECT_TRUE(wait_for_success(
+      start_task(change_reservation(*node_a, *id, "action: RESERVATION_ACTION_REGISTER other_key: 5"))));
+  simulation.run_for(5s);
+  EXPECT_EQ(show_volume("v").volume().reservation().registrants_size(), 1);
 }
 
 TEST_F(AttachmentTest, LimitedVolumeAnnouncesAttachmentCount) {
@@ -185,11 +204,14 @@ TEST_F(AttachmentTest, LimitedVolumeAnnouncesAttachmentCount) {
 TEST_F(AttachmentTest, ReservationIsEnforcedBeforeReplyAndSurvivesRestart) {
   const auto id_a = attach(*node_a, "SHARED");
   ASSERT_TRUE(attach(*node_b, "SHARED").is_ok());
-  EXPECT_TRUE(wait_for_success(start_task(change_reservation(*node_a, *id_a, "action: RESERVATION_ACTION_REGISTER other_key: 5"))));
+  EXPECT_TRUE(wait_for_success(
+      start_task(change_reservation(*node_a, *id_a, "action: RESERVATION_ACTION_REGISTER other_key: 5"))));
   StubTarget& target = get_replica_target(0);
   target.is_holding_repairs = true;
-  const auto acquisition = start_task(change_reservation(
-      *node_a, *id_a, "action: RESERVATION_ACTION_ACQUIRE current_key: 5 type: RESERVATION_TYPE_WRITE_EXCLUSIVE idempotency_key: 1"));
+  const auto acquisition =
+      start_task(change_reservation(*node_a, *id_a,
+                                    "action: RESERVATION_ACTION_ACQUIRE current_key: 5 type: "
+                                    "RESERVATION_TYPE_WRITE_EXCLUSIVE idempotency_key: 1"));
   EXPECT_FALSE(wait_for_success(acquisition, 1s));
   EXPECT_FALSE(target.volumes.begin()->second.attachments(1).can_write());
   crash_manager(0);

@@ -125,6 +125,23 @@ TEST_F(LeadershipTest, RecoveryIgnoresUnfinishedCreationAndResize) {
   EXPECT_EQ(show_volume("v").volume().volume().size_bytes(), 128 << 10);
 }
 
+TEST_F(LeadershipTest, RecoveryDoesNotReviveVolumeWhoseDeletionOneTargetMissed) {
+  start_with_one_group();
+  StubTarget& target = get_replica_target(0);
+  target.is_holding_updates = true;
+  expect_admin("delete_volume { name: 'v' }");
+  simulation.run_for(10ms);
+  crash_manager(0);
+  target.crash();
+  target.is_holding_updates = false;
+  target.start();
+  replace_metadata({});
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(get_status().volume_count(), 0);
+  EXPECT_TRUE(target.volumes.empty());
+}
+
 TEST_F(LeadershipTest, OldBackupDoesNotRestoreFencedAttachment) {
   start_with_one_group();
   ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());

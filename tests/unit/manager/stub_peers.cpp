@@ -25,7 +25,8 @@ void StubTarget::start() {
     opened_sequences_[drive.uuid] = drive.commit_sequence;
     for (auto& [id, replica] : drive.replicas) replica.set_is_serving(false);
   }
-  connection_ = std::make_unique<ManagerConnection>(environment, network_, addresses_, static_cast<Handler*>(this));
+  connection_ =
+      std::make_unique<ManagerConnection>(environment, network_, addresses_, static_cast<Handler*>(this));
   tasks_.spawn(send_heartbeats());
 }
 
@@ -36,6 +37,7 @@ void StubTarget::crash() {
   held_repairs.clear();
   copy_epochs.clear();
   applied_volume_ids_.clear();
+  deleted_volume_ids_.clear();
 }
 
 size_t StubTarget::count_replicas() const {
@@ -91,7 +93,8 @@ void StubTarget::apply_record(const pb::GroupRecord& record, bool is_active, pb:
   for (StubDrive& drive : drives) {
     const pb::Replica* named = find_replica(record, drive.uuid);
     const bool is_named = named != nullptr && named->incarnation() == incarnation_;
-    if (drive.health != pb::DRIVE_HEALTH_OK || (!is_named && !drive.replicas.contains(record.group_id()))) continue;
+    if (drive.health != pb::DRIVE_HEALTH_OK || (!is_named && !drive.replicas.contains(record.group_id())))
+      continue;
     pb::ReplicaReport& replica = drive.replicas[record.group_id()];
     if (record.epoch() < replica.installed_epoch()) continue;
     if (record.epoch() > replica.installed_epoch()) copy_epochs.erase(record.group_id());
@@ -114,7 +117,8 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   pb::TargetUpdateResult result;
   metadata_revision = std::max(metadata_revision, update.metadata_revision());
   if (update.has_revocations()) {
-    revoked_serials.assign(update.revocations().certificate_serials().begin(), update.revocations().certificate_serials().end());
+    revoked_serials.assign(update.revocations().certificate_serials().begin(),
+                           update.revocations().certificate_serials().end());
   }
   for (const pb::VolumeState& state : update.volumes()) {
     pb::VolumeState& known_state = volumes[state.volume().volume_id()];
@@ -124,7 +128,10 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
     version.set_volume_id(state.volume().volume_id());
     version.set_state_version(state.state_version());
   }
-  for (const uint64_t id : update.deleted_volume_ids()) volumes.erase(id);
+  for (const uint64_t id : update.deleted_volume_ids()) {
+    volumes.erase(id);
+    deleted_volume_ids_.insert(id);
+  }
   for (const pb::GroupRecord& record : update.installs()) apply_record(record, false, result);
   for (const pb::GroupRecord& record : update.activations()) apply_record(record, true, result);
   for (const pb::ReplicaDeletion& deletion : update.replica_deletions()) {
@@ -151,6 +158,7 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   result.set_has_volume_inventory(update.is_volume_inventory_requested());
   if (update.is_volume_inventory_requested()) {
     for (const auto& [id, state] : volumes) *result.add_volume_inventory() = state;
+    for (const uint64_t id : deleted_volume_ids_) result.add_deleted_volume_ids(id);
   }
   send_result(std::move(result));
 }
@@ -163,7 +171,8 @@ void StubTarget::send_result(pb::TargetUpdateResult result) {
 }
 
 void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
-  for (size_t index = 0; index < drives.size(); ++index) *heartbeat.add_drives() = make_report(drives[index], index);
+  for (size_t index = 0; index < drives.size(); ++index)
+    *heartbeat.add_drives() = make_report(drives[index], index);
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
   for (const auto& [group_id, epoch] : copy_epochs) {
     if (!completes_copies) break;
@@ -212,7 +221,8 @@ Task<Status> StubNode::detach(uint64_t attachment_id) {
 
 void StubNode::report_unreachable(const std::vector<std::string>& target_names) const {
   pb::ControlMessage message;
-  for (const std::string& target_name : target_names) message.mutable_node_report()->add_unreachable_targets(target_name);
+  for (const std::string& target_name : target_names)
+    message.mutable_node_report()->add_unreachable_targets(target_name);
   connection->send(message);
 }
 

@@ -1,5 +1,5 @@
-// Targets and nodes that speak only the control protocol. Tests hold back their confirmations to stop the manager
-// at any step, and they are cheap enough to run by the thousand.
+// Targets and nodes that speak only the control protocol. Tests hold back their confirmations to stop the
+// manager at any step, and they are cheap enough to run by the thousand.
 #pragma once
 
 #include <map>
@@ -22,8 +22,13 @@ struct StubDrive {
 
 class StubTarget final : private ManagerConnection::Handler {
  public:
-  StubTarget(Environment& owner, Network& network, std::string target_name, std::vector<std::string> addresses)
-      : environment(owner), name(std::move(target_name)), network_(network), addresses_(std::move(addresses)), tasks_(owner) {}
+  StubTarget(Environment& owner, Network& network, std::string target_name,
+             std::vector<std::string> addresses)
+      : environment(owner),
+        name(std::move(target_name)),
+        network_(network),
+        addresses_(std::move(addresses)),
+        tasks_(owner) {}
 
   // Starts a new incarnation.
   void start();
@@ -66,6 +71,7 @@ class StubTarget final : private ManagerConnection::Handler {
   uint64_t incarnation_ = 0;
   std::map<std::string, uint64_t> opened_sequences_;
   std::set<uint64_t> applied_volume_ids_;
+  std::set<uint64_t> deleted_volume_ids_;
   std::vector<pb::TargetUpdate> held_updates_;
   std::unique_ptr<ManagerConnection> connection_;
   TaskScope tasks_;
@@ -73,8 +79,12 @@ class StubTarget final : private ManagerConnection::Handler {
 
 class StubNode final : private ManagerConnection::Handler {
  public:
-  StubNode(Environment& owner, Network& network, std::string node_name, const std::vector<std::string>& addresses)
-      : environment(owner), name(std::move(node_name)), connection(std::make_unique<ManagerConnection>(owner, network, addresses, static_cast<Handler*>(this))) {}
+  StubNode(Environment& owner, Network& network, std::string node_name,
+           const std::vector<std::string>& addresses)
+      : environment(owner),
+        name(std::move(node_name)),
+        connection(
+            std::make_unique<ManagerConnection>(owner, network, addresses, static_cast<Handler*>(this))) {}
 
   Task<Result<uint64_t>> attach(pb::AttachRequest request);
   Task<Status> detach(uint64_t attachment_id);
