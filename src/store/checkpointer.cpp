@@ -84,6 +84,9 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
   const auto room_bytes = static_cast<int64_t>(budget.get_log_room_bytes());
   int64_t missing_count = (tail_bytes + (tail_bytes * 5 / 2 - room_bytes) / 3) / kBlockSize;
   if (is_space_short) missing_count = std::max<int64_t>(missing_count, kMaxZonesPerWrite * slots_per_zone);
+  // Each zone that data takes is lost to the log.
+  zones.set_should_fill_holes(missing_count > 0 ||
+                              zones.get_slot_zone_count() > state_.geometry.zone_count / 2);
   // On a full file system, copying a zone that is nearly all live would take long and gain little.
   const uint32_t max_live_count = slots_per_zone - (zones.is_backing_exhausted() ? slots_per_zone / 8 : 1);
 
@@ -96,8 +99,9 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
     while (candidate->live_count > slots_per_zone / 2 && fullest > candidate + 1 &&
            zones.get_hole_count() < selected_count + candidate->live_count) {
       --fullest;
-      if (zones.try_convert_to_slots(fullest->zone))
-        excess_garbage_count -= slots_per_zone - fullest->live_count;
+      if (!zones.try_convert_to_slots(fullest->zone)) continue;
+      zones.set_should_fill_holes(true);
+      excess_garbage_count -= slots_per_zone - fullest->live_count;
     }
     // The log needs room while this checkpoint runs, unless it waits for it anyway.
     const uint64_t kept_count =

@@ -145,11 +145,8 @@ void ZoneAllocator::truncate_tail() {
 
 uint32_t ZoneAllocator::open_slot_zone(SlotUse use) {
   const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
-  // Each zone that data takes shortens the log, which makes checkpoints more frequent.
-  const uint32_t kept_count =
-      std::max(2 * geometry_.log_zone_count, use == SlotUse::kData ? geometry_.zone_count / 2 : 0);
-  const bool can_take_zone =
-      get_free_zone_count() > kMinFreeZoneCount && slot_zone_count_ + 1 + kept_count < geometry_.zone_count;
+  const bool can_take_zone = get_free_zone_count() > kMinFreeZoneCount && can_add_slot_zone() &&
+                             (use == SlotUse::kMetadata || !should_fill_holes_);
   auto& own_zones = zones_by_hole_count_[to_integer(use)];
   auto& other_zones = zones_by_hole_count_[1 - to_integer(use)];
   // Scattered holes cost one device write each, so they are filled only when space is short.
@@ -202,7 +199,7 @@ void ZoneAllocator::add_slot_zone(uint32_t zone) {
 bool ZoneAllocator::try_convert_to_slots(uint32_t index) {
   const Zone& zone = zones_[index];
   if (zone.state != ZoneState::kLog || zone.has_unaligned_block || zone.unmerged_count > 0 ||
-      slot_zone_count_ + 1 + 2 * geometry_.log_zone_count >= geometry_.zone_count) {
+      !can_add_slot_zone()) {
     return false;
   }
   mark_coverage("store_zone_converted");

@@ -83,6 +83,8 @@ class ZoneAllocator {
   void mark_evacuating(uint32_t zone) { zones_[zone].state = ZoneState::kEvacuating; }
   bool is_evacuating(Sector sector) const { return get_state(sector) == ZoneState::kEvacuating; }
 
+  // Whether data goes into scattered holes although zones are free.
+  void set_should_fill_holes(bool should_fill_holes) { should_fill_holes_ = should_fill_holes; }
   std::optional<Sector> allocate_slot(SlotUse use);
   void add_log_reference(Sector sector);
   void remove_reference(Sector sector);
@@ -98,6 +100,10 @@ class ZoneAllocator {
   uint32_t get_slot_index(Sector sector) const;
   uint32_t get_zone_hole_count(const Zone& zone) const {
     return geometry_.get_slots_per_zone() - zone.reserved_count;
+  }
+  // Whether the log would keep twice its reserve.
+  bool can_add_slot_zone() const {
+    return slot_zone_count_ + 1 + 2 * geometry_.log_zone_count < geometry_.zone_count;
   }
   Zone& get_restored_zone(uint32_t zone);
   uint32_t take_free_zone(ZoneState state);
@@ -117,6 +123,7 @@ class ZoneAllocator {
   std::array<uint32_t, 2> open_slot_zones_{};  // By SlotUse.
   uint32_t slot_zone_count_ = 0;
   uint64_t hole_count_ = 0;
+  bool should_fill_holes_ = false;
   bool is_backing_exhausted_ = false;
 };
 
