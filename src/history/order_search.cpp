@@ -11,7 +11,7 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 namespace twinblock::history {
@@ -68,7 +68,7 @@ class OrderSearch {
         backtrack_count_ = 0;
       }
       drop_dominated_choices();
-      if (failed_states_.empty() || !failed_states_.contains(hash_state(state_))) {
+      if (!has_failed_before()) {
         choices_.push_back({state_, list_alternatives()});
       }
       if (choices_.size() > kMaxChoiceCount) {
@@ -95,7 +95,8 @@ class OrderSearch {
 
   // Whether `step` overwrites a zero sector that a reader needs before any remaining discard is invoked.
   bool overwrites_required_zeros(const Step& step) const {
-    const uint8_t mask = has_ambiguous_observations_ && !step.is_discard ? step.write_mask & get_zero_mask() : 0;
+    const uint8_t mask =
+        has_ambiguous_observations_ && !step.is_discard ? step.write_mask & get_zero_mask() : 0;
     for (size_t sector = 0; sector < kSectorCount; ++sector) {
       if (!has_sector(mask, sector)) continue;
       ZeroBounds bounds = suffix_zero_bounds_[state_.next_index][sector];
@@ -209,7 +210,24 @@ class OrderSearch {
     return false;
   }
 
+  bool is_observable(const State& state, size_t sector) const {
+    const StepIndex source = state.sources[sector];
+    return source == kZeroSource || state.pending_reader_counts[sector] > 0 ||
+           steps_[source].is_expected_value;
+  }
+
+  // Leaving out an optional write is never worse than one that changes nothing observable.
+  bool is_useless_optional_write(const Step& step) const {
+    if (!step.is_optional || step.is_expected_value) return false;
+    if (step.is_discard) return (step.write_mask & ~get_zero_mask()) == 0;
+    for (size_t sector = 0; sector < kSectorCount; ++sector) {
+      if (has_sector(step.write_mask, sector) && is_observable(state_, sector)) return false;
+    }
+    return true;
+  }
+
   bool can_append(const Step& step) const {
+    if (is_useless_optional_write(step)) return false;
     if (!matches_block(step) || overwrites_live_sector(step)) return false;
     if ((step.required_zero_mask & ~get_zero_mask()) != 0 || overwrites_required_zeros(step)) return false;
     if (!std::ranges::all_of(step.predecessors, [this](StepIndex index) { return is_appended(index); })) {
@@ -219,7 +237,7 @@ class OrderSearch {
       const Step& other = steps_[index];
       return &other != &step && !other.is_optional &&
              (must_precede(other, step) || separates_from_readers(other, step) ||
- (is_preferred_discard(other, step) && !has_available_failed_write()));
+              (is_preferred_discard(other, step) && !has_available_failed_write()));
     });
   }
 
@@ -238,7 +256,8 @@ class OrderSearch {
     }
     std::ranges::sort(alternatives, std::greater{}, [this](StepIndex index) {
       const Step& step = steps_[index];
-      return std::tuple(step.is_optional, step.is_discard, step.required_zero_mask == 0, step.has_readers || step.is_ambiguous_source, step.deadline_ns);
+      return std::tuple(step.is_optional, step.is_discard, step.required_zero_mask == 0,
+                        step.has_readers || step.is_ambiguous_source, step.deadline_ns);
     });
     return alternatives;
   }
@@ -282,31 +301,50 @@ class OrderSearch {
         append_step(index);
         return true;
       }
-      failed_states_.insert(hash_state(state_));
+      failed_states_[hash_state(state_)].push_back(list_optional_writes());
       ++backtrack_count_;
     }
     return false;
   }
 
+  std::vector<StepIndex> list_optional_writes() const {
+    std::vector<StepIndex> indexes;
+    std::ranges::copy_if(state_.available, std::back_inserter(indexes),
+                         [this](StepIndex index) { return steps_[index].is_optional; });
+    return indexes;
+  }
+
+  // A state that has failed also fails with fewer optional writes.
+  bool has_failed_before() const {
+    if (failed_states_.empty()) return false;
+    const auto entry = failed_states_.find(hash_state(state_));
+    if (entry == failed_states_.end()) return false;
+    const std::vector<StepIndex> optional_writes = list_optional_writes();
+    return std::ranges::any_of(
+        entry->second, [&](const auto& failed) { return std::ranges::includes(failed, optional_writes); });
+  }
+
   // A collision can only hide a valid order; it cannot produce kOk.
   uint64_t hash_state(const State& state) const {
-    size_t hash = boost::hash_range(state.available.begin(), state.available.end());
+    size_t hash = 0;
+    for (const StepIndex index : state.available) {
+      if (!steps_[index].is_optional) boost::hash_combine(hash, index);
+    }
     boost::hash_combine(hash, state.next_index);
     for (size_t sector = 0; sector < kSectorCount; ++sector) {
-      const StepIndex source = state.sources[sector];
-      const bool is_observable = source == kZeroSource || state.pending_reader_counts[sector] > 0 ||
-                                 steps_[source].is_expected_value;
-      boost::hash_combine(hash, is_observable ? source : kUnknownSource);
+      boost::hash_combine(hash, is_observable(state, sector) ? state.sources[sector] : kUnknownSource);
     }
     return hash;
   }
 
   const std::vector<Step>& steps_;
   bool has_ambiguous_observations_;
-  std::vector<std::array<ZeroBounds, kSectorCount>> suffix_zero_bounds_;  // Over the steps from each index on.
+  std::vector<std::array<ZeroBounds, kSectorCount>>
+      suffix_zero_bounds_;  // Over the steps from each index on.
   State state_;
   std::deque<Choice> choices_;
-  boost::unordered_flat_set<uint64_t> failed_states_;
+  boost::unordered_flat_map<uint64_t, std::vector<std::vector<StepIndex>>>
+      failed_states_;  // Their optional writes.
   const Step* blocked_ = nullptr;
   uint64_t backtrack_count_ = 0;
   bool is_exhaustive_ = true;
