@@ -17,7 +17,7 @@ constexpr uint32_t kPartCount = 16;
 constexpr uint32_t kMaxListedRunCount = 24;
 // A segment this small is first compared by a single digest, because scanning it twice is cheap.
 constexpr uint64_t kSmallSegmentBytes = 16 << 20;
-constexpr size_t kTransferBlockCount = 32;
+constexpr size_t kTransferBlockCount = 16;
 
 // What two run lists require of the destination.
 struct ListDifference {
