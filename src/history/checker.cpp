@@ -102,10 +102,10 @@ std::string describe_anomaly(const Anomaly& anomaly, std::span<const TimedOperat
 }
 
 std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> operations,
-                                              AmbiguousObservations mode, uint64_t backtrack_limit) {
+                                              AmbiguousObservations mode, const SearchOptions& options) {
   const BlockConstraints constraints = build_constraints(operations, mode);
   if (constraints.anomaly) return {Verdict::kViolation, *constraints.anomaly};
-  const SearchResult result = search_order(constraints, backtrack_limit);
+  const SearchResult result = search_order(constraints, options);
   if (result.verdict == Verdict::kOk) return {};
   return {result.verdict,
           {result.verdict == Verdict::kViolation ? "no linearization includes the marked operation"
@@ -113,17 +113,25 @@ std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> op
            result.blocked_operation}};
 }
 
+// The cost of a search depends heavily on its order, so several short ones precede the long one.
+std::pair<Verdict, Anomaly> decide_block(std::span<const TimedOperation> operations,
+                                         const CheckOptions& options) {
+  for (const bool is_greedy : {false, true}) {
+    for (const bool tries_failed_writes_first : {false, true}) {
+      auto result = check_constraints(operations, AmbiguousObservations::kInclude,
+                                      {kQuickBacktrackLimit, tries_failed_writes_first, is_greedy});
+      if (result.first != Verdict::kUndecided) return result;
+    }
+  }
+  auto relaxed = check_constraints(operations, AmbiguousObservations::kIgnore, {options.backtrack_limit});
+  if (relaxed.first == Verdict::kViolation) return relaxed;
+  return check_constraints(operations, AmbiguousObservations::kInclude, {options.backtrack_limit});
+}
+
 void check_block(std::span<const TimedOperation> operations, const CheckOptions& options,
                  CheckReport& report) {
   ++report.block_count;
-  auto result = check_constraints(operations, AmbiguousObservations::kInclude, kQuickBacktrackLimit);
-  if (result.first == Verdict::kUndecided) {
-    result = check_constraints(operations, AmbiguousObservations::kIgnore, options.backtrack_limit);
-    if (result.first != Verdict::kViolation) {
-      result = check_constraints(operations, AmbiguousObservations::kInclude, options.backtrack_limit);
-    }
-  }
-  const auto& [verdict, anomaly] = result;
+  const auto [verdict, anomaly] = decide_block(operations, options);
   if (verdict == Verdict::kOk) return;
   ++(verdict == Verdict::kViolation ? report.violating_block_count : report.undecided_block_count);
   report.verdict = std::max(report.verdict, verdict);
@@ -151,7 +159,8 @@ CheckReport check_history(const History& history, const CheckOptions& options) {
   std::sort(entries.begin(), entries.end());
 
   CheckReport report{.operation_count = entries.size()};
-  for (auto fence = fence_times.begin(); fence != fence_times.end(); fence = fence_times.upper_bound(fence->first)) {
+  for (auto fence = fence_times.begin(); fence != fence_times.end();
+       fence = fence_times.upper_bound(fence->first)) {
     ++report.fenced_attachment_count;
   }
   std::vector<TimedOperation> block_operations;
@@ -169,7 +178,8 @@ const char* get_verdict_name(Verdict verdict) {
 }
 
 std::string format_finding(const Finding& finding) {
-  return fmt::format("{}: volume {} block {}: {}", get_verdict_name(finding.verdict), finding.volume_id, finding.block_index, finding.description);
+  return fmt::format("{}: volume {} block {}: {}", get_verdict_name(finding.verdict), finding.volume_id,
+                     finding.block_index, finding.description);
 }
 
 }  // namespace twinblock::history

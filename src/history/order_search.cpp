@@ -52,13 +52,15 @@ struct Choice {
 
 class OrderSearch {
  public:
-  explicit OrderSearch(const BlockConstraints& constraints)
-      : steps_(constraints.steps), has_ambiguous_observations_(constraints.has_ambiguous_observations) {
+  OrderSearch(const BlockConstraints& constraints, const SearchOptions& options)
+      : options_(options),
+        steps_(constraints.steps),
+        has_ambiguous_observations_(constraints.has_ambiguous_observations) {
     state_.sources.fill(kZeroSource);
     if (has_ambiguous_observations_) compute_zero_bounds();
   }
 
-  SearchResult run_search(uint64_t backtrack_limit) {
+  SearchResult run_search() {
     while (true) {
       append_matching_reads();
       const Step* urgent = find_earliest_deadline();
@@ -78,7 +80,7 @@ class OrderSearch {
       if (!take_next_alternative()) {
         return {is_exhaustive_ ? Verdict::kViolation : Verdict::kUndecided, blocked_->operation};
       }
-      if (backtrack_count_ > backtrack_limit) return {Verdict::kUndecided, blocked_->operation};
+      if (backtrack_count_ > options_.backtrack_limit) return {Verdict::kUndecided, blocked_->operation};
     }
   }
 
@@ -242,6 +244,7 @@ class OrderSearch {
   }
 
   bool affects_ambiguous_observation(const Step& step) const {
+    if (options_.is_greedy) return step.is_discard || step.is_optional || excludes_optional_write(step);
     return has_ambiguous_observations_ && (step.is_ambiguous_source || excludes_optional_write(step) ||
                                            (step.write_mask & get_zero_mask()) != 0);
   }
@@ -256,8 +259,9 @@ class OrderSearch {
     }
     std::ranges::sort(alternatives, std::greater{}, [this](StepIndex index) {
       const Step& step = steps_[index];
-      return std::tuple(step.is_optional, step.is_discard, step.required_zero_mask == 0,
-                        step.has_readers || step.is_ambiguous_source, step.deadline_ns);
+      return std::tuple(step.is_optional != options_.tries_failed_writes_first, step.is_discard,
+                        step.required_zero_mask == 0, step.has_readers || step.is_ambiguous_source,
+                        step.deadline_ns);
     });
     return alternatives;
   }
@@ -337,6 +341,7 @@ class OrderSearch {
     return hash;
   }
 
+  SearchOptions options_;
   const std::vector<Step>& steps_;
   bool has_ambiguous_observations_;
   std::vector<std::array<ZeroBounds, kSectorCount>>
@@ -347,13 +352,13 @@ class OrderSearch {
       failed_states_;  // Their optional writes.
   const Step* blocked_ = nullptr;
   uint64_t backtrack_count_ = 0;
-  bool is_exhaustive_ = true;
+  bool is_exhaustive_ = !options_.is_greedy;
 };
 
 }  // namespace
 
-SearchResult search_order(const BlockConstraints& constraints, uint64_t backtrack_limit) {
-  return OrderSearch(constraints).run_search(backtrack_limit);
+SearchResult search_order(const BlockConstraints& constraints, const SearchOptions& options) {
+  return OrderSearch(constraints, options).run_search();
 }
 
 }  // namespace twinblock::history

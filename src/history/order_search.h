@@ -15,7 +15,13 @@ struct SearchResult {
   const Operation* blocked_operation = nullptr;  // Unless kOk: the operation that no explored order includes.
 };
 
-// Searches for a linearization. Gives up after `backtrack_limit` backtracks without progress.
-SearchResult search_order(const BlockConstraints& constraints, uint64_t backtrack_limit);
+struct SearchOptions {
+  uint64_t backtrack_limit = 0;  // The search gives up after so many backtracks without progress.
+  bool tries_failed_writes_first = false;
+  bool is_greedy =
+      false;  // Reconsiders only choices that involve discards and failed writes; cannot prove a violation.
+};
+
+SearchResult search_order(const BlockConstraints& constraints, const SearchOptions& options);
 
 }  // namespace twinblock::history

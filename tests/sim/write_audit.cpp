@@ -22,7 +22,8 @@ WriteAudit::~WriteAudit() {
 }
 
 void WriteAudit::observe_active_record(const pb::GroupRecord& record) {
-  const auto [entry, is_new] = active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
+  const auto [entry, is_new] =
+      active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
   if (is_new) {
     context_.count_event("total.epochs");
     auto& intervals = single_replica_intervals_[GroupId{record.group_id()}];
@@ -53,8 +54,10 @@ void WriteAudit::observe_write(const DataRequest& request) {
   for (size_t offset_bytes = 0; offset_bytes < request.data.size(); offset_bytes += kSectorSize) {
     const auto write_id = load_object<uint64_t>(request.data.subspan(offset_bytes));
     if (write_id == history::kZeroValue) continue;
-    SentWrite& write =
-        sent_writes_.try_emplace(write_id, SentWrite{write_id, header.attachment_id, range, run.version, header.epoch}).first->second;
+    SentWrite& write = sent_writes_
+                           .try_emplace(write_id, SentWrite{write_id, header.attachment_id, range,
+                                                            run.version, header.epoch})
+                           .first->second;
     if (write.range != range || write.version != run.version) continue;
     write.last_epoch = header.epoch;
     write.last_request_time = context_.get_elapsed_time();
@@ -80,8 +83,10 @@ void WriteAudit::observe_completion(const history::Operation& operation) {
   const SentWrite& write = entry->second;
   auto& acknowledgements = acknowledgements_[write.range];
   for (const auto& [response_ns, version] : acknowledgements) {
-    if (response_ns < operation.invoke_ns && version >= write.version && context_.scenario.damage_scope != DamageScope::kAnyTarget) {
-      context_.report_violation("G2", "a write has a lower version than one acknowledged before it: " + format_operation(operation));
+    if (response_ns < operation.invoke_ns && version >= write.version &&
+        context_.scenario.damage_scope != DamageScope::kAnyTarget) {
+      context_.report_violation("G2", "a write has a lower version than one acknowledged before it: " +
+                                          format_operation(operation));
     }
   }
   acknowledgements.emplace_back(operation.response_ns, write.version);
@@ -94,6 +99,9 @@ void WriteAudit::observe_completion(const history::Operation& operation) {
     return;
   }
   if (write.first_epoch != epoch) {
+    // The first block of a longer request may have completed in an earlier epoch.
+    if (std::ranges::count(context_.get_operations(), write.write_id, &history::Operation::write_id) > 1)
+      return;
     add_sample(resent_samples_, write, record);
   } else if (std::exchange(sampled_epochs_[group_id], epoch) != epoch) {
     add_sample(acknowledged_samples_, write, record);
@@ -103,7 +111,8 @@ void WriteAudit::observe_completion(const history::Operation& operation) {
 void WriteAudit::observe_fence(const history::FenceEvent& fence) {
   for (const history::AttachEvent& attach : context_.get_attaches()) {
     if (attach.attachment_id != fence.attachment_id &&
-        (attach.node != fence.node || attach.volume_id != fence.volume_id || attach.response_ns > fence.invoke_ns)) {
+        (attach.node != fence.node || attach.volume_id != fence.volume_id ||
+         attach.response_ns > fence.invoke_ns)) {
       continue;
     }
     for (auto& [write_id, write] : sent_writes_) {
@@ -119,7 +128,9 @@ void WriteAudit::observe_fence(const history::FenceEvent& fence) {
 
 void WriteAudit::add_sample(SampleSet& set, const SentWrite& write, const pb::GroupRecord& record) {
   if (context_.scenario.damage_scope != DamageScope::kNone) return;
-  const size_t index = ++set.candidate_count <= kMaxSampleCount ? set.samples.size() : context_.random.draw_below(set.candidate_count);
+  const size_t index = ++set.candidate_count <= kMaxSampleCount
+                           ? set.samples.size()
+                           : context_.random.draw_below(set.candidate_count);
   if (index >= kMaxSampleCount) return;
   if (index == set.samples.size()) set.samples.emplace_back();
   Sample& sample = set.samples[index] = {write, record, context_.get_elapsed_time()};
@@ -134,7 +145,8 @@ Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
     disk->lose_power(Disk::PowerLoss::kLoseAll);
     const std::unique_ptr<Drive> drive = disk->open(cluster_.get_administrator());
     const Result<DriveIdentity> identity = co_await read_drive_identity(*drive);
-    const pb::Replica* replica = identity.is_ok() ? find_replica(sample.record, identity->drive_uuid) : nullptr;
+    const pb::Replica* replica =
+        identity.is_ok() ? find_replica(sample.record, identity->drive_uuid) : nullptr;
     if (replica == nullptr) continue;
     const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
     RunBuffer content;
@@ -154,9 +166,10 @@ void WriteAudit::check_durability(const Sample& sample) {
     }
   }
   if (durable_targets.size() >= std::max<size_t>(2, sample.record.replicas_size())) return;
-  context_.report_violation("G1", fmt::format("write {:x}, acknowledged at {} ns, was durable only on [{}]; its group was {}",
-                                              sample.write.write_id, sample.time.count(), fmt::join(durable_targets, ", "),
-                                              sample.record.ShortDebugString()));
+  context_.report_violation(
+      "G1", fmt::format("write {:x}, acknowledged at {} ns, was durable only on [{}]; its group was {}",
+                        sample.write.write_id, sample.time.count(), fmt::join(durable_targets, ", "),
+                        sample.record.ShortDebugString()));
 }
 
 void WriteAudit::check_fenced_write(const Sample& sample) {
@@ -169,16 +182,17 @@ void WriteAudit::check_fenced_write(const Sample& sample) {
     if (run.version < sample.write.version) lacking_replica = replica;
   }
   if (holder == nullptr || lacking_replica == nullptr) return;
-  context_.report_violation("G3", fmt::format("at the report of its fence, at {} ns, write {:x} was on {} but not on {}",
-                                              sample.time.count(), sample.write.write_id, holder->target_name(),
-                                              lacking_replica->target_name()));
+  context_.report_violation(
+      "G3", fmt::format("at the report of its fence, at {} ns, write {:x} was on {} but not on {}",
+                        sample.time.count(), sample.write.write_id, holder->target_name(),
+                        lacking_replica->target_name()));
 }
 
 void WriteAudit::check_samples() {
   // The clients still run, and must not change the sets.
   for (const Sample& sample : std::exchange(acknowledged_samples_, {}).samples) check_durability(sample);
   for (const Sample& sample : std::exchange(resent_samples_, {}).samples) check_durability(sample);
-for (const Sample& sample : std::exchange(fenced_samples_, {}).samples) check_fenced_write(sample);
+  for (const Sample& sample : std::exchange(fenced_samples_, {}).samples) check_fenced_write(sample);
 }
 
 }  // namespace twinblock::sim
