@@ -226,6 +226,8 @@ struct CheckpointRecord {
   uint32_t value_size_bytes = 0;
 };
 
+static_assert(sizeof(CheckpointSegment) == 32 && sizeof(CheckpointRecord) == 12);
+
 using SlotBitmap = std::array<uint64_t, kMaxSlotsPerZone / 64>;
 
 // Written for each zone that has file system space.

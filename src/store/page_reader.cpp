@@ -31,7 +31,7 @@ Task<> PageReader::load_pages(SegmentId segment, std::vector<Leaf> leaves) {
     }
     const BlockRange range{segment, static_cast<uint32_t>(leaf.first_block),
                            static_cast<uint32_t>(leaf.end_block - leaf.first_block)};
-    if (damaged_sectors_.insert(leaf.get_sector()).second) {
+    if (drive_.get_failure().is_ok() && damaged_sectors_.insert(leaf.get_sector()).second) {
       mark_coverage("store_map_page_damaged");
       spdlog::error("drive {}: the map page at offset {} is damaged; {} blocks of volume {} are suspect",
                     drive_.get_path(), get_offset_bytes(leaf.get_sector()), range.block_count,

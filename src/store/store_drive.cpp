@@ -4,6 +4,9 @@
 
 namespace twinblock::store {
 
+// More unreadable blocks in a row mean a failed drive, whose data must not be recorded as damaged.
+constexpr uint32_t kMaxUnreadableCount = 4;
+
 struct StoreDrive::ReadBatch {
   ReadBatch(Environment& environment, size_t size_bytes) : data(size_bytes), completion(environment) {}
 
@@ -45,7 +48,10 @@ Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sect
       spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
                    status);
       std::ranges::fill(block, std::byte{});
+      if (++unreadable_count_ >= kMaxUnreadableCount) std::ignore = record_result(status);
     }
+  } else {
+    unreadable_count_ = 0;
   }
   if (--batch->outstanding_count == 0) batch->completion.notify_all();
 }

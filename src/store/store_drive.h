@@ -1,4 +1,5 @@
-// The drive as an open store uses it: counts the IO, and fails for good after the first failed write.
+// The drive as an open store uses it: counts the IO, and fails for good after a failed write or repeated
+// failed reads.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -61,6 +62,7 @@ class StoreDrive {
   std::function<void()> on_failure_;
   Counters counters_;
   Status failure_;
+  uint32_t unreadable_count_ = 0;  // Since the last successful read.
   IntrusiveList<OutstandingIo> outstanding_;
   TaskScope reads_;
 };

@@ -170,6 +170,18 @@ TEST_F(BlockStoreTest, TransientReadErrorDamagesNothing) {
   EXPECT_TRUE(has_block(1, 10));
 }
 
+TEST_F(BlockStoreTest, UnreadableDriveFailsInsteadOfLosingBlocks) {
+  write_and_checkpoint();
+  EXPECT_TRUE(has_block(0, 10));
+  disk->faults.failing_read_count = 1000;
+  RunBuffer result;
+  EXPECT_EQ(simulation.run_task(store->read({kSegment, 0, 8}, ReadMode::kData, result)).get_code(),
+            ErrorCode::kIoError);
+  disk->faults.failing_read_count = 0;
+  restart();
+  EXPECT_TRUE(has_block(1, 10));
+}
+
 TEST_F(BlockStoreTest, DamagedMapPageMakesItsBlocksSuspect) {
   write_and_checkpoint();
   ASSERT_GE(corrupt_map_page(0), 1);
