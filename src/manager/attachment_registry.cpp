@@ -63,7 +63,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
     node.last_outage_time = std::max(node.last_outage_time, attachment->node != nullptr ? attachment->node->last_outage_time : attachment->last_outage_time);
     bind_attachment(*attachment, node);
 const Volume& volume = *attachment->volume;
-    if (held.state_version() < volume.get_version()) node.changed_volumes.insert(volume.get_id());
+    if (held.state_version() < volume.stored.announced_version()) node.changed_volumes.insert(volume.get_id());
     for (const Group* group : volume.groups) {
       if (known_epochs[group->get_id()] < group->active.epoch()) node.changed_groups.insert(group->get_id());
     }
@@ -145,7 +145,7 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment) {
 }
 
 // The attachments share the limits equally.
-void AttachmentRegistry::notify_if_limited(const Volume& volume) {
+void AttachmentRegistry::notify_if_limited(Volume& volume) {
   if (volume.get_record().iops_limit() != 0 || volume.get_record().bytes_per_second_limit() != 0) {
     outbox_.notify_subscribers(volume);
   }

@@ -34,7 +34,7 @@ class AttachmentRegistry {
 
  private:
   void unbind_attachment(Attachment& attachment);
-  void notify_if_limited(const Volume& volume);
+  void notify_if_limited(Volume& volume);
   // Returns whether any of the queried shards has been heard from since the previous query.
   bool query_targets(Attachment& attachment);
 

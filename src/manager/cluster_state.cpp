@@ -266,6 +266,8 @@ void ClusterState::wake_volume(Volume& volume) {
 
 uint64_t get_column_bytes(const pb::VolumeExtent& extent) { return extent.column_block_count() * kBlockSize; }
 
+uint64_t get_extent_bytes(const pb::VolumeExtent& extent) { return get_column_bytes(extent) * extent.group_ids_size(); }
+
 void remember_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count) {
   if (keys.size() >= max_count) keys.erase(keys.begin());
   keys.Add(key);

@@ -368,6 +368,7 @@ struct ClusterState {
 };
 
 uint64_t get_column_bytes(const pb::VolumeExtent& extent);
+uint64_t get_extent_bytes(const pb::VolumeExtent& extent);
 
 // Appends `key`, and drops the oldest beyond `max_count`.
 void remember_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count);

@@ -226,7 +226,7 @@ class EpochPlanner {
 }  // namespace
 
 std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& state, Placement& placement) {
-  if (group.last_epoch >= kMaxEpoch) return std::nullopt;
+  if (group.last_epoch >= kMaxEpoch || (group.is_missing && group.volumes.empty())) return std::nullopt;
   std::optional<pb::GroupRecord> record = EpochPlanner(group, state, placement, false).plan();
   if (!record || record->phase() != pb::GROUP_PHASE_SERVING || is_writable(*record)) return record;
   // A target that some nodes cannot reach is better than no second copy.

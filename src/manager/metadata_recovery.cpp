@@ -37,9 +37,15 @@ class MetadataBuilder {
         std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
     for (const auto& [id, shard] : shards) add_groups(shard.registration);
     for (const auto& [id, shard] : shards) add_volumes(shard);
+    for (const auto& [id, shard] : shards) {
+      for (const pb::VolumeVersion& entry : shard.registration.volumes()) {
+        if (!volumes_.contains(entry.volume_id())) undescribed_volume_ids_.insert(entry.volume_id());
+      }
+    }
     // Some drives may have missed a deletion that others have carried out.
     for (const auto& [id, shard] : shards) {
-      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids()) volumes_.erase(volume_id);
+      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids()) {volumes_.erase(volume_id);
+undescribed_volume_ids_.erase(volume_id);}
     }
     const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
     std::set<std::string> names;
@@ -48,6 +54,8 @@ class MetadataBuilder {
       finish_volume(entry->second, base, names);
     for (auto& [id, group] : groups_) {
       group.set_last_epoch(group.last_epoch() + kEpochMargin);
+      // It is never used again, so that an absent drive which does have data in it still proves this stale.
+      if (group.active().epoch() == 0 && !referenced_group_ids_.contains(id)) group.set_is_missing(true);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
     cluster_.set_last_group_id(cluster_.last_group_id() + kGroupIdMargin);
@@ -62,10 +70,16 @@ class MetadataBuilder {
   // current if all their replicas have reported.
   std::set<std::string> list_missing_parts() const {
     std::set<std::string> parts;
-    if (!incomplete_volume_name_.empty()) parts.insert("some that hold volume " + incomplete_volume_name_);
+    if (!undescribed_volume_ids_.empty()) parts.insert(fmt::format("all that hold volume {}", *undescribed_volume_ids_.begin()));
+if (!incomplete_volume_name_.empty()) parts.insert("some that hold volume " + incomplete_volume_name_);
     for (const auto& [id, group] : groups_) {
       for (const pb::Replica& replica : group.active().replicas()) {
         if (!drive_uuids_.contains(replica.drive_uuid())) parts.insert(replica.target_name());
+      }
+    }
+    for (const auto& [id, uuids] : installed_drive_uuids_) {
+      if (groups_.at(id).active().epoch() == 0 && !std::ranges::includes(drive_uuids_, uuids)) {
+        parts.insert(fmt::format("some of group {}", id));
       }
     }
     return parts;
@@ -102,7 +116,8 @@ class MetadataBuilder {
       for (const pb::ReplicaReport& replica : drive.replicas()) {
         pb::StoredGroup& group = add_group(replica.group_id());
         group.set_last_epoch(std::max(group.last_epoch(), replica.installed_epoch()));
-        if (replica.active_record().epoch() > group.active().epoch())
+        installed_drive_uuids_[replica.group_id()].insert(replica.installed_drive_uuids().begin(), replica.installed_drive_uuids().end());
+if (replica.active_record().epoch() > group.active().epoch())
           *group.mutable_active() = replica.active_record();
       }
     }
@@ -155,6 +170,7 @@ class MetadataBuilder {
     state.set_last_attachment_id(base);
     // A fence may have been running.
     volume.stored.set_fence_version(base);
+volume.stored.set_announced_version(base);
     pb::VolumeRecord& record = *state.mutable_volume();
     if (!names.insert(record.name()).second) {
       const std::string suffix = fmt::format(".{}", record.volume_id());
@@ -164,6 +180,7 @@ class MetadataBuilder {
     for (const pb::VolumeExtent& extent : record.extents()) {
       for (const uint32_t group_id : extent.group_ids()) {
         pb::StoredGroup& group = add_group(group_id);
+referenced_group_ids_.insert(group_id);
         if (group.active().epoch() != 0) continue;
         group.mutable_active()->set_copy_count(record.copy_count());
         // An extent beyond the size belongs to an unfinished resize, and has no data.
@@ -171,14 +188,17 @@ class MetadataBuilder {
         group.set_is_missing(true);
         incomplete_volume_name_ = record.name();
       }
-      offset_bytes += get_column_bytes(extent) * extent.group_ids_size();
+      offset_bytes += get_extent_bytes(extent);
     }
   }
 
   pb::StoredCluster cluster_;
   uint64_t highest_number_ = 0;
   std::string incomplete_volume_name_;
+std::set<uint64_t> undescribed_volume_ids_;  // Known only to shards that no longer hold them.
   std::set<std::string> drive_uuids_;
+std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;  // By group.
+std::set<uint32_t> referenced_group_ids_;
   std::map<uint32_t, pb::StoredGroup> groups_;
   std::map<uint64_t, RecoveredVolume> volumes_;
 };

@@ -51,7 +51,8 @@ void Outbox::notify_subscribers(const Group& group) {
   }
 }
 
-void Outbox::notify_subscribers(const Volume& volume) {
+void Outbox::notify_subscribers(Volume& volume) {
+volume.stored.set_announced_version(volume.get_version());
   for (const Attachment* attachment : volume.attachments) {
     Node* node = attachment->node;
     if (node != nullptr && node->changed_volumes.insert(volume.get_id()).second) send_delta(*node);

@@ -29,7 +29,8 @@ class Outbox {
   // Call after a change to the unsent delta of `node`.
   void send_delta(Node& node);
   void notify_subscribers(const Group& group);
-  void notify_subscribers(const Volume& volume);
+  // Call after ClusterState::publish_volume().
+void notify_subscribers(Volume& volume);
   bool has_delayed_deltas() const { return !pending_nodes_.empty(); }
 
   void send_reply(ReplyCallback callback, pb::ControlMessage reply);

@@ -118,7 +118,7 @@ Task<Result<pb::AdminReply>> VolumeService::create_volume(pb::CreateVolume reque
 Status VolumeService::extend_volume(Volume& volume, uint64_t size_bytes) {
   uint64_t allocated_bytes = 0;
   for (const pb::VolumeExtent& extent : volume.get_record().extents()) {
-    allocated_bytes += get_column_bytes(extent) * extent.group_ids_size();
+    allocated_bytes += get_extent_bytes(extent);
   }
   if (size_bytes <= allocated_bytes) return {};
   if (volume.get_record().extents_size() >= kMaxExtentCount || volume.groups.size() >= kMaxVolumeGroupCount) {
@@ -135,8 +135,15 @@ Status VolumeService::extend_volume(Volume& volume, uint64_t size_bytes) {
 
 // Waits until the drives have a record of each group, which metadata recovery relies on.
 Task<Status> VolumeService::wait_for_new_groups(std::shared_ptr<Volume> volume) {
-  const auto is_unconfirmed = [](const Group* group) { return group->active.epoch() == 0 || (group->health == Health::kOk && !group->is_serving()); };
-  for (const TimePoint deadline = get_deadline(); std::ranges::any_of(volume->groups, is_unconfirmed);) {
+  std::vector<const Group*> groups;
+  uint64_t offset_bytes = 0;
+  for (const pb::VolumeExtent& extent : volume->get_record().extents()) {
+    for (const uint32_t group_id : extent.group_ids()) {
+      if (offset_bytes >= volume->get_record().size_bytes()) groups.push_back(state_.find_group(group_id));
+    }
+    offset_bytes += get_extent_bytes(extent);
+  }
+  for (const TimePoint deadline = get_deadline(); !std::ranges::all_of(groups, &Group::is_serving);) {
     if (co_await state_.group_changes.wait(deadline)) continue;
     co_return make_error(ErrorCode::kTimeout, "the new groups of volume {} are not serving", volume->get_name());
   }

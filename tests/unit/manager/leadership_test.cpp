@@ -179,6 +179,30 @@ TEST_F(LeadershipTest, RecoveryWaitsForTargetsThatHaveShownData) {
   EXPECT_EQ(run_admin("recover_metadata {}").get_code(), ErrorCode::kUnavailable);
 }
 
+TEST_F(LeadershipTest, VolumeThatForcedRecoveryMissedIsNotDeleted) {
+  start_with_one_group(3);
+  StubTarget& first = get_replica_target(0);
+  StubTarget& second = get_replica_target(1);
+  // The third target installs an epoch that never becomes active.
+  second.is_holding_updates = true;
+  first.crash();
+  simulation.run_for(100ms);
+  crash_manager(0);
+  second.crash();
+  second.is_holding_updates = false;
+  replace_metadata({});
+  EXPECT_EQ(run_admin("recover_metadata {}").get_code(), ErrorCode::kUnavailable);
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  simulation.run_for(10s);
+  first.start();
+  second.start();
+  simulation.run_for(10s);
+  expect_refusal();
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(first.name, second.name));
+}
+
 TEST_F(LeadershipTest, DamagedRecordIsRecoveredAndNewerFormatIsRefused) {
   start_with_one_group();
   auto content = metadata.content;

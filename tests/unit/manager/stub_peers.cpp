@@ -103,6 +103,10 @@ void StubTarget::apply_record(const pb::GroupRecord& record, bool is_active, pb:
     replica.set_installed_epoch(record.epoch());
     replica.set_is_serving(is_active && is_named);
     if (is_active) *replica.mutable_active_record() = record;
+    replica.clear_installed_drive_uuids();
+    for (const pb::Replica& member : record.replicas()) {
+      if (!replica.has_active_record()) replica.add_installed_drive_uuids(member.drive_uuid());
+    }
     pb::GroupEpoch& confirmation = is_active ? *result.add_activations() : *result.add_installs();
     confirmation.set_group_id(record.group_id());
     confirmation.set_epoch(record.epoch());

@@ -1,0 +1,56 @@
+# Manager state and leader failover
+
+## Problem
+
+A leader can die between any two records of a commit, because etcd takes 128 operations per transaction. Nothing
+that a peer has seen may be lost with it, and a successor must finish its epoch changes and fences.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each operation is a coroutine that commits, then sends | Not built. Every operation would need its own recovery, and two copies of the state: proposed and committed. |
+| Change the state at once, and hold all messages until the commit that covers them | Chosen. One place enforces the rule, and batching needs no timer. A reply can wait for a commit that it does not depend on. |
+
+Reconciliation is level-triggered, so takeover has no code of its own. A pending epoch is stored only as its number,
+and a successor always proposes a new one. A fence is stored as one version number, and a successor repeats it.
+`CrashPointTest` kills the leader after each of 24 single-record transactions of a failover, a fence, a deletion and
+a creation.
+
+On real processes with three etcd members, killing, freezing or cutting off the leader together with a target stalled
+IO for 2.2 to 2.4 s (`test_manager_failover.py`, single runs on a shared machine). About 1.2 s of that is the election
+and 1 s the wait for the dead target to register.
+
+## Cost at scale
+
+CPU seconds of the manager in `TWINBLOCK_SCALE=1 manager_test --gtest_filter='Scale*'`. These are single exploratory
+runs on a loaded machine, so only large differences mean anything.
+
+| Change | Step | Before | After |
+|---|---|---|---|
+| Encode a volume state once, and append the bytes to each shard's message | Attach 39,450 times | 18.8 | 7.8 |
+| When a drive comes up, wake only the groups that lack a replica, and skip planning for steady groups | Leader failover | 5.3 | 2.4 to 3.1 |
+
+The second was quadratic: during a takeover all 21,000 groups are unsettled, and each of 160 registrations woke them
+all. The rest of that figure includes the allocator's work after the test frees the old leader in the same heap.
+
+## Detecting old metadata
+
+Comparing a target's revision with the current one fails, because a restored manager can commit until it has
+overtaken a late target. The comparison is with the revision loaded at the start of the term, or the one sent to that
+target since. Drives do not store every id, so recovery moves all counters to the next multiple of 2^40.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A target that was removed and started again in one term looked like proof of old metadata. | Reading the code | Removal keeps its sent revision. |
+| A group that was installed but never active made recovery refuse for ever. | The simulator | Targets learn of a volume, or of a larger size, only after its new groups serve. |
+| A backup that lacked only attachments went undetected after all targets restarted, and an id was issued twice. | The simulator | Targets store the revision before they confirm a changed attachment list. |
+| A leader without metadata confirmed the detach of an attachment that it had never heard of. | The simulator | Only ids that it has issued are confirmed. |
+| Recovery ran while the only targets with data were down, and found no volume. | The simulator | It waits for every target that it has seen with data, and for every volume that a shard knows. |
+| A group whose only reachable replica had installed an epoch but never served counted as empty. Its volume, on the absent drives, was deleted when they returned. | The simulator | Recovery waits for the drives that the installed epoch names, and never reuses such a group. |
+| Recovery revived a volume that all but one target had deleted. | The simulator | Targets report their deletions. |
+| A reservation request delayed in an old connection ran after its repetition had been refused. | The simulator | A peer's newer connection supersedes its older ones. Remembering refusals would have covered only some requests. |
+| A shard that reported a volume during a fence missed its later deletion. | Reading the code | Every reporting shard is recorded. |
+
+One limit remains. A manager on an old backup that reaches only targets as old as the backup cannot notice, so the
+manual says never to restore one.

@@ -1,0 +1,52 @@
+# Placement
+
+## Problem
+
+A dead 40 TB target must cost a few hundred records, not 20,000, and its rebuild must spread over the cluster. The
+same code has to place a 128 KiB volume on the simulator's drives of a few MiB, several GiB on a local cluster of
+four 4 GiB drives, and 120,000 volumes on 6,400 drives.
+
+## Choice
+
+Volumes are striped over shared groups of at most 1/32 of a drive. Drives are kept in a map ordered by provisioned
+fraction, and each replica looks at the first 16 that qualify, so one choice costs the same at any cluster size.
+The score of a drive is its provisioned fraction, plus one group's worth for each column that the volume already
+has on its target, plus one for each group that its target shares with the first replica.
+
+Hashing (as in CRUSH) was not built. It cannot keep a reserve or respect a group's size, and a failure would have to
+be an exception table on top of it anyway.
+
+## What each part gains
+
+Each row removes one part. `manager_test --gtest_filter='*Placement*'` fills 40 random clusters until requests are
+refused, kills a target and checks that the rebuild fits in the provisionable space. The group counts are from
+`manager_test --gtest_filter='Scale*'` (16 targets, 3,000 volumes).
+
+| Variant | Clusters whose rebuild does not fit | Groups | Replicas on one target |
+|---|---|---|---|
+| As built | 0 of 40 | 2,029 | 255 |
+| Reserve of exactly the largest target's fraction, without the extra group | 15 of 40 | 2,029 | 255 |
+| No penalty for targets that already share groups | 3 of 40 | 2,035 | 253 |
+| An existing group only if it is as well balanced as a new one | 0 of 40 | 6,208 | 770 |
+| An existing group whenever it has room | 0 of 40 | 2,028 | 253 |
+
+The reserve has to be counted in whole replicas: at 160 targets the exact fraction is 1/160 of a drive, and no
+group of 1/32 fits in it. The extra group costs 3% of the capacity.
+
+Without the pair penalty, too many of the dead target's groups have their survivor on one target, which cannot take
+the second copy, so its reserve is useless to them.
+
+The last row was a surprise: always reusing a group is as good in these tests. The tolerance of two groups stays for
+drives that have become unequal, which these tests do not produce; its gain there is not measured.
+
+## Empty groups
+
+Deleting a group needs a tombstone, or else metadata recovery cannot tell a deleted group from one whose record was
+lost. Groups are therefore never deleted. An empty group is replanned with any drives as `in_sync`. That is only
+safe if the volume's erasure is committed before the group's record, and if no volume is placed in it while such an
+epoch is pending. `metadata_codec.h` and `accepts_volumes` enforce these.
+
+## Known weakness
+
+A move needs a destination on another target, because source and destination are both replicas while it runs. A
+cluster with only as many targets as copies cannot drain a drive.
