@@ -73,7 +73,8 @@ void TargetNode::start_program() {
                              .manager_addresses = list_manager_addresses(scenario),
                              .store = scenario.store,
                              .format_blank_drives = true};
-  if (scenario.damage_scope != DamageScope::kNone) options.scrub_period = 20s;
+  if (scenario.rack_count > 0) options.rack = fmt::format("rack-{}", process_.get_index() % scenario.rack_count);
+if (scenario.damage_scope != DamageScope::kNone) options.scrub_period = 20s;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
     options.listen_address = fmt::format("{}:{}", get_name(), 7100 + options.shard_index);
     std::vector<std::unique_ptr<Drive>> drives;

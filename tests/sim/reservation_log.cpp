@@ -88,7 +88,8 @@ void ReservationLog::check_commands(history::History& history) const {
   }
 }
 
-Task<Status> clear_reservation(Attachment& attachment) {
+Task<Status> ReservationLog::clear_reservation(Attachment& attachment) {
+ commands_.push_back({attachment.get_volume_state().volume().volume_id(), context_.get_time_ns()});
   constexpr uint64_t kKey = 1000;
   pb::ReservationRequest request;
   request.set_action(pb::RESERVATION_ACTION_REGISTER);

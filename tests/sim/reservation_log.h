@@ -10,7 +10,9 @@ class ReservationLog {
   explicit ReservationLog(RunContext& context) : context_(context) {}
 
   Task<> execute_random_command(Attachment& attachment, size_t client_index);
-  // Checks that no node wrote without access, and adds a fence for each loss of write access.
+  // Removes the reservation and all registrations.
+ Task<Status> clear_reservation(Attachment& attachment);
+// Checks that no node wrote without access, and adds a fence for each loss of write access.
   void check_commands(history::History& history) const;
 
  private:
@@ -27,8 +29,5 @@ class ReservationLog {
   RunContext& context_;
   std::deque<Command> commands_;
 };
-
-// Removes the reservation and all registrations.
-Task<Status> clear_reservation(Attachment& attachment);
 
 }  // namespace twinblock::sim

@@ -84,6 +84,16 @@ scenario.max_transaction_size = choose_value(random, {1, 2, 128});
   scenario.max_fault_duration = choose_value<Duration>(random, {100ms, 500ms, 3s, 3s, 6s, 12s, 30s});
   scenario.fault_point_probability = choose_value(random, {0.0, 0.02, 0.3});
   scenario.has_manager_outage = draw_boolean(random, 0.05);
+  scenario.rack_count = choose_value(random, {0, 0, 0, 3});
+  scenario.has_small_drives = scenario.damage_scope == DamageScope::kNone && draw_boolean(random, 0.04);
+  if (scenario.has_small_drives) {
+    scenario.drive_size_bytes = 2 << 20;
+    scenario.workload.block_count = 400;
+    scenario.workload.hot_fraction = 0.3;
+    scenario.workload.max_request_block_count = 200;
+    scenario.workload.mix.write += 30;
+    for (VolumeScenario& volume : scenario.volumes) volume.size_bytes = 2 << 20;
+  }
   return scenario;
 }
 
@@ -96,7 +106,8 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.client_count, to_milliseconds(scenario.fabric.delay), to_milliseconds(scenario.disk_latency),
       to_milliseconds(scenario.io_timeout), scenario.fault_count,
       std::array{"no target", "target-1", "any target"}.at(static_cast<size_t>(scenario.damage_scope)));
-  for (const VolumeScenario& volume : scenario.volumes) {
+  if (scenario.has_small_drives) text += "; the drives are too small";
+for (const VolumeScenario& volume : scenario.volumes) {
     text += fmt::format(
         "; {}: {} KiB, {} copies, {}", volume.name, volume.size_bytes >> 10, volume.copy_count,
         std::array{"shared", "exclusive", "mixed modes", "reservations"}.at(static_cast<size_t>(volume.use)));

@@ -74,6 +74,8 @@ struct Scenario {
   Duration max_fault_duration{};
   double fault_point_probability = 0;
   bool has_manager_outage = false;
+  bool has_small_drives = false;  // The working set does not fit.
+  size_t rack_count = 0;  // 0 leaves the targets without a rack label.
 
   // About the latency of one write when nothing is wrong.
   Duration get_request_time() const { return 4 * fabric.delay + disk_latency; }

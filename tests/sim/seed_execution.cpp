@@ -28,7 +28,7 @@ class SeedExecution {
 
   RunResult execute_run() {
     constexpr std::array kPhases = {&SeedExecution::create_volumes,   &SeedExecution::inject_faults,
-                                    &SeedExecution::wait_for_healing, &SeedExecution::check_convergence,
+                                    &SeedExecution::free_space, &SeedExecution::wait_for_healing, &SeedExecution::check_convergence,
                                     &SeedExecution::check_service,    &SeedExecution::read_volumes};
     for (const auto phase : kPhases) {
       if (!context_.violation && !is_data_unavailable_) (this->*phase)();
@@ -191,7 +191,7 @@ pb::AdminRequest request;
       uint64_t total = 0;
       for (const auto& [code, count] : context_.recording.statistics.error_counts) {
         const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kReservationConflict ||
-                                 (code == ErrorCode::kDataLoss && may_lose_data()) ||
+                                 (code == ErrorCode::kDataLoss && may_lose_data()) || (code == ErrorCode::kNoSpace && scenario_.has_small_drives) ||
                                  (code == ErrorCode::kTimeout && scenario_.io_timeout < 10s);
         if (!is_expected) total += count;
       }
@@ -249,33 +249,50 @@ pb::AdminRequest request;
     context_.count_event("check.G7");
   }
 
-  Task<Status> read_volume(ClientNode& node, const VolumeScenario& volume) {
+  Task<Status> read_volume(ClientNode& node, const VolumeScenario& volume, bool should_discard) {
     const bool has_reservations = volume.use == VolumeUse::kReservations;
+    const bool is_exclusive = has_reservations || should_discard || draw_boolean(context_.random);
     auto attachment = co_await history::RecordedAttachment::attach(
-        node, "reader",
+        node, reader_.get_name(),
         {.volume_name = volume.name,
-         .mode = has_reservations || draw_boolean(context_.random) ? pb::ATTACHMENT_MODE_EXCLUSIVE
-                                                                   : pb::ATTACHMENT_MODE_READ_ONLY,
+         .mode = is_exclusive ? pb::ATTACHMENT_MODE_EXCLUSIVE : pb::ATTACHMENT_MODE_READ_ONLY,
          .preempt = true},
         context_.recording);
     if (!attachment.is_ok()) co_return attachment.get_status();
-    if (has_reservations)
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await clear_reservation((*attachment)->get_attachment()));
-    co_return co_await history::read_working_set(**attachment, scenario_.workload);
+    if (has_reservations) TWINBLOCK_CO_RETURN_IF_ERROR(co_await reservations_.clear_reservation((*attachment)->get_attachment()));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await history::read_working_set(**attachment, scenario_.workload));
+    if (!should_discard) co_return Status();
+    co_return co_await (*attachment)->execute_request(history::OperationKind::kDiscard,
+                                                      {0, scenario_.workload.block_count * history::kSectorCount});
   }
 
-  void read_volumes() {
-    Process& process = simulation_.add_process("reader", Role::kClient);
-    const auto node =
-        create_client_node(process, process.get_networks(), {"reader", list_manager_addresses(scenario_)});
+  // Returns the first error.
+  Status visit_volumes(bool should_discard, int attempt_count) {
+    const auto node = create_client_node(reader_, reader_.get_networks(), {reader_.get_name(), list_manager_addresses(scenario_)});
+    Status first_error;
     for (const VolumeScenario& volume : scenario_.volumes) {
       Status status = ErrorCode::kFenced;
       // A late attach request of a crashed client can preempt the reader.
-      for (int attempt = 0; attempt < 3 && status.get_code() == ErrorCode::kFenced; ++attempt) {
-        status = simulation_.run_task(read_volume(*node, volume));
+      for (int attempt = 0; attempt < attempt_count && (status.get_code() == ErrorCode::kFenced || (should_discard && !status.is_ok())); ++attempt) {
+        if (attempt > 0) std::ignore = wait_for_health(5s);
+        status = simulation_.run_task(read_volume(*node, volume, should_discard));
       }
-      if (!may_lose_data()) expect_ok("healing", "cannot read " + volume.name, status);
+      if (first_error.is_ok() && !status.is_ok()) first_error = make_error(status.get_code(), "{}: {}", volume.name, status);
     }
+    return first_error;
+  }
+
+  // A copy may have no room until then. The repair reserve of these drives is smaller than one request, and if
+  // half-written blocks exceed it, no attach completes. Such a run is checked for safety only.
+  void free_space() {
+    if (!scenario_.has_small_drives) return;
+    is_data_unavailable_ = !visit_volumes(true, 4).is_ok();
+    context_.count_event(is_data_unavailable_ ? "total.runs_stuck_on_full_drives" : "check.space_freed");
+  }
+
+  void read_volumes() {
+    const Status status = visit_volumes(false, 3);
+    if (!may_lose_data()) expect_ok("healing", "cannot read", status);
   }
 
   void check_history() {
@@ -328,7 +345,8 @@ pb::AdminRequest request;
   ReservationLog reservations_{context_};
   std::deque<ClientMachine> clients_;
   FaultInjector injector_{context_, cluster_, clients_};
-  std::set<std::string> replaced_paths_;
+  Process& reader_ = simulation_.add_process("reader", Role::kClient);
+std::set<std::string> replaced_paths_;
   int extension_count_ = 0;
   Duration salvage_time_{};
   bool is_data_unavailable_ = false;
