@@ -1,6 +1,7 @@
 #include "security/tls_handshake.h"
 
-#include "security/authenticated_stream.h"
+#include "security/encrypted_stream.h"
+#include "uring/socket_stream.h"
 
 namespace twinblock {
 namespace {
@@ -74,7 +75,8 @@ class HandshakeRunner::Handshake {
       : runner_(runner),
         side_(side),
         session_(std::make_unique<TlsSession>(*runner.context_, side, transport)),
-        is_encrypted_(runner.encryption_ == Encryption::kAlways) {}
+        socket_(dynamic_cast<SocketStream*>(&transport)),
+        is_encrypted_(runner.encryption_ == Encryption::kAlways || socket_ == nullptr) {}
 
   // Returns whether the handshake and the exchange of modes are complete.
   Result<bool> process_record(ByteSpan record) {
@@ -89,8 +91,11 @@ class HandshakeRunner::Handshake {
   }
 
   std::unique_ptr<Stream> create_stream(std::unique_ptr<Stream> transport) {
-    if (!is_encrypted_)
-      return create_plain_stream(runner_.environment_, std::move(transport), std::move(peer_));
+    if (!is_encrypted_) {
+      // The socket itself, so that a message costs what it costs without authentication.
+      socket_->complete_authentication(std::move(peer_));
+      return transport;
+    }
     return create_encrypted_stream(runner_.environment_, std::move(transport), std::move(peer_),
                                    std::move(session_));
   }
@@ -114,6 +119,7 @@ class HandshakeRunner::Handshake {
   HandshakeRunner& runner_;
   TlsSide side_;
   std::unique_ptr<TlsSession> session_;
+  SocketStream* socket_;
   bool is_encrypted_;
   PeerIdentity peer_;
 };

@@ -20,7 +20,7 @@ namespace {
 constexpr uint64_t kMaxRequestsInFlight = 128;
 // Inline IO between two polls of the loop. It bounds the delay that background work adds to a request.
 constexpr size_t kInlineBudgetBytes = 256 << 10;
-constexpr uint64_t kInlineAllocationBytes = 64 << 10;
+constexpr size_t kMinAllocationStepBytes = 16 << 10;
 
 struct DriveProperties {
   uint64_t size_bytes = 0;
@@ -186,10 +186,13 @@ class FileDrive final : public Drive {
     int result = 0;
     if (properties_.is_in_memory) {
       // A worker thread would hold the inode lock, and with it the loop's next write, for the whole range.
-      for (uint64_t done_bytes = 0; done_bytes < size_bytes && result == 0;
-           done_bytes += kInlineAllocationBytes) {
+      for (uint64_t done_bytes = 0, step_bytes = 0; done_bytes < size_bytes && result == 0;
+           done_bytes += step_bytes) {
         co_await sleep_until(context_.environment, TimePoint::min());
-        const uint64_t step_bytes = std::min(kInlineAllocationBytes, size_bytes - done_bytes);
+        // Keeps up with the writes, and otherwise delays them as little as possible.
+        step_bytes = std::clamp(std::bit_ceil(context_.previous_inline_io_bytes), kMinAllocationStepBytes,
+                                kInlineBudgetBytes);
+        step_bytes = std::min(step_bytes, size_bytes - done_bytes);
         do {
           result = fallocate(file_.get(), mode, offset_bytes + done_bytes, step_bytes) == 0 ? 0 : -errno;
         } while (result == -EINTR);

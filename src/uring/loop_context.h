@@ -39,6 +39,7 @@ struct LoopContext {
   Buffer receive_buffer;
   // Drive IO done on the loop's own thread since it last polled.
   size_t inline_io_bytes = 0;
+  size_t previous_inline_io_bytes = 0;
 };
 
 // Schedules `runnable` when a file descriptor reports an event.

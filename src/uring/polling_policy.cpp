@@ -5,6 +5,8 @@
 namespace twinblock {
 namespace {
 
+// Below kMaxSpinTime, so that the gap between two bursts does not put every loop on the path to sleep.
+constexpr Duration kMaxMeanIdleTime = 300us;
 // Each preemption incurs a debt of this multiple of its duration, and spinning stops above the allowance. So
 // a loop that shares its core spends about 1/50 of the time finding that out.
 constexpr int kPreemptionDebtFactor = 50;
@@ -24,11 +26,11 @@ Result<PollingMode> parse_polling_mode(std::string_view text) {
 Duration PollingPolicy::get_spin_time(TimePoint now) const {
   if (mode_ != PollingMode::kAdaptive) return mode_ == PollingMode::kAlways ? 1h : 0ns;
   const bool is_core_shared = preemption_debt_end_ > now + kPreemptionDebtAllowance;
-  return mean_idle_time_ < kMaxSpinTime && !is_core_shared ? kMaxSpinTime : 0ns;
+  return mean_idle_time_ < kMaxMeanIdleTime && !is_core_shared ? kMaxSpinTime : 0ns;
 }
 
 void PollingPolicy::record_idle_period(Duration duration) {
-  mean_idle_time_ += (std::min(duration, 4 * kMaxSpinTime) - mean_idle_time_) / 16;
+  mean_idle_time_ += (std::min(duration, 2 * kMaxSpinTime) - mean_idle_time_) / 16;
 }
 
 void PollingPolicy::record_preemption(TimePoint now, Duration duration) {

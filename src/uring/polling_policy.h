@@ -15,7 +15,7 @@ Result<PollingMode> parse_polling_mode(std::string_view text);
 // are frequent and no other thread needs the core (journal/waiting-and-batching.md).
 class PollingPolicy {
  public:
-  static constexpr Duration kMaxSpinTime = 200us;
+  static constexpr Duration kMaxSpinTime = 1ms;
 
   explicit PollingPolicy(PollingMode mode) : mode_(mode) {}
 

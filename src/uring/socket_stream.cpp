@@ -14,6 +14,7 @@ constexpr size_t kDirectSendBytes = 32 << 10;
 // A smaller partial message moves to the loop's shared buffer for the next read. A larger one grows in place.
 constexpr size_t kInPlaceInputBytes = 16 << 10;
 constexpr size_t kInPlaceCapacityBytes = 256 << 10;
+constexpr size_t kPrefetchedHandlerBytes = 256;
 constexpr size_t kMinOutputCapacity = 8 << 10;
 constexpr size_t kMaxInitialOutputCapacity = 256 << 10;
 
@@ -34,9 +35,10 @@ SocketStream::~SocketStream() {
   shutdown(socket_.get(), SHUT_RDWR);
 }
 
-const PeerIdentity& SocketStream::get_peer() const {
-  static const PeerIdentity kAnonymousPeer;
-  return kAnonymousPeer;
+void SocketStream::complete_authentication(PeerIdentity peer) {
+  peer_ = std::move(peer);
+  handler_ = nullptr;
+  is_receiving_ = true;
 }
 
 void SocketStream::set_handler(StreamHandler& handler) {
@@ -129,6 +131,9 @@ void SocketStream::receive() {
       is_in_place ? MutableByteSpan(input_.end(),
                                     std::min(input_.capacity() - kept_bytes, context_.receive_buffer.size()))
                   : MutableByteSpan(context_.receive_buffer).subspan(kept_bytes);
+  // With many nearly idle connections the handler is not cached. The system call hides the misses.
+  for (size_t offset = 0; offset < kPrefetchedHandlerBytes; offset += 64)
+    __builtin_prefetch(reinterpret_cast<const char*>(handler_) + offset);
   const ssize_t result = recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
   if (result == 0) return report_close({ErrorCode::kUnavailable, "the peer closed the connection"});
   if (result < 0) {

@@ -18,8 +18,10 @@ class SocketStream final : public Stream {
   void send(ByteSpan bytes) override;
   size_t get_queued_bytes() const override { return output_.size() - sent_bytes_; }
   void set_receiving(bool is_receiving) override;
-  const PeerIdentity& get_peer() const override;
+  const PeerIdentity& get_peer() const override { return peer_; }
 
+  // Returns the stream to its initial state, without a handler, for the user of an authenticating network.
+  void complete_authentication(PeerIdentity peer);
   Task<Result<ReleasedSocket>> release(TimePoint deadline);
 
  private:
@@ -58,6 +60,7 @@ class SocketStream final : public Stream {
   PollOperation read_poll_{context_, receive_call_};
   PollOperation write_poll_{context_, flush_call_};
   Timer receive_timer_{receive_call_};
+  PeerIdentity peer_;
 };
 
 }  // namespace twinblock

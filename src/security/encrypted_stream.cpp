@@ -1,77 +1,30 @@
-#include "security/authenticated_stream.h"
+#include "security/encrypted_stream.h"
 
 #include "uring/destruction_flag.h"
 
 namespace twinblock {
 namespace {
 
-// Keeps a close that arrives before the user has set a handler, and reports it from the run queue.
-class AuthenticatedStream : public Stream, protected StreamHandler, protected Runnable {
+class EncryptedStream final : public Stream, private StreamHandler, private Runnable {
  public:
-  AuthenticatedStream(Environment& environment, std::unique_ptr<Stream> transport, PeerIdentity peer)
-      : transport_(std::move(transport)), environment_(environment), peer_(std::move(peer)) {
+  EncryptedStream(Environment& environment, std::unique_ptr<Stream> transport, PeerIdentity peer,
+                  std::unique_ptr<TlsSession> session)
+      : transport_(std::move(transport)),
+        environment_(environment),
+        session_(std::move(session)),
+        peer_(std::move(peer)) {
     transport_->set_handler(*this);
   }
+  ~EncryptedStream() override { encrypt_output(); }
 
+  const PeerIdentity& get_peer() const override { return peer_; }
   void set_handler(StreamHandler& handler) override {
     handler_ = &handler;
     set_receiving(is_receiving_);
-    environment_.schedule(*this);
   }
   void set_receiving(bool is_receiving) override {
     is_receiving_ = is_receiving;
     transport_->set_receiving(is_receiving_ && handler_ != nullptr);
-  }
-  const PeerIdentity& get_peer() const override { return peer_; }
-
- protected:
-  void on_close(const Status& status) override {
-    if (close_status_.is_ok()) close_status_ = status.is_ok() ? ErrorCode::kUnavailable : status;
-    environment_.schedule(*this);
-  }
-  void run() override {
-    if (handler_ == nullptr || close_status_.is_ok() || std::exchange(is_close_reported_, true)) return;
-    const Status status = close_status_;
-    handler_->on_close(status);
-  }
-
-  std::unique_ptr<Stream> transport_;
-  Environment& environment_;
-  StreamHandler* handler_ = nullptr;
-  bool is_receiving_ = true;
-  bool is_close_reported_ = false;
-  Status close_status_;
-
- private:
-  PeerIdentity peer_;
-};
-
-class PlainStream final : public AuthenticatedStream {
- public:
-  using AuthenticatedStream::AuthenticatedStream;
-
-  void set_handler(StreamHandler& handler) override {
-    transport_->set_handler(handler);
-    AuthenticatedStream::set_handler(handler);
-  }
-  void send(ByteSpan bytes) override { transport_->send(bytes); }
-  size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
-
- private:
-  size_t on_receive(ByteSpan /*bytes*/) override { return 0; }
-};
-
-class EncryptedStream final : public AuthenticatedStream {
- public:
-  EncryptedStream(Environment& environment, std::unique_ptr<Stream> transport, PeerIdentity peer,
-                  std::unique_ptr<TlsSession> session)
-      : AuthenticatedStream(environment, std::move(transport), std::move(peer)),
-        session_(std::move(session)) {}
-  ~EncryptedStream() override { encrypt_output(); }
-
-  void set_receiving(bool is_receiving) override {
-    AuthenticatedStream::set_receiving(is_receiving);
-    if (!is_receiving) return;
     should_present_input_ = true;
     environment_.schedule(*this);
   }
@@ -111,11 +64,18 @@ class EncryptedStream final : public AuthenticatedStream {
   void on_drain() override {
     if (handler_ != nullptr && output_.empty() && !is_close_reported_) handler_->on_drain();
   }
+  // Reported from the run queue, because the user may have no handler yet or may be inside send().
+  void on_close(const Status& status) override {
+    if (close_status_.is_ok()) close_status_ = status.is_ok() ? ErrorCode::kUnavailable : status;
+    environment_.schedule(*this);
+  }
   void run() override {
     while (should_present_input_ && is_receiving_ && handler_ != nullptr && !is_close_reported_) {
       if (!present_input()) return;
     }
-    AuthenticatedStream::run();
+    if (handler_ == nullptr || close_status_.is_ok() || std::exchange(is_close_reported_, true)) return;
+    const Status status = close_status_;
+    handler_->on_close(status);
   }
 
   // Returns false if the handler destroyed the stream.
@@ -133,20 +93,22 @@ class EncryptedStream final : public AuthenticatedStream {
     return consumed_bytes == 0 ? std::move(input) : Buffer(ByteSpan(input).subspan(consumed_bytes));
   }
 
+  std::unique_ptr<Stream> transport_;
+  Environment& environment_;
   std::unique_ptr<TlsSession> session_;
+  StreamHandler* handler_ = nullptr;
   Buffer input_;
   Buffer output_;
+  bool is_receiving_ = true;
   bool should_present_input_ = false;
+  bool is_close_reported_ = false;
+  Status close_status_;
+  PeerIdentity peer_;
   DestructionFlag destruction_flag_;
   Callback flush_call_{[this] { encrypt_output(); }};
 };
 
 }  // namespace
-
-std::unique_ptr<Stream> create_plain_stream(Environment& environment, std::unique_ptr<Stream> transport,
-                                            PeerIdentity peer) {
-  return std::make_unique<PlainStream>(environment, std::move(transport), std::move(peer));
-}
 
 std::unique_ptr<Stream> create_encrypted_stream(Environment& environment, std::unique_ptr<Stream> transport,
                                                 PeerIdentity peer, std::unique_ptr<TlsSession> session) {
