@@ -36,9 +36,9 @@ std::vector<std::string> format_endpoints(const pb::ExportDescription& descripti
         fmt::format("nbd+unix:///{}?socket={}", description.volume_name(), description.nbd_socket_path()));
   }
   if (const Result<HostAndPort> address = parse_address(description.nvme_address()); address.is_ok()) {
-    endpoints.push_back(fmt::format("nvme connect --transport tcp --traddr {} --trsvcid {} --nqn {} --hostnqn {}",
-                                    address->host, address->port, description.subsystem_nqn(),
-                                    description.host_nqn()));
+    endpoints.push_back(
+        fmt::format("nvme connect --transport tcp --traddr {} --trsvcid {} --nqn {} --hostnqn {}",
+                    address->host, address->port, description.subsystem_nqn(), description.host_nqn()));
   }
   return endpoints;
 }
@@ -49,9 +49,12 @@ nlohmann::ordered_json to_json(const pb::ExportDescription& description) {
                                {"size_bytes", description.size_bytes()},
                                {"state", description.failure().empty() ? "ok" : "failed"}};
   const std::pair<const char*, const std::string&> optional_fields[] = {
-      {"failure", description.failure()},           {"device", description.device_path()},
-      {"nbd_socket", description.nbd_socket_path()}, {"nvme_address", description.nvme_address()},
-      {"subsystem_nqn", description.subsystem_nqn()}, {"host_nqn", description.host_nqn()}};
+      {"failure", description.failure()},
+      {"device", description.device_path()},
+      {"nbd_socket", description.nbd_socket_path()},
+      {"nvme_address", description.nvme_address()},
+      {"subsystem_nqn", description.subsystem_nqn()},
+      {"host_nqn", description.host_nqn()}};
   for (const auto& [name, text] : optional_fields) {
     if (!text.empty()) value[name] = text;
   }
@@ -64,7 +67,8 @@ void print_exports(const GlobalOptions& global, const pb::DaemonReply& reply) {
   for (const pb::ExportDescription& description : reply.exports()) {
     exports.push_back(to_json(description));
     const bool has_failed = !description.failure().empty();
-    for (const std::string& detail : has_failed ? std::vector{description.failure()} : format_endpoints(description)) {
+    for (const std::string& detail :
+         has_failed ? std::vector{description.failure()} : format_endpoints(description)) {
       rows.push_back({description.volume_name(), kModeNames.at(description.mode()),
                       format_size(description.size_bytes()), has_failed ? "failed" : "ok", detail});
     }
@@ -119,7 +123,8 @@ Status run_restart(const GlobalOptions& global, const DaemonCommandOptions& opti
   const TimePoint deadline = std::chrono::steady_clock::now() + kRestartTimeout;
   while (list_exports(options).get_code() == ErrorCode::kUnavailable) {
     if (std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kTimeout, "the daemon has not answered for {} s since its restart; see its log",
+      return make_error(ErrorCode::kTimeout,
+                        "the daemon has not answered for {} s since its restart; see its log",
                         kRestartTimeout / 1s);
     }
     std::this_thread::sleep_for(20ms);
@@ -129,35 +134,42 @@ Status run_restart(const GlobalOptions& global, const DaemonCommandOptions& opti
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   auto options = std::make_shared<DaemonCommandOptions>();
-  const auto add_command = [&](const std::string& path, const std::string& description, auto run) -> CLI::App& {
+  const auto add_command = [&](const std::string& path, const std::string& description,
+                               auto run) -> CLI::App& {
     CLI::App& command = command_line.add_command(
         path, description, [options, run](const GlobalOptions& global) { return run(global, *options); });
     command.add_option("--state-directory", options->state_directory, "The state directory of the daemon")
         ->capture_default_str();
     return command;
   };
-  CLI::App& attach =
-      add_command("attach", "Export a volume through this node's daemon, and print its device or address", run_attach);
+  CLI::App& attach = add_command(
+      "attach", "Export a volume through this node's daemon, and print its device or address", run_attach);
   CLI::App& detach = add_command("detach", "Remove an export from this node's daemon", run_detach);
   for (CLI::App* command : {&attach, &detach}) {
-    command->add_option("volume", options->volume_name, "Volume name")->required()->check(make_name_validator("volume name"));
+    command->add_option("volume", options->volume_name, "Volume name")
+        ->required()
+        ->check(make_name_validator("volume name"));
   }
   add_export_options(attach, options->export_options);
   detach.add_flag("--force", options->force, "Also if the device is mounted, whose IO then fails");
   command_line.get_group("daemon").description("Inspect or restart this node's daemon");
   add_command("daemon status", "List the exports of this node's daemon", run_status);
-  add_command("daemon restart", "Restart the daemon from its executable file, without an IO error", run_restart);
+  add_command("daemon restart", "Restart the daemon from its executable file, without an IO error",
+              run_restart);
 });
 
 }  // namespace
 
 void add_export_options(CLI::App& command, ExportOptions& options) {
-  command.add_option("--mode", options.mode_name, "Attachment mode")->check(CLI::IsMember(kModeNames))->capture_default_str();
+  command.add_option("--mode", options.mode_name, "Attachment mode")
+      ->check(CLI::IsMember(kModeNames))
+      ->capture_default_str();
   command.add_flag("--preempt", options.preempt, "Fence conflicting attachments at once");
   command
-      .add_option("--frontend", options.frontend_names,
-                  "Comma-separated front ends. Default: those of serve's --nbd and --nvme-tcp; else ublk if the "
-                  "kernel has it; else nbd")
+      .add_option(
+          "--frontend", options.frontend_names,
+          "Comma-separated front ends. Default: serve's --frontend, or its --nbd and --nvme-tcp; else the "
+          "first available of ublk, nbd-device and nbd")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(kFrontendNames));

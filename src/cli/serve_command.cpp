@@ -99,11 +99,12 @@ ServeOutcome run_event_loop(const ServeOptions& options, const ClusterConfig& cl
   if (!transport.is_ok()) return transport.get_status();
   const auto metrics_server = start_metrics_server(options.metrics_address);
   if (!metrics_server.is_ok()) return metrics_server.get_status();
-  const std::unique_ptr<ClientNode> node =
-      create_client_node(**environment, (*transport)->get_networks(),
-                         {.node_name = options.daemon.node_name, .manager_addresses = cluster.manager_addresses});
-  const auto collector =
-      (*metrics_server)->add_collector(**environment, [&](MetricsSink& sink) { node->collect_metrics(sink); });
+  const std::unique_ptr<ClientNode> node = create_client_node(
+      **environment, (*transport)->get_networks(),
+      {.node_name = options.daemon.node_name, .manager_addresses = cluster.manager_addresses});
+  const auto collector = (*metrics_server)->add_collector(**environment, [&](MetricsSink& sink) {
+    node->collect_metrics(sink);
+  });
   Daemon daemon(**environment, *node, options.daemon);
   DaemonRunner runner(**environment, daemon, signals);
   return run_task(**environment, runner.run(previous_state));
@@ -112,6 +113,10 @@ ServeOutcome run_event_loop(const ServeOptions& options, const ClusterConfig& cl
 void check_usage(const ServeOptions& options) {
   const DaemonOptions& daemon = options.daemon;
   const std::vector<std::string>& frontends = options.export_options.frontend_names;
+  if (options.volume_names.empty() &&
+      (options.export_options.preempt || options.export_options.mode_name != ExportOptions().mode_name)) {
+    throw CLI::ValidationError("--mode and --preempt apply to named volumes; pass them to `attach` instead");
+  }
   if (!daemon.state_directory.empty()) return;
   if (frontends.empty() ? daemon.nbd_socket_path.empty() && daemon.nvme_address.empty()
                         : daemon.nbd_socket_path.empty() && std::ranges::count(frontends, "nbd") > 0) {
@@ -134,13 +139,15 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   if (!config.is_ok()) return config.get_status();
   daemon.node_name = config->node_name;
   if (daemon.allowed_host_nqn.empty()) daemon.allowed_host_nqn = get_default_host_nqn(daemon.node_name);
+  daemon.default_frontends = make_attach_request("", options.export_options).frontends();
   for (const std::string& name : options.volume_names) {
     daemon.initial_exports.push_back(make_attach_request(name, options.export_options));
   }
   // Resolved now: after an upgrade, the link names the deleted file.
   const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe");
   daemon.request_restart = [&] {
-    if (access(executable.c_str(), X_OK) != 0) return make_system_error(errno, "execute " + executable.string());
+    if (access(executable.c_str(), X_OK) != 0)
+      return make_system_error(errno, "execute " + executable.string());
     kill(getpid(), kRestartSignal);
     return Status();
   };
@@ -158,7 +165,8 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   // ublk recovers a device only once the thread that served it has exited, and exec keeps the main thread.
   ServeOutcome outcome = std::nullopt;
   std::thread([&] { outcome = run_event_loop(options, config->cluster, signals, *previous_state); }).join();
-  return outcome.is_ok() && outcome->has_value() ? restart_process(executable, **outcome) : outcome.get_status();
+  return outcome.is_ok() && outcome->has_value() ? restart_process(executable, **outcome)
+                                                 : outcome.get_status();
 }
 
 // A bare port means loopback.
@@ -174,7 +182,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   CLI::App& command = command_line.add_command(
       "serve", "Run a client node that exports volumes. Without volumes, run the daemon for `attach`",
       [options](const GlobalOptions& global) { return run_serve(global, *options); });
-  command.add_option("volumes", options->volume_names, "Volume names")->check(make_name_validator("volume name"));
+  command.add_option("volumes", options->volume_names, "Volume names")
+      ->check(make_name_validator("volume name"));
   command.add_option("--node", daemon.node_name, "Node name. Default: the credential's, or the host name")
       ->check(make_name_validator("node name"));
   add_export_options(command, options->export_options);
@@ -186,7 +195,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
                      "The only NVMe host that may connect. Default: /etc/nvme/hostnqn");
   command.add_option("--state-directory", daemon.state_directory,
                      "Keep a control socket and the list of exports here, and resume them after a crash. "
-                     "Default without volumes: " + get_default_state_directory().string());
+                     "Default without volumes: " +
+                         get_default_state_directory().string());
   add_metrics_option(command, options->metrics_address);
 });
 

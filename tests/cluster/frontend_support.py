@@ -49,7 +49,8 @@ def make_nvme_load_command(export, *arguments):
 class Daemon:
     """`twinblock serve` with a state directory and both socket front ends."""
 
-    def __init__(self, cluster, node="node-1"):
+    def __init__(self, cluster, node="node-1", extra_arguments=()):
+        self.extra_arguments = extra_arguments
         self.cluster = cluster
         self.node = node
         self.state_directory = cluster.work_directory / node
@@ -60,7 +61,15 @@ class Daemon:
         self.process = self.cluster.spawn(
             self.node,
             [TWINBLOCK, "serve", "--node", self.node, "--state-directory", self.state_directory]
-            + ["--nbd", self.socket_path, "--nvme-tcp", "0", "--nvme-host-nqn", HOST_NQN],
+            + [
+                "--nbd",
+                self.socket_path,
+                "--nvme-tcp",
+                "0",
+                "--nvme-host-nqn",
+                HOST_NQN,
+                *self.extra_arguments,
+            ],
         )
         wait_until(
             lambda: self.process.assert_running()

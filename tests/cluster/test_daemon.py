@@ -143,3 +143,10 @@ def test_other_local_users_cannot_connect(cluster, address):
     script = f"exec 3<>/dev/tcp/{host}/4420; ({initialize_request}) >&3; head -c 128 <&3 | wc -c"
     assert run_program("bash", "-c", script) == "128"
     assert run_program("bash", "-c", script, user="nobody", cwd="/") == "0"
+
+
+def test_frontend_option_of_serve_is_the_default_for_attach(cluster):
+    export = Daemon(cluster, extra_arguments=["--frontend", "nvme-tcp"]).attach(
+        cluster.create_volume("volume")
+    )
+    assert "subsystem_nqn" in export and "nbd_socket" not in export

@@ -19,6 +19,12 @@ bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
   return std::ranges::count(frontends, frontend) > 0;
 }
 
+pb::Frontend find_available_frontend() {
+  if (geteuid() != 0) return pb::FRONTEND_NBD;
+  if (is_existing_path(kUblkControlPath)) return pb::FRONTEND_UBLK;
+  return is_existing_path("/sys/module/nbd") ? pb::FRONTEND_NBD_DEVICE : pb::FRONTEND_NBD;
+}
+
 }  // namespace
 
 Daemon::Daemon(UringEnvironment& environment, ClientNode& node, DaemonOptions options)
@@ -26,7 +32,8 @@ Daemon::Daemon(UringEnvironment& environment, ClientNode& node, DaemonOptions op
       options_(std::move(options)),
       registry_(environment, node, options_.allowed_host_nqn, [this] { return save_state(); }),
       control_connections_(environment),
- nvme_peer_filter_(std::in_place, environment, std::bind_front(&NvmeServer::accept_connection, &registry_.get_nvme_server())) {}
+      nvme_peer_filter_(std::in_place, environment,
+                        std::bind_front(&NvmeServer::accept_connection, &registry_.get_nvme_server())) {}
 
 Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
   // Hosts reconnect to the port that they know, so a port that the kernel chose is kept.
@@ -89,16 +96,16 @@ pb::DaemonState Daemon::get_state() const {
 }
 
 Status Daemon::save_state() const {
-  return options_.state_directory.empty() ? Status() : write_state_file(options_.state_directory, get_state());
+  return options_.state_directory.empty() ? Status()
+                                          : write_state_file(options_.state_directory, get_state());
 }
 
 void Daemon::apply_default_frontends(pb::DaemonAttachRequest& request) const {
+  if (request.frontends().empty()) *request.mutable_frontends() = options_.default_frontends;
   if (!request.frontends().empty()) return;
   if (!options_.nbd_socket_path.empty()) request.add_frontends(pb::FRONTEND_NBD);
   if (!options_.nvme_address.empty()) request.add_frontends(pb::FRONTEND_NVME_TCP);
-  if (request.frontends().empty()) {
-    request.add_frontends(is_existing_path(kUblkControlPath) ? pb::FRONTEND_UBLK : pb::FRONTEND_NBD);
-  }
+  if (request.frontends().empty()) request.add_frontends(find_available_frontend());
 }
 
 std::string Daemon::get_nbd_socket_path() const {
@@ -112,15 +119,15 @@ Task<Status> Daemon::open_listeners(std::vector<int> frontends) {
     NvmeServer& server = registry_.get_nvme_server();
     std::string address = options_.nvme_address.empty() ? kDefaultNvmeAddress : options_.nvme_address;
     if (address.ends_with(":0") && !server.get_address().empty()) address = server.get_address();
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await open_listener(nvme_listener_, address, std::bind_front(&PeerFilter::accept_connection, &*nvme_peer_filter_)));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listener(
+        nvme_listener_, address, std::bind_front(&PeerFilter::accept_connection, &*nvme_peer_filter_)));
     server.set_address(nvme_listener_->get_address());
     spdlog::info("NVMe/TCP listens on {} for the host {}", server.get_address(), options_.allowed_host_nqn);
     TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
   }
   if (nbd_listener_ == nullptr && contains_frontend(frontends, pb::FRONTEND_NBD)) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await open_listener(nbd_listener_, "unix:" + get_nbd_socket_path(), [this](std::unique_ptr<Stream> stream) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listener(
+        nbd_listener_, "unix:" + get_nbd_socket_path(), [this](std::unique_ptr<Stream> stream) {
           registry_.get_nbd_connections().add(
               std::make_unique<NbdConnection>(environment_, std::move(stream), registry_.get_nbd_exports()));
         }));
@@ -181,7 +188,8 @@ Task<Status> Daemon::handle_attach(pb::DaemonAttachRequest request) {
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume name", request.volume_name()));
   apply_default_frontends(request);
   const auto& frontends = request.frontends();
-  if (contains_frontend(frontends, pb::FRONTEND_UBLK) && contains_frontend(frontends, pb::FRONTEND_NBD_DEVICE)) {
+  if (contains_frontend(frontends, pb::FRONTEND_UBLK) &&
+      contains_frontend(frontends, pb::FRONTEND_NBD_DEVICE)) {
     co_return make_error(ErrorCode::kInvalidArgument, "an export cannot have both ublk and nbd-device");
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listeners({frontends.begin(), frontends.end()}));

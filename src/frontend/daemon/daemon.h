@@ -16,6 +16,8 @@ struct DaemonOptions {
   std::string nvme_address;
   std::string allowed_host_nqn;
   std::vector<pb::DaemonAttachRequest> initial_exports;
+  // For a request that names none. If empty, they follow from the addresses above, or from the kernel.
+  google::protobuf::RepeatedField<int> default_frontends;
   // Called for a restart request. If it succeeds, the caller must then call Daemon::suspend.
   std::function<Status()> request_restart;
 };
