@@ -17,7 +17,7 @@ class StreamWriter {
       std::copy_n(bytes.begin(), size, page_.begin() + sizeof(CheckpointPageHeader) + payload_size_);
       payload_size_ += size;
       bytes = bytes.subspan(size);
-      if (writer_.is_batch_full()) co_await writer_.flush();
+      if (writer_.is_page_batch_full()) co_await writer_.flush();
     }
   }
 

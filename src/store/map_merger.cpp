@@ -162,7 +162,8 @@ Task<> MapMerger::write_output(size_t kept_count) {
     const size_t count = needs_split ? output_.size() / 2 : std::min<size_t>(output_.size(), kExtentsPerPage);
     write_page(std::span(output_).first(count));
     output_.erase(output_.begin(), output_.begin() + count);
-    if (writer_.is_batch_full()) co_await install_merged_segments();
+    if (writer_.is_page_batch_full()) co_await writer_.flush_pages();
+    if (writer_.is_empty() || writer_.is_copy_batch_full()) co_await install_merged_segments();
     co_await pacer_.add_work(kPageCost);
   }
 }

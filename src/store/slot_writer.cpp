@@ -1,6 +1,13 @@
 #include "store/slot_writer.h"
 
 namespace twinblock::store {
+namespace {
+
+constexpr size_t kSortedCopyBatchSize = 16384;
+// Reading this much costs about as much as one more read.
+constexpr uint64_t kMaxReadGapBytes = 16 << 10;
+
+}  // namespace
 
 Sector SlotWriter::allocate_slot(SlotUse use) {
   const std::optional<Sector> sector = state_.zones.allocate_slot(use);
@@ -25,46 +32,97 @@ void SlotWriter::add_page(Sector sector, ByteSpan bytes) {
 }
 
 void SlotWriter::add_copy(Sector source, Sector destination) {
-  copy_sources_.push_back(source);
-  copy_destinations_.push_back(destination);
+  copies_.push_back({source, destination});
   ++state_.counters.evacuated_block_count;
 }
 
-size_t SlotWriter::get_batch_size() const { return state_.drive.is_inline() ? 4 : 128; }
+// Scattered holes take one write each in any order, so the copies can follow the order of their sources, in
+// which one read serves many of them.
+bool SlotWriter::should_sort_copies() const {
+  return !state_.drive.is_inline() && state_.zones.should_fill_holes();
+}
 
-bool SlotWriter::is_batch_full() const {
-  return std::max(page_sectors_.size(), copy_sources_.size()) >= get_batch_size();
+bool SlotWriter::is_copy_batch_full() const {
+  return copies_.size() >= (should_sort_copies() ? kSortedCopyBatchSize : get_batch_size());
 }
 
 Task<> SlotWriter::flush() {
-  const size_t batch_size = get_batch_size();
-  for (size_t first = 0; first < copy_sources_.size(); first += batch_size) {
-    const size_t count = std::min(batch_size, copy_sources_.size() - first);
-    const auto sources = copy_sources_.begin() + first;
-    const Buffer blocks = co_await state_.drive.read_blocks({sources, sources + count});
-    co_await write_blocks(std::span(copy_destinations_).subspan(first, count), blocks);
-    co_await pacer_.add_work(2 * count * kBlockIoCost);
+  if (should_sort_copies()) {
+    // In slices: a quicksort that postpones the upper part of each large range.
+    std::vector<std::span<Copy>> ranges{copies_};
+    while (!ranges.empty()) {
+      const std::span<Copy> range = ranges.back();
+      ranges.pop_back();
+      if (range.size() <= 256) {
+        std::ranges::sort(range, {}, &Copy::source);
+      } else {
+        std::ranges::nth_element(range, range.begin() + range.size() / 2, {}, &Copy::source);
+        ranges.insert(ranges.end(), {range.first(range.size() / 2), range.subspan(range.size() / 2)});
+      }
+      co_await pacer_.add_work(range.size() * kExtentCost);
+    }
   }
-  copy_sources_.clear();
-  copy_destinations_.clear();
+  for (std::span<const Copy> remaining = copies_; !remaining.empty();) {
+    const size_t count = std::min(get_batch_size(), remaining.size());
+    co_await copy_blocks(remaining.first(count));
+    co_await pacer_.add_work(2 * count * kBlockIoCost);
+    remaining = remaining.subspan(count);
+  }
+  copies_.clear();
+  co_await flush_pages();
+}
+
+Task<> SlotWriter::copy_blocks(std::span<const Copy> copies) {
+  const uint64_t max_gap_bytes = state_.drive.is_inline() ? 0 : kMaxReadGapBytes;
+  SectorList sectors;
+  boost::container::small_vector<size_t, 4> offsets;
+  uint64_t read_end = 0;
+  for (const Copy& copy : copies) {
+    const uint64_t start = get_offset_bytes(copy.source);
+    // Extends the previous read in whole blocks, unless that would leave the zone.
+    const uint64_t extended_end = read_end + round_up(start + kBlockSize - read_end, kBlockSize);
+    if (sectors.empty() || start + kBlockSize <= read_end || start > read_end + max_gap_bytes ||
+        extended_end > round_up(start + 1, state_.geometry.zone_size_bytes)) {
+      sectors.push_back(copy.source);
+      read_end = start + kBlockSize;
+    } else {
+      for (; read_end < extended_end; read_end += kBlockSize) sectors.push_back(get_sector_at(read_end));
+    }
+    offsets.push_back(sectors.size() * kBlockSize - (read_end - start));
+  }
+  const Buffer blocks = co_await state_.drive.read_blocks(std::move(sectors));
+  for (size_t index = 0; index < copies.size(); ++index) {
+    add_write(copies[index].destination, ByteSpan(blocks).subspan(offsets[index], kBlockSize));
+  }
+  co_await flush_writes();
+}
+
+Task<> SlotWriter::flush_pages() {
   if (page_sectors_.empty()) co_return;
-  co_await write_blocks(page_sectors_, pages_);
+  for (size_t index = 0; index < page_sectors_.size(); ++index) {
+    add_write(page_sectors_[index], ByteSpan(pages_).subspan(index * kBlockSize, kBlockSize));
+  }
+  co_await flush_writes();
   co_await pacer_.add_work(page_sectors_.size() * kBlockIoCost);
   page_sectors_.clear();
   pages_.clear();
 }
 
-Task<> SlotWriter::write_blocks(std::span<const Sector> sectors, ByteSpan blocks) {
-  writes_.clear();
-  for (size_t index = 0; index < sectors.size(); ++index) {
-    const uint64_t offset_bytes = get_offset_bytes(sectors[index]);
-    if (!writes_.empty() && writes_.back().offset_bytes + writes_.back().data.size() == offset_bytes) {
-      writes_.back().data = {writes_.back().data.data(), writes_.back().data.size() + kBlockSize};
-    } else {
-      writes_.push_back({offset_bytes, blocks.subspan(index * kBlockSize, kBlockSize)});
+void SlotWriter::add_write(Sector sector, ByteSpan block) {
+  if (!writes_.empty()) {
+    DriveWrite& last = writes_.back();
+    if (last.offset_bytes + last.data.size() == get_offset_bytes(sector) &&
+        last.data.data() + last.data.size() == block.data()) {
+      last.data = {last.data.data(), last.data.size() + block.size()};
+      return;
     }
   }
+  writes_.push_back({get_offset_bytes(sector), block});
+}
+
+Task<> SlotWriter::flush_writes() {
   std::ignore = co_await state_.drive.write(writes_);
+  writes_.clear();
 }
 
 }  // namespace twinblock::store

@@ -18,21 +18,30 @@ class SlotWriter {
   // Copies the block without verifying it: its checksum stays in the map, and a read detects any damage.
   void add_copy(Sector source, Sector destination);
 
-  bool is_empty() const { return page_sectors_.empty() && copy_sources_.empty(); }
-  bool is_batch_full() const;
+  bool is_empty() const { return page_sectors_.empty() && copies_.empty(); }
+  bool is_page_batch_full() const { return page_sectors_.size() >= get_batch_size(); }
+  bool is_copy_batch_full() const;
+  Task<> flush_pages();
   // Afterwards all that was added is readable.
   Task<> flush();
 
  private:
-  Task<> write_blocks(std::span<const Sector> sectors, ByteSpan blocks);
-  size_t get_batch_size() const;
+  struct Copy {
+    Sector source;
+    Sector destination;
+  };
+
+  size_t get_batch_size() const { return state_.drive.is_inline() ? 4 : 128; }
+  bool should_sort_copies() const;
+  Task<> copy_blocks(std::span<const Copy> copies);
+  void add_write(Sector sector, ByteSpan block);
+  Task<> flush_writes();
 
   StoreState& state_;
   Pacer& pacer_;
   std::vector<Sector> page_sectors_;
   Buffer pages_;
-  std::vector<Sector> copy_sources_;
-  std::vector<Sector> copy_destinations_;
+  std::vector<Copy> copies_;
   std::vector<DriveWrite> writes_;
 };
 

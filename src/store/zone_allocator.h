@@ -85,6 +85,7 @@ class ZoneAllocator {
 
   // Whether data goes into scattered holes although zones are free.
   void set_should_fill_holes(bool should_fill_holes) { should_fill_holes_ = should_fill_holes; }
+  bool should_fill_holes() const { return should_fill_holes_; }
   std::optional<Sector> allocate_slot(SlotUse use);
   void add_log_reference(Sector sector);
   void remove_reference(Sector sector);

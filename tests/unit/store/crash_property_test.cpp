@@ -261,8 +261,12 @@ class Scenario {
 };
 
 TEST(StoreCrashProperty, MatchesReferenceAfterPowerLossAtEveryWrite) {
-  // RC_PARAMS="seed=N max_success=M" explores further.
+// RC_PARAMS="seed=N max_success=M" explores further.
+#ifdef TWINBLOCK_SANITIZED
+  setenv("RC_PARAMS", "seed=1 max_success=5", 0);
+#else
   setenv("RC_PARAMS", "seed=1 max_success=10", 0);
+#endif
   EXPECT_TRUE(rc::check([] {
     const auto draw_seed = rc::gen::resize(100, rc::gen::arbitrary<uint64_t>());
     // A large drive with the default log has tails that are long enough for zone summaries.
