@@ -27,9 +27,10 @@ class SeedExecution {
   }
 
   RunResult execute_run() {
-    constexpr std::array kPhases = {&SeedExecution::create_volumes,   &SeedExecution::inject_faults,
-                                    &SeedExecution::free_space, &SeedExecution::wait_for_healing, &SeedExecution::check_convergence,
-                                    &SeedExecution::check_service,    &SeedExecution::read_volumes};
+    constexpr std::array kPhases = {&SeedExecution::create_volumes,    &SeedExecution::inject_faults,
+                                    &SeedExecution::free_space,        &SeedExecution::wait_for_healing,
+                                    &SeedExecution::check_convergence, &SeedExecution::check_service,
+                                    &SeedExecution::read_volumes};
     for (const auto phase : kPhases) {
       if (!context_.violation && !is_data_unavailable_) (this->*phase)();
     }
@@ -106,7 +107,9 @@ class SeedExecution {
   }
 
   void recover_metadata_if_requested(const pb::ClusterStatus& status) {
-    if (status.problems().empty() || status.problems(0).action().find("recover-metadata") == std::string::npos) return;
+    if (status.problems().empty() ||
+        status.problems(0).action().find("recover-metadata") == std::string::npos)
+      return;
     pb::AdminRequest request;
     request.mutable_recover_metadata();
     spdlog::info("ADMIN recover_metadata: {}", cluster_.run_admin(request).get_status());
@@ -117,7 +120,7 @@ class SeedExecution {
     return cluster_.wait_for_status(
         [&](const pb::ClusterStatus& status) {
           if (is_healthy(status)) return true;
- recover_metadata_if_requested(status);
+          recover_metadata_if_requested(status);
           if (scenario_.damage_scope != DamageScope::kNone &&
               context_.get_elapsed_time() > replacement_time) {
             replace_failed_drives(status);
@@ -131,7 +134,7 @@ class SeedExecution {
     if (may_lose_data() && !wait_for_health(kSalvageDelay).is_ok()) {
       for (const VolumeScenario& volume : scenario_.volumes) {
         salvage_time_ = context_.get_elapsed_time();
-pb::AdminRequest request;
+        pb::AdminRequest request;
         request.mutable_salvage_volume()->set_name(volume.name);
         const Status status = cluster_.run_admin(request).get_status();
         spdlog::info("ADMIN salvage {}: {}", volume.name, status);
@@ -191,7 +194,8 @@ pb::AdminRequest request;
       uint64_t total = 0;
       for (const auto& [code, count] : context_.recording.statistics.error_counts) {
         const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kReservationConflict ||
-                                 (code == ErrorCode::kDataLoss && may_lose_data()) || (code == ErrorCode::kNoSpace && scenario_.has_small_drives) ||
+                                 (code == ErrorCode::kDataLoss && may_lose_data()) ||
+                                 (code == ErrorCode::kNoSpace && scenario_.has_small_drives) ||
                                  (code == ErrorCode::kTimeout && scenario_.io_timeout < 10s);
         if (!is_expected) total += count;
       }
@@ -259,31 +263,37 @@ pb::AdminRequest request;
          .preempt = true},
         context_.recording);
     if (!attachment.is_ok()) co_return attachment.get_status();
-    if (has_reservations) TWINBLOCK_CO_RETURN_IF_ERROR(co_await reservations_.clear_reservation((*attachment)->get_attachment()));
+    if (has_reservations)
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await reservations_.clear_reservation((*attachment)->get_attachment()));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await history::read_working_set(**attachment, scenario_.workload));
     if (!should_discard) co_return Status();
-    co_return co_await (*attachment)->execute_request(history::OperationKind::kDiscard,
-                                                      {0, scenario_.workload.block_count * history::kSectorCount});
+    co_return co_await (*attachment)
+        ->execute_request(history::OperationKind::kDiscard,
+                          {0, scenario_.workload.block_count * history::kSectorCount});
   }
 
   // Returns the first error.
   Status visit_volumes(bool should_discard, int attempt_count) {
-    const auto node = create_client_node(reader_, reader_.get_networks(), {reader_.get_name(), list_manager_addresses(scenario_)});
+    const auto node = create_client_node(reader_, reader_.get_networks(),
+                                         {reader_.get_name(), list_manager_addresses(scenario_)});
     Status first_error;
     for (const VolumeScenario& volume : scenario_.volumes) {
       Status status = ErrorCode::kFenced;
       // A late attach request of a crashed client can preempt the reader.
-      for (int attempt = 0; attempt < attempt_count && (status.get_code() == ErrorCode::kFenced || (should_discard && !status.is_ok())); ++attempt) {
+      for (int attempt = 0; attempt < attempt_count &&
+                            (status.get_code() == ErrorCode::kFenced || (should_discard && !status.is_ok()));
+           ++attempt) {
         if (attempt > 0) std::ignore = wait_for_health(5s);
         status = simulation_.run_task(read_volume(*node, volume, should_discard));
       }
-      if (first_error.is_ok() && !status.is_ok()) first_error = make_error(status.get_code(), "{}: {}", volume.name, status);
+      if (first_error.is_ok() && !status.is_ok())
+        first_error = make_error(status.get_code(), "{}: {}", volume.name, status);
     }
     return first_error;
   }
 
-  // A copy may have no room until then. The repair reserve of these drives is smaller than one request, and if
-  // half-written blocks exceed it, no attach completes. Such a run is checked for safety only.
+  // A copy may have no room until then. The repair reserve of these drives is smaller than one request, and
+  // if half-written blocks exceed it, no attach completes. Such a run is checked for safety only.
   void free_space() {
     if (!scenario_.has_small_drives) return;
     is_data_unavailable_ = !visit_volumes(true, 4).is_ok();
@@ -297,11 +307,13 @@ pb::AdminRequest request;
 
   void check_history() {
     history::History history = context_.copy_history();
-    // R5 restores acknowledged writes. An unacknowledged one that only a destroyed replica held, and served to a
-    // read, is undone.
+    // R5 restores acknowledged writes. An unacknowledged one that only a destroyed replica held, and served
+    // to a read, is undone.
     std::erase_if(history.operations, [this](const history::Operation& operation) {
-      return operation.response_ns < salvage_time_.count() && audit_.overlaps_single_replica_epoch(operation) &&
-             (operation.kind == history::OperationKind::kRead || operation.outcome == history::Outcome::kMiscompare);
+      return operation.response_ns < salvage_time_.count() &&
+             operation.response_ns >= audit_.get_first_single_replica_time().count() &&
+             (operation.kind == history::OperationKind::kRead ||
+              operation.outcome == history::Outcome::kMiscompare);
     });
     const history::CheckReport report = history::check_history(history);
     if (report.verdict != history::Verdict::kOk) {
@@ -346,7 +358,7 @@ pb::AdminRequest request;
   std::deque<ClientMachine> clients_;
   FaultInjector injector_{context_, cluster_, clients_};
   Process& reader_ = simulation_.add_process("reader", Role::kClient);
-std::set<std::string> replaced_paths_;
+  std::set<std::string> replaced_paths_;
   int extension_count_ = 0;
   Duration salvage_time_{};
   bool is_data_unavailable_ = false;

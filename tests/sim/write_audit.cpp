@@ -26,23 +26,12 @@ void WriteAudit::observe_active_record(const pb::GroupRecord& record) {
       active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
   if (is_new) {
     context_.count_event("total.epochs");
-    auto& intervals = single_replica_intervals_[GroupId{record.group_id()}];
-    const Duration now = context_.get_elapsed_time();
-    if (!intervals.empty()) intervals.back().second = std::min(intervals.back().second, now);
-    if (!is_writable(record)) intervals.emplace_back(now, Duration::max());
+    if (!is_writable(record))
+      first_single_replica_time_ = std::min(first_single_replica_time_, context_.get_elapsed_time());
   } else if (entry->second.SerializeAsString() != record.SerializeAsString()) {
     context_.report_violation("E1", fmt::format("one epoch has two active records: {} and {}",
                                                 entry->second.ShortDebugString(), record.ShortDebugString()));
   }
-}
-
-bool WriteAudit::overlaps_single_replica_epoch(const history::Operation& operation) const {
-  for (const auto& [group_id, intervals] : single_replica_intervals_) {
-    for (const auto& [start, end] : intervals) {
-      if (operation.response_ns >= start.count() && operation.invoke_ns <= end.count()) return true;
-    }
-  }
-  return false;
 }
 
 // A partial write also carries the ids of earlier writes, but each id appears first in its own write.

@@ -5,8 +5,8 @@
 
 namespace twinblock::sim {
 
-// Checks what a history cannot show, from the versions on the wire and the content of the disks. A sample is a
-// copy of all disks at one instant; the production store recovers it as after a power loss.
+// Checks what a history cannot show, from the versions on the wire and the content of the disks. A sample is
+// a copy of all disks at one instant; the production store recovers it as after a power loss.
 //
 // - G1: at an acknowledgement, every replica has the write, or a newer one, durably.
 // - G2: an acknowledged write has a higher version than those acknowledged before it began.
@@ -20,9 +20,9 @@ class WriteAudit {
   void observe_active_record(const pb::GroupRecord& record);
   void observe_write(const DataRequest& request);
   void observe_lock(const RequestHeader& header);
-void check_samples();
-  // Whether some group had an active record with one replica during `operation`.
-  bool overlaps_single_replica_epoch(const history::Operation& operation) const;
+  void check_samples();
+  // When a group first had an active record with one replica.
+  Duration get_first_single_replica_time() const { return first_single_replica_time_; }
 
  private:
   // The first block of a write, with the version of its first attempt.
@@ -32,8 +32,8 @@ void check_samples();
     BlockRange range;
     Version version;
     Epoch first_epoch{};
- Epoch last_epoch{};
- Duration last_request_time{};
+    Epoch last_epoch{};
+    Duration last_request_time{};
     bool is_acknowledged = false;
   };
   struct Sample {
@@ -59,13 +59,14 @@ void check_samples();
   RunContext& context_;
   Cluster& cluster_;
   std::map<GroupId, std::map<Epoch, pb::GroupRecord>> active_records_;
-  std::map<GroupId, std::vector<std::pair<Duration, Duration>>> single_replica_intervals_;
+  Duration first_single_replica_time_ = Duration::max();
   std::map<uint64_t, SentWrite> sent_writes_;
-  std::map<BlockRange, std::vector<std::pair<int64_t, Version>>> acknowledgements_;  // Response time and version.
+  std::map<BlockRange, std::vector<std::pair<int64_t, Version>>>
+      acknowledgements_;  // Response time and version.
   std::map<GroupId, Epoch> sampled_epochs_;
   std::map<std::pair<AttachmentId, BlockRange>, uint64_t> locked_write_ids_;  // The last one.
- SampleSet acknowledged_samples_;  // The first write of each epoch.
- SampleSet resent_samples_;  // Writes that were acknowledged in a later epoch than they began in.
+  SampleSet acknowledged_samples_;  // The first write of each epoch.
+  SampleSet resent_samples_;        // Writes that were acknowledged in a later epoch than they began in.
   SampleSet fenced_samples_;
 };
 
