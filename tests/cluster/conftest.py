@@ -16,20 +16,26 @@ def work_directory():
 
 
 @pytest.fixture
-def start_cluster(work_directory):
-    """Returns a function that takes the options of `cluster up`, and starts the test's one cluster."""
+def stopped_cluster(work_directory):
+    """The test's one cluster, not yet created, in a network namespace of its own."""
     with enter_network_namespace() as network:
         cluster = Cluster(work_directory, network)
-
-        def start(**options):
-            cluster.start(**options)
-            return cluster
-
-        yield start
+        yield cluster
         # pytest shows this output only if the test failed.
         for path in cluster.list_log_paths()[:24]:
             print(f"==== {path}", *path.read_text(errors="replace").splitlines()[-12:], sep="\n")
         cluster.close()
+
+
+@pytest.fixture
+def start_cluster(stopped_cluster):
+    """Returns a function that takes the options of `cluster up`, and returns the running cluster."""
+
+    def start(**options):
+        stopped_cluster.start(**options)
+        return stopped_cluster
+
+    return start
 
 
 @pytest.fixture

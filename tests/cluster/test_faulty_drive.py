@@ -1,15 +1,13 @@
 """One drive fails, hangs or slows down while its target keeps sending heartbeats."""
 
-import re
 import socket
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from harness.history import History
-from harness.machine import wait_until
+from harness.machine import get_memory_mib, wait_until
 
 VICTIM = "target-1"
 
@@ -82,13 +80,6 @@ def assert_status_names_the_drive(cluster):
     )
 
 
-def get_memory_mib(cluster):
-    return (
-        int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{cluster.get_pid(VICTIM)}/status").read_text())[1])
-        / 1024
-    )
-
-
 def test_drive_acknowledges_nothing_after_a_failed_write(drive):
     cluster = drive.cluster
     history, recorder = start_load(cluster)
@@ -109,13 +100,13 @@ def test_drive_acknowledges_nothing_after_a_failed_write(drive):
 def test_io_resumes_beside_a_hung_drive(drive):
     cluster = drive.cluster
     history, recorder = start_load(cluster)
-    memory_mib = get_memory_mib(cluster)
+    memory_mib = get_memory_mib(cluster.get_pid(VICTIM))
     drive.set_paused(True)
     wait_until(lambda: drive.get_state() == "hung", "the detection")
     cluster.wait_until_healthy()
     assert_status_names_the_drive(cluster)
     time.sleep(3)
-    assert get_memory_mib(cluster) < memory_mib + 128
+    assert get_memory_mib(cluster.get_pid(VICTIM)) < memory_mib + 128
     drive.set_paused(False)
     time.sleep(1)
     recorder.stop_without_errors(5)

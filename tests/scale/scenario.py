@@ -10,7 +10,14 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from harness.machine import BINARY_DIRECTORY, CORE_COUNT, IS_FAST_MACHINE, get_stall_limit_seconds, wait_until
+from harness.machine import (
+    BINARY_DIRECTORY,
+    CORE_COUNT,
+    IS_FAST_MACHINE,
+    get_memory_mib,
+    get_stall_limit_seconds,
+    wait_until,
+)
 
 DRIVER = BINARY_DIRECTORY / "scale_driver"
 VICTIMS = ["target-1", "target-2", "target-3"]
@@ -24,10 +31,6 @@ NEWS_DELAY_SECONDS = 3.0
 def get_cpu_seconds(pid):
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def get_peak_memory_mib(pid):
-    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
 
 
 def read_reports(driver):
@@ -222,7 +225,7 @@ class Scenario:
 
     def kill_leader(self):
         leader = self.cluster.get_leader()
-        self.record("manager_peak_mib", get_peak_memory_mib(self.cluster.get_pid(leader)), at_most=2048)
+        self.record("manager_peak_mib", get_memory_mib(self.cluster.get_pid(leader), "VmHWM"), at_most=2048)
         start = time.monotonic()
         self.cluster.kill(leader)
         self.cluster.show_volume("volume-1")

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import tempfile
 import time
@@ -46,3 +47,7 @@ def create_work_directory():
     finally:
         if not os.environ.get("TWINBLOCK_KEEP_FILES"):
             shutil.rmtree(directory)
+
+
+def get_memory_mib(pid, field="VmRSS"):
+    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
