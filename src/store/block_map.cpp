@@ -18,9 +18,10 @@ uint64_t get_record_bytes_of(const std::string& key, const std::string& value) {
 Segment& BlockMap::get_or_create_segment(const SegmentId& id) {
   Segment*& segment = segments_by_id_[id];
   if (segment == nullptr) {
-    segment = (segments_[{id.group_id, id.volume_id, id.index}] = std::make_shared<Segment>()).get();
+    segment = all_segments_.emplace_back(std::make_unique<Segment>()).get();
+    segments_[{id.group_id, id.volume_id, id.index}] = segment;
+    segment->generation = generation_;
     segment->id = id;
-    ++segment_count_bound_;
   }
   return *segment;
 }
@@ -31,7 +32,7 @@ std::vector<Segment*> BlockMap::list_segments(GroupId group_id, std::optional<Vo
        entry != segments_.end(); ++entry) {
     const auto& [entry_group_id, entry_volume_id, index] = entry->first;
     if (entry_group_id != group_id || (volume_id && entry_volume_id != *volume_id)) break;
-    segments.push_back(entry->second.get());
+    segments.push_back(entry->second);
   }
   return segments;
 }
@@ -47,6 +48,7 @@ void BlockMap::apply_write(Segment& segment, Extent extent, TimePoint time, bool
   unsettled_count_ += segment.unsettled.get_size();
 
   extent.flags &= ~kRunUnsettled;
+  segment.advance_generation(generation_);
   segment.active.extents.assign(extent);
   segment.max_version = std::max(segment.max_version, extent.version);
   ++active_changes_.write_count;
@@ -88,12 +90,12 @@ void BlockMap::apply_delete(const SegmentId& id) {
   if (node.empty()) return;
   segments_by_id_.erase(id);
   Segment& segment = *node.mapped();
-  segment.is_deleted = true;
+  segment.advance_generation(generation_);
+  segment.deletion_generation = generation_;
   block_count_bound_ -= segment.get_block_count_bound();
   active_changes_.removed_block_count += segment.get_block_count_bound() + segment.leaves.size();
   unsettled_count_ -= segment.unsettled.get_size();
   segment.active = {};
-  deleted_segments_.push_back(std::move(node.mapped()));
 }
 
 void BlockMap::apply_record(std::string key, std::optional<std::string> value) {
@@ -104,31 +106,29 @@ void BlockMap::apply_record(std::string key, std::optional<std::string> value) {
 }
 
 BlockMap::Snapshot BlockMap::freeze() {
-  Snapshot snapshot{.deleted_segments = std::exchange(deleted_segments_, {}),
-                    .changes = std::exchange(active_changes_, {})};
-  is_snapshot_inexact_ = snapshot.changes.may_lower_block_count;
-  snapshot.segments.reserve(segments_.size());
-  for (const auto& [key, segment] : segments_) {
-    std::swap(segment->active, segment->frozen);
-    snapshot.segments.push_back(segment);
-  }
-  return snapshot;
+  is_snapshot_inexact_ = active_changes_.may_lower_block_count;
+  return {++generation_, all_segments_.size(), std::exchange(active_changes_, {})};
+}
+
+void BlockMap::remove_snapshot_segment(size_t index) {
+  install_leaves(*all_segments_[index], {}, 0);
+  all_segments_[index].reset();
 }
 
 void BlockMap::install_leaves(Segment& segment, std::vector<Leaf> leaves, uint32_t block_count) {
-  if (!segment.is_deleted) block_count_bound_ -= segment.get_block_count_bound();
+  if (!segment.deletion_generation) block_count_bound_ -= segment.get_block_count_bound();
   leaf_count_ += leaves.size() - segment.leaves.size();
   merged_extent_count_ += count_extents(leaves) - count_extents(segment.leaves);
   segment.leaves = std::move(leaves);
   segment.merged_block_count = block_count;
   segment.frozen = {};
-  if (!segment.is_deleted) block_count_bound_ += segment.get_block_count_bound();
+  if (!segment.deletion_generation) block_count_bound_ += segment.get_block_count_bound();
 }
 
 void BlockMap::finish_snapshot() {
   is_snapshot_inexact_ = false;
   extent_count_bound_ = merged_extent_count_ + kMaxExtentsPerWrite * active_changes_.write_count;
-  segment_count_bound_ = segments_.size() + deleted_segments_.size();
+  std::erase(all_segments_, nullptr);
 }
 
 }  // namespace twinblock::store

@@ -11,8 +11,6 @@
 
 namespace twinblock::store {
 
-using SegmentList = std::vector<std::shared_ptr<Segment>>;
-
 class BlockMap {
  public:
   // What the entries since the start of one checkpoint changed.
@@ -24,8 +22,8 @@ class BlockMap {
   };
   // What one checkpoint merges.
   struct Snapshot {
-    SegmentList segments;
-    SegmentList deleted_segments;
+    uint64_t generation = 0;
+    size_t segment_count = 0;
     ChangeCounters changes;
   };
 
@@ -48,8 +46,12 @@ class BlockMap {
   void apply_record(std::string key, std::optional<std::string> value);
   void mark_block_count_inexact() { active_changes_.may_lower_block_count = true; }
 
-  // Moves the active overlays to the frozen layer. Precondition: the previous snapshot is merged.
+  // Begins a new generation of overlays, in constant time. Precondition: the previous snapshot is finished.
   Snapshot freeze();
+  // For an index below the segment count of the snapshot. Includes deleted segments, until they are removed.
+  Segment* get_snapshot_segment(size_t index) const { return all_segments_[index].get(); }
+  // For a deleted segment whose space is freed.
+  void remove_snapshot_segment(size_t index);
   // Replaces the map pages of the segment with ones that include its frozen layer.
   void install_leaves(Segment& segment, std::vector<Leaf> leaves, uint32_t block_count);
   // Lowers the metadata bounds once the checkpoint of the snapshot is durable.
@@ -66,15 +68,16 @@ class BlockMap {
   uint64_t get_record_bytes() const { return record_bytes_; }
   // Upper bounds for the last durable checkpoint and for each one that the entries so far can lead to.
   uint64_t get_extent_count_bound() const { return extent_count_bound_; }
-  uint64_t get_segment_count_bound() const { return segment_count_bound_; }
+  uint64_t get_segment_count_bound() const { return all_segments_.size(); }
 
  private:
   // A write adds its own extent, and may split another in two.
   static constexpr uint64_t kMaxExtentsPerWrite = 2;
 
-  std::map<std::tuple<GroupId, VolumeId, uint32_t>, std::shared_ptr<Segment>> segments_;
+  std::map<std::tuple<GroupId, VolumeId, uint32_t>, Segment*> segments_;
   boost::unordered_flat_map<SegmentId, Segment*> segments_by_id_;
-  SegmentList deleted_segments_;  // Since the last freeze. Their space is not free yet.
+  std::vector<std::unique_ptr<Segment>> all_segments_;
+  uint64_t generation_ = 0;
   std::map<std::string, std::string> records_;
   ChangeCounters active_changes_;
   bool is_snapshot_inexact_ = false;
@@ -82,7 +85,6 @@ class BlockMap {
   uint64_t leaf_count_ = 0;
   uint64_t merged_extent_count_ = 0;
   uint64_t extent_count_bound_ = 0;
-  uint64_t segment_count_bound_ = 0;
   uint64_t unsettled_count_ = 0;
   uint64_t record_bytes_ = 0;
 };

@@ -184,12 +184,14 @@ class CheckpointReader {
 }  // namespace
 
 Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, SlotWriter& writer,
-                                           const SegmentList& segments) {
+                                           const BlockMap::Snapshot& snapshot) {
   for (const Sector sector : state.checkpoint_sectors) state.zones.remove_reference(sector);
   StreamWriter stream(state, writer);
 
   std::vector<BlockRun> unsettled;
-  for (const auto& segment : segments) {
+  for (size_t index = 0; index < snapshot.segment_count; ++index) {
+    const Segment* segment = state.map.get_snapshot_segment(index);
+    if (segment == nullptr) continue;
     unsettled.clear();
     for (auto cursor = segment->unsettled.find(0); cursor.is_valid(); cursor.advance()) {
       unsettled.push_back(cursor->run);
@@ -202,7 +204,7 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
     co_await stream.append(get_object_bytes(header));
     co_await stream.append(std::as_bytes(std::span(segment->leaves)));
     co_await stream.append(std::as_bytes(std::span(unsettled)));
-    co_await pacer.add_work((20 + unsettled.size()) * kExtentCost);
+    co_await pacer.add_work((40 + unsettled.size()) * kExtentCost);
   }
 
   const auto& records = state.map.get_records();

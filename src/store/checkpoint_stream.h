@@ -11,7 +11,7 @@ namespace twinblock::store {
 // at the time, not as they were at the snapshot: replaying the log over them gives the same result, provided
 // that the log is durable up to this point before the checkpoint is used.
 Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, SlotWriter& writer,
-                                           const SegmentList& segments);
+                                           const BlockMap::Snapshot& snapshot);
 
 // Restores the checkpoint that the superblock names. Fails with kDataLoss if it is damaged.
 Task<Status> read_checkpoint(StoreState& state, Drive& drive);

@@ -25,7 +25,7 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
       evacuation_count > 0 ? leaf_count : std::min(leaf_count, snapshot.changes.write_count);
   pacer_.start(
       (page_count + snapshot.changes.write_count / kExtentsPerPage) * (2 * kPageCost + kBlockIoCost) +
-          evacuation_count * 2 * kBlockIoCost,
+          evacuation_count * 2 * kBlockIoCost + snapshot.segment_count * 20 * kExtentCost,
       std::clamp(state_.budget.get_log_room_bytes() / 2, tail_limit_bytes / 8, tail_limit_bytes * 3 / 4));
 
   const uint64_t initial_written_count =
@@ -36,7 +36,7 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   pacer_.stop_throttling();
   state_.budget.reserved_slot_count = 0;
   if (!state_.drive.get_failure().is_ok()) co_return false;
-  std::vector<Sector> sectors = co_await write_checkpoint(state_, pacer_, writer, snapshot.segments);
+  std::vector<Sector> sectors = co_await write_checkpoint(state_, pacer_, writer, snapshot);
   if (!(co_await write_superblocks(log_start, sectors.front())).is_ok()) co_return false;
 
   co_await state_.pins.wait_for_existing_pins();

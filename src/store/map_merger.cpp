@@ -23,11 +23,18 @@ bool can_coalesce(const Extent& left, const Extent& right) {
 }  // namespace
 
 Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
-  for (const auto& segment : snapshot.deleted_segments) co_await free_segment(*segment);
-  for (const auto& segment : snapshot.segments) {
-    if (is_evacuating_ || !segment->frozen.extents.is_empty()) co_await merge_segment(*segment);
+  for (size_t index = 0; index < snapshot.segment_count; ++index) {
+    Segment& segment = *state_.map.get_snapshot_segment(index);
+    segment.advance_generation(snapshot.generation);
+    // A segment that was deleted after the snapshot is still part of it: the log tail deletes it.
+    if (segment.deletion_generation.value_or(UINT64_MAX) < snapshot.generation) {
+      co_await free_segment(segment);
+      state_.map.remove_snapshot_segment(index);
+    } else if (is_evacuating_ || !segment.frozen.extents.is_empty()) {
+      co_await merge_segment(segment);
+    }
     if (!state_.drive.get_failure().is_ok()) co_return;
-    co_await pacer_.add_work(5 * kExtentCost);
+    co_await pacer_.add_work(20 * kExtentCost);
   }
   co_await install_merged_segments();
 }
@@ -42,7 +49,6 @@ Task<> MapMerger::free_segment(Segment& segment) {
     free_page(leaf);
     co_await pacer_.add_work(2 * kPageCost);
   }
-  state_.map.install_leaves(segment, {}, 0);
 }
 
 Task<> MapMerger::load_pages(const Segment& segment, size_t leaf_index, bool is_every_page_needed) {

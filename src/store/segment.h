@@ -36,14 +36,20 @@ struct Overlay {
 struct alignas(64) Segment {
   Version max_version;  // Of all three layers.
   uint64_t last_record_sequence = 0;
+  uint64_t generation = 0;  // Of the active overlay.
   Overlay active;
   ExtentMap<UnsettledRun> unsettled;  // The only place that has the unsettled flag.
   SegmentId id;
   Overlay frozen;
   std::vector<Leaf> leaves;
   uint32_t merged_block_count = 0;  // Data blocks in the map pages.
-  bool is_deleted = false;
+  std::optional<uint64_t> deletion_generation;
 
+  // Freezes the active overlay if a checkpoint has begun since it was last changed. Each checkpoint does this
+  // for every segment and empties the frozen layer.
+  void advance_generation(uint64_t current_generation) {
+    if (std::exchange(generation, current_generation) != current_generation) std::swap(active, frozen);
+  }
   void prefetch() const {
     for (size_t offset = 0; offset < 3 * 64; offset += 64)
       __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 1);

@@ -120,12 +120,13 @@ uint64_t SpaceBudget::get_tail_limit_bytes() const {
   const uint64_t unused_count = slot_count - std::min(slot_count, get_used_block_count());
   const uint64_t log_slot_count = slot_count - zones_.get_slot_zone_count() * slots_per_zone_;
   limit = std::min(limit, std::min(unused_count / 7, log_slot_count / 5) * kBlockSize);
+  limit = std::min(limit, get_write_count_limit() * kBlockSize);
   if (options_.log_size_bytes != 0) limit = std::min(limit, options_.log_size_bytes / 2);
   return std::max<uint64_t>(limit, geometry_.zone_size_bytes);
 }
 
 uint64_t SpaceBudget::get_write_count_limit() const {
-  return std::max<uint64_t>(options_.cache_size_bytes / 256, 1024) + map_.get_block_count_bound() / 80;
+  return std::max<uint64_t>(options_.cache_size_bytes / 256, 1024) + map_.get_block_count_bound() / 96;
 }
 
 }  // namespace twinblock::store

@@ -131,12 +131,19 @@ uint32_t ZoneAllocator::take_free_zone(ZoneState state) {
 }
 
 void ZoneAllocator::free_zone(uint32_t zone) {
+  if (zones_[zone].state == ZoneState::kEvacuating) evacuating_zones_[zone] = false;
   zones_[zone] = {.state = ZoneState::kFree};
   free_zones_.push_back(zone);
 }
 
 uint32_t ZoneAllocator::allocate_log_zone() {
   return tail_zones_.emplace_back(take_free_zone(ZoneState::kLogTail));
+}
+
+void ZoneAllocator::mark_evacuating(uint32_t zone) {
+  zones_[zone].state = ZoneState::kEvacuating;
+  evacuating_zones_.resize(zones_.size());
+  evacuating_zones_[zone] = true;
 }
 
 void ZoneAllocator::truncate_tail() {

@@ -80,8 +80,11 @@ class ZoneAllocator {
   // Turns a log zone into a slot zone whose holes are its garbage, if its blocks are aligned and merged.
   // Call only before a checkpoint changes any reference.
   bool try_convert_to_slots(uint32_t zone);
-  void mark_evacuating(uint32_t zone) { zones_[zone].state = ZoneState::kEvacuating; }
-  bool is_evacuating(Sector sector) const { return get_state(sector) == ZoneState::kEvacuating; }
+  void mark_evacuating(uint32_t zone);
+  bool is_evacuating(Sector sector) const {
+    const uint32_t zone = geometry_.get_zone(sector);
+    return zone < evacuating_zones_.size() && evacuating_zones_[zone];
+  }
 
   // Whether data goes into scattered holes although zones are free.
   void set_should_fill_holes(bool should_fill_holes) { should_fill_holes_ = should_fill_holes; }
@@ -116,6 +119,7 @@ class ZoneAllocator {
   const Geometry geometry_;
   Semaphore backing_lock_;
   std::deque<Zone> zones_;
+  std::vector<bool> evacuating_zones_;  // Repeats a state compactly, because a checkpoint tests every extent.
   std::vector<uint32_t> unbacked_zones_;  // Below the zone limit; the last is backed first.
   std::vector<uint32_t> free_zones_;      // The last is used first, while it may still be in a cache.
   std::deque<uint32_t> tail_zones_;
