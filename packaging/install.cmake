@@ -19,6 +19,7 @@ install(TARGETS twinblock)
 install(DIRECTORY ${output_directory}/man1 TYPE MAN)
 install(FILES ${output_directory}/completion/twinblock DESTINATION share/bash-completion/completions)
 install(DIRECTORY ${source_directory}/systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY ${source_directory}/udev/ DESTINATION lib/udev/rules.d)
 install(DIRECTORY docs/ ${source_directory}/examples TYPE DOC)
 
 # The multiarch directory is named here because GNUInstallDirs selects it only for the prefix /usr.

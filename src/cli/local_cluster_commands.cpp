@@ -29,7 +29,7 @@ struct UpOptions {
 
 Result<path> find_local_cluster(const std::string& directory) {
   std::error_code error;
-  const path absolute_path = std::filesystem::canonical(directory, error);
+  path absolute_path = std::filesystem::canonical(directory, error);
   if (error || list_local_processes(absolute_path).empty())
     return make_error(ErrorCode::kNotFound, "{} is not a local cluster directory", directory);
   return absolute_path;

@@ -59,6 +59,7 @@ class LocalEtcd {
     const bool is_new = std::ranges::none_of(members_, &Member::has_data);
     if (!is_majority_running()) {
       std::vector<std::string> peers;
+      peers.reserve(members_.size());
       for (const Member& member : members_) peers.push_back(member.process.id + "=" + member.peer_url);
       for (Member* member : stopped_members) {
         if (is_new || member->has_data())

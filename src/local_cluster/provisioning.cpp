@@ -36,8 +36,8 @@ Result<HostAndPort> find_free_ports(const LocalProcess& process, uint32_t port_c
   std::random_device random;
   Status status;
   for (int attempt = 0; attempt < kMaxPortAttemptCount; ++attempt) {
-    const HostAndPort first{get_loopback_host(process),
-                            std::uniform_int_distribution(kLowestPort, kHighestPort)(random)};
+    HostAndPort first{get_loopback_host(process),
+                      std::uniform_int_distribution(kLowestPort, kHighestPort)(random)};
     status = {};
     for (uint32_t index = 0; index < port_count && status.is_ok(); ++index)
       status = probe_port(first.host, first.port + index);

@@ -1,0 +1,1 @@
+twinblock_add_fuzzer(api_request twinblock_admin)
