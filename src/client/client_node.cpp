@@ -141,7 +141,7 @@ Task<Status> Node::detach(AttachmentId attachment_id, VolumeId volume_id) {
 void Node::remove_attachment(const VolumeAttachment& attachment) { attachments_.erase(attachment.get_id()); }
 
 void Node::on_leader_connected() {
-  ++session_count_;
+  if (++session_count_ > 1) connections_.allow_mass_redial();
   register_node();
 }
 

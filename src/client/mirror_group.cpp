@@ -17,14 +17,12 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
 
   const auto previous_replicas = std::exchange(replicas_, {});
   membership_ = {.epoch = epoch};
+ next_poll_time_ = {};
   for (int index = 0; index < record.replicas_size(); ++index) {
     const pb::Replica& replica = record.replicas(index);
     TargetConnection& connection = connections_.get_connection(replica.target_name(), replica.address());
     connection.add_replica(replica.incarnation());
-    const bool is_full = std::ranges::any_of(previous_replicas, [&](const Replica& previous) {
-      return previous.connection == &connection && previous.is_full;
-    });
-    replicas_.push_back({.connection = &connection, .is_full = is_full});
+    replicas_.push_back({.connection = &connection});
     membership_.all |= to_mask(index);
     if (is_in_sync(replica)) membership_.in_sync |= to_mask(index);
   }
@@ -40,6 +38,16 @@ Status MirrorGroup::make_timeout_error(std::string_view cause) const {
       ErrorCode::kTimeout, "IO timed out in group {}, epoch {} ({})", to_integer(id_),
       to_integer(membership_.epoch),
       unreachable != replicas_.end() ? unreachable->connection->describe_state() : std::string(cause));
+}
+
+bool MirrorGroup::claim_epoch_poll(TimePoint now) {
+  constexpr Duration kMinimumInterval = 50ms;
+  constexpr Duration kMaximumInterval = 1s;
+  if (now < next_poll_time_) return false;
+  const bool is_new_stall = now > next_poll_time_ + kMaximumInterval;
+  poll_interval_ = is_new_stall ? kMinimumInterval : std::min(poll_interval_ * 3 / 2, kMaximumInterval);
+  next_poll_time_ = now + poll_interval_;
+  return true;
 }
 
 void MirrorGroup::abort_steps(const Requester& requester) {

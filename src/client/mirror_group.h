@@ -39,7 +39,7 @@ class MirrorGroup {
   struct Replica {
     TargetConnection* connection = nullptr;
     uint64_t grant_count = 0;  // T6: the highest received in this epoch.
-    bool is_full = false;      // Its last answer to a write was kNoSpace.
+    
   };
 
   // A step in progress.
@@ -68,12 +68,8 @@ class MirrorGroup {
 
   // Ignores a record that is not newer. Otherwise aborts every step with kStaleEpoch.
   void update(const pb::GroupRecord& record);
-  // Lets one of the stalled steps ask the replicas for a newer record, at most once per `interval`.
-  bool claim_epoch_poll(TimePoint now, Duration interval) {
-    if (now < last_epoch_poll_time_ + interval) return false;
-    last_epoch_poll_time_ = now;
-    return true;
-  }
+  // Lets one of the stalled steps ask a replica for a newer record, with a backoff.
+  bool claim_epoch_poll(TimePoint now);
   void add_observer(Observer& observer) { observers_.push_back(observer); }
   // Aborts the steps of `requester` with its fence_status.
   void abort_steps(const Requester& requester);
@@ -83,7 +79,8 @@ class MirrorGroup {
   ConnectionPool& connections_;
   GroupId id_;
   Membership membership_;
-  TimePoint last_epoch_poll_time_;
+  TimePoint next_poll_time_;
+ Duration poll_interval_{};
   boost::container::small_vector<Replica, 2> replicas_;
   TaggedList<Observer, GroupObserverTag> observers_;
 };

@@ -7,8 +7,9 @@ namespace {
 
 constexpr Duration kMinimumResendDelay = 1ms;
 constexpr Duration kMaximumResendDelay = 200ms;
-constexpr Duration kMinimumPollInterval = 40ms;
-constexpr Duration kMaximumPollInterval = 160ms;
+constexpr Duration kStallCheckInterval = 100ms;
+// A full drive accepts some writes, so one success does not show that it has room again.
+constexpr Duration kNoSpaceMemory = 10s;
 
 RequestHeader make_header(const EpochContext& context, const BlockRange& range) {
   return {.flags = context.io.get_request_flags(),
@@ -18,7 +19,7 @@ RequestHeader make_header(const EpochContext& context, const BlockRange& range) 
           .access_generation = context.io.get_access_generation()};
 }
 
-bool is_authored_write(Opcode opcode) { return opcode == Opcode::kWrite || opcode == Opcode::kLockedWrite; }
+
 
 Status decode_rejection(const DataReply& reply, const TargetConnection& connection) {
   const ErrorCode code = reply.header.code;
@@ -32,11 +33,10 @@ Status decode_rejection(const DataReply& reply, const TargetConnection& connecti
 Step::Step(const EpochContext& context, const BlockRange& range, ReplicaViews* views)
     : context_(context),
       views_(views),
-      header_(make_header(context, range)),
-      poll_interval_(kMinimumPollInterval) {
+      header_(make_header(context, range)){
   // Observing the time also lets a shared attachment fence itself before it sends after a pause (F2).
   const TimePoint now = context.io.get_clock().observe_time();
-  poll_time_ = now + poll_interval_;
+  poll_time_ = now + kStallCheckInterval;
   if (const Status& fence_status = get_requester().fence_status; !fence_status.is_ok()) {
     status_ = fence_status;
   } else if (context.io.has_expired(now)) {
@@ -95,9 +95,13 @@ void Step::send_write(Opcode opcode) {
 // is asked first, and the others only once it has accepted.
 void Step::send_deferred_writes() {
   ReplicaMask mask = deferred_mask_;
+ TimePoint latest_time = context_.io.get_clock().get_next_tick_time() - kNoSpaceMemory;
   for (ReplicaMask rest = data_.empty() ? 0 : deferred_mask_; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
-    if (context_.group.get_replica(index).is_full) mask = to_mask(index);
+    const TimePoint no_space_time = context_.group.get_replica(index).connection->get_no_space_time();
+ if (no_space_time <= latest_time) continue;
+ latest_time = no_space_time;
+ mask = to_mask(index);
   }
   deferred_mask_ &= ~mask;
   send(mask, header_.opcode);
@@ -121,8 +125,6 @@ void Step::handle_reply(ReplicaCall& call, const DataReply& reply) {
   }
   if ((reply.header.flags & kReplySuperseded) != 0) {
     superseded_mask_ |= to_mask(call.replica_index);
-  } else if (is_authored_write(call.opcode) && !data_.empty()) {
-    replica.is_full = false;
   }
   complete_call(call);
 }
@@ -146,7 +148,7 @@ void Step::handle_rejection(ReplicaCall& call, const DataReply& reply) {
       break;
     case ErrorCode::kNoSpace:
       mark_coverage("client_no_space");
-      replica.is_full = true;
+      replica.connection->set_no_space_time(context_.io.get_environment().get_time());
       break;
     // The replica will become ready, or a new epoch will replace it.
     case ErrorCode::kNotReady:
@@ -178,15 +180,23 @@ OutgoingRequest Step::EpochPoll::build_request() const {
 }
 
 void Step::poll_epoch(TimePoint now) {
-  const Duration interval = std::exchange(poll_interval_, std::min(2 * poll_interval_, kMaximumPollInterval));
-  poll_time_ = now + poll_interval_;
-  const ReplicaMask idle_mask = context_.members.all & ~pending_mask_;
-  if (idle_mask == 0 || !context_.group.claim_epoch_poll(now, interval)) return;
+  poll_time_ = now + kStallCheckInterval;
+  bool is_stalled = false;
+  ReplicaMask candidate_mask = 0;
+  for (int index = 0; index < context_.members.get_replica_count(); ++index) {
+    const TargetConnection& connection = *context_.group.get_replica(index).connection;
+    if (has_replica(pending_mask_, index)) {
+      is_stalled |= connection.is_stalled();
+    } else if (connection.can_poll()) {
+      candidate_mask |= to_mask(index);
+    }
+  }
+  if (!is_stalled || candidate_mask == 0 || !context_.group.claim_epoch_poll(now)) return;
   mark_coverage("client_epoch_poll");
   do {
     last_polled_index_ = (last_polled_index_ + 1) % context_.members.get_replica_count();
-  } while (!has_replica(idle_mask, last_polled_index_));
-  context_.group.get_replica(last_polled_index_).connection->submit(epoch_poll_.emplace(*this));
+  } while (!has_replica(candidate_mask, last_polled_index_));
+  context_.group.get_replica(last_polled_index_).connection->submit_poll(epoch_poll_.emplace(*this));
 }
 
 Status Step::store_view(const ReplicaCall& call, const DataReply& reply) {
@@ -253,7 +263,10 @@ void Step::arm_timer() {
 
 void Step::wake() {
   timer_.cancel();
-  if (epoch_poll_) epoch_poll_->cancel();
+  if (epoch_poll_) {
+ epoch_poll_->cancel();
+ epoch_poll_->TaggedHook<PollTag>::unlink();
+ }
   if (handle_) context_.io.get_environment().schedule(*this);
 }
 

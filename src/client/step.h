@@ -62,10 +62,13 @@ class Step final : private Runnable, private MirrorGroup::Observer {
 
   // Asks a replica that has answered whether its epoch has changed, while another one is silent. The
   // manager's notification may be late or may never come.
-  struct EpochPoll final : TargetConnection::Call {
+  struct EpochPoll final : TargetConnection::Poll {
     explicit EpochPoll(Step& owner) : step(owner) {}
     OutgoingRequest build_request() const override;
-    void on_reply(const DataReply& received) override { step.adopt_newer_record(received); }
+    void on_reply(const DataReply& received) override {
+ TaggedHook<PollTag>::unlink();
+ step.adopt_newer_record(received);
+ }
 
     Step& step;
   };
@@ -102,7 +105,7 @@ class Step final : private Runnable, private MirrorGroup::Observer {
   bool is_waiting_for_epoch_ = false;
   Duration resend_delay_{};
   TimePoint resend_time_ = kNoDeadline;
-  Duration poll_interval_;
+  
   TimePoint poll_time_;
   int last_polled_index_ = -1;
   std::optional<EpochPoll> epoch_poll_;

@@ -24,6 +24,7 @@ constexpr size_t kMaxQueuedSettleCount = 256;
 
 // Silence is counted in ticks, so a pause of this process does not count against the target.
 constexpr int kProbeTickCount = 2;
+constexpr int kStalledTickCount = 3;
 constexpr int kUnreachableTickCount = 6;
 // A new connection recovers from a partition sooner than TCP's retransmission backoff does.
 constexpr int kReconnectTickCount = 20;
@@ -224,7 +225,7 @@ void TargetConnection::check_progress() {
   }
   ++silent_tick_count_;
   if (!stream_) return;
-  if (silent_tick_count_ >= kReconnectTickCount) {
+  if (silent_tick_count_ >= kReconnectTickCount && pool_.claim_redial()) {
     mark_coverage("client_silent_connection_closed");
     return on_close({ErrorCode::kTimeout, "no reply"});
   }
@@ -237,6 +238,8 @@ void TargetConnection::check_progress() {
                                          .range = {.segment = waiting.range.segment}});
   }
 }
+
+bool TargetConnection::is_stalled() const { return !stream_ || silent_tick_count_ >= kStalledTickCount; }
 
 bool TargetConnection::is_unreachable() const {
   const bool is_first_attempt = !stream_ && last_error_.is_ok();

@@ -23,6 +23,7 @@ using TaggedList = boost::intrusive::list<Element, boost::intrusive::base_hook<T
                                           boost::intrusive::constant_time_size<false>>;
 struct BusyConnectionTag;
 struct SettlingConnectionTag;
+struct PollTag;
 
 struct OutgoingRequest {
   RequestHeader header;
@@ -52,6 +53,9 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
     uint32_t request_id_ = 0;
   };
 
+  // A call that only asks for news. A connection carries one at a time. Unlink it when it ends.
+  class Poll : public Call, public TaggedHook<PollTag> {};
+
   TargetConnection(ConnectionPool& pool, std::string target_name, std::string address);
   ~TargetConnection() override;
 
@@ -63,6 +67,11 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   void remove_replica();
 
   void submit(Call& call);
+  bool can_poll() const { return polls_.empty() && can_send(); }
+  void submit_poll(Poll& poll) {
+    polls_.push_back(poll);
+    submit(poll);
+  }
   // T4. The message is sent with the next request, or by flush_settles().
   void queue_settle(const RequestHeader& header, RunSpan runs);
   void flush_settles();
@@ -78,7 +87,13 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
 
   // Called on each tick while calls are outstanding.
   void check_progress();
+  // Whether it is down, or has left calls unanswered for half a second.
+  bool is_stalled() const;
   bool is_unreachable() const;
+
+  // When a drive of this shard last answered kNoSpace.
+  TimePoint get_no_space_time() const { return no_space_time_; }
+  void set_no_space_time(TimePoint time) { no_space_time_ = time; }
   // Called on each tick. Returns whether the connection should be closed.
   bool check_expiry();
 
@@ -110,10 +125,12 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   int silent_tick_count_ = 0;
   int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
   bool has_old_settles_ = false;
+ TimePoint no_space_time_ = TimePoint::min();
   boost::container::small_vector<Settle, 1> settles_;
   // Omits a call that was sent while no other was outstanding: that one is the first of sent_calls_.
   boost::unordered_flat_map<uint32_t, Call*> calls_by_request_id_;
-  int unused_tick_count_ = 0;
+  TaggedList<Poll, PollTag> polls_;
+ int unused_tick_count_ = 0;
   int replica_count_ = 0;
   uint64_t incarnation_ = 0;
   TimePoint connect_time_;
