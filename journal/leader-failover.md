@@ -34,6 +34,11 @@ runs on a loaded machine, so only large differences mean anything.
 The second was quadratic: during a takeover all 21,000 groups are unsettled, and each of 160 registrations woke them
 all. The rest of that figure includes the allocator's work after the test frees the old leader in the same heap.
 
+On real processes at full size (160 targets, 30,000 volumes, 48,900 attachments, a loaded machine), the time from the
+start of a term to the last shard's registration was 1.5 and 2.3 s. It fell to 0.8 and 0.9 s with three changes that
+were not measured separately: targets hear of the new leader before nodes, large messages are parsed in an arena, and
+the per-volume tables are sized once.
+
 ## Detecting old metadata
 
 Comparing a target's revision with the current one fails, because a restored manager can commit until it has
@@ -45,6 +50,7 @@ target since. Drives do not store every id, so recovery moves all counters to th
 | A target that was removed and started again in one term looked like proof of old metadata. | Reading the code | Removal keeps its sent revision. |
 | A group that was installed but never active made recovery refuse for ever. | The simulator | Targets learn of a volume, or of a larger size, only after its new groups serve. |
 | A backup that lacked only attachments went undetected after all targets restarted, and an id was issued twice. | The simulator | Targets store the revision before they confirm a changed attachment list. |
+| The same for an attachment made while all its replicas were down. | The simulator | Each term skips a random number of ids. |
 | A leader without metadata confirmed the detach of an attachment that it had never heard of. | The simulator | Only ids that it has issued are confirmed. |
 | Recovery ran while the only targets with data were down, and found no volume. | The simulator | It waits for every target that it has seen with data, and for every volume that a shard knows. |
 | A group whose only reachable replica had installed an epoch but never served counted as empty. Its volume, on the absent drives, was deleted when they returned. | The simulator | Recovery waits for the drives that the installed epoch names, and never reuses such a group. |

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "base/simulation_hooks.h"
 #include "manager/reservation.h"
 #include "protocol/control_channel.h"
@@ -13,6 +15,7 @@ namespace {
 
 // A reader blocks nobody, so this only removes the records of nodes that are gone.
 constexpr Duration kReadOnlySilenceLimit = 10min;
+constexpr uint64_t kMaxIdGap = 1 << 24;
 constexpr Duration kLockAgeLimit = 5s;
 constexpr Duration kQueryLeadTime = 3s;
 constexpr Duration kQueryInterval = 400ms;
@@ -35,6 +38,7 @@ AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& det
                                        Outbox& outbox)
     : state_(state), detector_(detector), reconciler_(reconciler), outbox_(outbox) {
   for (auto& [id, attachment] : state.attachments) unbind_attachment(attachment);
+if (state.loaded_revision != 0) id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
 }
 
 Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer, const pb::RegisterNode& registration) {
@@ -46,7 +50,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
                                        .name = registration.node_name(),
                                        .principal = format_principal(peer),
                                        .last_contact_time = state_.get_time()};
-  std::map<GroupId, uint32_t> known_epochs;
+  boost::unordered_flat_map<GroupId, uint32_t> known_epochs(registration.groups_size());
   for (const pb::GroupEpoch& entry : registration.groups()) known_epochs[GroupId{entry.group_id()}] = entry.epoch();
   for (const pb::HeldAttachment& held : registration.attachments()) {
     Attachment* attachment = state_.find_attachment(held.attachment_id());
@@ -99,7 +103,7 @@ void AttachmentRegistry::unbind_attachment(Attachment& attachment) {
 }
 
 Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const pb::AttachRequest& request) {
-  const uint64_t id = state_.cluster.last_attachment_id() + 1;
+  const uint64_t id = state_.cluster.last_attachment_id() + 1 + std::exchange(id_gap_, 0);
   state_.cluster.set_last_attachment_id(id);
   pb::VolumeState& volume_state = *volume.stored.mutable_state();
   volume_state.set_last_attachment_id(id);

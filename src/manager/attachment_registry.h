@@ -43,6 +43,9 @@ class AttachmentRegistry {
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
   std::set<AttachmentId> unbound_attachments_;  // Those that silence can fence.
+  // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas were
+  // down, so a leader on an old backup would otherwise issue that id again.
+  uint64_t id_gap_ = 0;
   bool are_most_nodes_silent_ = false;
 };
 

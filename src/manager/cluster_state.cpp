@@ -177,6 +177,7 @@ void ClusterState::link_groups(Volume& volume) {
       if (group.volumes.emplace(volume.get_id(), &volume).second) volume.groups.push_back(&group);
     }
   }
+  volume.shard_versions.reserve(std::min<size_t>(volume.groups.size() * volume.get_record().copy_count(), targets.size()));
 }
 
 void ClusterState::remove_volume(Volume& volume) {

@@ -30,10 +30,6 @@ class EpochPlanner {
   }
 
   std::optional<pb::GroupRecord> plan() {
-    const auto is_unknown = [](const Holder* holder) {
-      return holder->drive->availability == Availability::kUnknown;
-    };
-    if (std::ranges::any_of(current_holders_, is_unknown)) return std::nullopt;
     if (!group_.has_data()) {
       plan_empty_group();
     } else if (add_in_sync_replicas()) {
@@ -226,7 +222,10 @@ class EpochPlanner {
 }  // namespace
 
 std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& state, Placement& placement) {
-  if (group.last_epoch >= kMaxEpoch || (group.is_missing && group.volumes.empty())) return std::nullopt;
+  const auto is_unknown = [](const Holder& holder) {
+    return holder.replica != nullptr && holder.drive->availability == Availability::kUnknown;
+  };
+  if (std::ranges::any_of(group.holders, is_unknown) || group.last_epoch >= kMaxEpoch || (group.is_missing && group.volumes.empty())) return std::nullopt;
   std::optional<pb::GroupRecord> record = EpochPlanner(group, state, placement, false).plan();
   if (!record || record->phase() != pb::GROUP_PHASE_SERVING || is_writable(*record)) return record;
   // A target that some nodes cannot reach is better than no second copy.

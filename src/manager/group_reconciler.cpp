@@ -219,8 +219,9 @@ bool GroupReconciler::should_wait_for_cold_start(Group& group) {
     if (holder.is_running()) return false;
     (holder.drive->is_reachable() ? has_restarted_replica : has_absent_replica) = true;
   }
+  // Any target that has yet to register could prove the metadata stale.
+  if (has_restarted_replica && state_.is_starting) return true;
   if (!has_restarted_replica || !has_absent_replica) return false;
-  if (state_.is_starting) return true;
   if (!group.cold_start_time) {
     group.cold_start_time = state_.get_time();
     state_.wake_group_at(group, *group.cold_start_time + kColdStartEpochDelay);

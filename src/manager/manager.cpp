@@ -293,9 +293,12 @@ class ManagerServer final : public Manager, private SessionTable {
     send(id, message);
   }
 
+  // Targets come first, because a new leader does nothing until they have registered.
   void broadcast_leadership() {
-    for (const auto& [id, session] : sessions_) {
-      if (session->has_hello) send_leadership(id);
+    for (const bool is_target : {true, false}) {
+      for (const auto& [id, session] : sessions_) {
+        if (session->has_hello && (session->get_peer().role == Role::kTarget) == is_target) send_leadership(id);
+      }
     }
   }
 

@@ -7,6 +7,7 @@
 namespace twinblock {
 namespace {
 
+constexpr size_t kMinArenaMessageBytes = 1024;
 constexpr size_t kMaxQueuedBytes = size_t{4} * kMaxControlMessageBytes;
 
 }  // namespace
@@ -71,7 +72,10 @@ size_t ControlChannel::on_receive(ByteSpan bytes) {
     }
     const ByteSpan body = bytes.subspan(offset + sizeof(uint32_t));
     if (body.size() < size_bytes) break;
-    pb::ControlMessage message;
+    // A registration has thousands of small submessages, which an arena allocates and frees in bulk.
+    google::protobuf::Arena arena;
+    pb::ControlMessage small_message;
+    pb::ControlMessage& message = size_bytes < kMinArenaMessageBytes ? small_message : *google::protobuf::Arena::CreateMessage<pb::ControlMessage>(&arena);
     if (!message.ParseFromArray(body.data(), static_cast<int>(size_bytes))) {
       on_close({ErrorCode::kInvalidArgument, "malformed control message"});
       break;

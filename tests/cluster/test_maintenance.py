@@ -17,7 +17,9 @@ def get_replica_counts(cluster):
 
 
 def get_used_bytes(cluster):
-    return sum(drive["used_bytes"] for target in cluster.get_status()["targets"] for drive in target["drives"])
+    return sum(
+        drive["used_bytes"] for target in cluster.get_status()["targets"] for drive in target["drives"]
+    )
 
 
 def count_copied_bytes(cluster):
@@ -32,7 +34,9 @@ def test_added_targets_are_filled_by_rebalance_and_emptied_by_drain(start_cluste
 
     cluster.start(targets=5, drive_size="1G")
     cluster.run("cluster", "rebalance")
-    provisioned_sizes = [target["drives"][0]["provisioned_bytes"] for target in cluster.get_status()["targets"]]
+    provisioned_sizes = [
+        target["drives"][0]["provisioned_bytes"] for target in cluster.get_status()["targets"]
+    ]
     assert max(provisioned_sizes) - min(provisioned_sizes) <= 2 * 32 * MIB
 
     for target_id in ["target-1", "target-2"]:

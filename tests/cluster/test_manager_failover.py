@@ -118,7 +118,16 @@ def test_leader_fails_at_each_step_of_a_fence(start_cluster, kind):
         fault = LeaderFault(cluster, kind)
         blockers = list_blocking_processes(cluster, step)
         cluster.pause(*blockers)
-        command = [TWINBLOCK, "history", "fence", "data", "--node", victim.node, "--output", history.create_path()]
+        command = [
+            TWINBLOCK,
+            "history",
+            "fence",
+            "data",
+            "--node",
+            victim.node,
+            "--output",
+            history.create_path(),
+        ]
         fence = cluster.spawn("fence", command)
         time.sleep(0.3)
         fence.assert_running()

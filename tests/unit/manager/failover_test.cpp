@@ -13,8 +13,14 @@ class FailoverTest : public ManagerFixture {
  protected:
   void start(int target_count = 4) {
     start_with_one_group(target_count);
+    set_copies_completing(false);
     first = &get_replica_target(0);
     second = &get_replica_target(1);
+  }
+  // Returns whether the cluster becomes healthy.
+  bool complete_copies(Duration timeout = 60s) {
+    set_copies_completing(true);
+    return wait_for_health("ok", timeout);
   }
   void crash_target(StubTarget& target) {
     target.crash();
@@ -58,7 +64,7 @@ TEST_F(FailoverTest, ResetAddsSyncingReplacementWithinMilliseconds) {
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
   EXPECT_EQ(get_group().replicas(1).join_epoch(), 2);
   EXPECT_EQ(get_status().health(), "degraded");
-  EXPECT_TRUE(wait_for_health("ok", 3s));
+  EXPECT_TRUE(complete_copies(3s));
   EXPECT_EQ(get_group().replicas(1).join_epoch(), 2);
   EXPECT_EQ(get_replica_target(1).volumes.begin()->second.attachments_size(), 1);
 }
@@ -86,7 +92,6 @@ TEST_F(FailoverTest, EpochIsPublishedOnlyAfterEveryInstallAndAbandonedIfReplicaD
 
 TEST_F(FailoverTest, ReturnedOriginalCopiesAndReplacementStaysUntilGroupIsWhole) {
   start();
-  set_copies_completing(false);
   crash_target(*first);
   StubTarget& replacement = get_replica_target(1);
   simulation.run_for(10s);
@@ -96,8 +101,7 @@ TEST_F(FailoverTest, ReturnedOriginalCopiesAndReplacementStaysUntilGroupIsWhole)
   EXPECT_EQ(first->copy_epochs.size(), 1);
   EXPECT_TRUE(replacement.copy_epochs.empty());
   EXPECT_EQ(replacement.count_replicas(), 1);
-  set_copies_completing(true);
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name));
   simulation.run_for(100ms);
   EXPECT_EQ(replacement.count_replicas(), 0);
@@ -106,14 +110,13 @@ TEST_F(FailoverTest, ReturnedOriginalCopiesAndReplacementStaysUntilGroupIsWhole)
 TEST_F(FailoverTest, FormerReplicaIsDeletedWhenItReturnsToWholeGroup) {
   start();
   crash_target(*first);
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
   start_target(*first);
   EXPECT_EQ(first->count_replicas(), 0);
 }
 
 TEST_F(FailoverTest, WrongSurvivorDoesNotServe) {
   start();
-  set_copies_completing(false);
   crash_target(*first);
   crash_target(*second);
   start_target(*first);
@@ -122,16 +125,14 @@ TEST_F(FailoverTest, WrongSurvivorDoesNotServe) {
   EXPECT_EQ(get_status().health(), "unavailable");
   EXPECT_THAT(get_problems(), HasSubstr("bring back " + second->name));
   EXPECT_EQ(first->count_replicas(), 1);
-  set_copies_completing(true);
   start_target(*second);
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(FailoverTest, ColdStartMergesWithoutReplacement) {
   start();
   crash_manager(0);
   for (StubTarget& target : targets) target.crash();
-  set_copies_completing(false);
   start_manager_process(0);
   for (StubTarget& target : targets) {
     if (&target != second) target.start();
@@ -139,8 +140,7 @@ TEST_F(FailoverTest, ColdStartMergesWithoutReplacement) {
   simulation.run_for(4s);
   start_target(*second);
   EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
-  set_copies_completing(true);
-  EXPECT_TRUE(wait_for_health("ok", 1s));
+  EXPECT_TRUE(complete_copies(1s));
   EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
   EXPECT_EQ(get_group().epoch(), 3);
 }
@@ -155,7 +155,7 @@ TEST_F(FailoverTest, ColdStartWithAbsentReplicaServesButDefersCopy) {
   simulation.run_for(20s);
   EXPECT_THAT(describe_replicas(), ElementsAre(first->name, EndsWith("syncing")));
   EXPECT_EQ(get_replica_target(1).permission_count, 0);
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(FailoverTest, RolledBackDriveIsNeverInSync) {
@@ -178,7 +178,7 @@ TEST_F(FailoverTest, RolledBackDriveIsNeverInSync) {
   EXPECT_EQ(get_status().health(), "unavailable");
   start_target(*second);
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(FailoverTest, DriveThatLacksActiveEpochIsNeverInSync) {
@@ -213,7 +213,7 @@ TEST_F(FailoverTest, SwappedDrivesAreIdentified) {
   start_manager_process(0);
   first->start();
   second->start();
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name));
 }
 
@@ -238,11 +238,12 @@ TEST_F(FailoverTest, DriveThatConfirmsNoInstallIsAvoided) {
   for (StubTarget& target : targets) {
     if (&target != first) target.release_updates();
   }
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(FailoverTest, SlowDriveIsDrainedAfter30Seconds) {
   start();
+  set_copies_completing(true);
   first->drives[0].latency_us = 10000;
   simulation.run_for(25s);
   EXPECT_EQ(get_group().epoch(), 1);
@@ -253,7 +254,6 @@ TEST_F(FailoverTest, SlowDriveIsDrainedAfter30Seconds) {
 
 TEST_F(FailoverTest, FlappingTargetIsAdmittedWithBackoff) {
   start();
-  set_copies_completing(false);
   for (int count = 0; count < 6; ++count) {
     crash_target(*first);
     start_target(*first);
@@ -267,7 +267,6 @@ TEST_F(FailoverTest, FlappingTargetIsAdmittedWithBackoff) {
 
 TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
   start();
-  set_copies_completing(false);
   StubNode& node = add_node("node-1");
   StubNode& other_node = add_node("node-2");
   for (int count = 0; count < 20; ++count) {
@@ -336,7 +335,8 @@ TEST_F(FailoverTest, ReportsOfNodesThatWereCutOffEvictNothing) {
 }
 
 TEST_F(FailoverTest, LockOnReturningFormerReplicaFencesNobody) {
-  start();
+start();
+set_copies_completing(true);
   StubNode& node = add_node("node");
   const auto heartbeat = parse_message<pb::ShardHeartbeat>(
       fmt::format("old_locks {{ attachment_id: {} age_ms: 12000 }}", *attach(node, "SHARED")));
@@ -360,14 +360,12 @@ TEST_F(FailoverTest, DamagedReplicaWaitsForAbsentMirror) {
   report_damage(*first, 1);
   simulation.run_for(30s);
   EXPECT_EQ(get_status().health(), "unavailable");
-  set_copies_completing(false);
   start_target(*second);
   EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
 }
 
 TEST_F(FailoverTest, ReplacementThatCannotReachSourceIsExchanged) {
   start();
-  set_copies_completing(false);
   crash_target(*first);
   StubTarget& replacement = get_replica_target(1);
   replacement.unreachable_targets = {second->name};
@@ -402,12 +400,11 @@ TEST_F(FailoverTest, DamagedReplicaRejoinsAsSyncing) {
   start();
   report_damage(*first, 1);
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(FailoverTest, SalvageUsesSyncingAndFormerReplicas) {
   start();
-  set_copies_completing(false);
   crash_target(*first);
   StubTarget& replacement = get_replica_target(1);
   crash_target(*second);
@@ -435,7 +432,7 @@ TEST_F(FailoverTest, ThreeCopiesSurviveTwoFailures) {
   get_replica_target(0).crash();
   get_replica_target(1).crash();
   simulation.run_for(20ms);
-  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(complete_copies());
   EXPECT_EQ(get_group().replicas_size(), 3);
   EXPECT_EQ(survivor.count_replicas(), 1);
 }

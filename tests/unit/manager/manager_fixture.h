@@ -92,7 +92,7 @@ class ManagerFixture : public testing::Test {
     return simulation.run_until([&] { return future->has_value(); }, timeout) && (*future)->is_ok();
   }
 
-  sim::Simulation simulation;
+  sim::Simulation simulation{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
   sim::MetadataService metadata{simulation};
   sim::Process& administrator = simulation.add_process("administrator", Role::kAdministrator);
   ManagerOptions options;
