@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/mirror_client.h"
@@ -18,6 +19,7 @@ class VolumeCatalog {
   // Null once the volume is deleted. Valid until the caller suspends.
   virtual const VolumeLayout* find_layout(VolumeId volume_id) const = 0;
   virtual uint64_t get_size_bytes(VolumeId volume_id) const = 0;
+  virtual const std::set<VolumeId>& get_volume_ids(GroupId group_id) const = 0;
   // The whole range of every segment of the group, written or not.
   virtual std::vector<BlockRange> list_segments(GroupId group_id) const = 0;
 };

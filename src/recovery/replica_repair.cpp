@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kUnsettledTimeout = 1s;
 constexpr Duration kSearchInterval = 500ms;
 constexpr size_t kMaxSearchedRangeCount = 4096;
+constexpr size_t kVolumesPerSlice = 16;
 constexpr size_t kWorkerCount = 8;
 // The scrub finds the damaged blocks that exceed this.
 constexpr size_t kMaxDamagedRangeCount = 4096;
@@ -47,24 +48,39 @@ void ReplicaRepair::start_watching() {
 
 Task<> ReplicaRepair::watch_unsettled_blocks() {
   Environment& environment = context_.agent.environment;
-  const GroupId group_id = context_.get_group_id();
   bool has_backlog = false;
   while (true) {
     if (!has_backlog) co_await sleep_for(environment, environment.get_random().add_jitter(kSearchInterval));
     const uint64_t repaired_block_count = context_.agent.counters.repaired_block_count;
     std::vector<BlockRange> ranges =
-        context_.store.list_unsettled({.group_id = group_id,
-                                       .written_before = environment.get_time() - kUnsettledTimeout,
-                                       .max_range_count = kMaxSearchedRangeCount});
+        co_await find_unsettled_ranges(environment.get_time() - kUnsettledTimeout, kMaxSearchedRangeCount);
     const bool is_truncated = ranges.size() >= kMaxSearchedRangeCount;
     if (!ranges.empty()) mark_coverage("r3_repair");
     co_await repair_ranges(std::move(ranges));
     has_backlog = is_truncated && context_.agent.counters.repaired_block_count > repaired_block_count;
     // Each search visits every segment of the group, so a busy replica does not ask whether it may stop.
     if (std::exchange(has_new_write_, false)) continue;
-    if (context_.store.list_unsettled({.group_id = group_id, .max_range_count = 1}).empty()) break;
+    if ((co_await find_unsettled_ranges(kNoDeadline, 1)).empty() && !has_new_write_) break;
   }
   is_watching_ = false;
+}
+
+// In slices, because visiting hundreds of cold segments at once would add to the tail latency.
+Task<std::vector<BlockRange>> ReplicaRepair::find_unsettled_ranges(TimePoint written_before,
+                                                                   size_t max_range_count) {
+  const GroupId group_id = context_.get_group_id();
+  std::vector<BlockRange> ranges;
+  for (VolumeId last_id{};; co_await sleep_for(context_.agent.environment, 0s)) {
+    const std::set<VolumeId>& volume_ids = context_.agent.volumes.get_volume_ids(group_id);
+    auto position = volume_ids.upper_bound(last_id);
+    for (size_t count = 0; count < kVolumesPerSlice; ++count) {
+      if (position == volume_ids.end() || ranges.size() >= max_range_count) co_return ranges;
+      last_id = *position++;
+      const std::vector<BlockRange> volume_ranges =
+          context_.store.list_unsettled({group_id, last_id, written_before, max_range_count - ranges.size()});
+      ranges.insert(ranges.end(), volume_ranges.begin(), volume_ranges.end());
+    }
+  }
 }
 
 Task<> ReplicaRepair::repair_volume(VolumeId volume_id) {

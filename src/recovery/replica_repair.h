@@ -27,6 +27,7 @@ class ReplicaRepair {
  private:
   void start_watching();
   Task<> watch_unsettled_blocks();
+  Task<std::vector<BlockRange>> find_unsettled_ranges(TimePoint written_before, size_t max_range_count);
   Task<> restore_damaged_ranges();
   Task<> repair_ranges(std::vector<BlockRange> ranges);
   Task<> run_repair_worker(std::vector<BlockRange>& ranges);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 
 #include "base/simulation_hooks.h"
 #include "recovery/run_cursor.h"
@@ -79,21 +80,63 @@ class LostRangeList {
   std::map<VolumeId, VolumeRange> covering_ranges_;
 };
 
-// Whether the highest of `runs`, one for each replica, is at least the last acknowledged write.
-bool is_provably_current(const pb::GroupRecord& group, RunSpan runs) {
+// Each of these functions takes the state of one block on every replica of the salvage epoch.
+
+// Whether a replica got the block, by a write or by the copy, while it received every write.
+bool has_continuous_copy(const pb::GroupRecord& group, RunSpan runs) {
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    const uint32_t since_epoch = group.replicas(index).salvage_source().continuous_since_epoch();
+    if (since_epoch != 0 && !runs[index].has_flag(kRunSuspect) && runs[index].applied_epoch >= since_epoch)
+      return true;
+  }
+  return false;
+}
+
+// Whether the replicas together received every acknowledged write.
+bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
   uint32_t complete_through_epoch = 0;
   uint32_t continuous_since_epoch = group.epoch();
   for (int index = 0; index < group.replicas_size(); ++index) {
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
-    const bool is_suspect = runs[index].has_flag(kRunSuspect);
-    if (!is_suspect)
+    if (!runs[index].has_flag(kRunSuspect)) {
       complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
-    if (source.continuous_since_epoch() == 0) continue;
-    // It was written or copied while this replica received every write.
-    if (!is_suspect && runs[index].applied_epoch >= source.continuous_since_epoch()) return true;
-    continuous_since_epoch = std::min(continuous_since_epoch, source.continuous_since_epoch());
+    }
+    if (source.continuous_since_epoch() != 0) {
+      continuous_since_epoch = std::min(continuous_since_epoch, source.continuous_since_epoch());
+    }
   }
   return complete_through_epoch != 0 && complete_through_epoch + 1 >= continuous_since_epoch;
+}
+
+// An unsettled version on a former replica may have been acknowledged, but the group may as well have dropped
+// it and fenced its author.
+bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
+  const pb::SalvageSource& source = group.replicas(index).salvage_source();
+  return runs[index].has_flag(kRunUnsettled) && source.continuous_since_epoch() == 0 &&
+         source.complete_through_epoch() + 1 < group.epoch();
+}
+
+// Returns the replica that provably has the current version, if there is one.
+std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan runs) {
+  const pb::GroupRecord& group = context.group;
+  std::optional<int> best_index;
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    if (is_possibly_dropped(group, runs, index)) continue;
+    if (!best_index || is_newer(runs[index], runs[*best_index])) best_index = index;
+  }
+  if (!best_index) return std::nullopt;
+  const BlockRun& best = runs[*best_index];
+  // T2 would not let the current version replace a higher one on this replica.
+  if ((best.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 ||
+      is_newer(runs[context.replica_index], best)) {
+    return std::nullopt;
+  }
+  if (has_continuous_copy(group, runs)) return best_index;
+  if (std::ranges::any_of(runs, [&](const BlockRun& run) { return is_newer(run, best); })) {
+    mark_coverage("salvage_unconfirmed_write");
+    return std::nullopt;
+  }
+  return has_complete_history(group, runs) ? best_index : std::nullopt;
 }
 
 struct SalvagePlan {
@@ -111,23 +154,21 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
   std::vector<BlockRun> runs(lists.size());
   for (uint32_t block = window.first_block; block < window.get_end_block();) {
     uint32_t end_block = window.get_end_block();
-    size_t best_index = context.replica_index;
     for (size_t index = 0; index < runs.size(); ++index) {
       runs[index] = cursors[index].get_run(block, end_block);
       end_block = runs[index].get_end_block();
     }
-    for (size_t index = 0; index < runs.size(); ++index) {
-      if (is_newer(runs[index], runs[best_index])) best_index = index;
-    }
-    BlockRun best = runs[best_index];
-    best.block_count = end_block - block;
+    for (BlockRun& run : runs) run.block_count = end_block - block;
     block = end_block;
-    const bool is_local = best_index == static_cast<size_t>(context.replica_index);
-    if ((best.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 ||
-        !is_provably_current(context.group, runs)) {
-      plan.lost_runs.push_back(make_lost_run(best, best.has_flag(kRunSuspect) ? Version{} : best.version));
-    } else if (!is_local) {
-      (best.has_data() ? plan.fetched_runs[best_index] : plan.dataless_runs).push_back(best);
+    if (const std::optional<int> index = find_current_replica(context, runs)) {
+      const BlockRun& current = runs[*index];
+      if (!is_newer(current, runs[context.replica_index])) continue;
+      (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
+    } else {
+      Version version;
+      for (const BlockRun& run : runs)
+        version = run.has_flag(kRunSuspect) ? version : std::max(version, run.version);
+      plan.lost_runs.push_back(make_lost_run(runs.front(), version));
     }
   }
   return plan;

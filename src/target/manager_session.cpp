@@ -57,7 +57,7 @@ void ManagerSession::report_missing_drives(AddReport add_report) const {
   }
 }
 
-void ManagerSession::on_leader_connected() {
+void ManagerSession::send_registration() {
   const TargetShardOptions& options = shard_.options;
   pb::ControlMessage message;
   pb::RegisterShard& registration = *message.mutable_register_shard();

@@ -20,6 +20,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
 
   // Precondition: every drive is open or has failed.
   void connect(Network& network);
+  void send_registration();
   bool is_registered() const { return connection_ != nullptr && connection_->is_connected(); }
 
   pb::TargetUpdateResult& get_pending_result() override;
@@ -37,7 +38,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
     uint64_t finished_id = 0;
   };
 
-  void on_leader_connected() override;
+  void on_leader_connected() override { send_registration(); }
   void on_leader_message(pb::ControlMessage& message) override;
   Task<> send_heartbeats();
   void send_heartbeat();

@@ -44,6 +44,8 @@ void Replica::restore(const StoredReplica& stored) {
   is_stored_ = true;
   installed_epoch_ = Epoch{stored.report.installed_epoch()};
   active_record_ = stored.report.active_record();
+  const auto& drive_uuids = stored.report.installed_drive_uuids();
+  installed_drive_uuids_.assign(drive_uuids.begin(), drive_uuids.end());
   has_damage_ = is_damage_unhandled_ = stored.has_damage;
 }
 
@@ -51,7 +53,11 @@ pb::ReplicaReport Replica::make_report() const {
   pb::ReplicaReport report;
   report.set_group_id(to_integer(group_id_));
   report.set_installed_epoch(to_integer(installed_epoch_));
-  if (active_record_.epoch() != 0) *report.mutable_active_record() = active_record_;
+  if (active_record_.epoch() != 0) {
+    *report.mutable_active_record() = active_record_;
+  } else {
+    report.mutable_installed_drive_uuids()->Add(installed_drive_uuids_.begin(), installed_drive_uuids_.end());
+  }
   report.set_is_serving(is_serving_);
   return report;
 }
@@ -90,6 +96,8 @@ void Replica::install(const pb::GroupRecord& record) {
   if (epoch > installed_epoch_) {
     begin_epoch(epoch);
     installed_epoch_ = epoch;
+    installed_drive_uuids_.clear();
+    for (const pb::Replica& member : record.replicas()) installed_drive_uuids_.push_back(member.drive_uuid());
     is_member_ = is_stored_ = true;
     start_reporting();
   }

@@ -122,6 +122,7 @@ class Replica : public AutoUnlinkHook {
   ShardContext& shard_;
   GroupId group_id_;
   pb::GroupRecord active_record_;
+  std::vector<std::string> installed_drive_uuids_;
   bool is_stored_ = false;
   bool is_member_ = false;
   uint32_t applied_join_epoch_ = 0;

@@ -70,7 +70,8 @@ Task<Status> TargetDrive::open_store() {
 
   store_ = std::move(*store);
   opened_commit_sequence_ = store_->get_statistics().commit_sequence;
-  shard_.metadata_revision = std::max(shard_.metadata_revision, records->highest_metadata_revision);
+  stored_revision_ = records->highest_metadata_revision;
+  shard_.metadata_revision = std::max(shard_.metadata_revision, stored_revision_);
   for (const pb::VolumeState& descriptor : records->volumes) {
     described_volume_ids_.insert(VolumeId{descriptor.volume().volume_id()});
   }
@@ -94,7 +95,8 @@ void TargetDrive::refuse(const Status& reason) {
 void TargetDrive::start() {
   for (const auto& [group_id, replica] : replicas_) {
     Replica*& newest = shard_.replicas[group_id];
-    if (newest == nullptr || newest->get_installed_epoch() < replica->get_installed_epoch()) {
+    if (newest == nullptr ||
+        (!newest->is_member() && newest->get_installed_epoch() < replica->get_installed_epoch())) {
       newest = replica.get();
     }
   }

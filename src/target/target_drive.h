@@ -47,6 +47,7 @@ class TargetDrive {
   void store_descriptor(const pb::VolumeState& descriptor);
   // The same for the shard's metadata revision, by which a manager notices that its metadata is too old.
   void store_metadata_revision();
+  bool has_metadata_revision() const { return stored_revision_ != 0; }
   const std::set<VolumeId>& get_described_volume_ids() const { return described_volume_ids_; }
   std::optional<pb::VolumeState> load_descriptor(VolumeId volume_id) const;
   Task<> delete_volume(VolumeId volume_id);
@@ -78,7 +79,7 @@ class TargetDrive {
   size_t index_;
   std::unique_ptr<BlockStore> store_;
   pb::DriveHealth health_ = pb::DRIVE_HEALTH_FAILED;
-  Status error_{ErrorCode::kTimeout, "the drive did not complete its recovery in time"};
+  Status error_{ErrorCode::kTimeout, "the drive has not yet completed its recovery"};
   std::string drive_uuid_;
   uint64_t opened_commit_sequence_ = 0;
   std::optional<TimePoint> oldest_io_start_;

@@ -1,5 +1,6 @@
 #include "target/target_shard.h"
 
+#include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 #include "target/data_server.h"
 #include "target/manager_session.h"
@@ -9,7 +10,8 @@
 namespace twinblock {
 namespace {
 
-// After this long the shard registers without the drives that are still recovering.
+// After this long the shard registers without the drives that are still recovering, and again with each of
+// them.
 constexpr Duration kDriveOpenTimeout = 60s;
 
 std::vector<std::unique_ptr<TargetDrive>> wrap_drives(ShardContext& shard,
@@ -85,9 +87,11 @@ class Shard final : public TargetShard {
     co_await drive.open();
     --opening_drive_count_;
     open_completions_.notify_all();
-    if (is_started_ && drive.is_open()) {
-      drive.refuse({ErrorCode::kTimeout, "the drive did not complete its recovery in time"});
-    }
+    if (!is_started_ || !drive.is_open()) co_return;
+    mark_coverage("drive_opened_late");
+    refuse_cloned_drives(&drive);
+    if (drive.is_open()) drive.start();
+    session_.send_registration();
   }
 
   Task<> open_drives() {
@@ -98,25 +102,25 @@ class Shard final : public TargetShard {
       is_in_time = co_await open_completions_.wait(deadline);
     }
     is_started_ = true;
-    refuse_cloned_drives();
+    refuse_cloned_drives(nullptr);
     for (const auto& drive : drives_) {
       if (drive->is_open()) drive->start();
     }
     session_.connect(networks_.control);
   }
 
-  // Of the drives with one UUID, keeps the one with the latest commit. The manager finds the clones that are
-  // on different shards.
-  void refuse_cloned_drives() {
+  // Of the drives with one UUID, keeps the one that is in use, or else that with the latest commit. The
+  // manager finds the clones that are on different shards.
+  void refuse_cloned_drives(const TargetDrive* late_drive) {
     std::map<std::string, TargetDrive*> originals;
     for (const auto& drive : drives_) {
       if (!drive->is_open()) continue;
       TargetDrive* clone = drive.get();
       const auto [entry, is_first] = originals.emplace(clone->get_store().get_identity().drive_uuid, clone);
       if (is_first) continue;
-      if (clone->make_report().commit_sequence() > entry->second->make_report().commit_sequence()) {
-        std::swap(clone, entry->second);
-      }
+      const bool is_newer =
+          clone->make_report().commit_sequence() > entry->second->make_report().commit_sequence();
+      if (late_drive != nullptr ? clone != late_drive : is_newer) std::swap(clone, entry->second);
       clone->refuse(
           make_error(ErrorCode::kAlreadyExists, "the drive is a clone of {}", entry->second->get_path()));
     }

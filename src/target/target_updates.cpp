@@ -8,6 +8,10 @@ namespace twinblock {
 
 void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   shard_.metadata_revision = std::max(shard_.metadata_revision, update.metadata_revision());
+  // Even a drive without replicas tells a manager with empty metadata that the cluster is not new.
+  for (const auto& drive : drives_) {
+    if (drive->is_healthy() && !drive->has_metadata_revision()) drive->store_metadata_revision();
+  }
   if (update.has_revocations()) {
     const auto& serials = update.revocations().certificate_serials();
     server_.set_revoked_serials({serials.begin(), serials.end()});

@@ -58,8 +58,8 @@ class VolumeTable final : public VolumeCatalog {
   bool is_deleted(VolumeId volume_id) const { return deleted_ids_.contains(volume_id); }
   const auto& get_deleted_ids() const { return deleted_ids_; }
   const std::map<VolumeId, VolumeEntry>& get_volumes() const { return volumes_; }
-  const std::set<VolumeId>& get_volume_ids(GroupId group_id) const;
 
+  const std::set<VolumeId>& get_volume_ids(GroupId group_id) const override;
   const VolumeLayout* find_layout(VolumeId volume_id) const override;
   uint64_t get_size_bytes(VolumeId volume_id) const override;
   std::vector<BlockRange> list_segments(GroupId group_id) const override;

@@ -11,6 +11,7 @@ class SalvageTest : public RecoveryTest {
  protected:
   SalvageTest() {
     write({0, 1}, make_write(0, take_version(), 'a', 3));
+    simulation.run_for(2s);  // Until the blocks are durably settled.
     crash_target(0);
     activate_epoch({{1}, {2, 2}});
     write({1, 2}, make_write(1, take_version(), 'd'), false);
@@ -48,6 +49,19 @@ TEST_F(SalvageTest, SyncingReplicaAloneProvesOnlyDegradedWrites) {
   simulation.run_for(10s);
   EXPECT_THAT(read_blocks(0, {0, 1, 3}), ElementsAre("lost", "d", "n"));
   EXPECT_EQ(read_digest(0), read_digest(2));
+}
+
+TEST_F(RecoveryTest, SalvageDoesNotRestoreAWriteThatTheGroupDropped) {
+  write({0, 1}, make_write(0, take_version(), 'a', 3));
+  write({0}, make_write(0, {make_token(Epoch{1}, 9), 0}, 'x', 2), false);
+  activate_epoch({{1}, {2, 2}});
+  write({1, 2}, make_write(1, take_version(), 'd'));
+  crash_target(1);
+  activate_epoch(
+      {{.target_index = 2, .continuous_since_epoch = 2}, {.target_index = 0, .complete_through_epoch = 1}},
+      pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(2));
+  EXPECT_THAT(read_blocks(2, {0, 1, 2}), ElementsAre("lost", "d", "a"));
 }
 
 TEST_F(SalvageTest, GapBetweenSourcesLosesTheOldBlocks) {

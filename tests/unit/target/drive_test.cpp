@@ -75,6 +75,19 @@ TEST_F(DriveTest, AcknowledgesNothingAfterFailedSync) {
   EXPECT_EQ(get_code(0, make_request(Opcode::kProbe, kWriter)), ErrorCode::kNotReady);
 }
 
+TEST(EmptyDriveTest, StoresFirstRevisionAndDrivesOfAnInactiveEpoch) {
+  ScriptedCluster cluster(2);
+  pb::TargetUpdate update;
+  update.set_metadata_revision(5);
+  cluster.send_update(1, update);
+  cluster.plan_epoch({{0}, {1}});
+  cluster.send_install(0);
+  cluster.simulation.run_for(10ms);
+  for (const int target_index : {0, 1}) cluster.start_target(target_index);
+  EXPECT_EQ(cluster.targets[1]->registration.highest_metadata_revision(), 5);
+  EXPECT_EQ(cluster.targets[0]->registration.drives(0).replicas(0).installed_drive_uuids_size(), 2);
+}
+
 TEST(FullFileSystemTest, InstallCompletesOnceThereIsSpace) {
   ScriptedCluster cluster(1);
   sim::DiskFaults& faults = cluster.targets[0]->disks[0]->faults;
@@ -107,13 +120,15 @@ TEST_F(DriveTest, IdentifiesClonedBlankMissingAndForeignDrives) {
   EXPECT_EQ(target.disks[1]->statistics.write_count, write_count);
 }
 
-TEST_F(DriveTest, RegistersWithoutADriveThatHangsDuringRecovery) {
+TEST_F(DriveTest, RegistersWithoutAHungDriveAndAgainWhenItOpens) {
   targets[0]->disks[0]->faults.is_hung = true;
   start_target(0);
   EXPECT_EQ(get_registered_drive(0).health(), pb::DRIVE_HEALTH_FAILED);
   targets[0]->disks[0]->faults.is_hung = false;
   simulation.run_for(1s);
-  EXPECT_EQ(targets[0]->heartbeat.drives(0).health(), pb::DRIVE_HEALTH_FAILED);
+  EXPECT_EQ(get_registered_drive(0).health(), pb::DRIVE_HEALTH_OK);
+  activate_epoch({{1}, {0, 2}});
+  EXPECT_EQ(get_code(0, make_write(0, {1, 1}, 'a')), ErrorCode::kOk);
 }
 
 TEST_F(DriveTest, DeletedVolumeFreesSpaceAndRejectsItsAttachments) {
