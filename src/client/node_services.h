@@ -12,6 +12,7 @@ struct IoMetrics {
   LatencyHistogram latency;
   uint64_t transferred_bytes = 0;
   uint64_t error_count = 0;
+  TimePoint last_small_io_time = TimePoint::min();  // Of its completion.
 };
 
 // What a ClientNode provides to its attachments.

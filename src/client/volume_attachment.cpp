@@ -10,6 +10,11 @@ namespace {
 // Chunks of the large IOs of one attachment that are in flight at once. It keeps them from filling the
 // connections ahead of other IO.
 constexpr uint64_t kChunkWindowSize = 16;
+// While the node also has small IO, whose replies would queue behind them (journal/library-patterns.md).
+constexpr uint64_t kSharedReadWindowSize = 2;
+constexpr uint64_t kSharedWriteWindowSize = 4;
+constexpr size_t kMaxSmallIoBytes = 32 << 10;
+constexpr Duration kSmallIoMemory = 10ms;
 constexpr Duration kContactTimeout = 1s;
 constexpr Duration kReservationTimeout = 30s;
 constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
@@ -65,7 +70,9 @@ class VolumeAttachment::Io {
 
   Status complete(Status status) {
     if (status.is_ok() || status.get_code() == ErrorCode::kMiscompare) {
-      metrics_.latency.record(attachment_.environment_.get_time() - submission_time_);
+      const TimePoint now = attachment_.environment_.get_time();
+      metrics_.latency.record(now - submission_time_);
+      if (size_bytes_ > 0 && size_bytes_ <= kMaxSmallIoBytes) metrics_.last_small_io_time = now;
       metrics_.transferred_bytes += size_bytes_;
     } else {
       ++metrics_.error_count;
@@ -216,13 +223,23 @@ Task<> VolumeAttachment::run_chunk(const IoContext& io, const Chunk& chunk, Sema
   completions.notify_one();
 }
 
+// Returns how many units of chunk_window_ the chunk occupies.
+uint64_t VolumeAttachment::get_window_cost(const Chunk& chunk) const {
+  const TimePoint small_io_time =
+      std::max(node_.get_io_metrics(false).last_small_io_time, node_.get_io_metrics(true).last_small_io_time);
+  const bool is_large = std::max(chunk.output.size(), chunk.data.size()) > kMaxSmallIoBytes;
+  if (!is_large || small_io_time + kSmallIoMemory < environment_.get_time()) return 1;
+  return kChunkWindowSize / (chunk.output.empty() ? kSharedWriteWindowSize : kSharedReadWindowSize);
+}
+
 // The first failure cancels the other chunks, so nothing is sent after it has been reported (T6).
 Task<Status> VolumeAttachment::run_chunks(const IoContext& io, const std::vector<Chunk>& chunks) {
   Status first_error;
   WaitQueue completions(environment_);
   TaskScope tasks(environment_);
   for (auto chunk = chunks.begin(); chunk != chunks.end() && first_error.is_ok();) {
-    if (Semaphore::Permit permit = co_await chunk_window_.acquire(1, io.get_deadline())) {
+    if (Semaphore::Permit permit =
+            co_await chunk_window_.acquire(get_window_cost(*chunk), io.get_deadline())) {
       tasks.spawn(run_chunk(io, *chunk++, std::move(permit), first_error, completions));
     } else if (io.has_expired() && first_error.is_ok()) {
       first_error = {ErrorCode::kTimeout, "IO timed out behind earlier IO"};

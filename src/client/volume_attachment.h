@@ -55,6 +55,7 @@ class VolumeAttachment final : public Attachment {
   }
   Chunk locate_chunk(uint64_t offset_bytes, uint64_t size_bytes, bool is_write) const;
   Task<Status> start_chunk(const IoContext& io, const Chunk& chunk);
+  uint64_t get_window_cost(const Chunk& chunk) const;
   Task<Status> run_chunks(const IoContext& io, const std::vector<Chunk>& chunks);
   Task<> run_chunk(const IoContext& io, const Chunk& chunk, Semaphore::Permit permit, Status& first_error,
                    WaitQueue& completions);

@@ -64,6 +64,22 @@ TEST_F(ClientTest, WriteCopiesItsBufferBeforeSuspending) {
   EXPECT_TRUE(read_bytes(client, kSectorSize, data.size()) == make_bytes(1, data.size()));
 }
 
+TEST_F(ClientTest, LargeReadHasFewerChunksInFlightBesideSmallIo) {
+  Client& client = attach(kExclusive);
+  Bytes output(4 << 20);
+  const auto count_first_chunks = [&] {
+    requests_.clear();
+    const PendingStatus& status = start_io(client.volume->read(0, output));
+    simulation_.run_until([this] { return count_requests(Opcode::kRead) > 0; });
+    const size_t chunk_count = count_requests(Opcode::kRead) / 2;
+    EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+    return chunk_count;
+  };
+  EXPECT_EQ(count_first_chunks(), 16);
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  EXPECT_EQ(count_first_chunks(), 2);
+}
+
 TEST_F(ClientTest, DiscardsTerabytesAndKeepsNeighbouringSectors) {
   constexpr uint64_t kSize = uint64_t{1} << 41;
   create_volume("large", kSize);
