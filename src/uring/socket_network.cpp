@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cerrno>
 #include <system_error>
 
@@ -22,6 +23,18 @@ constexpr int kListenBacklog = 65535;
 constexpr int kMaxAcceptsPerPoll = 16;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
+// BBR paces with a high-resolution timer per segment and periodically drains the window, which suits wide-area
+// links and not request traffic (journal/io-submission.md). Any other choice of the administrator stays.
+void avoid_paced_congestion_control(int socket) {
+  std::array<char, 16> name{};
+  socklen_t size_bytes = name.size() - 1;
+  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size_bytes);
+  if (!std::string_view(name.data()).starts_with("bbr")) return;
+  for (const std::string_view replacement : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, replacement.data(), replacement.size()) == 0) return;
+  }
+}
+
 // Accepted sockets inherit the options of their listener.
 FileDescriptor create_socket(int family) {
   FileDescriptor result(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -36,6 +49,7 @@ FileDescriptor create_socket(int family) {
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  avoid_paced_congestion_control(result.get());
   return result;
 }
 
