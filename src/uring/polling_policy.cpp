@@ -1,15 +1,24 @@
 #include "uring/polling_policy.h"
 
+#include <fcntl.h>
+#include <sched.h>
+
 #include <algorithm>
+#include <array>
+#include <cstdlib>
+
+#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {
 
 // Below kMaxSpinTime, so that the gap between two bursts does not put every loop on the path to sleep.
 constexpr Duration kMaxMeanIdleTime = 300us;
-// Each preemption incurs a debt of this multiple of its duration, and spinning stops above the allowance. So
-// a loop that shares its core spends about 1/50 of the time finding that out.
-constexpr int kPreemptionDebtFactor = 50;
+// Each preemption incurs a debt of a multiple of its duration, and spinning stops above the allowance. On an
+// overloaded machine a loop spends about 1/50 of its time finding that out. Otherwise it persists for about
+// 100 ms, because the kernel moves only a thread that stays runnable to an idle core.
+constexpr int kOverloadedDebtFactor = 50;
+constexpr int kSpareCoreDebtFactor = 4;
 constexpr Duration kPreemptionDebtAllowance = 100ms;
 constexpr Duration kMaxPreemptionDebt = 1s;
 
@@ -23,6 +32,17 @@ Result<PollingMode> parse_polling_mode(std::string_view text) {
                     "TWINBLOCK_POLLING is '{}'; it must be adaptive, always or never", text);
 }
 
+bool check_machine_overload() {
+  const FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> buffer{};
+  cpu_set_t cores;
+  if (read(file.get(), buffer.data(), buffer.size() - 1) <= 0 || sched_getaffinity(0, sizeof(cores), &cores) != 0) return true;
+  // The fourth field is "RUNNABLE/TOTAL".
+  const std::string_view text(buffer.data());
+  const size_t field_start = text.rfind(' ', text.find('/')) + 1;
+  return std::atoi(buffer.data() + field_start) > CPU_COUNT(&cores);
+}
+
 Duration PollingPolicy::get_spin_time(TimePoint now) const {
   if (mode_ != PollingMode::kAdaptive) return mode_ == PollingMode::kAlways ? 1h : 0ns;
   const bool is_core_shared = preemption_debt_end_ > now + kPreemptionDebtAllowance;
@@ -33,8 +53,9 @@ void PollingPolicy::record_idle_period(Duration duration) {
   mean_idle_time_ += (std::min(duration, 2 * kMaxSpinTime) - mean_idle_time_) / 16;
 }
 
-void PollingPolicy::record_preemption(TimePoint now, Duration duration) {
-  preemption_debt_end_ = std::min(std::max(preemption_debt_end_, now) + kPreemptionDebtFactor * duration,
+void PollingPolicy::record_preemption(TimePoint now, Duration duration, bool is_machine_overloaded) {
+  const int factor = is_machine_overloaded ? kOverloadedDebtFactor : kSpareCoreDebtFactor;
+  preemption_debt_end_ = std::min(std::max(preemption_debt_end_, now) + factor * duration,
                                   now + kMaxPreemptionDebt);
 }
 

@@ -10,6 +10,8 @@ namespace twinblock {
 enum class PollingMode : uint8_t { kAdaptive, kAlways, kNever };
 
 Result<PollingMode> parse_polling_mode(std::string_view text);
+// Whether more threads are runnable than the calling thread has cores to run on.
+bool check_machine_overload();
 
 // Decides how long an idle loop spins before it sleeps. Spinning avoids a wake-up, so it pays while events
 // are frequent and no other thread needs the core (journal/waiting-and-batching.md).
@@ -23,7 +25,7 @@ class PollingPolicy {
   // The loop had no work for `duration`, spinning or asleep.
   void record_idle_period(Duration duration);
   // Another thread took the core for `duration` while the loop was spinning.
-  void record_preemption(TimePoint now, Duration duration);
+  void record_preemption(TimePoint now, Duration duration, bool is_machine_overloaded);
 
  private:
   PollingMode mode_;

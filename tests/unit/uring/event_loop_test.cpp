@@ -63,7 +63,9 @@ TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
   record_idle_periods(20us);
   EXPECT_GT(policy.get_spin_time(now), 0ns);
-  for (int index = 0; index < 10; ++index) policy.record_preemption(now, 3ms);
+  policy.record_preemption(now, 10ms, false);
+  EXPECT_GT(policy.get_spin_time(now), 0ns);
+  policy.record_preemption(now, 10ms, true);
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
   EXPECT_GT(policy.get_spin_time(now + 2s), 0ns);
   record_idle_periods(10ms);
