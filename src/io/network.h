@@ -45,6 +45,9 @@ class Stream {
   // queue through get_queued_bytes(). Does nothing once the stream has failed.
   virtual void send(ByteSpan bytes) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  // A hint: this many earlier requests await a reply. Behind a deep pipeline, a flush may wait briefly for
+  // the next bytes from the peer, so that more requests share it.
+  virtual void set_pipeline_depth(size_t /*request_count*/) {}
   // Backpressure. On resumption the unconsumed bytes are presented again, even if no more arrive.
   virtual void set_receiving(bool is_receiving) = 0;
   virtual const PeerIdentity& get_peer() const = 0;

@@ -17,6 +17,7 @@ class EncryptedStream final : public Stream, private StreamHandler, private Runn
   }
   ~EncryptedStream() override { encrypt_output(); }
 
+  void set_pipeline_depth(size_t request_count) override { transport_->set_pipeline_depth(request_count); }
   const PeerIdentity& get_peer() const override { return peer_; }
   void set_handler(StreamHandler& handler) override {
     handler_ = &handler;

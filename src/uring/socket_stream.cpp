@@ -15,6 +15,9 @@ constexpr size_t kDirectSendBytes = 32 << 10;
 constexpr size_t kInPlaceInputBytes = 16 << 10;
 constexpr size_t kInPlaceCapacityBytes = 256 << 10;
 constexpr size_t kPrefetchedHandlerBytes = 256;
+constexpr size_t kMinHoldDepth = 4;
+constexpr size_t kMaxHeldBytes = 64 << 10;
+constexpr Duration kMaxHoldTime = 200us;
 constexpr size_t kMinOutputCapacity = 8 << 10;
 constexpr size_t kMaxInitialOutputCapacity = 256 << 10;
 
@@ -99,7 +102,22 @@ ByteSpan SocketStream::transmit(ByteSpan bytes) {
   return bytes.subspan(result - queued_bytes);
 }
 
+// A send costs about as much as three 4 KiB writes do otherwise, and a peer with a backlog cannot use the
+// bytes sooner (journal/waiting-and-batching.md).
+bool SocketStream::hold_output() {
+  if (pipeline_depth_ >= kMinHoldDepth && is_awaiting_input_ && !output_.empty() &&
+      output_.size() < kMaxHeldBytes) {
+    if (!std::exchange(is_output_held_, true))
+      context_.environment.arm_timer(hold_timer_, context_.environment.get_time() + kMaxHoldTime);
+    if (hold_timer_.is_armed()) return true;
+  }
+  if (std::exchange(is_output_held_, false)) hold_timer_.cancel();
+  is_awaiting_input_ = true;
+  return false;
+}
+
 void SocketStream::flush() {
+  if (hold_output()) return;
   if (get_queued_bytes() > 0) transmit({});
   if (get_queued_bytes() > 0) {
     write_poll_.request_once(socket_.get(), POLLOUT);
@@ -142,6 +160,8 @@ void SocketStream::receive() {
     is_readable_ = false;
     return;
   }
+  is_awaiting_input_ = false;
+  if (is_output_held_) context_.environment.schedule_when_idle(flush_call_);
   // A short read has emptied the socket. Otherwise the next read waits for one poll of the other streams.
   is_readable_ = static_cast<size_t>(result) == space.size() || has_peer_closed_ || send_error_number_ != 0;
   if (is_readable_) context_.environment.arm_timer(receive_timer_, TimePoint::min());
@@ -176,6 +196,7 @@ void SocketStream::report_close(const Status& status) {
   is_closed_ = true;
   read_poll_.cancel();
   write_poll_.cancel();
+  hold_timer_.cancel();
   flush_call_.unlink();
   input_ = Buffer();
   output_ = Buffer();
@@ -187,6 +208,7 @@ Task<Result<ReleasedSocket>> SocketStream::release(TimePoint deadline) {
   handler_ = nullptr;
   read_poll_.cancel();
   write_poll_.cancel();
+  hold_timer_.cancel();
   flush_call_.unlink();
   while (get_queued_bytes() > 0) {
     if (!co_await wait_for_events(context_, socket_.get(), POLLOUT, deadline)) {

@@ -17,6 +17,7 @@ class SocketStream final : public Stream {
   void set_handler(StreamHandler& handler) override;
   void send(ByteSpan bytes) override;
   size_t get_queued_bytes() const override { return output_.size() - sent_bytes_; }
+  void set_pipeline_depth(size_t request_count) override { pipeline_depth_ = request_count; }
   void set_receiving(bool is_receiving) override;
   const PeerIdentity& get_peer() const override { return peer_; }
 
@@ -34,6 +35,8 @@ class SocketStream final : public Stream {
 
   void receive();
   void flush();
+  // Returns whether the queue waits for the next input or for hold_timer_.
+  bool hold_output();
   // Presents `bytes`, which are input_ if it is not empty, and keeps the rest. Returns false if the handler
   // destroyed the stream.
   bool deliver(ByteSpan bytes);
@@ -49,7 +52,10 @@ class SocketStream final : public Stream {
   bool has_peer_closed_ = false;
   bool should_present_input_ = false;
   bool is_closed_ = false;
+  bool is_awaiting_input_ = false;  // Nothing has arrived since the last flush.
+  bool is_output_held_ = false;
   int send_error_number_ = 0;
+  size_t pipeline_depth_ = 0;
   Buffer input_;
   Buffer output_;
   size_t sent_bytes_ = 0;
@@ -60,6 +66,7 @@ class SocketStream final : public Stream {
   PollOperation read_poll_{context_, receive_call_};
   PollOperation write_poll_{context_, flush_call_};
   Timer receive_timer_{receive_call_};
+  Timer hold_timer_{flush_call_};
   PeerIdentity peer_;
 };
 

@@ -126,6 +126,15 @@ TEST_P(StreamTest, ReportsALostPeerToAPausedSenderWithoutSigpipe) {
   EXPECT_EQ(client->get_queued_bytes(), 0U);
 }
 
+TEST_P(StreamTest, SendsHeldOutputEvenIfThePeerNeverAnswers) {
+  server->set_handler(server_handler);
+  client->set_pipeline_depth(100);
+  for (size_t count = 1; count <= 3; ++count) {
+    client->send(to_bytes("x"));
+    ASSERT_TRUE(run_until([&] { return server_handler.received.size() == count; }));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, StreamTest, testing::Values("tcp", "unix", "authenticated", "encrypted"),
                          [](const auto& test) { return test.param; });
 
