@@ -43,6 +43,31 @@ measured separately:
   healthy leader through the loss of etcd's leader. It now uses local reads and a timer, so the two waits overlap. The
   cost is a needless manager failover when an etcd election takes over a second; IO does not notice one.
 
+## Loading the metadata
+
+At full size a failover took 7 s on separate machines, of which 4 s passed before the new leader began its term: it read
+every key through the JSON gateway after winning.
+
+| Option | Verdict |
+|---|---|
+| Larger or parallel pages | Not built: still linear in the cluster's size, on the critical path. |
+| Read the keys with a newer `mod_revision` | Not built: etcd scans every value to filter, and deletions do not show. |
+| A standby keeps a copy, and replays etcd's history to update it | Chosen. Once a second, and after winning, it opens a watch at its revision and closes it at the last one. |
+
+A short watch needs no supervision, and has the same retries as other calls. The copy is trusted only if etcd still has
+the same `sequence` value at its revision and the same number of keys; otherwise (compaction, restore, new cluster) it
+is read again. History is now kept for 30 s, not 10 s, so that it outlasts a complete read.
+
+160 targets of 10 drives and 30,000 volumes without attachments, on tmpfs and a busy 32-core machine; the two versions
+alternately, three runs each, from SIGKILL of the leader:
+
+| Version | Until the term begins | Until `volume show` returns |
+|---|---|---|
+| Read after winning | 2.7 to 3.3 s | 3.7 to 5.4 s |
+| Copy on the standby | 1.6 to 1.7 s | 2.6 to 3.3 s |
+
+1.2 s of each is the takeover delay. A standby with the copy has 41 MiB resident.
+
 ## Details that matter
 
 - Heartbeats come from a thread. From the event loop, a leader that needs over 1.2 s to load a large cluster would be

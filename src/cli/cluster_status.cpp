@@ -33,6 +33,16 @@ std::string find_undetected_failure(const ClusterConfig& config, const pb::Clust
 
 }  // namespace
 
+std::string describe_rebuild(const pb::RebuildStatus& rebuild) {
+  const std::string estimate =
+      rebuild.bytes_per_second() == 0
+          ? ""
+          : fmt::format(", {}/s, about {} s left", format_size(rebuild.bytes_per_second()),
+                        rebuild.remaining_seconds());
+  return fmt::format("{} groups, {:.0f}% copied{}", rebuild.group_count(), 100 * rebuild.completed_fraction(),
+                     estimate);
+}
+
 std::string describe_health(const pb::ClusterStatus& status) {
   return "health is " + status.health() +
          (status.problems().empty() ? "" : ": " + status.problems(0).description());
@@ -64,9 +74,7 @@ Status wait_for_status(AdminSession& session, const std::string& label, std::opt
       const double work_count =
           status->pending_move_count() + rebuild.group_count() * (1 - rebuild.completed_fraction());
       highest_work_count = std::max(highest_work_count, work_count);
-      if (rebuild.group_count() != 0)
-        obstacle = fmt::format("{} groups copying at {}/s, {} s left", rebuild.group_count(),
-                               format_size(rebuild.bytes_per_second()), rebuild.remaining_seconds());
+      if (rebuild.group_count() != 0) obstacle = describe_rebuild(rebuild);
       progress.update_progress(work_count == 0 ? 0 : 1 - work_count / highest_work_count, obstacle);
     } else {
       progress.update_progress(0, obstacle);

@@ -16,6 +16,7 @@ Status wait_for_status(AdminSession& session, const std::string& label, std::opt
                        const StatusCondition& get_obstacle);
 Status wait_until_healthy(AdminSession& session, std::optional<Duration> timeout);
 
+std::string describe_rebuild(const pb::RebuildStatus& rebuild);
 std::string describe_health(const pb::ClusterStatus& status);
 // Returns null if the cluster has no such target.
 const pb::TargetStatus* find_target_status(const pb::ClusterStatus& status, const std::string& name);

@@ -84,12 +84,7 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
         {"replica IO:", fmt::format("{} reads/s, {} writes/s, p99 {} us", status.replica_reads_per_second(),
                                     status.replica_writes_per_second(), status.p99_latency_us())});
   }
-  if (const pb::RebuildStatus& rebuild = status.rebuild(); rebuild.group_count() != 0) {
-    rows.push_back(
-        {"rebuild:", fmt::format("{} groups, {:.0f}% done at {}/s, about {} s left", rebuild.group_count(),
-                                 100 * rebuild.completed_fraction(), format_size(rebuild.bytes_per_second()),
-                                 rebuild.remaining_seconds())});
-  }
+  if (status.rebuild().group_count() != 0) rows.push_back({"rebuild:", describe_rebuild(status.rebuild())});
   if (status.pending_move_count() != 0)
     rows.push_back({"moves:", fmt::format("{} replicas pending", status.pending_move_count())});
   print_table(rows);
@@ -158,6 +153,11 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
         "Start the managers and read their logs. Attached volumes keep working until a target fails.");
   }
   status.mutable_rebuild();
+  // target-2 goes before target-10.
+  std::ranges::sort(*status.mutable_targets(),
+                    [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
+                      return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
+                    });
 
   Json output = convert_to_json(status);
   output["managers"] = Json::array();

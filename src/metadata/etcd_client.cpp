@@ -2,6 +2,8 @@
 
 #include <httplib.h>
 
+#include <thread>
+
 #include "config/base64.h"
 
 namespace twinblock {
@@ -10,6 +12,9 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kProbeTimeout = 100ms;
+constexpr Duration kFirstAttemptTimeout = 500ms;
+constexpr Duration kRetryInterval = 20ms;
+constexpr int kGrpcOutOfRange = 11;
 
 const json& find_field(const json& reply, const std::string& pointer) {
   static const json kNull;
@@ -41,12 +46,75 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::create(const EtcdConfig& config)
 
 EtcdClient::~EtcdClient() = default;
 
+Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  const auto get_elapsed_time = [&] { return std::chrono::steady_clock::now() - start_time; };
+  while (!stop.stop_requested()) {
+    Status status = attempt(std::max(kFirstAttemptTimeout, get_elapsed_time() / 2));
+    if (status.get_code() != ErrorCode::kUnavailable || get_elapsed_time() > kEtcdUnreachableTimeout)
+      return status;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return {ErrorCode::kUnavailable, "the etcd call was cancelled"};
+}
+
 Result<json> EtcdClient::send_request(const std::string& method, const json& request, Duration timeout) {
-  size_t index = *current_index_;
+  const size_t index = *current_index_;
   Result<json> reply = send_to_member(index, method, request, timeout);
-  if (!reply.is_ok() && *current_index_ == index)
-    current_index_->compare_exchange_strong(index, choose_next_member(index));
+  if (reply.get_code() == ErrorCode::kUnavailable) leave_member(index);
   return reply;
+}
+
+Result<json> EtcdClient::send_with_retries(const std::string& method, const json& request,
+                                           const std::stop_token& stop) {
+  Result<json> reply = json();
+  TWINBLOCK_RETURN_IF_ERROR(retry_etcd_call(stop, [&](Duration timeout) {
+    reply = send_request(method, request, timeout);
+    return reply.get_status();
+  }));
+  return reply;
+}
+
+Status EtcdClient::stream_replies(const std::string& method, const json& request, Duration timeout,
+                                  const std::function<bool(const json&)>& handle_message) {
+  httplib::Request post;
+  post.method = "POST";
+  post.path = "/v3/" + method;
+  post.body = request.dump();
+  post.set_header("Content-Type", "application/json");
+  std::string line;
+  bool is_complete = false;
+  post.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total_size*/) {
+    for (std::string_view chunk(data, size); !chunk.empty() && !is_complete;) {
+      const size_t end_offset = chunk.find('\n');
+      line += chunk.substr(0, end_offset);
+      if (end_offset == std::string_view::npos) break;
+      chunk.remove_prefix(end_offset + 1);
+      const json message = json::parse(std::exchange(line, {}), nullptr, false);
+      if (!message.contains("result")) return false;
+      is_complete = !handle_message(message);
+    }
+    return !is_complete;
+  };
+  const size_t index = *current_index_;
+  const httplib::Result response = prepare_client(index, timeout).send(post);
+  if (is_complete) return {};
+  leave_member(index);
+  return make_error(ErrorCode::kUnavailable, "etcd {} at {} ended early: {}", method, endpoints_[index],
+                    httplib::to_string(response.error()));
+}
+
+httplib::Client& EtcdClient::prepare_client(size_t index, Duration timeout) {
+  httplib::Client& client = *clients_[index];
+  client.set_connection_timeout(timeout);
+  client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
+  return client;
+}
+
+void EtcdClient::leave_member(size_t failed_index) {
+  if (*current_index_ == failed_index)
+    current_index_->compare_exchange_strong(failed_index, choose_next_member(failed_index));
 }
 
 size_t EtcdClient::choose_next_member(size_t failed_index) {
@@ -60,15 +128,14 @@ size_t EtcdClient::choose_next_member(size_t failed_index) {
 
 Result<json> EtcdClient::send_to_member(size_t index, const std::string& method, const json& request,
                                         Duration timeout) {
-  httplib::Client& client = *clients_[index];
-  client.set_connection_timeout(timeout);
-  client.set_read_timeout(timeout);
-  client.set_write_timeout(timeout);
-  const httplib::Result response = client.Post("/v3/" + method, request.dump(), "application/json");
+  const httplib::Result response =
+      prepare_client(index, timeout).Post("/v3/" + method, request.dump(), "application/json");
   std::string cause = httplib::to_string(response.error());
   if (response) {
     json reply = json::parse(response->body, nullptr, false);
     if (response->status == 200 && reply.is_object()) return reply;
+    if (reply.is_object() && reply.value("code", json()) == kGrpcOutOfRange)
+      return Status(ErrorCode::kOutOfRange, get_etcd_string(reply, "/message"));
     cause = fmt::format("HTTP status {} {}", response->status, get_etcd_string(reply, "/message"));
   }
   return make_error(ErrorCode::kUnavailable, "etcd {} at {} failed: {}", method, endpoints_[index], cause);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -13,6 +15,11 @@ class Client;
 }
 
 namespace twinblock {
+
+constexpr Duration kEtcdUnreachableTimeout = 5s;
+
+// Calls `attempt` with growing timeouts while it fails with kUnavailable, for up to kEtcdUnreachableTimeout.
+Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt);
 
 // A blocking client of etcd's JSON gateway, with one persistent connection per member. Not thread-safe.
 class EtcdClient {
@@ -26,15 +33,25 @@ class EtcdClient {
   void share_member_choice(const EtcdClient& other) { current_index_ = other.current_index_; }
 
   // Sends one request, such as "kv/txn", to the current member. After a failure, whose effect is unknown, the
-  // next member that answers becomes the current one.
+  // next member that answers becomes the current one. A compacted or future revision fails with kOutOfRange.
   Result<nlohmann::json> send_request(const std::string& method, const nlohmann::json& request,
                                       Duration timeout);
+
+  // As send_request(), for an idempotent request, with retry_etcd_call().
+  Result<nlohmann::json> send_with_retries(const std::string& method, const nlohmann::json& request,
+                                           const std::stop_token& stop);
+  // Passes each message of a streamed reply to `handle_message` until that returns false. `timeout` limits
+  // the silence.
+  Status stream_replies(const std::string& method, const nlohmann::json& request, Duration timeout,
+                        const std::function<bool(const nlohmann::json&)>& handle_message);
 
  private:
   EtcdClient() = default;
 
   Result<nlohmann::json> send_to_member(size_t index, const std::string& method,
                                         const nlohmann::json& request, Duration timeout);
+  httplib::Client& prepare_client(size_t index, Duration timeout);
+  void leave_member(size_t failed_index);
   size_t choose_next_member(size_t failed_index);
 
   std::vector<std::string> endpoints_;

@@ -20,6 +20,7 @@
 
 #include "config/base64.h"
 #include "io/task_scope.h"
+#include "metadata/etcd_snapshot.h"
 #include "metadata/etcd_worker.h"
 
 namespace twinblock {
@@ -36,18 +37,18 @@ constexpr Duration kTakeoverDelay = 1200ms;
 // Short, because a member drops what it forwards to a dead etcd leader, and the next poll shows the outcome.
 constexpr Duration kTakeoverTimeout = 200ms;
 
-constexpr Duration kUnreachableTimeout = 5s;
 // Heartbeats come from a thread, so that a long computation does not depose the leader, but a hung event loop
 // must.
 constexpr Duration kHungLoopTimeout = 10s;
-constexpr Duration kFirstAttemptTimeout = 500ms;
+
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kErrorLogInterval = 10s;
-constexpr Duration kCompactionInterval = 10s;
+// etcd keeps at least this much history, which must outlast a complete read of the keys.
+constexpr Duration kCompactionInterval = 30s;
+constexpr Duration kSnapshotInterval = 1s;
 // etcd's defaults are 128 operations and 1.5 MiB per request. One operation advances `sequence`.
 constexpr size_t kMaxMutationCount = 127;
 constexpr size_t kMaxTransactionBytes = 1 << 20;
-constexpr int kPageKeyCount = 2000;
 
 struct Leadership {
   uint64_t term = 0;
@@ -64,19 +65,6 @@ Status make_deposed_error(const Leadership& leadership) {
   return make_error(ErrorCode::kNotLeader, "term {} has ended", leadership.term);
 }
 
-// Repeats an idempotent request on each member in turn, with growing timeouts.
-Result<json> send_with_retries(EtcdClient& client, const std::stop_token& stop, const std::string& method,
-                               const json& request) {
-  const TimePoint start_time = Clock::now();
-  for (;;) {
-    const Duration timeout = std::max(kFirstAttemptTimeout, (Clock::now() - start_time) / 2);
-    Result<json> reply = client.send_request(method, request, timeout);
-    if (reply.is_ok() || stop.stop_requested() || Clock::now() - start_time > kUnreachableTimeout)
-      return reply;
-    std::this_thread::sleep_for(kRetryInterval);
-  }
-}
-
 class Election {
  public:
   Election(EtcdClient& client, std::string prefix, std::string candidate, uint64_t minimum_term,
@@ -88,12 +76,12 @@ class Election {
         held_leader_value_(std::move(held_leader_value)) {}
 
   Status wait_until_elected(const std::stop_token& stop, Leadership& leadership) {
-    TimePoint next_log_time = Clock::now() + kUnreachableTimeout;
+    TimePoint next_log_time = Clock::now() + kEtcdUnreachableTimeout;
     while (!stop.stop_requested()) {
       const Result<bool> is_elected = poll_leader(leadership);
       if (is_elected.is_ok() && *is_elected) return {};
       if (is_elected.is_ok()) {
-        next_log_time = Clock::now() + kUnreachableTimeout;
+        next_log_time = Clock::now() + kEtcdUnreachableTimeout;
       } else if (Clock::now() >= next_log_time) {
         spdlog::error("cannot take part in the election: {}", is_elected.get_status());
         next_log_time = Clock::now() + kErrorLogInterval;
@@ -161,7 +149,7 @@ Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadersh
   while (!stop.stop_requested() && !leadership->is_abandoned) {
     const Result<json> reply = client.send_request("kv/txn", heartbeat, kHeartbeatTimeout);
     if (!reply.is_ok()) {
-      if (Clock::now() - success_time > kUnreachableTimeout) return reply.get_status();
+      if (Clock::now() - success_time > kEtcdUnreachableTimeout) return reply.get_status();
       std::this_thread::sleep_for(kRetryInterval);
       continue;
     }
@@ -194,7 +182,7 @@ Status run_transaction(const std::string& prefix, Leadership& leadership, json o
   const json request = {{"compare", json::array({make_etcd_value_comparison(key, current_value)})},
                         {"success", std::move(operations)},
                         {"failure", json::array({make_etcd_get(key)})}};
-  const Result<json> reply = send_with_retries(client, stop, "kv/txn", request);
+  const Result<json> reply = client.send_with_retries("kv/txn", request, stop);
   // The next value without success means that an earlier attempt was applied.
   if (reply.is_ok() && (get_etcd_boolean(*reply, "/succeeded") ||
                         get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value") == next_value)) {
@@ -223,31 +211,15 @@ Status commit_mutations(const std::string& prefix, const std::shared_ptr<Leaders
   return run_transaction(prefix, *leadership, std::move(operations), client, stop);
 }
 
-using Entries = std::map<std::string, std::string>;
+using Entries = EtcdSnapshot::Entries;
 
-// Only the leader writes, so the pages are consistent if the term is current after the last one.
 Status load_entries(const std::string& prefix, const std::shared_ptr<Leadership>& leadership,
-                    const std::shared_ptr<Entries>& entries, EtcdClient& client,
-                    const std::stop_token& stop) {
-  const std::string data_prefix = prefix + "data/";
-  std::string next_key = data_prefix;
-  for (bool has_more = true; has_more && !stop.stop_requested();) {
-    // '0' follows '/'.
-    const json request = {{"key", encode_base64(next_key)},
-                          {"range_end", encode_base64(prefix + "data0")},
-                          {"limit", kPageKeyCount}};
-    const Result<json> page = send_with_retries(client, stop, "kv/range", request);
-    if (!page.is_ok()) return page.get_status();
-    for (const json& entry : get_etcd_array(*page, "/kvs")) {
-      const std::string key = get_etcd_bytes(entry, "/key");
-      if (!key.starts_with(data_prefix))
-        return make_error(ErrorCode::kIoError, "etcd returned the foreign key {:?}", key);
-      entries->emplace_hint(entries->end(), key.substr(data_prefix.size()), get_etcd_bytes(entry, "/value"));
-      next_key = key + '\0';
-    }
-    has_more = get_etcd_boolean(*page, "/more");
-  }
-  return run_transaction(prefix, *leadership, json::array(), client, stop);
+                    const std::shared_ptr<EtcdSnapshot>& snapshot, const std::shared_ptr<Entries>& entries,
+                    EtcdClient& client, const std::stop_token& stop) {
+  TWINBLOCK_RETURN_IF_ERROR(snapshot->update_entries(client, stop));
+  TWINBLOCK_RETURN_IF_ERROR(run_transaction(prefix, *leadership, json::array(), client, stop));
+  *entries = snapshot->take_entries();
+  return {};
 }
 
 class EtcdStore final : public MetadataStore {
@@ -264,6 +236,8 @@ class EtcdStore final : public MetadataStore {
     const std::string held_leader_value = leadership_->leader_value;
     leadership_->is_abandoned = true;
     term_tasks_.cancel_all();
+    TaskScope standby_tasks(environment_);
+    standby_tasks.spawn(follow_changes());
     const auto leadership = std::make_shared<Leadership>();
     const std::string candidate = fmt::format("{} {}", manager_name_, environment_.get_random()());
     const Status status =
@@ -284,8 +258,8 @@ class EtcdStore final : public MetadataStore {
 
   Task<Result<Entries>> load_all() override {
     const auto entries = std::make_shared<Entries>();
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await data_worker_.run_job(std::bind_front(load_entries, prefix_, leadership_, entries)));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await data_worker_.run_job(
+        std::bind_front(load_entries, prefix_, leadership_, snapshot_, entries)));
     co_return std::move(*entries);
   }
 
@@ -295,6 +269,14 @@ class EtcdStore final : public MetadataStore {
   }
 
  private:
+  Task<> follow_changes() {
+    for (;;) {
+      // The election reports an unreachable etcd.
+      (void)co_await data_worker_.run_job(std::bind_front(&EtcdSnapshot::update_entries, snapshot_));
+      co_await sleep_for(environment_, kSnapshotInterval);
+    }
+  }
+
   Task<> report_loop_activity() {
     while (!leadership_->is_abandoned) {
       leadership_->loop_activity_time = Clock::now();
@@ -314,6 +296,8 @@ class EtcdStore final : public MetadataStore {
   std::string prefix_;
   std::string manager_name_;
   std::shared_ptr<Leadership> leadership_ = std::make_shared<Leadership>();
+  std::shared_ptr<EtcdSnapshot> snapshot_ =
+      std::make_shared<EtcdSnapshot>(prefix_);  // Used by the data worker only.
   EtcdWorker election_worker_;
   EtcdWorker data_worker_;
   WaitQueue deposition_{environment_};

@@ -82,7 +82,7 @@ function renderCards(status) {
   setText("rebuild", isRebuilding ? `${Math.floor(100 * rebuild.completed_fraction)}% of ${formatQuantity(rebuild.group_count, "group")}` : "Idle");
   getElement("rebuild-bar").value = isRebuilding ? rebuild.completed_fraction : 0;
   const details = [`${status.degraded_group_count} degraded, ${status.unavailable_group_count} unavailable`];
-  if (isRebuilding) details.push(`${formatSize(rebuild.bytes_per_second)}/s, ${formatDuration(rebuild.remaining_seconds)} left`);
+  if (rebuild.bytes_per_second > 0) details.push(`${formatSize(rebuild.bytes_per_second)}/s, ${formatDuration(rebuild.remaining_seconds)} left`);
   if (status.pending_move_count > 0) details.push(`${status.pending_move_count} moves pending`);
   setText("rebuild-detail", details.join(" · "));
 

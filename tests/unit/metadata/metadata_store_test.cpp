@@ -7,6 +7,7 @@
 #include "local_cluster/process_control.h"
 #include "local_cluster/provisioning.h"
 #include "metadata/etcd_client.h"
+#include "metadata/etcd_snapshot.h"
 #include "metadata/etcd_store.h"
 #include "metadata/sqlite_store.h"
 #include "unit/uring/loop_fixture.h"
@@ -98,6 +99,44 @@ TEST_F(EtcdStoreTest, StandbyWaitsForTheLeaderAndThenSeesItsCommits) {
   ASSERT_TRUE(run_until([&] { return standby_term != 0; }));
   EXPECT_EQ(standby_term, 7);
   EXPECT_TRUE(load_entries(*standby) == expected);
+}
+
+TEST_F(EtcdStoreTest, SnapshotFollowsChangesCompactionAndANewHistory) {
+  auto store = open_store("manager-1");
+  const auto client = take_value(EtcdClient::create(config));
+  EtcdSnapshot snapshot(config.key_prefix);
+  const auto update_snapshot = [&] {
+    EXPECT_EQ(snapshot.update_entries(*client, {}).get_message(), Status().get_message());
+    return EtcdSnapshot(snapshot).take_entries();
+  };
+  const auto commit_value = [&](const std::string& key, std::optional<std::string> value) {
+    EXPECT_TRUE(run_task(*loop, store->commit({{key, std::move(value)}})).is_ok());
+  };
+  run_task(*loop, store->acquire_leadership(0));
+  commit_value("first", "1");
+  commit_value("second", "2");
+  EXPECT_EQ(update_snapshot(), (Entries{{"first", "1"}, {"second", "2"}}));
+  commit_value("first", std::nullopt);
+  commit_value("second", "changed");
+  EXPECT_EQ(update_snapshot(), (Entries{{"second", "changed"}}));
+
+  commit_value("second", "compacted");
+  commit_value("second", "current");
+  const uint64_t revision = get_etcd_integer(
+      take_value(client->send_request("kv/txn", nlohmann::json::object(), 10s)), "/header/revision");
+  ASSERT_TRUE(client->send_request("kv/compaction", {{"revision", std::to_string(revision)}}, 10s).is_ok());
+  EXPECT_EQ(update_snapshot(), (Entries{{"second", "current"}}));
+
+  // A new etcd cluster reaches the revision of the snapshot, with as many keys and other content.
+  store.reset();
+  ASSERT_TRUE(stop_processes(members, SIGKILL).is_ok());
+  for (const LocalProcess& member : members) std::filesystem::remove_all(member.directory / "data");
+  ASSERT_TRUE(start_local_etcd(members).is_ok());
+  store = open_store("manager-1");
+  run_task(*loop, store->acquire_leadership(0));
+  commit_value("other", "history");
+  for (uint64_t index = 0; index < revision + 20; ++index) commit_value("absent", std::nullopt);
+  EXPECT_EQ(update_snapshot(), (Entries{{"other", "history"}}));
 }
 
 TEST_F(EtcdStoreTest, DeposedLeaderChangesNothing) {
