@@ -12,12 +12,17 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
       admin_tasks_(cluster.get_administrator()) {
   // A small subset repeats the same kinds, which reaches deeper states than a uniform mix does.
   const double selection_probability = choose_value(random_, {0.15, 0.3, 1.0});
+  const DamageScope scope = context.scenario.damage_scope;
   const auto& allowed = context.options.allowed_faults;
   for (int attempt = 0; attempt < 10 && selected_kinds_.empty(); ++attempt) {
     for (const FaultKind& kind : get_fault_kinds()) {
-      const bool is_allowed = (allowed.empty() || allowed.contains(kind.name)) &&
-                              (!kind.is_destructive || context.scenario.damage_scope != DamageScope::kNone);
-      if (is_allowed && draw_boolean(random_, kind.is_destructive ? 0.6 : selection_probability)) {
+      const bool is_destructive = kind.effect == Effect::kDestroysData;
+      if ((is_destructive && scope == DamageScope::kNone) ||
+          (kind.effect == Effect::kDisablesManager && scope == DamageScope::kOneTarget)) {
+        continue;
+      }
+      if ((allowed.empty() || allowed.contains(kind.name)) &&
+          draw_boolean(random_, is_destructive ? 0.6 : selection_probability)) {
         selected_kinds_.insert(selected_kinds_.end(), kind.weight, &kind);
       }
     }
@@ -59,7 +64,8 @@ void FaultInjector::focus_on_process(const Process* process) {
 
 void FaultInjector::wait_for_trigger() {
   const Scenario& scenario = context_.scenario;
-  const auto trigger = draw_boolean(random_, 0.3) ? Trigger::kWrite : static_cast<Trigger>(random_.draw_below(kTriggerCount));
+  const auto trigger =
+      draw_boolean(random_, 0.3) ? Trigger::kWrite : static_cast<Trigger>(random_.draw_below(kTriggerCount));
   const bool is_data_trigger = trigger == Trigger::kWrite || trigger == Trigger::kLock;
   if (is_data_trigger) {
     run_for(draw_duration(random_, 10ms, scenario.max_fault_interval));
@@ -67,20 +73,22 @@ void FaultInjector::wait_for_trigger() {
   }
   const uint64_t& count = context_.trigger_counts.at(static_cast<size_t>(trigger));
   const uint64_t expected_count = count + choose_value(random_, {1, 1, 1, 3, 5});
-  const Duration timeout = is_data_trigger ? 4 * scenario.get_request_time() : random_.add_jitter(scenario.max_fault_interval);
+  const Duration timeout =
+      is_data_trigger ? 4 * scenario.get_request_time() : random_.add_jitter(scenario.max_fault_interval);
   if (context_.simulation.run_until([&] { return count >= expected_count; }, timeout)) {
     const auto [source, destination] = context_.trigger_links.at(static_cast<size_t>(trigger));
     focus_on_process(source);
     focus_on_process(destination);
- if (draw_boolean(random_, 0.2)) {
- spdlog::info("all stalls end");
- fabric_.release_stalls();
-}
+    if (draw_boolean(random_, 0.2)) {
+      spdlog::info("all stalls end");
+      fabric_.release_stalls();
+    }
   } else if (!is_data_trigger) {
     start_bursts();
     run_for(scenario.get_request_time());
   }
-  if (draw_boolean(random_, 0.4)) run_for(draw_duration(random_, scenario.fabric.delay / 2, scenario.get_request_time()));
+  if (draw_boolean(random_, 0.4))
+    run_for(draw_duration(random_, scenario.fabric.delay / 2, scenario.get_request_time()));
 }
 
 void FaultInjector::wait_until_faults_end() {
@@ -100,15 +108,15 @@ void FaultInjector::run_faults() {
     if (scenario.damage_scope == DamageScope::kOneTarget)
       snapshots_.push_back(cluster_.targets[0].disks[0]->clone());
     if (selected_kinds_.empty()) continue;
- if (index % 4 == 0) metadata_backups_.push_back(cluster_.metadata.content);
+    if (index % 4 == 0) metadata_backups_.push_back(cluster_.metadata.content);
     const FaultKind& kind = *choose_element(random_, selected_kinds_);
     context_.count_event(fmt::format("fault.{}", kind.name));
     (this->*kind.inject)();
   }
   context_.request_observer = nullptr;
-wait_until_faults_end();
+  wait_until_faults_end();
   fabric_.release_stalls();
-fabric_.options.long_delay_probability = 0;
+  fabric_.options.long_delay_probability = 0;
   context_.are_faults_active = false;
   spdlog::info("all faults have ended");
 }
@@ -142,7 +150,8 @@ void FaultInjector::schedule_end(Duration duration, std::function<void()> action
 
 TargetNode& FaultInjector::choose_target() {
   if (context_.scenario.damage_scope == DamageScope::kOneTarget) return cluster_.targets[0];
-  return focused_target_ != nullptr && draw_boolean(random_) ? *focused_target_ : choose_element(random_, cluster_.targets);
+  return focused_target_ != nullptr && draw_boolean(random_) ? *focused_target_
+                                                             : choose_element(random_, cluster_.targets);
 }
 
 std::vector<TargetNode*> FaultInjector::choose_targets() {
@@ -160,7 +169,10 @@ ManagerNode& FaultInjector::choose_manager() {
              : choose_element(random_, cluster_.managers);
 }
 
-ClientMachine& FaultInjector::choose_client() { return focused_client_ != nullptr && draw_boolean(random_, 0.7) ? *focused_client_ : choose_element(random_, clients_); }
+ClientMachine& FaultInjector::choose_client() {
+  return focused_client_ != nullptr && draw_boolean(random_, 0.7) ? *focused_client_
+                                                                  : choose_element(random_, clients_);
+}
 
 Node& FaultInjector::choose_node() {
   const uint64_t draw = random_.draw_below(5);

@@ -18,11 +18,16 @@ class FaultInjector {
   static std::vector<std::string> list_fault_names();
 
  private:
+  enum class Effect : uint8_t {
+    kNone,
+    kDestroysData,
+    kDisablesManager,  // A new leader may give up on a healthy target before that has reconnected.
+  };
   struct FaultKind {
     const char* name;
     void (FaultInjector::*inject)();
     uint32_t weight;
-    bool is_destructive = false;
+    Effect effect = Effect::kNone;
   };
   static std::span<const FaultKind> get_fault_kinds();
 

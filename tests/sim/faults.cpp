@@ -26,12 +26,12 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
   static constexpr auto kKinds = std::to_array<FaultKind>({
       {"target_crash", &FaultInjector::crash_target, 4},
       {"client_crash", &FaultInjector::crash_client, 3},
-      {"manager_crash", &FaultInjector::crash_manager, 2},
+      {"manager_crash", &FaultInjector::crash_manager, 2, Effect::kDisablesManager},
       {"power_loss", &FaultInjector::cut_target_power, 3},
       {"total_power_loss", &FaultInjector::cut_all_power, 2},
       {"target_pause", &FaultInjector::pause_target, 2},
       {"client_pause", &FaultInjector::pause_client, 3},
-      {"manager_pause", &FaultInjector::pause_manager, 1},
+      {"manager_pause", &FaultInjector::pause_manager, 1, Effect::kDisablesManager},
       {"partition", &FaultInjector::partition_link, 5},
       {"isolation", &FaultInjector::isolate_node, 2},
       {"island", &FaultInjector::create_island, 3},
@@ -41,7 +41,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"half_write", &FaultInjector::interrupt_write, 5},
       {"half_repair", &FaultInjector::interrupt_repair, 3},
       {"clock", &FaultInjector::disturb_clock, 1},
-      {"metadata", &FaultInjector::disturb_metadata, 1},
+      {"metadata", &FaultInjector::disturb_metadata, 1, Effect::kDisablesManager},
       {"metadata_loss", &FaultInjector::erase_metadata, 1},
       {"metadata_rollback", &FaultInjector::roll_back_metadata, 1},
       {"hung_drive", &FaultInjector::hang_drive, 2},
@@ -53,9 +53,9 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"drain", &FaultInjector::drain_target, 1},
       {"planned_stop", &FaultInjector::stop_target_as_planned, 1},
       {"volume_change", &FaultInjector::change_volumes, 1},
-      {"bit_rot", &FaultInjector::flip_bits, 3, true},
-      {"rollback", &FaultInjector::roll_back_drive, 3, true},
-      {"blank_drive", &FaultInjector::erase_drive, 3, true},
+      {"bit_rot", &FaultInjector::flip_bits, 3, Effect::kDestroysData},
+      {"rollback", &FaultInjector::roll_back_drive, 3, Effect::kDestroysData},
+      {"blank_drive", &FaultInjector::erase_drive, 3, Effect::kDestroysData},
   });
   return kKinds;
 }
@@ -75,7 +75,7 @@ void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::functio
 
 void FaultInjector::cut_all_power() {
   for (TargetNode* target : choose_targets()) stop_node(*target, true);
-  if (draw_boolean(random_, 0.7)) return;
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget || draw_boolean(random_, 0.7)) return;
   for (Node& manager : cluster_.managers) stop_node(manager, true);
   for (Node& client : clients_) stop_node(client, true);
 }
@@ -365,9 +365,10 @@ void FaultInjector::flip_bits() {
   // commit.
   const std::shared_ptr<Disk> snapshot = disk.clone();
   const uint64_t start_count = target.get_start_count();
-  const auto is_working = [&target, &disk, start_count] {
+  const auto is_working = [this, &target, &disk, start_count] {
     return target.is_running() && target.get_start_count() == start_count &&
-           !target.get_process().is_paused() && !disk.faults.is_hung && !disk.faults.is_full;
+           !target.get_process().is_paused() && !disk.faults.is_hung && !disk.faults.is_full &&
+           !disk.has_failed_since_open() && disk.faults.latency == context_.scenario.disk_latency;
   };
   if (!is_working()) return;
   schedule_end(1s, [this, &disk, snapshot, is_working] {

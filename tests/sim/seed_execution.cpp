@@ -131,7 +131,8 @@ class SeedExecution {
   }
 
   void wait_for_healing() {
-    if (may_lose_data() && !wait_for_health(kSalvageDelay).is_ok()) {
+    if (may_lose_data()) {
+      if (wait_for_health(kSalvageDelay).is_ok()) return;
       for (const VolumeScenario& volume : scenario_.volumes) {
         salvage_time_ = context_.get_elapsed_time();
         pb::AdminRequest request;

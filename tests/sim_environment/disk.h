@@ -59,6 +59,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   void flip_bit(uint64_t offset_bytes, int bit_index = 0);
 
   const std::string& get_path() const { return path_; }
+  bool has_failed_since_open() const { return has_failed_since_open_; }
   // The offsets of the 4 KiB pages that hold written data, ascending.
   std::vector<uint64_t> list_written_pages() const;
   std::vector<uint64_t> list_unchanged_pages(const Disk& snapshot) const;
@@ -95,6 +96,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   std::map<uint64_t, std::vector<UndoRecord>> undo_records_;  // By page index, oldest first.
   boost::icl::interval_set<uint64_t> allocated_pages_;
   uint64_t write_sequence_ = 0;
+  bool has_failed_since_open_ = false;
 };
 
 }  // namespace twinblock::sim

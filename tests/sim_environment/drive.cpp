@@ -68,9 +68,10 @@ class SimulatedDrive final : public Drive {
   }
 
  private:
-  static bool consume_failure(uint32_t& failure_count) {
+  bool consume_failure(uint32_t& failure_count) {
     if (failure_count == 0) return false;
     --failure_count;
+    disk_->has_failed_since_open_ = true;
     return true;
   }
 
@@ -124,6 +125,7 @@ class SimulatedDrive final : public Drive {
 };
 
 std::unique_ptr<Drive> Disk::open(Environment& environment) {
+  has_failed_since_open_ = false;
   return std::make_unique<SimulatedDrive>(environment, shared_from_this());
 }
 
