@@ -21,7 +21,7 @@ Each row has a regression test in `tests/unit/manager/failover_test.cpp`.
 | After a cut of the manager, a grace period began only when a target returned on its old session. | After 12 s the targets had given up their sessions. The first to reconnect evicted the others: epochs 1 to 4. | `test_partitions.py`, and the unit test at 40 s | The period also begins with a registration or a long pause, lasts up to 6 s, and covers resets. |
 | A reachable drive was trusted to confirm an install. | A drive on a full file system could not store the record. Its group stopped for good while the health said `ok`. | The simulator | 5 s without any confirmation excludes the drive. A change that takes 2 s makes the group degraded. |
 | Any shard's report of an old lock fenced its holder. | A former replica came back from a 12 s cut and got a healthy node fenced. | A run on 10 machines | Only a shard that runs a replica of the volume, and has been back for 5 s, counts. |
-| Two nodes' reports excluded a target. | Nodes that returned from a cut delivered old reports and evicted three healthy targets. | The same run | A report must persist for 0.9 s, and a node is ignored for 10 s after its own silence. The stall for a target that nodes cannot reach is then 2.4 s. |
+| Two nodes' reports excluded a target. | Nodes that returned from a cut delivered old reports and evicted three healthy targets. | The same run | A node is ignored for 10 s after its own silence. Also requiring a report to persist for 0.9 s was tried and withdrawn: it raised the stall from 1.5 to 2.5 s, and a first report already means 1.25 s without an answer. |
 | The same, at full size on an overloaded machine. | Starved clients reported 142 of 160 targets. There were 931 exclusions and 249 silences, 246 of which ended by themselves, and no convergence in 5 minutes. | The scale test | See below. |
 
 A cap of one exclusion per 8 targets was the first answer to the reports. It was wrong: it limits the size of a

@@ -56,6 +56,7 @@ target since. Drives do not store every id, so recovery moves all counters to th
 | A group whose only reachable replica had installed an epoch but never served counted as empty. Its volume, on the absent drives, was deleted when they returned. | The simulator | Recovery waits for the drives that the installed epoch names, and never reuses such a group. |
 | Recovery revived a volume that all but one target had deleted. | The simulator | Targets report their deletions. |
 | A reservation request delayed in an old connection ran after its repetition had been refused. | The simulator | A peer's newer connection supersedes its older ones. Remembering refusals would have covered only some requests. |
+| A shard that registered again on its session forgot its repairs, and the fence waited for ever. | Reading the code | The repairs are requested again. |
 | A shard that reported a volume during a fence missed its later deletion. | Reading the code | Every reporting shard is recorded. |
 
 One limit remains. A manager on an old backup that reaches only targets as old as the backup cannot notice, so the

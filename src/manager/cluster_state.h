@@ -209,8 +209,7 @@ struct Node {
   std::string principal;
   TimePoint last_contact_time;
   bool is_silent = false;
-  TimePoint last_outage_time;                          // When it returned from a silence.
-  std::map<std::string, TimePoint> unreachable_since;  // By target name.
+  TimePoint last_outage_time;  // When it returned from a silence.
   std::set<AttachmentId> attachments;
 
   // The unsent delta.

@@ -30,7 +30,6 @@ constexpr Duration kMaxBackoff = 32s;
 constexpr Duration kReportLifetime = 1500ms;
 // Reports about a target that has only just registered describe its previous state.
 constexpr Duration kReportHoldOff = 2s;
-constexpr Duration kMinReportDuration = 900ms;  // Three reports.
 // The connections of a node that was cut off need this long to recover.
 constexpr Duration kNodeRecoveryTime = 10s;
 constexpr size_t kNodesPerRequiredReport = 50;
@@ -163,8 +162,7 @@ void FailureDetector::handle_confirmation_timeout(Drive& drive) {
 }
 
 void FailureDetector::handle_unreachable_report(
-    Node& node, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
-  const auto earlier_reports = std::exchange(node.unreachable_since, {});
+    const Node& node, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
   const TimePoint now = state_.get_time();
   // A node that reaches few targets, or was cut off itself a moment ago, is the problem.
   if ((target_names.size() > 1 && 2 * static_cast<size_t>(target_names.size()) > state_.targets.size()) ||
@@ -173,11 +171,7 @@ void FailureDetector::handle_unreachable_report(
   }
   for (const std::string& name : target_names) {
     const auto target = state_.targets.find(name);
-    if (target == state_.targets.end()) continue;
-    const auto earlier_report = earlier_reports.find(name);
-    const TimePoint start_time = earlier_report == earlier_reports.end() ? now : earlier_report->second;
-    node.unreachable_since[name] = start_time;
-    if (now - start_time >= kMinReportDuration) target->second.unreachable_reports[node.name] = now;
+    if (target != state_.targets.end()) target->second.unreachable_reports[node.name] = now;
   }
 }
 

@@ -15,7 +15,7 @@ class FailureDetector {
   void update_availability(Drive& drive);
   void handle_registration(Shard& shard);
   void handle_contact(Shard& shard);
-  void handle_unreachable_report(Node& node,
+  void handle_unreachable_report(const Node& node,
                                  const google::protobuf::RepeatedPtrField<std::string>& target_names);
   void handle_agent_report(const Shard& shard,
                            const google::protobuf::RepeatedPtrField<std::string>& target_names);

@@ -59,7 +59,10 @@ class Leader final : public TermHandler {
 
   Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                         ReplyCallback callback) override {
-    if (message.has_register_shard()) return targets_.register_shard(id, peer.name, message.register_shard());
+    if (message.has_register_shard()) {
+      if (state_.shards.contains(id)) volumes_.restart_repairs(id);
+      return targets_.register_shard(id, peer.name, message.register_shard());
+    }
     if (message.has_register_node()) return attachments_.register_node(id, peer, message.register_node());
     // Messages that precede the registration were meant for an earlier term.
     if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {

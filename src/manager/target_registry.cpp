@@ -104,7 +104,10 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
   const bool is_new_target = !state_.targets.contains(target_name);
   Target& target = state_.add_target(target_name);
   std::vector<Drive*> previous_drives;
+  // A shard registers again on its session when a drive opens late.
+  pb::TargetUpdate unsent_update;
   if (const auto previous = state_.shards.find(id); previous != state_.shards.end()) {
+    unsent_update = std::move(previous->second.update);
     previous_drives = remove_shard(previous->second);
   }
   const Status status = replace_earlier_sessions(target, registration, previous_drives);
@@ -113,6 +116,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
       target.stored.set_rack(registration.rack());
       state_.save_target(target);
     }
+    state_.shards[id].update = std::move(unsent_update);
     add_shard(id, target, registration);
   }
   for (Drive* drive : previous_drives) detector_.update_availability(*drive);

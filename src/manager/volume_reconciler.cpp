@@ -35,6 +35,17 @@ void VolumeReconciler::handle_update_result(const Shard& shard, const pb::Target
   }
 }
 
+void VolumeReconciler::restart_repairs(SessionId id) {
+  std::vector<GroupFence*> fences;
+  for (const auto& [repair_id, location] : repairs_) {
+    GroupFence& fence = location.first->group_fences[location.second];
+    if (fence.repairs.at(repair_id) != id) continue;
+    fences.push_back(&fence);
+    state_.wake_volume(*location.first);
+  }
+  for (GroupFence* fence : fences) reset_group_fence(*fence);
+}
+
 void VolumeReconciler::retry_failed_repairs() {
   for (const VolumeId id : std::exchange(retried_volumes_, {})) {
     if (Volume* volume = state_.find_volume(to_integer(id))) state_.wake_volume(*volume);

@@ -18,6 +18,8 @@ class VolumeReconciler {
   VolumeReconciler(ClusterState& state, Outbox& outbox);
 
   void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
+  // A shard forgets its repairs when it registers.
+  void restart_repairs(SessionId id);
   void retry_failed_repairs();
   void reconcile_woken_volumes();
   // Call before the volume is removed.

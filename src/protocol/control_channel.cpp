@@ -75,7 +75,9 @@ size_t ControlChannel::on_receive(ByteSpan bytes) {
     // A registration has thousands of small submessages, which an arena allocates and frees in bulk.
     google::protobuf::Arena arena;
     pb::ControlMessage small_message;
-    pb::ControlMessage& message = size_bytes < kMinArenaMessageBytes ? small_message : *google::protobuf::Arena::CreateMessage<pb::ControlMessage>(&arena);
+    pb::ControlMessage& message = size_bytes < kMinArenaMessageBytes
+                                      ? small_message
+                                      : *google::protobuf::Arena::CreateMessage<pb::ControlMessage>(&arena);
     if (!message.ParseFromArray(body.data(), static_cast<int>(size_bytes))) {
       on_close({ErrorCode::kInvalidArgument, "malformed control message"});
       break;
@@ -93,8 +95,8 @@ size_t ControlChannel::on_receive(ByteSpan bytes) {
 }
 
 void ControlChannel::on_close(const Status& status) {
-  const Status reason =
-      status;  // NOLINT(performance-unnecessary-copy-initialization): the stream may own it.
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the stream may own `status`.
+  const Status reason = status;
   unlink();
   stream_.reset();
   handler_.on_close(reason);

@@ -94,6 +94,18 @@ TEST_F(AttachmentTest, FenceSurvivesManagerRestart) {
   EXPECT_TRUE(wait_for_success(fence, 10ms));
 }
 
+TEST_F(AttachmentTest, FenceSurvivesSecondRegistrationOnOneSession) {
+  ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
+  StubTarget& target = get_replica_target(0);
+  target.is_holding_repairs = true;
+  const auto fence = start_task(call_admin(kFenceRequest));
+  simulation.run_for(100ms);
+  target.is_holding_repairs = false;
+  target.register_again();
+  EXPECT_TRUE(wait_for_success(fence, 100ms));
+  EXPECT_EQ(get_group().epoch(), 1);
+}
+
 TEST_F(AttachmentTest, SilentSharedAttachmentIsFencedAfterEightSeconds) {
   ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
   ASSERT_TRUE(attach(*node_b, "SHARED").is_ok());

@@ -36,6 +36,7 @@ class StubTarget final : private ManagerConnection::Handler {
   // Processes the updates that is_holding_updates has held back.
   void release_updates();
   void release_repairs();
+  void register_again() { on_leader_connected(); }
   void send_heartbeat(pb::ShardHeartbeat heartbeat = {});
   size_t count_replicas() const;
 
