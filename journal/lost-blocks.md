@@ -36,3 +36,7 @@ different; repair would make possibly stale data readable. The copy raises the l
 Merging first and judging afterwards was rejected: a merged block gets the salvage epoch as its applied epoch, so
 an interrupted salvage would find everything proven on its second run. Each window is judged from all replicas'
 lists before anything is written.
+
+"Highest version first" was wrong as a rule. A version that is unsettled on a former replica only may be a write
+that the group dropped. If a replica that received every write has the block, that copy wins even with a lower
+version. Otherwise the block is lost, although the write was more likely acknowledged than dropped.

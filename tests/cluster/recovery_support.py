@@ -82,7 +82,9 @@ def start_with_spare_target(start_cluster, volume_names, **options):
     for volume_name in volume_names:
         cluster.create_volume(volume_name)
     cluster.start(targets=3, **options)
-    wait_until(lambda: [target["state"] for target in cluster.get_status()["targets"]] == ["up"] * 3, "target-3")
+    wait_until(
+        lambda: [target["state"] for target in cluster.get_status()["targets"]] == ["up"] * 3, "target-3"
+    )
     return cluster
 
 

@@ -1,0 +1,46 @@
+# Comparing and throttling in the copy
+
+## Problem
+
+A rejoin must move bytes in proportion to what changed, a sparse 40 TB target must be compared quickly, and the
+copy must keep foreground p99 under 2 ms.
+
+## Digest
+
+| Option | Outcome |
+|---|---|
+| A hash of the run list | Two stores split equal content differently, after partial settles or discards, so equal ranges would differ. Not built. |
+| A hash per block | Canonical, but a 2 TB discard is 500 million blocks. Not built. |
+| A hash tree in the store | No scan at a rejoin, but an update on every write, on the main path. Not built. |
+| A sum of `H(state) * (P(end) - P(start))` over runs | Canonical, because adjacent terms cancel, and constant time per run. Chosen. |
+
+The price is a scan of all metadata of the group on both sides, at each rejoin and merge.
+
+Each digest also carries counts of runs and data blocks. They select between another level and the list, and
+give the estimate of the remaining bytes. Streaming data without lists, for a range that is empty on the
+destination, was dropped before it was built: live writes make every range non-empty within seconds, and a list
+costs only 0.8% of its data. Measured overhead over the block data: 1.6% for a rebuild, and 17% for a rejoin with
+1,000 scattered blocks changed among 262,144.
+
+A merge after a restart of all replicas could compare only the unsettled blocks. It compares everything, because
+that also repairs a rollback that is too recent for the manager to have noticed.
+
+## Throttle signal
+
+1. The target's own request latency. It omits the time that a request waits in its socket while the loop copies.
+2. In addition, the share of pacing timers that ran late. This was a wrong guess: a stall of 3 ms delays 50
+   requests but is one sample. In single exploratory runs the rate stayed far above the floor at a client p99 of
+   1.4 to 3 ms.
+3. In addition, the share of time by which the timer was later than the limit. Chosen.
+
+The floor was first 32 MiB/s per drive. On a machine whose cores are oversubscribed the throttle sits at the
+floor although the copy is not the cause, and a local cluster then rebuilt at 0.2 GB/s, so it was doubled.
+
+## The benchmark
+
+Thirty seconds at 1 GB/s or more need 30 GB on the dead target, and eight equal targets would need 240 GB of
+memory. So the dead target holds one copy of every group. Single exploratory runs showed two mistakes:
+
+- With one shard for all writes, p99 reached seconds even before the kill. It now has four.
+- Its file was deleted at the moment of the kill, and the stall was 1.4 to 5 s. The likely cause is that the dying
+  process freed the file before it closed its sockets; with the deletion a second later the stall is under 0.2 s.
