@@ -6,7 +6,7 @@ namespace twinblock::store {
 namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 4 << 20;
-constexpr uint64_t kMaxZeroingRecordSize = 32 << 10;
+constexpr uint64_t kMaxZeroingRecordSize = 256 << 10;
 constexpr Duration kPeriod = 100ms;
 constexpr int kIdlePeriodCount = 10;
 // The first checkpoint after a write can free nothing and still show what the next one can evacuate.
@@ -119,7 +119,7 @@ void SpaceManager::notify_append() {
   }
   if (known_free_zone_count_ != state_.zones.get_free_zone_count()) {
     known_free_zone_count_ = state_.zones.get_free_zone_count();
-    if (is_backing_due()) backing_requests_.notify_all();
+    if (is_backing_due(false)) backing_requests_.notify_all();
   }
 }
 
@@ -175,13 +175,17 @@ int64_t SpaceManager::get_spare_zone_target() const {
   return 1 + std::min<int64_t>(state_.zones.get_backed_zone_count() / 16, 32);
 }
 
-bool SpaceManager::is_backing_due() const {
+// Once started, growth continues to twice the target: each change of the file's extents makes the next commit
+// wait for the journal of the file system.
+bool SpaceManager::is_backing_due(bool is_growing) const {
+  const int64_t target = get_spare_zone_target();
   return state_.zones.has_unbacked_zone() && !state_.zones.is_backing_exhausted() &&
-         state_.budget.get_spare_zone_count() < get_spare_zone_target();
+         state_.budget.get_spare_zone_count() <
+             (is_growing && !state_.drive.is_inline() ? 2 * target - 1 : target);
 }
 
 // The first durable write to an unwritten extent also commits the journal of the file system, which takes 2.5
-// times as long. Zeros avoid that, but cost bandwidth, which large commits need more.
+// times as long. Zeros avoid that, but cost bandwidth, which sequential writes need more.
 bool SpaceManager::should_zero_new_zones() const {
   return !state_.drive.is_inline() && state_.geometry.zone_size_bytes == kMaxZoneSize &&
          blocked_requests_.empty() && state_.log.get_mean_record_size() < kMaxZeroingRecordSize;
@@ -197,12 +201,13 @@ bool SpaceManager::is_shrinking_due() const {
 Task<> SpaceManager::back_zones() {
   while (true) {
     if (blocked_requests_.empty()) co_await backing_requests_.wait();
-    while (!blocked_requests_.empty() || is_backing_due()) {
+    for (bool is_growing = false; !blocked_requests_.empty() || is_backing_due(is_growing);
+         is_growing = true) {
       std::erase_if(blocked_requests_, [&](const SpaceRequest& request) { return has_room(request); });
       if (blocked_requests_.empty()) {
         backing_results_.notify_all();
         co_await sleep_for(state_.environment, {});
-        if (!is_backing_due()) continue;
+        if (!is_backing_due(true)) continue;
       }
       if (co_await state_.zones.back_zone(should_zero_new_zones())) continue;
       blocked_requests_.clear();
