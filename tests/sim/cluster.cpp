@@ -95,6 +95,10 @@ std::vector<std::string> list_manager_addresses(const Scenario& scenario) {
   return addresses;
 }
 
+bool requests_metadata_recovery(const pb::ClusterStatus& status) {
+  return !status.problems().empty() && status.problems(0).action().find("recover-metadata") != std::string::npos;
+}
+
 Cluster::Cluster(RunContext& context)
     : metadata(context.simulation),
       context_(context),
@@ -126,6 +130,16 @@ Result<pb::AdminReply> Cluster::show_volume(const std::string& name) {
   pb::AdminRequest request;
   request.mutable_show_volume()->set_name(name);
   return run_admin(request);
+}
+
+Task<> Cluster::recover_metadata() {
+  pb::AdminRequest request;
+  request.mutable_get_status();
+  const Result<pb::AdminReply> reply = co_await call_admin(request);
+  if (!reply.is_ok() || !requests_metadata_recovery(reply->status()) || reply->status().targets_size() < std::ssize(targets)) co_return;
+  request.mutable_recover_metadata();
+  const Status status = (co_await call_admin(request, 5s)).get_status();
+  spdlog::info("ADMIN recover_metadata: {}", status);
 }
 
 Status Cluster::wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition,

@@ -72,6 +72,8 @@ class TargetNode final : public Node {
 
 std::vector<std::string> list_manager_addresses(const Scenario& scenario);
 
+bool requests_metadata_recovery(const pb::ClusterStatus& status);
+
 class Cluster {
  public:
   explicit Cluster(RunContext& context);
@@ -86,7 +88,9 @@ class Cluster {
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout = 30s);
   Result<pb::AdminReply> run_admin(const pb::AdminRequest& request, Duration timeout = 30s);
   Result<pb::AdminReply> show_volume(const std::string& name);
-  // Polls the status until `condition` holds. Returns the last status as an error after `timeout`.
+  // Follows the documented procedure: does nothing unless the manager asks for it and lists every target.
+ Task<> recover_metadata();
+// Polls the status until `condition` holds. Returns the last status as an error after `timeout`.
   Status wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition, Duration timeout);
 
  private:

@@ -97,6 +97,8 @@ void FaultInjector::wait_until_faults_end() {
 
 void FaultInjector::run_faults() {
   const Scenario& scenario = context_.scenario;
+  // Targets without replicas learn within about 2 s that the new cluster has metadata.
+  if (std::ranges::count(selected_kinds_, &FaultInjector::erase_metadata, &FaultKind::inject) > 0) run_for(3s);
   context_.are_faults_active = true;
   fabric_.options = scenario.fabric;
   if (context_.options.allowed_faults.empty() || context_.options.allowed_faults.contains("stall")) {

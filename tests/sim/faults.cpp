@@ -5,8 +5,6 @@
 namespace twinblock::sim {
 namespace {
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 std::string join_names(const std::vector<Process*>& processes) {
   std::string names;
   for (const Process* process : processes) names += (names.empty() ? "" : ",") + process->get_name();
@@ -290,11 +288,7 @@ void FaultInjector::replace_metadata(const std::map<std::string, std::string>& c
   for (Node& manager : cluster_.managers) stop_node(manager, false);
   spdlog::info("FAULT the metadata is {}", content.empty() ? "lost" : "restored from a backup");
   cluster_.metadata.content = content;
-  schedule_end(draw_fault_duration(), [this] {
-    pb::AdminRequest request;
-    request.mutable_recover_metadata();
-    admin_tasks_.spawn(call_admin(request));
-  });
+  schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
 }
 
 // A manager can tell that its metadata is old only from targets that it reaches, so all are reachable.

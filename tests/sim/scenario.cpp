@@ -25,10 +25,6 @@ history::WorkloadOptions draw_workload(Random& random) {
   return workload;
 }
 
-double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
-
 }  // namespace
 
 Duration draw_duration(Random& random, Duration minimum, Duration maximum) {
@@ -99,12 +95,12 @@ scenario.max_transaction_size = choose_value(random, {1, 2, 128});
 
 std::string format_scenario(const Scenario& scenario) {
   std::string text = fmt::format(
-      "{} managers, {} targets with {} drives and {} shards, {} clients; network delay {} ms, disk latency "
-      "{} ms, "
-      "IO timeout {} ms; {} faults, destructive on {}",
+      "{} managers, {} targets with {} drives and {} shards, {} clients; network delay {} s, disk latency "
+      "{} s, "
+      "IO timeout {} s; {} faults, destructive on {}",
       scenario.manager_count, scenario.target_count, scenario.drives_per_target, scenario.shards_per_target,
-      scenario.client_count, to_milliseconds(scenario.fabric.delay), to_milliseconds(scenario.disk_latency),
-      to_milliseconds(scenario.io_timeout), scenario.fault_count,
+      scenario.client_count, to_seconds(scenario.fabric.delay), to_seconds(scenario.disk_latency),
+      to_seconds(scenario.io_timeout), scenario.fault_count,
       std::array{"no target", "target-1", "any target"}.at(static_cast<size_t>(scenario.damage_scope)));
   if (scenario.has_small_drives) text += "; the drives are too small";
 for (const VolumeScenario& volume : scenario.volumes) {

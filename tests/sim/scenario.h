@@ -25,6 +25,8 @@ inline bool draw_boolean(Random& random, double probability = 0.5) {
   return random.draw_fraction() < probability;
 }
 
+inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 // Every order of magnitude between the limits is equally likely.
 Duration draw_duration(Random& random, Duration minimum, Duration maximum);
 

@@ -106,21 +106,12 @@ class SeedExecution {
     }
   }
 
-  void recover_metadata_if_requested(const pb::ClusterStatus& status) {
-    if (status.problems().empty() ||
-        status.problems(0).action().find("recover-metadata") == std::string::npos)
-      return;
-    pb::AdminRequest request;
-    request.mutable_recover_metadata();
-    spdlog::info("ADMIN recover_metadata: {}", cluster_.run_admin(request).get_status());
-  }
-
   Status wait_for_health(Duration timeout) {
     const Duration replacement_time = context_.get_elapsed_time() + 5s;
     return cluster_.wait_for_status(
         [&](const pb::ClusterStatus& status) {
           if (is_healthy(status)) return true;
-          recover_metadata_if_requested(status);
+          if (requests_metadata_recovery(status)) simulation_.run_task(cluster_.recover_metadata());
           if (scenario_.damage_scope != DamageScope::kNone &&
               context_.get_elapsed_time() > replacement_time) {
             replace_failed_drives(status);
