@@ -52,7 +52,7 @@ target since. Drives do not store every id, so recovery moves all counters to th
 | A backup that lacked only attachments went undetected after all targets restarted, and an id was issued twice. | The simulator | Targets store the revision before they confirm a changed attachment list. |
 | The same for an attachment made while all its replicas were down. | The simulator | Each term skips a random number of ids. |
 | A leader without metadata confirmed the detach of an attachment that it had never heard of. | The simulator | Only ids that it has issued are confirmed. |
-| Recovery ran while the only targets with data were down, and found no volume. | The simulator | It waits for every target that it has seen with data, and for every volume that a shard knows. |
+| Recovery ran while the only targets with data were down, and found no volume. | The simulator | It waits for every target that it has seen with data, and for every volume that a shard or a node knows. |
 | A group whose only reachable replica had installed an epoch but never served counted as empty. Its volume, on the absent drives, was deleted when they returned. | The simulator | Recovery waits for the drives that the installed epoch names, and never reuses such a group. |
 | Recovery revived a volume that all but one target had deleted. | The simulator | Targets report their deletions. |
 | A reservation request delayed in an old connection ran after its repetition had been refused. | The simulator | A peer's newer connection supersedes its older ones. Remembering refusals would have covered only some requests. |

@@ -28,11 +28,13 @@ struct ShardInventory {
   std::optional<pb::TargetUpdateResult> volumes;
 };
 
+// The volume ids that each node reports.
+using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
+
 // Derives the group and volume records from the inventories of all shards.
 class MetadataBuilder {
  public:
-  MetadataBuilder(const std::map<SessionId, ShardInventory>& shards, pb::StoredCluster cluster)
-      : cluster_(std::move(cluster)) {
+  MetadataBuilder(const std::map<SessionId, ShardInventory>& shards, const AttachedVolumes& attached_volumes, pb::StoredCluster cluster) : cluster_(std::move(cluster)) {
     highest_number_ =
         std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
     for (const auto& [id, shard] : shards) add_groups(shard.registration);
@@ -40,6 +42,11 @@ class MetadataBuilder {
     for (const auto& [id, shard] : shards) {
       for (const pb::VolumeVersion& entry : shard.registration.volumes()) {
         if (!volumes_.contains(entry.volume_id())) undescribed_volume_ids_.insert(entry.volume_id());
+      }
+    }
+    for (const auto& [id, volume_ids] : attached_volumes) {
+      for (const uint64_t volume_id : volume_ids) {
+        if (!volumes_.contains(volume_id)) undescribed_volume_ids_.insert(volume_id);
       }
     }
     // Some drives may have missed a deletion that others have carried out.
@@ -195,7 +202,7 @@ referenced_group_ids_.insert(group_id);
   pb::StoredCluster cluster_;
   uint64_t highest_number_ = 0;
   std::string incomplete_volume_name_;
-std::set<uint64_t> undescribed_volume_ids_;  // Known only to shards that no longer hold them.
+std::set<uint64_t> undescribed_volume_ids_;  // Known only to nodes and to former holders.
   std::set<std::string> drive_uuids_;
 std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;  // By group.
 std::set<uint32_t> referenced_group_ids_;
@@ -230,7 +237,7 @@ class MetadataRecovery final : public TermHandler {
         callback(make_error_reply(inventory_status));
         continue;
       }
-      const MetadataBuilder builder(shards_, cluster_);
+      const MetadataBuilder builder(shards_, attached_volumes_, cluster_);
       std::set<std::string> parts(cluster_.awaited_targets().begin(), cluster_.awaited_targets().end());
       for (const auto& [id, shard] : shards_) parts.erase(shard.target_name);
       parts.merge(builder.list_missing_parts());
@@ -273,6 +280,9 @@ class MetadataRecovery final : public TermHandler {
     } else if (message.target_update_result().has_volume_inventory() && shards_.contains(id)) {
       shards_[id].volumes = std::move(*message.mutable_target_update_result());
       events_.notify_all();
+    } else if (message.has_register_node()) {
+      std::vector<uint64_t>& volume_ids = attached_volumes_[id] = {};
+      for (const pb::HeldAttachment& held : message.register_node().attachments()) volume_ids.push_back(held.volume_id());
     } else if (message.request_id() != 0) {
       callback(make_refusal());
     }
@@ -291,6 +301,7 @@ class MetadataRecovery final : public TermHandler {
 
   void handle_close(SessionId id, bool /*is_closed_by_peer*/) override {
     shards_.erase(id);
+attached_volumes_.erase(id);
     events_.notify_all();
   }
 
@@ -361,6 +372,7 @@ class MetadataRecovery final : public TermHandler {
   std::set<std::string> old_keys_;
   bool has_unsaved_targets_ = false;
   std::map<SessionId, ShardInventory> shards_;
+AttachedVolumes attached_volumes_;
   std::vector<std::pair<pb::RecoverMetadata, ReplyCallback>> requests_;
   bool is_collecting_ = false;
   WaitQueue events_{context_.environment};

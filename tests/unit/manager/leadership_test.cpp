@@ -203,6 +203,17 @@ TEST_F(LeadershipTest, VolumeThatForcedRecoveryMissedIsNotDeleted) {
   EXPECT_THAT(describe_replicas(), testing::ElementsAre(first.name, second.name));
 }
 
+TEST_F(LeadershipTest, RecoveryWaitsForVolumesThatNodesHaveAttached) {
+  start_with_one_group();
+  ASSERT_TRUE(attach(add_node("a"), "SHARED").is_ok());
+  crash_manager(0);
+  for (StubTarget& target : targets) {
+    if (target.count_replicas() > 0) target.crash();
+  }
+  replace_metadata({});
+  EXPECT_EQ(run_admin("recover_metadata {}").get_code(), ErrorCode::kUnavailable);
+}
+
 TEST_F(LeadershipTest, DamagedRecordIsRecoveredAndNewerFormatIsRefused) {
   start_with_one_group();
   auto content = metadata.content;
