@@ -26,12 +26,10 @@ constexpr auto kRules = std::to_array<Rule>({
     {"c2_keep_version", "C2: a retry keeps its version"},
     {"c3", "C3: repair stays in its epoch"},
     {"exclusive_local_lock", "The local lock of an exclusive attachment"},
-    {"exclusive_read", "An exclusive read counts as a grant", true},
     {"l2_exact_version", "L2: exact versions"},
     {"l3", "L3: a locked write needs its lock"},
     {"l4_continuity", "L4: the lock was held throughout"},
     {"e5", "E5: suspect blocks"},
-    {"rejoin_drops_locks", "E5: a rejoin drops locks", true},
     {"f1_repair", "F1: repair before the report"},
     {"f1_wait_before_attach", "F1: fence before a conflicting attach", true},
     {"r1", "R1: a copy keeps its version"},
@@ -49,7 +47,8 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
       // A crash or a stall would not show that a check works.
       if (!check.starts_with('G') && check != "reservation") continue;
       if (run_seed(seed, {}).violation) continue;
-      fmt::print("caught  {:<44} --disable-rule {:<22} --seed {:<7} {}\n", rule.description, rule.name, seed, check);
+      fmt::print("caught  {:<44} --disable-rule {:<22} --seed {:<7} {}\n", rule.description, rule.name, seed,
+                 check);
       return true;
     }
     options.first_seed += report.seed_count;

@@ -64,8 +64,8 @@ Scenario draw_scenario(Random& random) {
   scenario.read_burst_probability = choose_value(random, {0.1, 0.5, 0.7});
   scenario.cancellation_probability = choose_value(random, {0.0, 0.1, 0.5});
   scenario.max_burst_length = choose_value(random, {4, 4, 4, 32});
- scenario.request_fault_probability = choose_value(random, {0.0, 0.0, 0.02, 0.15});
-scenario.max_transaction_size = choose_value(random, {1, 2, 128});
+  scenario.request_fault_probability = choose_value(random, {0.0, 0.0, 0.02, 0.15});
+  scenario.max_transaction_size = choose_value(random, {1, 2, 128});
   scenario.drive_size_bytes = choose_value(random, {4 << 20, 8 << 20, 64 << 20});
   // The small sizes cause frequent checkpoints and metadata reads.
   scenario.store = {.log_size_bytes = choose_value<uint64_t>(random, {0, 256 << 10}),
@@ -95,7 +95,7 @@ scenario.max_transaction_size = choose_value(random, {1, 2, 128});
 
 std::string format_scenario(const Scenario& scenario) {
   std::string text = fmt::format(
-      "{} managers, {} targets with {} drives and {} shards, {} clients; network delay {} s, disk latency "
+      "{} managers, {} targets with {} drives and {} shards, {} clients; network delay {:f} s, disk latency "
       "{} s, "
       "IO timeout {} s; {} faults, destructive on {}",
       scenario.manager_count, scenario.target_count, scenario.drives_per_target, scenario.shards_per_target,
@@ -103,7 +103,7 @@ std::string format_scenario(const Scenario& scenario) {
       to_seconds(scenario.io_timeout), scenario.fault_count,
       std::array{"no target", "target-1", "any target"}.at(static_cast<size_t>(scenario.damage_scope)));
   if (scenario.has_small_drives) text += "; the drives are too small";
-for (const VolumeScenario& volume : scenario.volumes) {
+  for (const VolumeScenario& volume : scenario.volumes) {
     text += fmt::format(
         "; {}: {} KiB, {} copies, {}", volume.name, volume.size_bytes >> 10, volume.copy_count,
         std::array{"shared", "exclusive", "mixed modes", "reservations"}.at(static_cast<size_t>(volume.use)));
