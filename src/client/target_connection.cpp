@@ -140,6 +140,7 @@ void TargetConnection::transmit(Call& call) {
   }
   call.unlink();
   sent_calls_.push_back(call);
+  stream_->set_pipeline_depth(calls_by_request_id_.size());
   send_message(*stream_, request.header, request.runs, request.data);
 }
 
