@@ -11,9 +11,12 @@ namespace {
 constexpr uint64_t kDefaultTotalBytes = 1 << 30;
 constexpr uint64_t kMinDefaultVolumeBytes = 1 << 20;
 constexpr uint64_t kMaxTrackedBlockCount = uint64_t{1} << 31;
+// The default load takes about 3 s to grow sparse drives to their steady size and start space reclaim.
+constexpr double kDefaultWarmupSeconds = 4;
 constexpr double kMaxIntervalCount = 100'000;
 
 void fill_defaults(Options& options) {
+  if (options.warmup_seconds < 0) options.warmup_seconds = std::min(options.seconds, kDefaultWarmupSeconds);
   if (options.node_count == 0) options.node_count = options.client_count;
   options.client_count = std::min(options.client_count, options.node_count);
   options.sharer_count = std::min(options.sharer_count, options.node_count);

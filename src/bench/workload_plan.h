@@ -16,7 +16,7 @@ struct Options {
   uint32_t client_count = 4;
   uint32_t queue_depth = 32;  // Per node, in a closed loop.
   double seconds = 10;
-  double warmup_seconds = 1;
+  double warmup_seconds = -1;  // Negative selects the default.
   double interval_seconds = 1;
   double rate = 0;  // Poisson arrivals per second, over all nodes. Zero selects the closed loop.
   uint32_t node_count = 0;

@@ -48,7 +48,7 @@ CLI::Option* add_number(CLI::App& command, const std::string& name, Number& valu
                : fmt::format("{} is not in the range {} to {}", text, minimum, maximum);
   };
   CLI::Option* const option = command.add_option(name, value, description)->check(check_range);
-  return value != 0 ? option->capture_default_str() : option;
+  return value > 0 ? option->capture_default_str() : option;
 }
 
 void add_load_options(CLI::App& command, bench::Options& options) {
@@ -99,7 +99,8 @@ void add_volume_options(CLI::App& command, bench::Options& options) {
 
 void add_timing_options(CLI::App& command, bench::Options& options) {
   add_number(command, "--seconds", options.seconds, 0.01, 1e6, "Duration of the measurement");
-  add_number(command, "--warmup", options.warmup_seconds, 0, 1e6, "Seconds of load before the measurement");
+  add_number(command, "--warmup", options.warmup_seconds, 0, 1e6,
+             "Seconds of load before the measurement (default: 4, at most --seconds)");
   add_number(command, "--interval", options.interval_seconds, 0.01, 1e6,
              "Seconds per point of the time series");
   add_number(command, "--start-at", options.start_unix_seconds, 0, 8e9,
