@@ -6,7 +6,11 @@ import subprocess
 import pytest
 from harness.machine import BINARY_DIRECTORY
 
-SANITIZED_SCENARIOS = ["MatchesReference", "RefusesBlockingCallInCallback", "RejectsBadRequestsAndChangesNothing"]
+SANITIZED_SCENARIOS = [
+    "MatchesReference",
+    "RefusesBlockingCallInCallback",
+    "RejectsBadRequestsAndChangesNothing",
+]
 OTHER_SCENARIOS = [
     "BoundsPendingRequestsAndDrainsThemOnDetach",
     "CounterOf64NodesIsExact",
