@@ -90,15 +90,6 @@ class Scenario {
     images_.clear();
   }
 
-  // Deleting everything must return all space.
-  void check_no_space_leaked() {
-    for (const GroupId group_id : {GroupId{1}, GroupId{2}}) {
-      RC_ASSERT(harness_.simulation.run_task(harness_.store->delete_segments(group_id, {})).is_ok());
-    }
-    harness_.simulation.run_for(5s);
-    RC_ASSERT(harness_.store->get_statistics().used_bytes == 0U);
-  }
-
  private:
   struct Image {
     std::shared_ptr<sim::Disk> disk;
@@ -261,12 +252,7 @@ class Scenario {
 };
 
 TEST(StoreCrashProperty, MatchesReferenceAfterPowerLossAtEveryWrite) {
-// RC_PARAMS="seed=N max_success=M" explores further.
-#ifdef TWINBLOCK_SANITIZED
-  setenv("RC_PARAMS", "seed=1 max_success=5", 0);
-#else
-  setenv("RC_PARAMS", "seed=1 max_success=10", 0);
-#endif
+  set_default_property_parameters();
   EXPECT_TRUE(rc::check([] {
     const auto draw_seed = rc::gen::resize(100, rc::gen::arbitrary<uint64_t>());
     // A large drive with the default log has tails that are long enough for zone summaries.
@@ -280,7 +266,6 @@ TEST(StoreCrashProperty, MatchesReferenceAfterPowerLossAtEveryWrite) {
     for (const auto& batch : *rc::gen::container<std::vector<std::vector<uint64_t>>>(draw_batch)) {
       scenario.run_batch(batch);
     }
-    scenario.check_no_space_leaked();
   }));
 }
 

@@ -12,6 +12,15 @@ namespace twinblock {
 
 constexpr SegmentId kSegment{GroupId{1}, 0, VolumeId{1}};
 
+// RC_PARAMS="seed=N max_success=M" explores further.
+inline void set_default_property_parameters() {
+#ifdef TWINBLOCK_SANITIZED
+  setenv("RC_PARAMS", "seed=1 max_success=5", 0);
+#else
+  setenv("RC_PARAMS", "seed=1 max_success=10", 0);
+#endif
+}
+
 // The content is a function of the block and the version.
 inline Buffer make_block(uint32_t block, uint64_t version) {
   Buffer data(kBlockSize);
