@@ -72,6 +72,7 @@ class TargetNode final : public Node {
 
 std::vector<std::string> list_manager_addresses(const Scenario& scenario);
 
+inline bool is_healthy(const pb::ClusterStatus& status) { return status.health() == "ok"; }
 bool requests_metadata_recovery(const pb::ClusterStatus& status);
 
 class Cluster {
@@ -89,8 +90,8 @@ class Cluster {
   Result<pb::AdminReply> run_admin(const pb::AdminRequest& request, Duration timeout = 30s);
   Result<pb::AdminReply> show_volume(const std::string& name);
   // Follows the documented procedure: does nothing unless the manager asks for it and lists every target.
- Task<> recover_metadata();
-// Polls the status until `condition` holds. Returns the last status as an error after `timeout`.
+  Task<> recover_metadata();
+  // Polls the status until `condition` holds. Returns the last status as an error after `timeout`.
   Status wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition, Duration timeout);
 
  private:

@@ -98,7 +98,9 @@ void FaultInjector::wait_until_faults_end() {
 void FaultInjector::run_faults() {
   const Scenario& scenario = context_.scenario;
   // Targets without replicas learn within about 2 s that the new cluster has metadata.
-  if (std::ranges::count(selected_kinds_, &FaultInjector::erase_metadata, &FaultKind::inject) > 0) run_for(3s);
+  if (std::ranges::count(selected_kinds_, &FaultInjector::erase_metadata, &FaultKind::inject) > 0)
+    run_for(3s);
+  metadata_backup_ = cluster_.metadata.content;
   context_.are_faults_active = true;
   fabric_.options = scenario.fabric;
   if (context_.options.allowed_faults.empty() || context_.options.allowed_faults.contains("stall")) {
@@ -110,7 +112,6 @@ void FaultInjector::run_faults() {
     if (scenario.damage_scope == DamageScope::kOneTarget)
       snapshots_.push_back(cluster_.targets[0].disks[0]->clone());
     if (selected_kinds_.empty()) continue;
-    if (index % 4 == 0) metadata_backups_.push_back(cluster_.metadata.content);
     const FaultKind& kind = *choose_element(random_, selected_kinds_);
     context_.count_event(fmt::format("fault.{}", kind.name));
     (this->*kind.inject)();

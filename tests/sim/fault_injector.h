@@ -109,7 +109,7 @@ class FaultInjector {
   uint64_t observed_activation_count_ = 0;
   Duration next_burst_time_{};
   std::vector<std::shared_ptr<Disk>> snapshots_;  // Of the first drive of the first target.
-  std::vector<std::map<std::string, std::string>> metadata_backups_;
+  std::map<std::string, std::string> metadata_backup_;
   bool is_metadata_replaced_ = false;
   std::set<std::string> drained_targets_;
   TaskScope admin_tasks_;

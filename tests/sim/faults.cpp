@@ -291,11 +291,15 @@ void FaultInjector::replace_metadata(const std::map<std::string, std::string>& c
   schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
 }
 
-// A manager can tell that its metadata is old only from targets that it reaches, so all are reachable.
+// Starting a manager on a backup is not a supported procedure. The manager is certain to refuse only if the
+// cluster was healthy at the backup and at the restore, because it must hear of the change before it has
+// cause to act.
 void FaultInjector::roll_back_metadata() {
   if (context_.scenario.damage_scope != DamageScope::kNone || is_metadata_replaced_) return;
   wait_until_faults_end();
-  replace_metadata(choose_element(random_, metadata_backups_));
+  if (!cluster_.wait_for_status(is_healthy, 40s).is_ok()) return;
+  run_for(1s);
+  replace_metadata(metadata_backup_);
   wait_until_faults_end();
   run_for(5s);
 }

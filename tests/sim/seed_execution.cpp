@@ -17,8 +17,6 @@ constexpr Duration kScrubTimeout = 90s;
 // The client notices a timeout, and the end of its own pause, at the next tick of a timer.
 constexpr Duration kTimeoutTolerance = 100ms;
 
-bool is_healthy(const pb::ClusterStatus& status) { return status.health() == "ok"; }
-
 class SeedExecution {
  public:
   SeedExecution(uint64_t seed, const RunOptions& options) : context_(seed, options) {
