@@ -31,8 +31,12 @@ not unique, so a discard is a resource, and spending it early fails many steps l
 Proving that no order exists is slow when zeros and miscompares are included. After 20,000 backtracks the checker
 therefore tries a relaxed problem without those observations, which proves a stale read quickly.
 
+Two simulator seeds exposed the cost of failed writes that nobody observed, each of which may or may not have
+happened. One took 15 s, until a failed state also counted as failed with fewer such writes left. The other stayed
+undecided, until the checker tried four short searches (failed writes first or last, greedy or exact) before the long one.
+
 ## Known limit
 
 With partial discards (half of all discards) and 32 or 64 clients on one block, 7 of 12 generated histories of
 100,000 operations were undecided after 300,000 backtracks; without them, 0 of 12. So
-`--sector-discard-weight` is 0 by default. The simulator, with at most 36 requests in flight, uses them.
+`--sector-discard-weight` is 0 by default. The simulator, whose histories are short, uses them.
