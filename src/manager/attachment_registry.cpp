@@ -24,7 +24,8 @@ constexpr uint32_t kMinQueryCount = 3;
 constexpr size_t kMinMassSilenceCount = 3;
 
 TimePoint get_last_session_contact(const Attachment& attachment) {
-  return attachment.node != nullptr ? attachment.node->last_contact_time : attachment.last_session_contact_time;
+  return attachment.node != nullptr ? attachment.node->last_contact_time
+                                    : attachment.last_session_contact_time;
 }
 
 }  // namespace
@@ -34,14 +35,15 @@ bool is_owner(const Node& node, const Attachment& attachment) {
   return record.node_name() == node.name && record.principal() == node.principal;
 }
 
-AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& detector, VolumeReconciler& reconciler,
-                                       Outbox& outbox)
+AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& detector,
+                                       VolumeReconciler& reconciler, Outbox& outbox)
     : state_(state), detector_(detector), reconciler_(reconciler), outbox_(outbox) {
   for (auto& [id, attachment] : state.attachments) unbind_attachment(attachment);
-if (state.loaded_revision != 0) id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
+  if (state.loaded_revision != 0) id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
 }
 
-Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer, const pb::RegisterNode& registration) {
+Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
+                                         const pb::RegisterNode& registration) {
   TWINBLOCK_RETURN_IF_ERROR(validate_name("node", registration.node_name()));
   if (const auto previous = state_.nodes.find(id); previous != state_.nodes.end()) {
     unregister_node(previous->second, false);
@@ -51,10 +53,12 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
                                        .principal = format_principal(peer),
                                        .last_contact_time = state_.get_time()};
   boost::unordered_flat_map<GroupId, uint32_t> known_epochs(registration.groups_size());
-  for (const pb::GroupEpoch& entry : registration.groups()) known_epochs[GroupId{entry.group_id()}] = entry.epoch();
+  for (const pb::GroupEpoch& entry : registration.groups())
+    known_epochs[GroupId{entry.group_id()}] = entry.epoch();
   for (const pb::HeldAttachment& held : registration.attachments()) {
     Attachment* attachment = state_.find_attachment(held.attachment_id());
-    if (attachment == nullptr || node.last_contact_time - get_last_session_contact(*attachment) >= kNodeSilenceThreshold) {
+    if (attachment == nullptr ||
+        node.last_contact_time - get_last_session_contact(*attachment) >= kNodeSilenceThreshold) {
       node.last_outage_time = node.last_contact_time;
     }
     if (attachment == nullptr || !is_owner(node, *attachment)) {
@@ -64,10 +68,13 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
       }
       continue;
     }
-    node.last_outage_time = std::max(node.last_outage_time, attachment->node != nullptr ? attachment->node->last_outage_time : attachment->last_outage_time);
+    node.last_outage_time =
+        std::max(node.last_outage_time, attachment->node != nullptr ? attachment->node->last_outage_time
+                                                                    : attachment->last_outage_time);
     bind_attachment(*attachment, node);
-const Volume& volume = *attachment->volume;
-    if (held.state_version() < volume.stored.announced_version()) node.changed_volumes.insert(volume.get_id());
+    const Volume& volume = *attachment->volume;
+    if (held.state_version() < volume.stored.announced_version())
+      node.changed_volumes.insert(volume.get_id());
     for (const Group* group : volume.groups) {
       if (known_epochs[group->get_id()] < group->active.epoch()) node.changed_groups.insert(group->get_id());
     }
@@ -80,7 +87,7 @@ const Volume& volume = *attachment->volume;
 void AttachmentRegistry::unregister_node(Node& node, bool is_closed_by_peer) {
   while (!node.attachments.empty()) {
     Attachment& attachment = state_.attachments.at(*node.attachments.begin());
-    const bool is_recent = is_closed_by_peer && !node.is_silent ;
+    const bool is_recent = is_closed_by_peer && !node.is_silent;
     attachment.last_session_contact_time = is_recent ? state_.get_time() : node.last_contact_time;
     attachment.last_outage_time = node.last_outage_time;
     attachment.was_disconnected = is_closed_by_peer;
@@ -185,12 +192,14 @@ bool AttachmentRegistry::poll_silence(Attachment& attachment, Duration limit) {
 void AttachmentRegistry::handle_update_result(const pb::TargetUpdateResult& result) {
   for (const pb::AttachmentAge& silence : result.attachment_silences()) {
     if (Attachment* attachment = state_.find_attachment(silence.attachment_id())) {
-      attachment->last_target_contact_time = std::max(attachment->last_target_contact_time, state_.get_time() - std::chrono::milliseconds(silence.age_ms()));
+      attachment->last_target_contact_time =
+          std::max(attachment->last_target_contact_time,
+                   state_.get_time() - std::chrono::milliseconds(silence.age_ms()));
     }
   }
 }
 
-void AttachmentRegistry::handle_heartbeat(const Shard& shard,const pb::ShardHeartbeat& heartbeat) {
+void AttachmentRegistry::handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat) {
   const TimePoint now = state_.get_time();
   // A shard that has just returned may report the locks of replicas whose removal it has not heard of yet.
   if (state_.is_suspicious() || now - shard.target->registration_time < kLockAgeLimit) return;
@@ -200,15 +209,19 @@ void AttachmentRegistry::handle_heartbeat(const Shard& shard,const pb::ShardHear
         std::chrono::milliseconds(lock.age_ms()) < kLockAgeLimit) {
       continue;
     }
-    // A lock that an outage of the group has prolonged is not its holder's fault.
+    // A lock that an outage, an epoch change or a slow drive has prolonged is not its holder's fault.
     const auto is_stable = [&](const Group* group) {
-      return group->is_serving() && is_writable(group->active) && now - group->last_outage_time >= kLockAgeLimit / 2;
+      return group->is_serving() && is_writable(group->active) && !group->pending &&
+             !group->has_slow_drive() && now - group->last_outage_time >= kLockAgeLimit / 2;
     };
     const auto has_replica_on_shard = [&](const Group* group) {
-      return std::ranges::any_of(group->holders, [&](const Holder& holder) { return holder.is_running() && holder.drive->shard == &shard; });
+      return std::ranges::any_of(group->holders, [&](const Holder& holder) {
+        return holder.is_running() && holder.drive->shard == &shard;
+      });
     };
     const std::vector<Group*>& groups = attachment->volume->groups;
-    if (!std::ranges::all_of(groups, is_stable) || std::ranges::none_of(groups, has_replica_on_shard)) continue;
+    if (!std::ranges::all_of(groups, is_stable) || std::ranges::none_of(groups, has_replica_on_shard))
+      continue;
     mark_coverage("manager_lock_timeout_fence");
     revoke_attachment(*attachment, "it has held a block lock for too long");
   }

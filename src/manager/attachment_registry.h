@@ -12,7 +12,8 @@ constexpr Duration kAttachmentSilenceLimit = 8s;  // F2
 
 class AttachmentRegistry {
  public:
-  AttachmentRegistry(ClusterState& state, FailureDetector& detector, VolumeReconciler& reconciler, Outbox& outbox);
+  AttachmentRegistry(ClusterState& state, FailureDetector& detector, VolumeReconciler& reconciler,
+                     Outbox& outbox);
 
   Status register_node(SessionId id, const PeerIdentity& peer, const pb::RegisterNode& registration);
   void unregister_node(Node& node, bool is_closed_by_peer);
@@ -28,7 +29,7 @@ class AttachmentRegistry {
   // repeated calls, because each may have to query the targets.
   bool poll_silence(Attachment& attachment, Duration limit);
   void handle_update_result(const pb::TargetUpdateResult& result);
-  void handle_heartbeat(const Shard& shard,const pb::ShardHeartbeat& heartbeat);
+  void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
   // Call about twice a second.
   void fence_silent_attachments();
 
@@ -43,8 +44,8 @@ class AttachmentRegistry {
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
   std::set<AttachmentId> unbound_attachments_;  // Those that silence can fence.
-  // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas were
-  // down, so a leader on an old backup would otherwise issue that id again.
+  // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas
+  // were down, so a leader on an old backup would otherwise issue that id again.
   uint64_t id_gap_ = 0;
   bool are_most_nodes_silent_ = false;
 };

@@ -7,8 +7,8 @@ namespace {
 
 Status require(bool is_allowed, const PeerIdentity& peer, std::string_view operation) {
   if (is_allowed) return {};
-  return make_error(ErrorCode::kPermissionDenied, "permission denied: credential {} may not {}", format_principal(peer),
-                    operation);
+  return make_error(ErrorCode::kPermissionDenied, "permission denied: credential {} may not {}",
+                    format_principal(peer), operation);
 }
 
 }  // namespace
@@ -21,8 +21,9 @@ Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest&
   const pb::ChangeTarget& change = request.change_target();
   const bool is_own_stop = peer.role == Role::kTarget && change.target_name() == peer.name &&
                            change.action() == pb::TARGET_ACTION_PREPARE_STOP;
-  return require(peer.role == Role::kAdministrator || is_own_stop || (peer.role == Role::kManager && is_query(request)),
-                 peer, "administer the cluster");
+  return require(
+      peer.role == Role::kAdministrator || is_own_stop || (peer.role == Role::kManager && is_query(request)),
+      peer, "administer the cluster");
 }
 
 Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& message) {
@@ -47,7 +48,8 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
     case pb::ControlMessage::kReservationRequest:
       return require(is_node, peer, "act as a client node");
     default:
-      return require(false, peer, fmt::format("send control message {}", static_cast<int>(message.body_case())));
+      return require(false, peer,
+                     fmt::format("send control message {}", static_cast<int>(message.body_case())));
   }
 }
 

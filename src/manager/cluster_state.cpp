@@ -44,6 +44,15 @@ bool Group::is_eligible(const Holder& holder) const {
   return is_in_sync(*holder.replica) || holder.stored.is_copy_complete();
 }
 
+bool Group::has_slow_drive() const {
+  constexpr uint32_t kSlowCommitLatencyUs = 50'000;
+  return std::ranges::any_of(holders, [](const Holder& holder) {
+    const Drive& drive = *holder.drive;
+    return holder.is_running() &&
+           (drive.stored.is_slow() || drive.report.mean_commit_latency_us() >= kSlowCommitLatencyUs);
+  });
+}
+
 int Group::count_running_copies() const {
   if (active.phase() != pb::GROUP_PHASE_SERVING) return 0;
   return static_cast<int>(std::ranges::count_if(
@@ -84,8 +93,8 @@ void ClusterState::remove_drive(Drive& drive) {
   TWINBLOCK_CHECK(drive.shard == nullptr && !drive.load_key);
   while (!drive.groups.empty()) remove_holder(*drive.groups.begin()->second, drive);
   save_drive(drive);
-loaded_revision = std::max(loaded_revision, drive.target->sent_revision);
-const std::string uuid = drive.get_uuid();
+  loaded_revision = std::max(loaded_revision, drive.target->sent_revision);
+  const std::string uuid = drive.get_uuid();
   drive.target->drives.erase(uuid);
   drives.erase(uuid);
 }
@@ -125,7 +134,8 @@ void ClusterState::remove_holder(Group& group, const Drive& drive) {
 
 void ClusterState::set_active_record(Group& group, pb::GroupRecord record) {
   group.active = std::move(record);
-  for (Holder& holder : group.holders) holder.replica = find_replica(group.active, holder.stored.drive_uuid());
+  for (Holder& holder : group.holders)
+    holder.replica = find_replica(group.active, holder.stored.drive_uuid());
 }
 
 void ClusterState::update_charges(Group& group) {
@@ -166,7 +176,8 @@ Volume& ClusterState::add_volume(pb::StoredVolume stored) {
   volumes[volume->get_id()] = volume;
   volumes_by_name[volume->get_name()] = volume.get();
   link_groups(*volume);
-  for (const pb::AttachmentRecord& record : volume->get_state().attachments()) index_attachment(*volume, record);
+  for (const pb::AttachmentRecord& record : volume->get_state().attachments())
+    index_attachment(*volume, record);
   return *volume;
 }
 
@@ -177,7 +188,8 @@ void ClusterState::link_groups(Volume& volume) {
       if (group.volumes.emplace(volume.get_id(), &volume).second) volume.groups.push_back(&group);
     }
   }
-  volume.shard_versions.reserve(std::min<size_t>(volume.groups.size() * volume.get_record().copy_count(), targets.size()));
+  volume.shard_versions.reserve(
+      std::min<size_t>(volume.groups.size() * volume.get_record().copy_count(), targets.size()));
 }
 
 void ClusterState::remove_volume(Volume& volume) {
@@ -267,7 +279,9 @@ void ClusterState::wake_volume(Volume& volume) {
 
 uint64_t get_column_bytes(const pb::VolumeExtent& extent) { return extent.column_block_count() * kBlockSize; }
 
-uint64_t get_extent_bytes(const pb::VolumeExtent& extent) { return get_column_bytes(extent) * extent.group_ids_size(); }
+uint64_t get_extent_bytes(const pb::VolumeExtent& extent) {
+  return get_column_bytes(extent) * extent.group_ids_size();
+}
 
 void remember_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count) {
   if (keys.size() >= max_count) keys.erase(keys.begin());

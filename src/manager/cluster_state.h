@@ -182,6 +182,8 @@ struct Group {
   // E2: the holder may be in_sync in the next epoch.
   bool is_eligible(const Holder& holder) const;
   int count_running_copies() const;
+  // A running replica is so slow that its queue can hold a request for seconds.
+  bool has_slow_drive() const;
   // Every replica of the active epoch is running and has confirmed that it serves it.
   bool is_serving() const;
 };

@@ -225,7 +225,9 @@ std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& stat
   const auto is_unknown = [](const Holder& holder) {
     return holder.replica != nullptr && holder.drive->availability == Availability::kUnknown;
   };
-  if (std::ranges::any_of(group.holders, is_unknown) || group.last_epoch >= kMaxEpoch || (group.is_missing && group.volumes.empty())) return std::nullopt;
+  if (std::ranges::any_of(group.holders, is_unknown) || group.last_epoch >= kMaxEpoch ||
+      (group.is_missing && group.volumes.empty()))
+    return std::nullopt;
   std::optional<pb::GroupRecord> record = EpochPlanner(group, state, placement, false).plan();
   if (!record || record->phase() != pb::GROUP_PHASE_SERVING || is_writable(*record)) return record;
   // A target that some nodes cannot reach is better than no second copy.

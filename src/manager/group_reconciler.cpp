@@ -290,7 +290,8 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
   if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
   if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
-  if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.active)) {
+  if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.active) ||
+      group.has_slow_drive()) {
     group.last_outage_time = state_.get_time();
   }
   for (Holder& holder : group.holders) {

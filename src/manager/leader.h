@@ -22,6 +22,7 @@ struct TermContext {
 };
 
 // Fails if the snapshot cannot be decoded.
-Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context, const MetadataSnapshot& snapshot);
+Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context,
+                                                   const MetadataSnapshot& snapshot);
 
 }  // namespace twinblock::manager

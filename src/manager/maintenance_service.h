@@ -1,5 +1,5 @@
-// Planned changes to targets and drives: stop, drain, remove and rebalance. None of them reduces a group below
-// one in_sync replica, and a move adds its destination before it drops its source.
+// Planned changes to targets and drives: stop, drain, remove and rebalance. None of them reduces a group
+// below one in_sync replica, and a move adds its destination before it drops its source.
 #pragma once
 
 #include "manager/cluster_state.h"
@@ -29,7 +29,8 @@ class MaintenanceService {
   void update_drive(Drive& drive);
 
   // Starts moves from `source` to destinations that `is_useful` accepts. Returns whether it has any running.
-  bool move_groups(Drive& source, const std::function<bool(const Group&, const Drive& destination)>& is_useful);
+  bool move_groups(Drive& source,
+                   const std::function<bool(const Group&, const Drive& destination)>& is_useful);
   bool continue_rebalance();
   double get_mean_load() const;
   double get_load(const Drive& drive, uint64_t size_bytes) const;

@@ -297,7 +297,8 @@ class ManagerServer final : public Manager, private SessionTable {
   void broadcast_leadership() {
     for (const bool is_target : {true, false}) {
       for (const auto& [id, session] : sessions_) {
-        if (session->has_hello && (session->get_peer().role == Role::kTarget) == is_target) send_leadership(id);
+        if (session->has_hello && (session->get_peer().role == Role::kTarget) == is_target)
+          send_leadership(id);
       }
     }
   }

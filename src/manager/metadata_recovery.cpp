@@ -34,7 +34,9 @@ using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
 // Derives the group and volume records from the inventories of all shards.
 class MetadataBuilder {
  public:
-  MetadataBuilder(const std::map<SessionId, ShardInventory>& shards, const AttachedVolumes& attached_volumes, pb::StoredCluster cluster) : cluster_(std::move(cluster)) {
+  MetadataBuilder(const std::map<SessionId, ShardInventory>& shards, const AttachedVolumes& attached_volumes,
+                  pb::StoredCluster cluster)
+      : cluster_(std::move(cluster)) {
     highest_number_ =
         std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
     for (const auto& [id, shard] : shards) add_groups(shard.registration);
@@ -51,8 +53,10 @@ class MetadataBuilder {
     }
     // Some drives may have missed a deletion that others have carried out.
     for (const auto& [id, shard] : shards) {
-      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids()) {volumes_.erase(volume_id);
-undescribed_volume_ids_.erase(volume_id);}
+      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids()) {
+        volumes_.erase(volume_id);
+        undescribed_volume_ids_.erase(volume_id);
+      }
     }
     const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
     std::set<std::string> names;
@@ -77,8 +81,9 @@ undescribed_volume_ids_.erase(volume_id);}
   // current if all their replicas have reported.
   std::set<std::string> list_missing_parts() const {
     std::set<std::string> parts;
-    if (!undescribed_volume_ids_.empty()) parts.insert(fmt::format("all that hold volume {}", *undescribed_volume_ids_.begin()));
-if (!incomplete_volume_name_.empty()) parts.insert("some that hold volume " + incomplete_volume_name_);
+    if (!undescribed_volume_ids_.empty())
+      parts.insert(fmt::format("all that hold volume {}", *undescribed_volume_ids_.begin()));
+    if (!incomplete_volume_name_.empty()) parts.insert("some that hold volume " + incomplete_volume_name_);
     for (const auto& [id, group] : groups_) {
       for (const pb::Replica& replica : group.active().replicas()) {
         if (!drive_uuids_.contains(replica.drive_uuid())) parts.insert(replica.target_name());
@@ -123,8 +128,9 @@ if (!incomplete_volume_name_.empty()) parts.insert("some that hold volume " + in
       for (const pb::ReplicaReport& replica : drive.replicas()) {
         pb::StoredGroup& group = add_group(replica.group_id());
         group.set_last_epoch(std::max(group.last_epoch(), replica.installed_epoch()));
-        installed_drive_uuids_[replica.group_id()].insert(replica.installed_drive_uuids().begin(), replica.installed_drive_uuids().end());
-if (replica.active_record().epoch() > group.active().epoch())
+        installed_drive_uuids_[replica.group_id()].insert(replica.installed_drive_uuids().begin(),
+                                                          replica.installed_drive_uuids().end());
+        if (replica.active_record().epoch() > group.active().epoch())
           *group.mutable_active() = replica.active_record();
       }
     }
@@ -177,7 +183,7 @@ if (replica.active_record().epoch() > group.active().epoch())
     state.set_last_attachment_id(base);
     // A fence may have been running.
     volume.stored.set_fence_version(base);
-volume.stored.set_announced_version(base);
+    volume.stored.set_announced_version(base);
     pb::VolumeRecord& record = *state.mutable_volume();
     if (!names.insert(record.name()).second) {
       const std::string suffix = fmt::format(".{}", record.volume_id());
@@ -187,7 +193,7 @@ volume.stored.set_announced_version(base);
     for (const pb::VolumeExtent& extent : record.extents()) {
       for (const uint32_t group_id : extent.group_ids()) {
         pb::StoredGroup& group = add_group(group_id);
-referenced_group_ids_.insert(group_id);
+        referenced_group_ids_.insert(group_id);
         if (group.active().epoch() != 0) continue;
         group.mutable_active()->set_copy_count(record.copy_count());
         // An extent beyond the size belongs to an unfinished resize, and has no data.
@@ -202,10 +208,10 @@ referenced_group_ids_.insert(group_id);
   pb::StoredCluster cluster_;
   uint64_t highest_number_ = 0;
   std::string incomplete_volume_name_;
-std::set<uint64_t> undescribed_volume_ids_;  // Known only to nodes and to former holders.
+  std::set<uint64_t> undescribed_volume_ids_;  // Known only to nodes and to former holders.
   std::set<std::string> drive_uuids_;
-std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;  // By group.
-std::set<uint32_t> referenced_group_ids_;
+  std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;  // By group.
+  std::set<uint32_t> referenced_group_ids_;
   std::map<uint32_t, pb::StoredGroup> groups_;
   std::map<uint64_t, RecoveredVolume> volumes_;
 };
@@ -282,7 +288,8 @@ class MetadataRecovery final : public TermHandler {
       events_.notify_all();
     } else if (message.has_register_node()) {
       std::vector<uint64_t>& volume_ids = attached_volumes_[id] = {};
-      for (const pb::HeldAttachment& held : message.register_node().attachments()) volume_ids.push_back(held.volume_id());
+      for (const pb::HeldAttachment& held : message.register_node().attachments())
+        volume_ids.push_back(held.volume_id());
     } else if (message.request_id() != 0) {
       callback(make_refusal());
     }
@@ -301,7 +308,7 @@ class MetadataRecovery final : public TermHandler {
 
   void handle_close(SessionId id, bool /*is_closed_by_peer*/) override {
     shards_.erase(id);
-attached_volumes_.erase(id);
+    attached_volumes_.erase(id);
     events_.notify_all();
   }
 
@@ -372,7 +379,7 @@ attached_volumes_.erase(id);
   std::set<std::string> old_keys_;
   bool has_unsaved_targets_ = false;
   std::map<SessionId, ShardInventory> shards_;
-AttachedVolumes attached_volumes_;
+  AttachedVolumes attached_volumes_;
   std::vector<std::pair<pb::RecoverMetadata, ReplyCallback>> requests_;
   bool is_collecting_ = false;
   WaitQueue events_{context_.environment};

@@ -25,7 +25,8 @@ class NodeService {
   // Yields null if the attachment has been fenced.
   Result<Attachment*> find_own_attachment(SessionId session_id, uint64_t attachment_id);
   // Yields null while it is undecided whether a conflicting attachment is silent, unless `is_last_attempt`.
-  Result<Attachment*> try_attach(SessionId session_id, const pb::AttachRequest& request, bool is_last_attempt);
+  Result<Attachment*> try_attach(SessionId session_id, const pb::AttachRequest& request,
+                                 bool is_last_attempt);
 
   ClusterState& state_;
   AttachmentRegistry& registry_;

@@ -17,7 +17,7 @@ pb::TargetUpdate& Outbox::get_update(Shard& shard) {
 
 void Outbox::send_volume(Shard& shard, Volume& volume) {
   if (volume.stored.is_being_created()) return;
-uint64_t& sent_version = volume.shard_versions[shard.id].sent;
+  uint64_t& sent_version = volume.shard_versions[shard.id].sent;
   if (sent_version == volume.get_version()) return;
   sent_version = volume.get_version();
   if (std::exchange(volume.encoded_version, sent_version) != sent_version) {
@@ -52,7 +52,7 @@ void Outbox::notify_subscribers(const Group& group) {
 }
 
 void Outbox::notify_subscribers(Volume& volume) {
-volume.stored.set_announced_version(volume.get_version());
+  volume.stored.set_announced_version(volume.get_version());
   for (const Attachment* attachment : volume.attachments) {
     Node* node = attachment->node;
     if (node != nullptr && node->changed_volumes.insert(volume.get_id()).second) send_delta(*node);

@@ -1,4 +1,5 @@
-// Collects the messages of one round, merged into one per peer. The leader sends them after the round's commit.
+// Collects the messages of one round, merged into one per peer. The leader sends them after the round's
+// commit.
 #pragma once
 
 #include <functional>
@@ -30,7 +31,7 @@ class Outbox {
   void send_delta(Node& node);
   void notify_subscribers(const Group& group);
   // Call after ClusterState::publish_volume().
-void notify_subscribers(Volume& volume);
+  void notify_subscribers(Volume& volume);
   bool has_delayed_deltas() const { return !pending_nodes_.empty(); }
 
   void send_reply(ReplyCallback callback, pb::ControlMessage reply);

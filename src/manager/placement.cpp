@@ -18,7 +18,9 @@ constexpr int kCandidateCount = 16;
 constexpr double kGroupScore = 1.0 / kGroupsPerDrive;
 constexpr double kFullFraction = 0.95;
 
-uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) { return (dividend + divisor - 1) / divisor; }
+uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
 
 bool shares_rack_with_any(const Drive& drive, const DriveList& members) {
   return std::ranges::any_of(members, [&](const Drive* member) { return share_rack(drive, *member); });
@@ -58,7 +60,8 @@ double get_copy_score(const Drive& drive) {
 }
 
 bool accepts_volumes(const Group& group) {
-  if (group.is_missing || group.move_source != nullptr || std::ssize(group.charges) != group.get_copy_count()) {
+  if (group.is_missing || group.move_source != nullptr ||
+      std::ssize(group.charges) != group.get_copy_count()) {
     return false;
   }
   // The pending epoch of an empty group may call blank drives in_sync, so data must wait for its activation.
@@ -140,7 +143,9 @@ class Placement::ExtentBuilder {
     return entry == counts.end() ? 0 : entry->second;
   }
 
-  bool is_new(const Group& group) const { return to_integer(group.get_id()) > state_.cluster.last_group_id(); }
+  bool is_new(const Group& group) const {
+    return to_integer(group.get_id()) > state_.cluster.last_group_id();
+  }
 
   bool has_room(const Drive& drive) const {
     return drive.load_key && has_physical_space(drive, 0) &&
@@ -156,8 +161,8 @@ class Placement::ExtentBuilder {
     std::pair<Group*, double> best{nullptr, 0};
     const uint64_t limit_bytes = placement_.get_group_limit_bytes();
     for (const auto& [id, group] : first.groups) {
-      if (group->provisioned_bytes + column_bytes_ > limit_bytes || group->active.copy_count() != copy_count_ ||
-          used_groups_.contains(id)) {
+      if (group->provisioned_bytes + column_bytes_ > limit_bytes ||
+          group->active.copy_count() != copy_count_ || used_groups_.contains(id)) {
         continue;
       }
       const auto is_full = [&](const Group::Charge& charge) { return !has_room(*charge.drive); };
@@ -267,8 +272,8 @@ uint64_t Placement::get_limit_bytes(const Drive& drive, uint32_t copy_count) {
   const uint64_t total_bytes = get_provisionable_bytes(drive);
   // Without a spare target there is nowhere to rebuild.
   if (capacity.target_count <= copy_count) return total_bytes;
-  // If every drive keeps the largest target's fraction of the cluster free, the others can absorb that target.
-  // One more group covers the remainder that is too small for a whole replica.
+  // If every drive keeps the largest target's fraction of the cluster free, the others can absorb that
+  // target. One more group covers the remainder that is too small for a whole replica.
   const uint64_t reserve_bytes =
       static_cast<uint64_t>(capacity.largest_target_fraction * static_cast<double>(total_bytes)) +
       capacity.group_limit_bytes;
@@ -278,8 +283,9 @@ uint64_t Placement::get_limit_bytes(const Drive& drive, uint32_t copy_count) {
 Result<pb::VolumeExtent> Placement::allocate_extent(uint64_t size_bytes, uint32_t copy_count) {
   const Capacity& capacity = get_capacity();
   if (capacity.target_count < copy_count) {
-    return make_error(ErrorCode::kUnavailable, "{} copies need {} targets with usable drives, but only {} are up",
-                      copy_count, copy_count, capacity.target_count);
+    return make_error(ErrorCode::kUnavailable,
+                      "{} copies need {} targets with usable drives, but only {} are up", copy_count,
+                      copy_count, capacity.target_count);
   }
   const uint64_t unit_count = divide_rounding_up(size_bytes, kStripeUnitBytes);
   const uint64_t column_count =
@@ -294,7 +300,8 @@ Result<pb::VolumeExtent> Placement::allocate_extent(uint64_t size_bytes, uint32_
   uint64_t free_bytes = 0;
   for (const auto& [key, drive] : state_.placeable_drives) {
     const uint64_t limit_bytes = get_limit_bytes(*drive, copy_count);
-    if (has_physical_space(*drive, 0)) free_bytes += limit_bytes - std::min(limit_bytes, drive->provisioned_bytes);
+    if (has_physical_space(*drive, 0))
+      free_bytes += limit_bytes - std::min(limit_bytes, drive->provisioned_bytes);
   }
   return make_error(ErrorCode::kNoSpace,
                     "no space for {} MiB with {} copies: at most {} MiB can be provisioned after the rebuild "

@@ -30,13 +30,18 @@ auto find_registrant(auto& registrants, const std::string& node_name) {
 // Each method validates before it changes anything.
 class ReservationCommand {
  public:
-  ReservationCommand(const std::string& node_name, const pb::ReservationRequest& request, pb::Reservation& reservation)
-      : node_name_(node_name), request_(request), reservation_(reservation), registrants_(*reservation.mutable_registrants()) {}
+  ReservationCommand(const std::string& node_name, const pb::ReservationRequest& request,
+                     pb::Reservation& reservation)
+      : node_name_(node_name),
+        request_(request),
+        reservation_(reservation),
+        registrants_(*reservation.mutable_registrants()) {}
 
   Status execute() {
     const pb::ReservationAction action = request_.action();
     if (action == pb::RESERVATION_ACTION_REGISTER) return count_change(register_node());
-    const bool can_ignore_key = action == pb::RESERVATION_ACTION_UNREGISTER || action == pb::RESERVATION_ACTION_REPLACE;
+    const bool can_ignore_key =
+        action == pb::RESERVATION_ACTION_UNREGISTER || action == pb::RESERVATION_ACTION_REPLACE;
     if (request_.ignore_current_key() && !can_ignore_key) {
       return {ErrorCode::kInvalidArgument, "ignore_current_key applies only to registration"};
     }
@@ -52,7 +57,8 @@ class ReservationCommand {
     }
     switch (action) {
       case pb::RESERVATION_ACTION_UNREGISTER:
-        remove_registrants([&](const pb::Registrant& registrant) { return registrant.node_name() == node_name_; });
+        remove_registrants(
+            [&](const pb::Registrant& registrant) { return registrant.node_name() == node_name_; });
         return count_change({});
       case pb::RESERVATION_ACTION_REPLACE:
         sender->set_key(request_.other_key());
@@ -68,7 +74,8 @@ class ReservationCommand {
         remove_registrants([](const pb::Registrant& /*registrant*/) { return true; });
         return count_change({});
       default:
-        return make_error(ErrorCode::kInvalidArgument, "reservation action {} is unknown", static_cast<int>(action));
+        return make_error(ErrorCode::kInvalidArgument, "reservation action {} is unknown",
+                          static_cast<int>(action));
     }
   }
 
@@ -79,7 +86,8 @@ class ReservationCommand {
 
  private:
   Status make_conflict(std::string_view reason) const {
-    return make_error(ErrorCode::kReservationConflict, "reservation conflict: node {} {}", node_name_, reason);
+    return make_error(ErrorCode::kReservationConflict, "reservation conflict: node {} {}", node_name_,
+                      reason);
   }
 
   Status count_change(Status status) {
@@ -88,7 +96,8 @@ class ReservationCommand {
   }
 
   Status validate_type() const {
-    if (request_.type() != pb::RESERVATION_TYPE_NONE && pb::ReservationType_IsValid(request_.type())) return {};
+    if (request_.type() != pb::RESERVATION_TYPE_NONE && pb::ReservationType_IsValid(request_.type()))
+      return {};
     return make_error(ErrorCode::kInvalidArgument, "reservation type {} is not in the range 1 to 6",
                       static_cast<int>(request_.type()));
   }
@@ -108,16 +117,18 @@ class ReservationCommand {
       if (is_removed) removed_nodes_.insert(registrant->node_name());
       registrant = is_removed ? registrants_.erase(registrant) : std::next(registrant);
     }
-    if (std::ranges::none_of(registrants_, &pb::Registrant::is_holder)) set_reservation(pb::RESERVATION_TYPE_NONE);
+    if (std::ranges::none_of(registrants_, &pb::Registrant::is_holder))
+      set_reservation(pb::RESERVATION_TYPE_NONE);
   }
 
   Status register_node() {
     if (const auto sender = find_registrant(registrants_, node_name_); sender != registrants_.end()) {
-      return sender->key() == request_.other_key() ? Status() : make_conflict("is registered with another key");
+      return sender->key() == request_.other_key() ? Status()
+                                                   : make_conflict("is registered with another key");
     }
     if (request_.host_id().size() > kMaxHostIdBytes) {
-      return make_error(ErrorCode::kInvalidArgument, "host_id has {} bytes; the limit is {}", request_.host_id().size(),
-                        kMaxHostIdBytes);
+      return make_error(ErrorCode::kInvalidArgument, "host_id has {} bytes; the limit is {}",
+                        request_.host_id().size(), kMaxHostIdBytes);
     }
     if (registrants_.size() >= kMaxRegistrantCount) {
       return make_error(ErrorCode::kInvalidArgument, "the volume has reached the limit of {} registrants",
@@ -138,7 +149,8 @@ class ReservationCommand {
       return {};
     }
     if (!sender.is_holder()) return make_conflict("does not hold the reservation");
-    return reservation_.type() == request_.type() ? Status() : make_conflict("holds a reservation of another type");
+    return reservation_.type() == request_.type() ? Status()
+                                                  : make_conflict("holds a reservation of another type");
   }
 
   Status preempt() {
@@ -157,7 +169,8 @@ class ReservationCommand {
     if (key == 0 && holder != registrants_.end()) {
       return {ErrorCode::kInvalidArgument, "the key to preempt is 0, which is not the key of the holder"};
     }
-    if (std::ranges::none_of(registrants_, has_key)) return make_conflict("names a key that is not registered");
+    if (std::ranges::none_of(registrants_, has_key))
+      return make_conflict("names a key that is not registered");
     remove_registrants(has_key);
     return {};
   }
@@ -197,10 +210,11 @@ void update_access(const pb::Reservation& reservation, pb::AttachmentRecord& att
   const pb::ReservationType type = reservation.type();
   const auto registrant = find_registrant(reservation.registrants(), attachment.node_name());
   const bool has_access =
-      type == pb::RESERVATION_TYPE_NONE ||
-      (registrant != reservation.registrants().end() && (registrant->is_holder() || !is_holder_only_type(type)));
+      type == pb::RESERVATION_TYPE_NONE || (registrant != reservation.registrants().end() &&
+                                            (registrant->is_holder() || !is_holder_only_type(type)));
   const bool can_write = has_access && attachment.mode() != pb::ATTACHMENT_MODE_READ_ONLY;
-  if (attachment.can_write() && !can_write) attachment.set_access_generation(attachment.access_generation() + 1);
+  if (attachment.can_write() && !can_write)
+    attachment.set_access_generation(attachment.access_generation() + 1);
   attachment.set_can_write(can_write);
   attachment.set_can_read(has_access || !restricts_reads(type));
 }

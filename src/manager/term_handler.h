@@ -31,7 +31,8 @@ class TermHandler {
   virtual Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                                 ReplyCallback callback) = 0;
   // The request is authorized. The callback is dropped if the term ends first.
-  virtual void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request, ReplyCallback callback) = 0;
+  virtual void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request,
+                                    ReplyCallback callback) = 0;
   virtual void handle_close(SessionId id, bool is_closed_by_peer) = 0;
   virtual void collect_metrics(MetricsSink& sink) const = 0;
 };

@@ -22,8 +22,8 @@ constexpr Duration kFenceTimeout = 5min;
 Status validate_size(uint64_t size_bytes) {
   if (size_bytes > 0 && size_bytes % kBlockSize == 0 && size_bytes <= kMaxVolumeBytes) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "volume size {} is invalid: it must be a positive multiple of {} bytes, up to {} TiB", size_bytes,
-                    kBlockSize, kMaxVolumeBytes >> 40);
+                    "volume size {} is invalid: it must be a positive multiple of {} bytes, up to {} TiB",
+                    size_bytes, kBlockSize, kMaxVolumeBytes >> 40);
 }
 
 Status validate_node_names(const google::protobuf::RepeatedPtrField<std::string>& names) {
@@ -39,15 +39,16 @@ Status validate_update(const Volume& volume, const pb::UpdateVolume& request) {
   if (request.has_size_bytes()) {
     TWINBLOCK_RETURN_IF_ERROR(validate_size(request.size_bytes()));
     if (request.size_bytes() < volume.get_record().size_bytes()) {
-      return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes", volume.get_name(),
-                        volume.get_record().size_bytes(), request.size_bytes());
+      return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes",
+                        volume.get_name(), volume.get_record().size_bytes(), request.size_bytes());
     }
   }
   const auto& names = request.allowed_nodes().node_names();
   TWINBLOCK_RETURN_IF_ERROR(validate_node_names(names));
   for (const pb::AttachmentRecord& attachment : volume.get_state().attachments()) {
     if (names.empty() || std::ranges::count(names, attachment.node_name()) > 0) continue;
-    return make_error(ErrorCode::kBusy, "node {} has volume {} attached; detach or fence it before you exclude it",
+    return make_error(ErrorCode::kBusy,
+                      "node {} has volume {} attached; detach or fence it before you exclude it",
                       attachment.node_name(), volume.get_name());
   }
   return {};
@@ -108,7 +109,8 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   return {};
 }
 
-Task<Result<pb::AdminReply>> VolumeService::create_volume(pb::CreateVolume request, uint64_t idempotency_key) {
+Task<Result<pb::AdminReply>> VolumeService::create_volume(pb::CreateVolume request,
+                                                          uint64_t idempotency_key) {
   TWINBLOCK_CO_RETURN_IF_ERROR(add_volume(request, idempotency_key));
   const std::shared_ptr<Volume> volume = *state_.find_volume_by_name(request.name());
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
@@ -145,7 +147,8 @@ Task<Status> VolumeService::wait_for_new_groups(std::shared_ptr<Volume> volume) 
   }
   for (const TimePoint deadline = get_deadline(); !std::ranges::all_of(groups, &Group::is_serving);) {
     if (co_await state_.group_changes.wait(deadline)) continue;
-    co_return make_error(ErrorCode::kTimeout, "the new groups of volume {} are not serving", volume->get_name());
+    co_return make_error(ErrorCode::kTimeout, "the new groups of volume {} are not serving",
+                         volume->get_name());
   }
   co_return Status();
 }
@@ -166,7 +169,8 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
   pb::VolumeRecord& record = *volume->stored.mutable_state()->mutable_volume();
   if (request.has_size_bytes()) record.set_size_bytes(request.size_bytes());
   if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
-  if (request.has_bytes_per_second_limit()) record.set_bytes_per_second_limit(request.bytes_per_second_limit());
+  if (request.has_bytes_per_second_limit())
+    record.set_bytes_per_second_limit(request.bytes_per_second_limit());
   if (request.has_allowed_nodes()) *record.mutable_allowed_nodes() = request.allowed_nodes().node_names();
   state_.publish_volume(*volume);
   outbox_.notify_subscribers(*volume);
@@ -182,9 +186,10 @@ Result<pb::AdminReply> VolumeService::delete_volume(const std::string& name, uin
   }
   Volume& volume = **found_volume;
   if (!volume.attachments.empty()) {
-    return make_error(ErrorCode::kBusy,
-                      "volume {} is attached by node {} ({} attachments); detach it, or run `twinblock volume fence`",
-                      name, volume.get_state().attachments(0).node_name(), volume.attachments.size());
+    return make_error(
+        ErrorCode::kBusy,
+        "volume {} is attached by node {} ({} attachments); detach it, or run `twinblock volume fence`", name,
+        volume.get_state().attachments(0).node_name(), volume.attachments.size());
   }
   // A shard that misses this reports the volume when it registers again.
   boost::container::flat_set<SessionId> shard_ids;
@@ -196,7 +201,8 @@ Result<pb::AdminReply> VolumeService::delete_volume(const std::string& name, uin
   }
   for (const SessionId id : shard_ids) {
     const auto shard = state_.shards.find(id);
-    if (shard != state_.shards.end()) outbox_.get_update(shard->second).add_deleted_volume_ids(to_integer(volume.get_id()));
+    if (shard != state_.shards.end())
+      outbox_.get_update(shard->second).add_deleted_volume_ids(to_integer(volume.get_id()));
   }
   remember_key(*state_.deletion_keys.mutable_values(), idempotency_key, kMaxDeletionKeyCount);
   state_.changes.has_deletion_keys = true;
@@ -220,11 +226,13 @@ Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, ui
     }
     if (is_fenced) remember_key(*volume->stored.mutable_fence_keys(), idempotency_key, kMaxFenceKeyCount);
   }
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kFenceTimeout));
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kFenceTimeout));
   pb::AdminReply reply;
-  reply.set_message(is_fenced ? fmt::format("node {} is fenced from volume {}", request.node_name(), request.volume_name())
-                              : fmt::format("node {} has no attachment of volume {}", request.node_name(),
-                                            request.volume_name()));
+  reply.set_message(
+      is_fenced ? fmt::format("node {} is fenced from volume {}", request.node_name(), request.volume_name())
+                : fmt::format("node {} has no attachment of volume {}", request.node_name(),
+                              request.volume_name()));
   co_return reply;
 }
 
@@ -237,7 +245,8 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
     return !group->has_data() || (group->health != Health::kUnavailable && !is_being_salvaged(group));
   });
   if (groups.empty()) co_return make_reply(*volume, fmt::format("volume {} has no unavailable group", name));
-  if (state_.placeable_drives.empty()) co_return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
+  if (state_.placeable_drives.empty())
+    co_return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
   spdlog::warn("salvaging {} groups of volume {}", groups.size(), name);
   for (Group* group : groups) {
     group->is_salvage_requested = true;
@@ -247,15 +256,18 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
     co_await state_.group_changes.wait();
     for (const Group* group : groups) {
       if (!is_being_salvaged(group) || group->needs_epoch() ||
-          std::ranges::all_of(group->holders, [](const Holder& holder) {
-            return holder.replica == nullptr || holder.drive->is_reachable();
-          }) || group->is_salvage_requested) {
+          std::ranges::all_of(group->holders,
+                              [](const Holder& holder) {
+                                return holder.replica == nullptr || holder.drive->is_reachable();
+                              }) ||
+          group->is_salvage_requested) {
         continue;
       }
-      co_return make_error(ErrorCode::kUnavailable,
-                           "a source of the salvage of group {} is down; restart it, or repeat the command to "
-                           "continue without it",
-                           group->active.group_id());
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "a source of the salvage of group {} is down; restart it, or repeat the command to "
+          "continue without it",
+          group->active.group_id());
     }
   }
   pb::AdminReply reply = make_reply(*volume);
@@ -266,9 +278,10 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
       lost_bytes += range.size_bytes();
     }
   }
-  reply.set_message(fmt::format("salvaged {} groups; {} bytes could not be proved current, and reading them fails "
-                                "until they are overwritten",
-                                groups.size(), lost_bytes));
+  reply.set_message(
+      fmt::format("salvaged {} groups; {} bytes could not be proved current, and reading them fails "
+                  "until they are overwritten",
+                  groups.size(), lost_bytes));
   co_return reply;
 }
 

@@ -10,8 +10,8 @@ namespace twinblock::manager {
 
 class VolumeService {
  public:
-  VolumeService(ClusterState& state, Placement& placement, AttachmentRegistry& registry, VolumeReconciler& reconciler,
-                Outbox& outbox)
+  VolumeService(ClusterState& state, Placement& placement, AttachmentRegistry& registry,
+                VolumeReconciler& reconciler, Outbox& outbox)
       : state_(state), placement_(placement), registry_(registry), reconciler_(reconciler), outbox_(outbox) {}
 
   Task<Result<pb::AdminReply>> create_volume(pb::CreateVolume request, uint64_t idempotency_key);
@@ -26,7 +26,7 @@ class VolumeService {
   Status add_volume(const pb::CreateVolume& request, uint64_t idempotency_key);
   Status extend_volume(Volume& volume, uint64_t size_bytes);
   Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
-TimePoint get_deadline() const;
+  TimePoint get_deadline() const;
 
   ClusterState& state_;
   Placement& placement_;

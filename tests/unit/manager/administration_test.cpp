@@ -9,8 +9,10 @@ using testing::EndsWith;
 class AdministrationTest : public ManagerFixture {
  protected:
   Result<pb::ControlMessage> call_as(PeerIdentity identity, const std::string& text) {
-    ManagerConnection connection(administrator, administrator.add_network(std::move(identity)), addresses, nullptr);
-    return simulation.run_task(connection.call(parse_message<pb::ControlMessage>(text), administrator.get_time() + 5s));
+    ManagerConnection connection(administrator, administrator.add_network(std::move(identity)), addresses,
+                                 nullptr);
+    return simulation.run_task(
+        connection.call(parse_message<pb::ControlMessage>(text), administrator.get_time() + 5s));
   }
   bool wait_for_moves() {
     for (int count = 0; count < 600; ++count) {
@@ -144,7 +146,8 @@ TEST_F(AdministrationTest, RolesAreEnforcedAndAudited) {
       {client, "register_node { node_name: 'b' }"},
       {client, "leadership { term: 9 }"},
       {target, "admin_request { delete_volume { name: 'v' } }"},
-      {target, "admin_request { change_target { target_name: 'target-2' action: TARGET_ACTION_PREPARE_STOP } }"},
+      {target,
+       "admin_request { change_target { target_name: 'target-2' action: TARGET_ACTION_PREPARE_STOP } }"},
       {target, "attach_request { volume_name: 'v' }"},
       {{Role::kManager, "manager-2"}, "admin_request { rebalance {} }"},
       {{Role::kAnonymous, ""}, "admin_request { get_status {} }"}};
@@ -155,7 +158,11 @@ TEST_F(AdministrationTest, RolesAreEnforcedAndAudited) {
     EXPECT_EQ(audit_events[0].principal, format_principal(identity));
     EXPECT_EQ(audit_events[0].code, ErrorCode::kPermissionDenied);
   }
-  EXPECT_OK(call_as(target, "admin_request { change_target { target_name: 'target-1' action: TARGET_ACTION_PREPARE_STOP } }").get_status());
+  EXPECT_OK(
+      call_as(
+          target,
+          "admin_request { change_target { target_name: 'target-1' action: TARGET_ACTION_PREPARE_STOP } }")
+          .get_status());
   EXPECT_TRUE(audit_events.back().request.has_change_target());
   EXPECT_EQ(audit_events.back().code, ErrorCode::kOk);
 }
@@ -165,9 +172,12 @@ TEST_F(AdministrationTest, NodeCannotUseOthersAttachmentOrRestrictedVolume) {
   StubNode& other_node = add_node("b");
   const auto id = attach(add_node("a"), "SHARED");
   EXPECT_EQ(simulation.run_task(other_node.detach(*id)).get_code(), ErrorCode::kPermissionDenied);
-  EXPECT_EQ(attach(other_node, "SHARED", fmt::format("resume_kind: RESUME_KIND_REPLACE resumed_attachment_id: {}", *id)).get_code(),
+  EXPECT_EQ(attach(other_node, "SHARED",
+                   fmt::format("resume_kind: RESUME_KIND_REPLACE resumed_attachment_id: {}", *id))
+                .get_code(),
             ErrorCode::kPermissionDenied);
-  EXPECT_EQ(run_admin("update_volume { name: 'v' allowed_nodes { node_names: 'b' } }").get_code(), ErrorCode::kBusy);
+  EXPECT_EQ(run_admin("update_volume { name: 'v' allowed_nodes { node_names: 'b' } }").get_code(),
+            ErrorCode::kBusy);
   expect_admin("update_volume { name: 'v' allowed_nodes { node_names: 'a' } }");
   EXPECT_EQ(attach(other_node, "EXCLUSIVE", "preempt: true").get_code(), ErrorCode::kPermissionDenied);
   EXPECT_EQ(show_volume("v").volume().attachments_size(), 1);

@@ -157,6 +157,16 @@ TEST_F(AttachmentTest, OldLockFencesItsHolder) {
   }
 }
 
+TEST_F(AttachmentTest, LockBehindSlowDriveFencesNobody) {
+  const auto id = attach(*node_a, "SHARED");
+  get_replica_target(1).drives[0].latency_us = 150'000;
+  simulation.run_for(10s);
+  get_replica_target(0).send_heartbeat(
+      parse_message<pb::ShardHeartbeat>(fmt::format("old_locks {{ attachment_id: {} age_ms: 6000 }}", *id)));
+  simulation.run_for(10ms);
+  EXPECT_EQ(count_attachments(), 1);
+}
+
 TEST_F(AttachmentTest, ResumeFailsAfterAnotherFence) {
   const auto resume = [&](uint64_t id) {
     return attach(*node_a, "EXCLUSIVE",

@@ -17,7 +17,8 @@ void ManagerFixture::start_cluster(int target_count, int manager_count) {
     addresses.push_back(fmt::format("manager-{}:1", number));
     start_manager_process(number - 1);
   }
-  admin_connection = std::make_unique<ManagerConnection>(administrator, administrator.get_network(), addresses, nullptr);
+  admin_connection =
+      std::make_unique<ManagerConnection>(administrator, administrator.get_network(), addresses, nullptr);
   for (int count = 0; count < target_count; ++count) add_target().start();
   simulation.run_for(3s);
 }
@@ -27,11 +28,13 @@ void ManagerFixture::start_manager_process(size_t index) {
   ManagerOptions manager_options = options;
   manager_options.manager_name = entry.process.get_name();
   manager_options.listen_address = addresses[index];
-  manager_options.audit_callback = [this](const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result) {
+  manager_options.audit_callback = [this](const PeerIdentity& peer, const pb::AdminRequest& request,
+                                          const Status& result) {
     audit_events.push_back({format_principal(peer), request, result.get_code()});
   };
   entry.store = metadata.open(entry.process);
-  entry.manager = std::move(*start_manager(entry.process, entry.process.get_network(), *entry.store, manager_options));
+  entry.manager =
+      std::move(*start_manager(entry.process, entry.process.get_network(), *entry.store, manager_options));
 }
 
 void ManagerFixture::crash_manager(size_t index) {
@@ -54,10 +57,12 @@ void ManagerFixture::check_update(const pb::TargetUpdate& update) {
     return record;
   };
   for (const pb::GroupRecord& record : update.installs()) {
-    EXPECT_GE(load_record(fmt::format("group/{}", record.group_id()), pb::StoredGroup()).last_epoch(), record.epoch());
+    EXPECT_GE(load_record(fmt::format("group/{}", record.group_id()), pb::StoredGroup()).last_epoch(),
+              record.epoch());
   }
   for (const pb::GroupRecord& record : update.activations()) {
-    EXPECT_GE(load_record(fmt::format("group/{}", record.group_id()), pb::StoredGroup()).active().epoch(), record.epoch());
+    EXPECT_GE(load_record(fmt::format("group/{}", record.group_id()), pb::StoredGroup()).active().epoch(),
+              record.epoch());
   }
 }
 
@@ -66,7 +71,8 @@ StubTarget& ManagerFixture::add_target(int drive_count) {
   sim::Process& process = simulation.add_process(name, Role::kTarget);
   StubTarget& target = targets.emplace_back(process, process.get_network(), name, addresses);
   for (int number = 1; number <= drive_count; ++number) {
-    target.drives.push_back({.uuid = fmt::format("{}-drive-{}", name, number), .capacity_bytes = drive_bytes});
+    target.drives.push_back(
+        {.uuid = fmt::format("{}-drive-{}", name, number), .capacity_bytes = drive_bytes});
   }
   target.update_observer = [this](const pb::TargetUpdate& update) { check_update(update); };
   return target;
@@ -92,11 +98,13 @@ pb::AdminReply ManagerFixture::expect_admin(const std::string& text) {
 }
 
 Result<pb::AdminReply> ManagerFixture::change_target(const std::string& name, const std::string& action) {
-  return run_admin(fmt::format("change_target {{ target_name: '{}' action: TARGET_ACTION_{} }}", name, action));
+  return run_admin(
+      fmt::format("change_target {{ target_name: '{}' action: TARGET_ACTION_{} }}", name, action));
 }
 
 pb::VolumeState ManagerFixture::create_volume(const std::string& name, uint64_t size_bytes, int copy_count) {
-  return expect_admin(fmt::format("create_volume {{ name: '{}' size_bytes: {} copy_count: {} }}", name, size_bytes, copy_count))
+  return expect_admin(fmt::format("create_volume {{ name: '{}' size_bytes: {} copy_count: {} }}", name,
+                                  size_bytes, copy_count))
       .volume();
 }
 
@@ -111,16 +119,18 @@ std::string ManagerFixture::get_target_state(const std::string& name) {
 }
 
 bool ManagerFixture::wait_for_health(const std::string& health, Duration timeout) {
-  for (const Duration end_time = simulation.get_elapsed_time() + timeout; simulation.get_elapsed_time() < end_time;) {
+  for (const Duration end_time = simulation.get_elapsed_time() + timeout;
+       simulation.get_elapsed_time() < end_time;) {
     simulation.run_for(100ms);
     if (get_status().health() == health) return true;
   }
   return false;
 }
 
-Result<uint64_t> ManagerFixture::attach(StubNode& node, const std::string& mode, const std::string& extra_fields) {
-  return simulation.run_task(node.attach(
-      parse_message<pb::AttachRequest>(fmt::format("volume_name: 'v' mode: ATTACHMENT_MODE_{} {}", mode, extra_fields))));
+Result<uint64_t> ManagerFixture::attach(StubNode& node, const std::string& mode,
+                                        const std::string& extra_fields) {
+  return simulation.run_task(node.attach(parse_message<pb::AttachRequest>(
+      fmt::format("volume_name: 'v' mode: ATTACHMENT_MODE_{} {}", mode, extra_fields))));
 }
 
 void ManagerFixture::start_with_one_group(int target_count, int manager_count, int copy_count) {

@@ -8,9 +8,9 @@
 #include "sim_environment/metadata_service.h"
 #include "unit/manager/stub_peers.h"
 
-#define EXPECT_OK(expression)                                       \
-  do {                                                              \
-    const ::twinblock::Status checked_status = (expression);        \
+#define EXPECT_OK(expression)                                            \
+  do {                                                                   \
+    const ::twinblock::Status checked_status = (expression);             \
     EXPECT_TRUE(checked_status.is_ok()) << checked_status.get_message(); \
   } while (false)
 

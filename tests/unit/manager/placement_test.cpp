@@ -30,8 +30,8 @@ class PlacementTest : public ManagerFixture, public testing::WithParamInterface<
   void fill_cluster() {
     for (int refusal_count = 0, number = 0; refusal_count < 10; ++number) {
       const uint64_t size_bytes = (1 + random.draw_below(get_provisionable_bytes() / 4096 / 3)) * 4096;
-      std::string request =
-          fmt::format("create_volume {{ name: 'v{}' size_bytes: {} copy_count: {} }}", number, size_bytes, copy_count);
+      std::string request = fmt::format("create_volume {{ name: 'v{}' size_bytes: {} copy_count: {} }}",
+                                        number, size_bytes, copy_count);
       const uint64_t choice = sizes.empty() ? 0 : random.draw_below(10);
       if (choice == 8) {
         const auto& [name, old_bytes] = *sizes.begin();
@@ -61,7 +61,8 @@ class PlacementTest : public ManagerFixture, public testing::WithParamInterface<
         for (const uint32_t id : extent.group_ids()) group_bytes[id] += extent.column_block_count() * 4096;
       }
       EXPECT_GE(allocated_bytes, size_bytes);
-      if (size_bytes >= kMiB && reply.volume().volume().extents_size() == 1) EXPECT_GE(reply.groups_size(), 8);
+      if (size_bytes >= kMiB && reply.volume().volume().extents_size() == 1)
+        EXPECT_GE(reply.groups_size(), 8);
       for (const pb::GroupRecord& group : reply.groups()) {
         std::set<std::string> failure_domains;
         for (const pb::Replica& replica : group.replicas()) {
@@ -80,7 +81,8 @@ class PlacementTest : public ManagerFixture, public testing::WithParamInterface<
     for (const pb::ClusterStatus status = get_status(); const pb::TargetStatus& target : status.targets()) {
       for (const pb::DriveStatus& drive : target.drives()) {
         if (target.state() != "up") continue;
-        loads.push_back(static_cast<double>(drive.provisioned_bytes()) / static_cast<double>(get_provisionable_bytes()));
+        loads.push_back(static_cast<double>(drive.provisioned_bytes()) /
+                        static_cast<double>(get_provisionable_bytes()));
       }
     }
     return {std::ranges::min(loads), std::ranges::max(loads)};

@@ -21,7 +21,8 @@ class ReservationTest : public testing::Test {
 
   ErrorCode apply(const std::string& node, const std::string& action, const std::string& fields) {
     const std::string previous_state = state.DebugString();
-    const auto request = parse_message<pb::ReservationRequest>(fmt::format("action: RESERVATION_ACTION_{} {}", action, fields));
+    const auto request = parse_message<pb::ReservationRequest>(
+        fmt::format("action: RESERVATION_ACTION_{} {}", action, fields));
     const Status status = apply_reservation_request(node, request, state);
     if (!status.is_ok()) EXPECT_EQ(state.DebugString(), previous_state);
     return status.get_code();
