@@ -1,0 +1,43 @@
+# Speed of the socket front ends
+
+All on tmpfs, on an otherwise idle 32-core VM, with 2 s loads. Medians, with ranges.
+
+## fio through NBD (`bench/run B10`)
+
+Two commits, alternately, three runs each:
+
+| | Depth 32, thousand IOPS | p99 at 20,000 writes/s, µs |
+|---|---|---|
+| `nbdkit memory`, all six runs | 96 (86 to 109) | 252 (247 to 297) |
+| 0290f31: spin for up to 200 µs | 85 (83 to 94) | 897 (856 to 938) |
+| 3cd3cde: spin for up to 1 ms | 89 (83 to 96) | 913 (586 to 1,335) |
+
+IOPS is about 0.9x, and fio is probably the limit, since `initiator_load` gets 140,000 from the same server. The
+p99 is 3.6x, against a goal of 2x.
+
+One exploratory run at e88ee98, not repeated, located the tail in the event loop's waiting:
+
+| Daemon | Targets | p50 / p99, µs |
+|---|---|---|
+| adaptive | adaptive | 216 / 774 |
+| adaptive, with it and fio pinned to separate cores | adaptive | 160 / 452 |
+| always polling | adaptive | 177 / 464 |
+| adaptive | always polling | 156 / 387 |
+| always polling | always polling | 122 / 259 |
+
+Wrong guess: fio sends bursts whose gaps exceed the spin time, so a longer spin would close the gap. The first
+table shows no gain. The pinned row suggests another cause: a woken thread lands on a spinning one's core, and
+the policy then stops spinning. Commit a76f737 changes that back-off; docs/performance.md has the later figures.
+
+## NVMe/TCP beside NBD (`bench/run frontends`)
+
+Exploratory: three runs of 9e89a04 alone.
+
+| | NBD, Unix socket | NVMe/TCP, loopback | Library |
+|---|---|---|---|
+| Depth-1 write p50, µs | 53 (51 to 76) | 50 (48 to 52) | 37 (30 to 39) |
+| Depth-32 writes, thousand IOPS | 140 (123 to 151) | 130 (127 to 132) | 194 (169 to 208) |
+| Depth-32 reads, thousand IOPS | 172 (123 to 173) | 135 (115 to 171) | 210 (199 to 226) |
+
+The ranges overlap, but NVMe/TCP's median throughput is lower. A profile on a busy machine put 72% of the daemon's
+time in system calls with either protocol, mostly TCP sends, so the protocol code has little left to gain.
