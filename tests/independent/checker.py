@@ -1,0 +1,205 @@
+"""Checks records of recorder.py against docs/consistency.md. Exits with 1 on any violation."""
+
+import argparse
+import collections
+import dataclasses
+import json
+import math
+import sys
+
+REQUEST_KINDS = ("read", "write", "discard", "compare_and_write")
+BLOCK_SECTOR_COUNT = 8
+# The promised 10 s, and time for the recorder's thread to be scheduled after the reply.
+STALL_LIMIT_SECONDS = 10 + 0.25
+MAX_CONFIGURATION_COUNT = 300_000
+
+
+@dataclasses.dataclass(eq=False)
+class Operation:
+    """The part of a request that lies in one block. It takes effect between start and deadline."""
+
+    event: dict
+    first: int
+    tags: tuple
+    expected: tuple
+    start: float
+    deadline: float
+    error_time: float  # When an error reply arrived; infinite without one.
+    is_optional: bool
+    is_observer: bool
+
+    def apply_to(self, state):
+        """Returns the next state, or None if the recorded result is impossible in `state`."""
+        last = self.first + len(self.tags)
+        current = state[self.first : last]
+        if self.event["kind"] == "read":
+            return state if current == self.tags else None
+        if self.event["status"] == "miscompare":
+            return state if current != self.expected else None
+        if self.expected and current != self.expected:
+            return None
+        return state[: self.first] + self.tags + state[last:]
+
+    def supersedes(self, other):
+        """A failed write never overwrites a successful one that began after the error was returned."""
+        overlaps = self.first < other.first + len(other.tags) and other.first < self.first + len(self.tags)
+        return overlaps and not self.is_optional and self.start > other.error_time
+
+
+def apply_observers(state, applied, pending):
+    """Linearizing a matching read or miscompare at once never removes a solution."""
+    return state, applied.union(other for other in pending if other.is_observer and other.apply_to(state))
+
+
+def complete_operation(configurations, pending, operation):
+    """Returns every (state, applied operations) that is possible at the deadline of `operation`."""
+    stack = [apply_observers(state, applied, pending) for state, applied in configurations]
+    visited, results = set(stack), set()
+    while stack:
+        state, applied = stack.pop()
+        if operation in applied or operation.is_optional:
+            results.add((state, applied - {operation}))
+        if operation in applied:
+            continue
+        for candidate in pending:
+            if candidate.is_observer or candidate in applied or not (next_state := candidate.apply_to(state)):
+                continue
+            superseded = filter(candidate.supersedes, pending)
+            successor = apply_observers(next_state, applied.union([candidate], superseded), pending)
+            if successor not in visited:
+                visited.add(successor)
+                stack.append(successor)
+        if len(visited) > MAX_CONFIGURATION_COUNT:
+            raise OverflowError(f"over {MAX_CONFIGURATION_COUNT} configurations at {operation.event}")
+    return results
+
+
+def find_nonlinearizable_operation(operations):
+    """Searches all orders of one block's operations. Returns the first operation that fits in none."""
+    observed_tags = {tag for operation in operations if operation.is_observer for tag in operation.tags}
+    miscompares = [operation for operation in operations if operation.event["status"] == "miscompare"]
+    timeline = []
+    for operation in operations:
+        # A failed write that no read returned can explain only a miscompare.
+        if operation.is_optional and operation.tags[0] not in observed_tags:
+            if not any(other.deadline >= operation.start for other in miscompares):
+                continue
+        timeline += [(operation.start, False, operation), (operation.deadline, True, operation)]
+    configurations, pending = {((0,) * BLOCK_SECTOR_COUNT, frozenset())}, set()
+    for _, is_deadline, operation in sorted(timeline, key=lambda entry: entry[:2]):
+        if not is_deadline:
+            pending.add(operation)
+        elif operation in pending:
+            if not (configurations := complete_operation(configurations, pending, operation)):
+                return operation
+            finished = frozenset.intersection(*(applied for _, applied in configurations)) | {operation}
+            pending -= finished
+            configurations = {(state, applied - finished) for state, applied in configurations}
+    return None
+
+
+def get_fence_times(events):
+    """Maps each attachment to the time at which its first fence or detach was reported."""
+    fences = [event for event in events if event["kind"] in ("fence", "detach")]
+    return {
+        attach["attachment"]: min(
+            (
+                fence["end"]
+                for fence in fences
+                if (fence["volume"], fence["node"]) == (attach["volume"], attach["node"])
+                and fence["start"] > attach["end"]
+            ),
+            default=math.inf,
+        )
+        for attach in events
+        if attach["kind"] == "attach"
+    }
+
+
+def split_request(event, fence_time, margin_seconds):
+    """Yields (block, Operation). Yields nothing for a request that must have had no effect."""
+    is_observer = event["kind"] == "read" or event["status"] == "miscompare"
+    is_failed = event["status"] not in ("ok", "miscompare")
+    start, end = event["start"] - margin_seconds, event["end"] + margin_seconds
+    deadline = end if is_observer else min(math.inf if is_failed else end, fence_time + margin_seconds)
+    if (is_failed and is_observer) or deadline < start:
+        return
+    error_time = end if is_failed and event["status"] != "disconnected" else math.inf
+    index = 0
+    while index < len(event["tags"]):
+        block, first = divmod(event["sector"] + index, BLOCK_SECTOR_COUNT)
+        tags = tuple(event["tags"][index : index + BLOCK_SECTOR_COUNT - first])
+        expected = tuple(event["expected"] or ())
+        yield block, Operation(
+            event, first, tags, expected, start, deadline, error_time, is_failed, is_observer
+        )
+        index += len(tags)
+
+
+def get_stall_seconds(event, pauses):
+    return (event["end"] - event["start"]) - sum(
+        max(0, min(event["end"], pause["end"]) - max(event["start"], pause["start"]))
+        for pause in pauses
+        if pause["node"] == event["node"]
+    )
+
+
+def check_events(events, clock_error_seconds=0.0):
+    """Returns (violations, totals). A violation is (rule, list of events)."""
+    fence_times, violations = get_fence_times(events), []
+    pauses = [event for event in events if event["kind"] == "pause"]
+    attaches = {event["attachment"]: event for event in events if event["kind"] == "attach"}
+    hosts, blocks, totals = collections.defaultdict(set), collections.defaultdict(list), collections.Counter()
+    for event in events:
+        hosts[event.get("volume")].add(event["host"])
+        totals[event["kind"]] += 1
+        if event["kind"] == "verify" and event["status"] != 0:
+            violations.append(("copies differ", [event]))
+    for event in (event for event in events if event["kind"] in REQUEST_KINDS):
+        attach, fence_time = attaches[event["attachment"]], fence_times[event["attachment"]]
+        margin_seconds = clock_error_seconds / 2 if len(hosts[event["volume"]]) > 1 else 0
+        stall_seconds = get_stall_seconds(event, pauses)
+        is_after_fence = event["kind"] != "read" and event["start"] > fence_time + 2 * margin_seconds
+        totals[f"{attach['interface']} {event['status']}"] += 1
+        totals["writes sent after a fence"] += is_after_fence
+        totals["longest stall seconds"] = max(totals["longest stall seconds"], round(stall_seconds, 3))
+        rules = {
+            "stall": stall_seconds > STALL_LIMIT_SECONDS,
+            "wrong data": -1 in event["tags"],
+            "write acknowledged after fence": is_after_fence and event["status"] == "ok",
+        }
+        violations += [(rule, [event]) for rule, is_violated in rules.items() if is_violated]
+        for block, operation in split_request(event, fence_time, margin_seconds):
+            blocks[event["volume"], block].append(operation)
+    totals["blocks"] = len(blocks)
+    for key, operations in blocks.items():
+        if operation := find_nonlinearizable_operation(operations):
+            excerpt = [other.event for other in operations if other.start <= operation.deadline]
+            excerpt = sorted(excerpt, key=lambda event: event["start"])[-12:]
+            violations.append((f"not linearizable: {key}", [operation.event, *excerpt]))
+    return violations, totals
+
+
+def load_events(paths):
+    events = []
+    for path in paths:
+        with open(path) as record_file:
+            events += map(json.loads, record_file)
+    return events
+
+
+def report_violations(events, clock_error_seconds=0.0):
+    """Prints the totals and the first 10 violations, and returns the number of violations."""
+    violations, totals = check_events(events, clock_error_seconds)
+    for rule, excerpt in violations[:10]:
+        print(f"VIOLATION: {rule}", *map(json.dumps, excerpt), sep="\n  ")
+    print(json.dumps({**dict(sorted(totals.items())), "violations": len(violations)}), flush=True)
+    return len(violations)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", nargs="+")
+    parser.add_argument("--clock-error-seconds", type=float, default=0.0, help="between any two hosts")
+    options = parser.parse_args()
+    sys.exit(1 if report_violations(load_events(options.records), options.clock_error_seconds) else 0)

@@ -1,0 +1,199 @@
+"""Injects faults into a local cluster under recorded load, and checks the record. Requires root."""
+
+import contextlib
+import json
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.machine import create_work_directory, wait_until
+from harness.network import enter_network_namespace
+
+from checker import load_events, report_violations
+from clients import fence_node
+from mutations import check_mutations
+from recorder import VOLUME_SIZE, Record
+
+INTERFACES = ("library", "nbd", "nvme")
+SHARED_VOLUMES = {"shared": 2, "triple": 3}  # name: number of copies
+VOLUME_NAMES = [*SHARED_VOLUMES, *(f"exclusive-{interface}" for interface in INTERFACES)]
+CLIENT_PAUSE_SECONDS = 30
+
+
+class Scenario:
+    def __init__(self, cluster):
+        self.cluster, self.recorders, self.hosts = cluster, {}, {}
+        self.record = Record(self.get_record_path("faults"))
+        self.start_time = time.time()
+
+    def get_record_path(self, node_name):
+        return self.cluster.work_directory / f"{node_name}.jsonl"
+
+    def start_recorder(self, volume_name, node_name, interface, mode, *flags):
+        self.hosts[node_name] = f"127.4.0.{len(self.hosts) + 1}"
+        command = [sys.executable, Path(__file__).with_name("recorder.py"), volume_name, node_name]
+        command += [interface, mode, self.get_record_path(node_name), *flags]
+        self.recorders[node_name] = self.cluster.spawn(node_name, command, self.hosts[node_name])
+
+    def read_complete_events(self, node_name):
+        path = self.get_record_path(node_name)
+        return map(json.loads, path.read_text().split("\n")[:-1] if path.exists() else [])
+
+    def get_client_pid(self, node_name):
+        return [event["pid"] for event in self.read_complete_events(node_name) if "pid" in event][-1]
+
+    def wait_for_progress(self):
+        """Waits until every running recorder has completed a request that began after this call."""
+        start = time.time()
+
+        def has_progress(node_name):
+            with contextlib.suppress(FileNotFoundError), open(self.get_record_path(node_name)) as record_file:
+                record_file.seek(max(0, os.fstat(record_file.fileno()).st_size - 8192))
+                events = map(json.loads, record_file.read().split("\n")[1:-1])
+                return any(event.get("status") == "ok" and event["start"] > start for event in events)
+
+        for node_name in self.recorders:
+            if not node_name.startswith("paused"):
+                wait_until(lambda: has_progress(node_name), f"a successful request of {node_name}")
+
+    @contextlib.contextmanager
+    def record_fault(self, description):
+        start = time.time()
+        print(f"{start - self.start_time:5.1f} s: {description}", flush=True)
+        yield
+        self.record.append_event("fault", start, description=description)
+        self.wait_for_progress()
+        self.cluster.wait_until_healthy()
+
+    def fence_node(self, volume_name, node_name):
+        assert fence_node(self.record, volume_name, node_name), f"the fence of {node_name} failed"
+
+    def start_load(self):
+        for volume_name in VOLUME_NAMES:
+            self.cluster.create_volume(volume_name, VOLUME_SIZE, copies=SHARED_VOLUMES.get(volume_name, 2))
+        for interface in INTERFACES:
+            for volume_name in SHARED_VOLUMES:
+                self.start_recorder(volume_name, f"{volume_name}-{interface}", interface, "shared")
+            self.start_recorder("shared", f"paused-shared-{interface}", interface, "shared", "--once")
+            volume_name = f"exclusive-{interface}"
+            self.start_recorder(volume_name, f"paused-{volume_name}", interface, "exclusive", "--once")
+            self.start_recorder(volume_name, f"reader-{interface}", interface, "read-only", "--threads=2")
+        self.wait_for_progress()
+        time.sleep(2)
+
+    @contextlib.contextmanager
+    def pause_and_fence_clients(self):
+        """The packets of the clients are dropped first, so that their last writes arrive after the fence."""
+        node_names = [name for name in self.recorders if name.startswith("paused")]
+        pids, start = list(map(self.get_client_pid, node_names)), time.time()
+        self.cluster.network.cut([self.hosts[name] for name in node_names[:4]])
+        time.sleep(0.1)
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        for name in node_names:
+            self.fence_node("shared" if "shared" in name else name.removeprefix("paused-"), name)
+        for interface in INTERFACES:
+            self.start_recorder(f"exclusive-{interface}", f"successor-{interface}", interface, "exclusive")
+        self.wait_for_progress()
+        self.cluster.network.heal()
+        yield
+        time.sleep(max(0, start + CLIENT_PAUSE_SECONDS - time.time()))
+        for name, pid in zip(node_names, pids):
+            os.kill(pid, signal.SIGCONT)
+            self.record.append_event("pause", start, node=name)
+        for name in node_names:
+            assert self.recorders.pop(name).wait(30) == 0, f"recorder {name} failed"
+
+    def inject_target_faults(self):
+        cluster, network = self.cluster, self.cluster.network
+        with self.record_fault("kill target-1"):
+            cluster.kill("target-1")
+            time.sleep(2)
+            cluster.start()
+        with self.record_fault("freeze target-2"):
+            cluster.pause("target-2")
+            time.sleep(4)
+            cluster.resume("target-2")
+        for description, hosts, one_way in [
+            ("isolate target-3", ["0.0.0.0/0"], False),
+            ("cut target-3 from the managers", ["127.1.0.0/16"], False),
+            ("drop the replies of target-3 to one client", [self.hosts["shared-nbd"]], True),
+        ]:
+            with self.record_fault(description):
+                network.cut([cluster.get_host("target-3")], hosts, one_way)
+                time.sleep(4)
+                network.heal()
+        with self.record_fault("replace the drive of target-4 by a blank drive"):
+            cluster.kill("target-4")
+            drive_path = cluster.get_drive_path("target-4")
+            drive_path.unlink()
+            (config_path,) = drive_path.parent.glob("*.toml")
+            cluster.run("drive", "format", drive_path, config=config_path, size="8G")
+            cluster.start()
+
+    def inject_cluster_faults(self):
+        cluster = self.cluster
+        with self.record_fault("fence running clients, and kill a serve process"):
+            for interface in INTERFACES:
+                self.fence_node("shared", f"shared-{interface}")
+            os.kill(self.get_client_pid("triple-nbd"), signal.SIGKILL)
+        with self.record_fault("kill the leader and target-2"):
+            cluster.kill(cluster.get_leader(), "target-2")
+            time.sleep(5)
+            cluster.start()
+        with self.record_fault("kill the whole cluster for longer than the IO timeout"):
+            cluster.kill(*cluster.list_process_ids())
+            time.sleep(11)
+            cluster.start()
+
+    def read_all_volumes(self, label):
+        for volume_name in VOLUME_NAMES:
+            self.start_recorder(volume_name, f"{label}-{volume_name}", "library", "read-only", "--read-back")
+        while self.recorders:
+            node_name, recorder = self.recorders.popitem()
+            assert recorder.wait(60) == 0, f"{node_name} could not read every block"
+
+    def compare_copies(self):
+        """Uses `volume verify`, and then reads every block without each target in turn."""
+        for recorder in self.recorders.values():
+            recorder.popen.terminate()
+        while self.recorders:
+            node_name, recorder = self.recorders.popitem()
+            assert recorder.wait(60) == 0, f"recorder {node_name}: {recorder.stderr_path.read_text()[-2000:]}"
+        self.cluster.wait_until_healthy()
+        for volume_name in VOLUME_NAMES:
+            start, result = time.time(), self.cluster.run("volume", "verify", volume_name, check=False)
+            fields = {"status": result.returncode, "output": result.stdout + result.stderr}
+            self.record.append_event("verify", start, volume=volume_name, **fields)
+        for target_id in self.cluster.list_process_ids("target"):
+            with self.record_fault(f"read every block without {target_id}"):
+                self.cluster.kill(target_id)
+                self.read_all_volumes(f"without-{target_id}")
+                self.cluster.start()
+
+
+def run_scenario():
+    with create_work_directory() as work_directory, enter_network_namespace() as network:
+        with contextlib.closing(Cluster(work_directory, network)) as cluster:
+            os.environ.update(cluster.get_environment())
+            cluster.start(managers=3, targets=4, drive_size="8G")
+            scenario = Scenario(cluster)
+            scenario.start_load()
+            with scenario.pause_and_fence_clients():
+                scenario.inject_target_faults()
+            scenario.inject_cluster_faults()
+            time.sleep(2)
+            scenario.compare_copies()
+        events = load_events(sorted(work_directory.glob("*.jsonl")))
+        if report_violations(events):
+            print("Set TWINBLOCK_KEEP_FILES=1 to keep the records and logs in", work_directory)
+            return 1
+        check_mutations(events, "shared")
+        return 0
+
+
+if __name__ == "__main__":
+    sys.exit(run_scenario())
