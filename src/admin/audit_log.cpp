@@ -1,11 +1,10 @@
 #include "admin/audit_log.h"
 
-#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "admin/admin_json.h"
+#include "config/files.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock {
@@ -13,17 +12,6 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = 16 << 20;
 constexpr size_t kMaxLoggedRequestBytes = 64 << 10;
-
-Status append_to_file(const std::string& path, std::string_view text) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_DSYNC, 0600));
-  if (!file.is_valid()) return make_system_error(errno, "cannot open audit log " + path);
-  while (!text.empty()) {
-    const ssize_t written_bytes = write(file.get(), text.data(), text.size());
-    if (written_bytes < 0) return make_system_error(errno, "cannot write audit log " + path);
-    text.remove_prefix(written_bytes);
-  }
-  return {};
-}
 
 }  // namespace
 

@@ -4,6 +4,7 @@
 #include <boost/uuid/uuid_io.hpp>
 
 #include "cli/maintenance.h"
+#include "cli/output.h"
 #include "config/files.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
@@ -20,6 +21,7 @@ struct DriveOptions : MaintenanceOptions {
   std::vector<std::string> paths;
   uint64_t file_size_bytes = 0;
   bool overwrites_data = false;
+  bool skips_last_copy_check = false;
 };
 
 struct TargetFile {
@@ -56,13 +58,60 @@ bool is_same_drive(const std::string& left_path, const std::string& right_path) 
          std::filesystem::weakly_canonical(normalize_path(right_path), error);
 }
 
-Status format_path(const TargetConfig& config, const std::string& path, const DriveOptions& options) {
+// The caller has the drive open, so no target serves it. A group whose last in_sync copy is on the drive is
+// then unavailable, or only degraded if the manager still considers the drive up.
+Status check_no_last_copy(const std::string& drive_uuid, const GlobalOptions& global) {
+  auto session = AdminSession::open(global.cluster_path);
+  if (!session.is_ok()) return session.get_status();
+  const Result<pb::ClusterStatus> status = (*session)->fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  for (const pb::TargetStatus& target : status->targets()) {
+    const auto drive = std::ranges::find(target.drives(), drive_uuid, &pb::DriveStatus::uuid);
+    if (drive == target.drives().end()) continue;
+    if (status->health() == "unavailable" || (status->health() != "ok" && drive->state() == "up")) {
+      return make_error(ErrorCode::kBusy, "it is a drive of target {}, and the cluster is {}", target.id(),
+                        status->health());
+    }
+  }
+  return {};
+}
+
+// Refuses to destroy what may be a last in_sync copy. Otherwise prints what --force destroys.
+Status check_overwrite(UringEnvironment& environment, Drive& drive, const TargetConfig& config,
+                       const DriveOptions& options, const GlobalOptions& global) {
+  const Result<DriveIdentity> identity = run_task(environment, read_drive_identity(drive));
+  if (identity.get_code() == ErrorCode::kNotFound) return {};
+  std::string content = "not a readable Twinblock drive";
+  if (identity.is_ok()) {
+    const bool is_own_cluster = identity->cluster_id == config.cluster.credential.cluster_id;
+    content =
+        fmt::format("drive {} of {} cluster", identity->drive_uuid, is_own_cluster ? "this" : "another");
+    const Status status = is_own_cluster && !options.skips_last_copy_check
+                              ? check_no_last_copy(identity->drive_uuid, global)
+                              : Status();
+    if (!status.is_ok()) {
+      return make_error(
+          status.get_code(),
+          "{} may hold the last in_sync copy of a group: {}; --skip-last-copy-check destroys it "
+          "regardless",
+          drive.get_path(), status);
+    }
+  }
+  fmt::print(stderr, "destroying all data on {} ({})\n", drive.get_path(),
+             escape_control_characters(content));
+  return {};
+}
+
+Status format_path(const TargetConfig& config, const std::string& path, const DriveOptions& options,
+                   const GlobalOptions& global) {
   if (options.file_size_bytes != 0)
     TWINBLOCK_RETURN_IF_ERROR(create_drive_file(path, options.file_size_bytes));
   auto environment = create_uring_environment();
   if (!environment.is_ok()) return environment.get_status();
   auto drive = (*environment)->open_drive(path, {.is_buffered = config.is_buffered});
   if (!drive.is_ok()) return drive.get_status();
+  if (options.overwrites_data)
+    TWINBLOCK_RETURN_IF_ERROR(check_overwrite(**environment, **drive, config, options, global));
   const DriveIdentity identity{to_string(boost::uuids::random_generator()()),
                                config.cluster.credential.cluster_id};
   Status status = run_task(
@@ -130,7 +179,7 @@ Status format_drives(const DriveOptions& options, const GlobalOptions& global) {
   const Result<TargetFile> target = load_target_file(options, global);
   if (!target.is_ok()) return target.get_status();
   for (const std::string& path : options.paths)
-    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, path, options));
+    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, path, options, global));
   print_message(global, fmt::format("formatted {}", fmt::join(options.paths, ", ")));
   return {};
 }
@@ -140,7 +189,7 @@ Status add_drives(const DriveOptions& options, const GlobalOptions& global) {
   if (!target.is_ok()) return target.get_status();
   for (const std::string& path : options.paths) {
     TWINBLOCK_RETURN_IF_ERROR(check_unlisted(*target, path));
-    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, path, options));
+    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, path, options, global));
     target->config.drive_paths.push_back(normalize_path(path));
     TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
   }
@@ -180,7 +229,7 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   if (!is_same_path) TWINBLOCK_RETURN_IF_ERROR(check_unlisted(*target, new_path));
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(**session, options, options.target_name));
 
-  TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options));
+  TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
   if (!is_same_path) target->config.drive_paths.push_back(normalize_path(new_path));
   TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
   MaintenanceOptions step = options;
@@ -202,6 +251,9 @@ void add_format_options(CLI::App& command, DriveOptions& options, const std::str
   add_size_option(command, "--size", options.file_size_bytes, "Create a sparse file of this size");
   command.add_flag("--force", options.overwrites_data,
                    "Format even if the drive holds data, which is destroyed");
+  command.add_flag(
+      "--skip-last-copy-check", options.skips_last_copy_check,
+      "With --force, do not ask the manager whether the drive may hold a group's last in_sync copy");
 }
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <iterator>
 
+#include "config/files.h"
 #include "config/local_cluster.h"
 #include "protocol/control_channel.h"
 
@@ -16,8 +17,8 @@ constexpr const char* kIssuedListFileName = "issued-credentials.txt";
 constexpr const char* kRevokedListFileName = "revoked-serials.txt";
 
 Status append_line(const std::string& path, const std::string& line) {
-  std::ofstream file(path, std::ios::app);
-  return (file << line << '\n').flush() ? Status() : make_system_error(errno, "cannot write " + path);
+  TWINBLOCK_RETURN_IF_ERROR(append_to_file(path, line + '\n'));
+  return sync_parent_directory(path);
 }
 
 }  // namespace

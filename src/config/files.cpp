@@ -1,10 +1,14 @@
 #include "config/files.h"
 
+#include <dirent.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <memory>
+
+#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {
@@ -45,14 +49,34 @@ Status write_file(const std::filesystem::path& path, std::string_view content) {
       std::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "cannot write " + path.string());
   }
+  return sync_parent_directory(path);
+}
+
+Status append_to_file(const std::filesystem::path& path, std::string_view content) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_DSYNC, 0600));
+  if (!file.is_valid()) return make_system_error(errno, "cannot open " + path.string());
+  while (!content.empty()) {
+    const ssize_t written_bytes = write(file.get(), content.data(), content.size());
+    if (written_bytes < 0 && errno != EINTR) return make_system_error(errno, "cannot write " + path.string());
+    if (written_bytes > 0) content.remove_prefix(written_bytes);
+  }
   return {};
+}
+
+Status sync_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(parent.c_str()), closedir);
+  // EINVAL: the file system does not implement fsync for directories.
+  if (directory && (fsync(dirfd(directory.get())) == 0 || errno == EINVAL)) return {};
+  return make_system_error(errno, "cannot sync directory " + parent.string());
 }
 
 Status create_private_directory(const std::filesystem::path& path) {
   std::error_code error;
-  if (std::filesystem::create_directories(path, error))
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
-  return error ? make_system_error(error.value(), "cannot create directory " + path.string()) : Status();
+  const bool is_created = std::filesystem::create_directories(path, error);
+  if (is_created) std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  if (error) return make_system_error(error.value(), "cannot create directory " + path.string());
+  return is_created ? sync_parent_directory(path) : Status();
 }
 
 bool is_existing_path(const std::filesystem::path& path) {

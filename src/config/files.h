@@ -10,8 +10,12 @@ namespace twinblock {
 
 // Fails with kInvalidArgument if the file is larger than 1 MiB.
 Result<std::string> read_small_file(const std::filesystem::path& path);
-// Replaces the file atomically, and keeps its owner and mode.
+// Replaces the file atomically and durably, and keeps its owner and mode.
 Status write_file(const std::filesystem::path& path, std::string_view content);
+// Appends with O_DSYNC. A new file has mode 0600.
+Status append_to_file(const std::filesystem::path& path, std::string_view content);
+// Makes the creation or renaming of `path` durable, which an fsync of the file does not.
+Status sync_parent_directory(const std::filesystem::path& path);
 // Creates missing parents too. A new directory has mode 0700.
 Status create_private_directory(const std::filesystem::path& path);
 // False on any error.

@@ -131,7 +131,8 @@ Status create_drive_file(const path& path, uint64_t size_bytes) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_valid() && errno == EEXIST)
     return make_error(ErrorCode::kAlreadyExists, "{} already exists", path.string());
-  if (file.is_valid() && ftruncate(file.get(), static_cast<off_t>(size_bytes)) == 0) return {};
+  if (file.is_valid() && ftruncate(file.get(), static_cast<off_t>(size_bytes)) == 0 && fsync(file.get()) == 0)
+    return sync_parent_directory(path);
   Status error = make_system_error(errno, "cannot create " + path.string());
   if (file.is_valid()) unlink(path.c_str());
   return error;

@@ -32,11 +32,37 @@ def test_format_refuses_a_drive_that_holds_data(cluster):
     assert_refused(format_drive(path), "--force")
     assert_refused(format_drive(path, size="64M"), "already exists")
     assert path.read_bytes() == content
-    assert format_drive(path, force=True).returncode == 0
+    result = format_drive(path, force=True)
+    assert result.returncode == 0 and f"destroying all data on {path}" in result.stderr
     assert_refused(format_drive(path), "--force")
     assert_refused(format_drive(cluster.get_drive_path("target-2"), force=True), "another process")
     assert_refused(format_drive(cluster.work_directory / "small.img", size="1M"), "small.img")
     assert not (cluster.work_directory / "small.img").exists()
+
+
+def test_forced_format_refuses_the_last_in_sync_copy(start_cluster):
+    def format_drive(target_id, **options):
+        config_path = cluster.directory / target_id / "config.toml"
+        path = cluster.get_drive_path(target_id)
+        return cluster.run("drive", "format", path, config=config_path, force=True, check=False, **options)
+
+    cluster = start_cluster(targets=2, drive_size="1G")
+    cluster.create_volume("data")
+    cluster.kill("target-1")
+    cluster.wait_until_removed("target-1", "data")
+    cluster.kill("target-2")
+    assert_refused(format_drive("target-2"), "last in_sync copy")
+    cluster.start(only="target-2")
+    wait_until(lambda: cluster.get_status()["health"] == "degraded", "the return of target-2")
+
+    missing_path = cluster.work_directory / "missing.toml"
+    assert_refused(format_drive("target-1", cluster=missing_path), "--skip-last-copy-check")
+    result = format_drive("target-1")
+    assert result.returncode == 0 and "of this cluster" in result.stderr
+    assert format_drive("target-1", cluster=missing_path, skip_last_copy_check=True).returncode == 0
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.verify_volume("data")
 
 
 def test_drives_and_targets_are_added_replaced_and_removed_under_load(start_cluster):

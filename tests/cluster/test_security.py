@@ -136,6 +136,8 @@ def test_revocation_ends_access_and_survives_a_restart(cluster):
     assert_refused(cluster.run("credential", "revoke", "client:nobody", check=False), "no credential")
     for principal in ["client:node-1", "administrator:operator", "target:target-4"]:
         cluster.run("credential", "revoke", principal)
+    issue_credential(cluster, "manager", "retired")
+    assert "still accept a revoked manager" in cluster.run("credential", "revoke", "manager:retired").stderr
 
     def is_write_refused():
         try:
