@@ -167,7 +167,11 @@ class FileDrive final : public Drive {
         io_uring_sqe request{};
         io_uring_prep_rw(type == Transfer::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request, file_.get(),
                          address, std::min<size_t>(data.size(), 1 << 30), offset_bytes);
-        if (type == Transfer::kDurableWrite) request.rw_flags = RWF_DSYNC;
+        std::optional<CountedScope> durable_write;
+        if (type == Transfer::kDurableWrite) {
+ request.rw_flags = RWF_DSYNC;
+ durable_write.emplace(context_.durable_write_count);
+}
         result = co_await execute(request);
       }
       if (result <= 0) {

@@ -30,6 +30,18 @@ class PostQueue {
   std::vector<std::function<void()>> functions_;
 };
 
+// Counts itself while it exists.
+class CountedScope {
+ public:
+  explicit CountedScope(size_t& count) : count_(count) { ++count_; }
+  CountedScope(const CountedScope&) = delete;
+  CountedScope& operator=(const CountedScope&) = delete;
+  ~CountedScope() { --count_; }
+
+ private:
+  size_t& count_;
+};
+
 // What the streams, listeners and drives of one loop share.
 struct LoopContext {
   Environment& environment;
@@ -40,6 +52,8 @@ struct LoopContext {
   // Drive IO done on the loop's own thread since it last polled.
   size_t inline_io_bytes = 0;
   size_t previous_inline_io_bytes = 0;
+  size_t durable_write_count = 0;  // In flight in the kernel.
+  size_t backlogged_stream_count = 0;  // Holding output behind a very deep pipeline.
 };
 
 // Schedules `runnable` when a file descriptor reports an event.

@@ -14,13 +14,12 @@ namespace {
 
 // Below kMaxSpinTime, so that the gap between two bursts does not put every loop on the path to sleep.
 constexpr Duration kMaxMeanIdleTime = 300us;
-// Each preemption incurs a debt of a multiple of its duration, and spinning stops above the allowance. On an
-// overloaded machine a loop spends about 1/50 of its time finding that out. Otherwise it persists for about
-// 100 ms, because the kernel moves only a thread that stays runnable to an idle core.
-constexpr int kOverloadedDebtFactor = 50;
-constexpr int kSpareCoreDebtFactor = 4;
-constexpr Duration kPreemptionDebtAllowance = 100ms;
-constexpr Duration kMaxPreemptionDebt = 1s;
+// Each preemption incurs a debt of a multiple of its duration, which time repays. Above the limit, the loop does
+// not spin until it has repaid everything. So it tolerates 2 ms of preemption at a time on an overloaded machine,
+// and otherwise 25 ms, because the kernel moves only a thread that stays runnable to an idle core.
+constexpr int kOverloadedDebtFactor = 250;
+constexpr int kSpareCoreDebtFactor = 20;
+constexpr Duration kPreemptionDebtLimit = 500ms;
 
 }  // namespace
 
@@ -43,20 +42,26 @@ bool check_machine_overload() {
   return std::atoi(buffer.data() + field_start) > CPU_COUNT(&cores);
 }
 
-Duration PollingPolicy::get_spin_time(TimePoint now) const {
+Duration PollingPolicy::get_spin_time(TimePoint now, bool is_event_expected) const {
   if (mode_ != PollingMode::kAdaptive) return mode_ == PollingMode::kAlways ? 1h : 0ns;
-  const bool is_core_shared = preemption_debt_end_ > now + kPreemptionDebtAllowance;
-  return mean_idle_time_ < kMaxMeanIdleTime && !is_core_shared ? kMaxSpinTime : 0ns;
+  const bool is_core_shared = now < backoff_end_;
+  return (is_event_expected || mean_idle_time_ < kMaxMeanIdleTime) && !is_core_shared ? kMaxSpinTime : 0ns;
 }
 
-void PollingPolicy::record_idle_period(Duration duration) {
-  mean_idle_time_ += (std::min(duration, 2 * kMaxSpinTime) - mean_idle_time_) / 16;
+void PollingPolicy::record_idle_period(TimePoint start, TimePoint end) {
+  const auto add_sample = [](Duration& mean, Duration sample) { mean += (std::min(sample, 2 * kMaxSpinTime) - mean) / 16; };
+  add_sample(mean_idle_time_, end - start);
+  add_sample(mean_busy_time_, start - std::exchange(last_idle_end_, end));
+}
+
+bool PollingPolicy::should_coalesce_events() const {
+  return mode_ == PollingMode::kAdaptive && 2 * mean_idle_time_ > mean_busy_time_;
 }
 
 void PollingPolicy::record_preemption(TimePoint now, Duration duration, bool is_machine_overloaded) {
   const int factor = is_machine_overloaded ? kOverloadedDebtFactor : kSpareCoreDebtFactor;
-  preemption_debt_end_ = std::min(std::max(preemption_debt_end_, now) + factor * duration,
-                                  now + kMaxPreemptionDebt);
+  preemption_debt_end_ = std::max(preemption_debt_end_, now) + std::min(factor * duration, kPreemptionDebtLimit);
+  if (preemption_debt_end_ >= now + kPreemptionDebtLimit) backoff_end_ = preemption_debt_end_;
 }
 
 }  // namespace twinblock

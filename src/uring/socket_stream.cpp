@@ -16,6 +16,7 @@ constexpr size_t kInPlaceInputBytes = 16 << 10;
 constexpr size_t kInPlaceCapacityBytes = 256 << 10;
 constexpr size_t kPrefetchedHandlerBytes = 256;
 constexpr size_t kMinHoldDepth = 4;
+constexpr size_t kMinBacklogDepth = 8;
 constexpr size_t kMaxHeldBytes = 64 << 10;
 constexpr Duration kMaxHoldTime = 200us;
 constexpr size_t kMinOutputCapacity = 8 << 10;
@@ -109,11 +110,18 @@ bool SocketStream::hold_output() {
       output_.size() < kMaxHeldBytes) {
     if (!std::exchange(is_output_held_, true))
       context_.environment.arm_timer(hold_timer_, context_.environment.get_time() + kMaxHoldTime);
+    if (pipeline_depth_ >= kMinBacklogDepth && !backlog_) backlog_.emplace(context_.backlogged_stream_count);
     if (hold_timer_.is_armed()) return true;
   }
-  if (std::exchange(is_output_held_, false)) hold_timer_.cancel();
+  if (is_output_held_) end_hold();
   is_awaiting_input_ = true;
   return false;
+}
+
+void SocketStream::end_hold() {
+  is_output_held_ = false;
+  hold_timer_.cancel();
+  backlog_.reset();
 }
 
 void SocketStream::flush() {
@@ -196,7 +204,7 @@ void SocketStream::report_close(const Status& status) {
   is_closed_ = true;
   read_poll_.cancel();
   write_poll_.cancel();
-  hold_timer_.cancel();
+  end_hold();
   flush_call_.unlink();
   input_ = Buffer();
   output_ = Buffer();
@@ -208,7 +216,7 @@ Task<Result<ReleasedSocket>> SocketStream::release(TimePoint deadline) {
   handler_ = nullptr;
   read_poll_.cancel();
   write_poll_.cancel();
-  hold_timer_.cancel();
+  end_hold();
   flush_call_.unlink();
   while (get_queued_bytes() > 0) {
     if (!co_await wait_for_events(context_, socket_.get(), POLLOUT, deadline)) {

@@ -37,6 +37,7 @@ class SocketStream final : public Stream {
   void flush();
   // Returns whether the queue waits for the next input or for hold_timer_.
   bool hold_output();
+  void end_hold();
   // Presents `bytes`, which are input_ if it is not empty, and keeps the rest. Returns false if the handler
   // destroyed the stream.
   bool deliver(ByteSpan bytes);
@@ -66,6 +67,7 @@ class SocketStream final : public Stream {
   PollOperation read_poll_{context_, receive_call_};
   PollOperation write_poll_{context_, flush_call_};
   Timer receive_timer_{receive_call_};
+  std::optional<CountedScope> backlog_;
   Timer hold_timer_{flush_call_};
   PeerIdentity peer_;
 };

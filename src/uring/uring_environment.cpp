@@ -2,11 +2,13 @@
 
 #include <sched.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 
 #include <cerrno>
 #include <cstdlib>
+#include <thread>
 
 #include "io/task_scope.h"
 #include "uring/file_drive.h"
@@ -19,6 +21,7 @@ namespace twinblock {
 namespace {
 
 constexpr size_t kReceiveBufferBytes = 256 << 10;
+constexpr Duration kCoalescingTime = 40us;
 constexpr Duration kYieldInterval = 5us;
 constexpr Duration kMinPreemptionTime = 10us;
 
@@ -43,6 +46,7 @@ class EventLoop final : public UringEnvironment {
         context_{*this, *ring_, std::make_shared<PostQueue>(std::move(post_event)),
                  Buffer(kReceiveBufferBytes)},
         polling_policy_(polling_mode) {
+    prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would double kCoalescingTime.
     schedule(post_handler_);
   }
 
@@ -88,14 +92,21 @@ class EventLoop final : public UringEnvironment {
   void wait_for_work(TimePoint deadline) {
     const TimePoint start = get_time();
     if (deadline <= start) return;
-    TimePoint now = spin(start, std::min(deadline, start + polling_policy_.get_spin_time(start)));
+    const Duration spin_time = polling_policy_.get_spin_time(start, context_.durable_write_count > 0);
+    if (context_.backlogged_stream_count > 0 && spin_time > 0ns && polling_policy_.should_coalesce_events()) {
+      // The peer has a backlog, so replies are not urgent, and collecting several costs less than spinning.
+      std::this_thread::sleep_for(kCoalescingTime);
+      polling_policy_.record_idle_period(start, get_time());
+      return ring_->enter(0ns);
+    }
+    TimePoint now = spin(start, std::min(deadline, start + spin_time));
     if (ring_->has_events()) {
       ring_->enter(0ns);
     } else if (now < deadline) {
       ring_->enter(std::min<Duration>(deadline - now, 1h));
       now = get_time();
     }
-    polling_policy_.record_idle_period(now - start);
+    polling_policy_.record_idle_period(start, now);
   }
 
   // Returns the current time once the ring has events or `end` has passed.

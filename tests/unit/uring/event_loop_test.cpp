@@ -56,12 +56,19 @@ TEST_F(EventLoopTest, WaitsUntilADescriptorIsReadable) {
 
 TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
   PollingPolicy policy(PollingMode::kAdaptive);
-  const TimePoint now(1h);
+  TimePoint now(1h);
   const auto record_idle_periods = [&](Duration duration) {
-    for (int index = 0; index < 100; ++index) policy.record_idle_period(duration);
+    for (int index = 0; index < 100; ++index) {
+ const TimePoint start = now + 20us;
+ now = start + duration;
+ policy.record_idle_period(start, now);
+}
   };
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
+  record_idle_periods(2us);
+  EXPECT_FALSE(policy.should_coalesce_events());
   record_idle_periods(20us);
+  EXPECT_TRUE(policy.should_coalesce_events());
   EXPECT_GT(policy.get_spin_time(now), 0ns);
   policy.record_preemption(now, 10ms, false);
   EXPECT_GT(policy.get_spin_time(now), 0ns);
@@ -70,6 +77,7 @@ TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
   EXPECT_GT(policy.get_spin_time(now + 2s), 0ns);
   record_idle_periods(10ms);
   EXPECT_EQ(policy.get_spin_time(now + 2s), 0ns);
+  EXPECT_GT(policy.get_spin_time(now + 2s, true), 0ns);
 }
 
 }  // namespace
