@@ -9,6 +9,7 @@
 #include <sys/vfs.h>
 
 #include <cerrno>
+#include <fstream>
 
 #include "base/ids.h"
 #include "io/synchronization.h"
@@ -169,9 +170,9 @@ class FileDrive final : public Drive {
                          address, std::min<size_t>(data.size(), 1 << 30), offset_bytes);
         std::optional<CountedScope> durable_write;
         if (type == Transfer::kDurableWrite) {
- request.rw_flags = RWF_DSYNC;
- durable_write.emplace(context_.durable_write_count);
-}
+          request.rw_flags = RWF_DSYNC;
+          durable_write.emplace(context_.durable_write_count);
+        }
         result = co_await execute(request);
       }
       if (result <= 0) {
@@ -228,6 +229,16 @@ class FileDrive final : public Drive {
   Semaphore request_permits_{context_.environment, kMaxRequestsInFlight};
 };
 
+// A device rewrites a whole physical sector, so a torn write of a part could damage acknowledged neighbours.
+uint32_t read_physical_sector_bytes(uint32_t device_major, uint32_t device_minor) {
+  for (const char* queue_path : {"queue", "../queue"}) {  // The second is for a partition.
+    std::ifstream file(
+        fmt::format("/sys/dev/block/{}:{}/{}/physical_block_size", device_major, device_minor, queue_path));
+    if (uint32_t size_bytes = 0; file >> size_bytes) return size_bytes;
+  }
+  return kBlockSize;
+}
+
 Result<DriveProperties> get_properties(int file, const std::string& path) {
   struct statx status{};
   if (statx(file, "", AT_EMPTY_PATH, STATX_TYPE | STATX_SIZE | STATX_DIOALIGN, &status) != 0) {
@@ -253,6 +264,12 @@ Result<DriveProperties> get_properties(int file, const std::string& path) {
   if (properties.alignment_bytes > kBlockSize) {
     return make_error(ErrorCode::kInvalidArgument, "{} has {}-byte sectors; the maximum is {}", path,
                       properties.alignment_bytes, kBlockSize);
+  }
+  if (!properties.is_in_memory) {
+    const uint32_t physical_bytes =
+        properties.is_block_device ? read_physical_sector_bytes(status.stx_rdev_major, status.stx_rdev_minor)
+                                   : read_physical_sector_bytes(status.stx_dev_major, status.stx_dev_minor);
+    properties.alignment_bytes = std::max(properties.alignment_bytes, physical_bytes);
   }
   properties.alignment_bytes = properties.alignment_bytes > kSectorSize ? kBlockSize : kSectorSize;
   properties.size_bytes -= properties.size_bytes % properties.alignment_bytes;
