@@ -23,9 +23,11 @@ from local_cluster import (
     wait_for_path,
 )
 
-DEPTH_1 = "--clients 1 --queue-depth 1"
-DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 2G"
-DEPLOYMENT_LOAD = "--clients 8 --nodes 1200 --volumes 2400 --volume-size 2M --shared-percent 2"
+# Each load warms up until the sparse drives have stopped growing.
+STEADY = "--warmup 4"
+DEPTH_1 = "--clients 1 --queue-depth 1 --volume-size 4M --warmup 1.5"
+DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 1G"
+DEPLOYMENT_LOAD = "--clients 14 --nodes 1200 --volumes 1200 --volume-size 1M --shared-percent 2"
 DEPLOYMENT_RATE = 200_000  # Each write has two replicas, so each of the 4 targets gets 100,000 per second.
 P99_LIMIT_US = 300
 
@@ -49,9 +51,9 @@ def run_mirror_floor(settings: Settings, directory: str, shape: str, mode: str =
     return report
 
 
-def run_loads(settings: Settings, cluster_flags: str, names: str, directory: str = "", **loads: str) -> Json:
+def run_loads(settings: Settings, cluster_flags: str, names: str, **loads: str) -> Json:
     figures = {}
-    with start_cluster(settings.variant, directory or settings.memory_directory, cluster_flags) as cluster:
+    with start_cluster(settings.variant, settings.memory_directory, cluster_flags) as cluster:
         for label, flags in loads.items():
             figures.update(
                 select_figures(cluster.run_bench(f"--seconds {settings.seconds} {flags}"), label, names)
@@ -63,7 +65,7 @@ def measure_efficiency(settings: Settings) -> Json:
     """B1: write IOPS per core, 4 clients at depth 32 on 4 targets."""
     names = "iops iops_per_core"
     floor = select_figures(run_mirror_floor(settings, settings.memory_directory, "4 4 32"), "floor", names)
-    return floor | run_loads(settings, "", names, zipf="", uniform="--distribution uniform")
+    return floor | run_loads(settings, "", names, zipf=STEADY, uniform=f"{STEADY} --distribution uniform")
 
 
 def measure_latency(settings: Settings) -> Json:
@@ -84,11 +86,12 @@ def measure_peak(settings: Settings) -> Json:
     """B3: p99 against offered load on 18 cores, up to the second rate above the limit of 300 us."""
     curve: list[Json] = []
     with limit_cores(18), start_cluster(
-        settings.variant, settings.memory_directory, "--targets 9"
+        settings.variant, settings.memory_directory, "--targets 8"
     ) as cluster:
         rate = 100_000
+        load = f"--seconds {settings.seconds} --warmup 2 --clients 9 --volume-size 4M"
         while sum(point["p99_us"] > P99_LIMIT_US for point in curve) < 2:
-            report = cluster.run_bench(f"--seconds {settings.seconds} --clients 9 --rate {rate}")
+            report = cluster.run_bench(f"{load} --rate {rate}")
             curve.append(
                 {name: report[name] for name in ("iops", "p50_us", "p99_us", "p999_us", "cpu_cores")}
             )
@@ -98,11 +101,13 @@ def measure_peak(settings: Settings) -> Json:
 
 
 def measure_deployment(settings: Settings) -> Json:
-    """B4: 1,200 nodes in an open loop, at the deployment's load per target and at twice that."""
+    """B4: 1,200 nodes in an open loop, at the deployment's load per target and at half of that."""
     figures = {}
     with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
-        for label, rate in (("nominal", DEPLOYMENT_RATE), ("double", 2 * DEPLOYMENT_RATE)):
-            report = cluster.run_bench(f"--seconds {settings.seconds} {DEPLOYMENT_LOAD} --rate {rate}")
+        for label, rate in (("nominal", DEPLOYMENT_RATE), ("half", DEPLOYMENT_RATE // 2)):
+            report = cluster.run_bench(
+                f"--seconds {settings.seconds} --warmup {1_600_000 / rate} {DEPLOYMENT_LOAD} --rate {rate}"
+            )
             figures.update(select_figures(report, label, "iops p50_us p99_us p999_us"))
             figures[f"{label}.worst_volume_p99_us"] = report["worst_volume"]["p99_us"]
             figures[f"{label}.target_cores"] = max(report["process_cpu_cores"].values())
@@ -110,25 +115,31 @@ def measure_deployment(settings: Settings) -> Json:
 
 
 def measure_disk(settings: Settings) -> Json:
-    """B5: a fresh drive on a real disk."""
-    directory = settings.disk_directory
-    return (
-        select_figures(run_mirror_floor(settings, directory, "4 4 32"), "floor", "iops")
-        | run_loads(settings, "", "iops p99_us", directory, fresh="--distribution uniform --no-prefill")
-        | select_figures(run_mirror_floor(settings, directory, "1 4 1"), "floor_depth_1", "p50_us")
-        | run_loads(settings, "", "p50_us", directory, depth_1=DEPTH_1)
-    )
+    """B5: fresh and aged drives on a real disk."""
+    environment = {
+        **os.environ,
+        **settings.variant.environment,
+        "BINARY_DIRECTORY": str(Path(settings.variant.binary).parent),
+    }
+    command = [str(Path(__file__).parent / "store/measure-disk"), settings.disk_directory]
+    figures = {}
+    for line in subprocess.check_output(command, env=environment, text=True).splitlines():
+        label, *fields = line.split()
+        figures.update(
+            {f"{label}.{name}": int(value) for name, value in (field.split("=") for field in fields)}
+        )
+    return figures
 
 
 def measure_mixes(settings: Settings) -> Json:
     """B6: reads, and one volume shared by 8 nodes."""
     shared = "--mode shared --nodes 8 --volumes 1 --queue-depth 16"
-    return run_loads(settings, "", "iops iops_per_core", read="--read-percent 100", shared=shared)
+    return run_loads(settings, "", "iops iops_per_core", read="--read-percent 100 --warmup 1", shared=shared)
 
 
 def measure_hot_block(settings: Settings) -> Json:
     """B7: 64 nodes write one block."""
-    load = "--mode shared --nodes 64 --volumes 1 --volume-size 1M --queue-depth 1 --distribution single-block"
+    load = "--mode shared --nodes 64 --volumes 1 --volume-size 1M --queue-depth 1 --distribution single-block --warmup 1"
     names = "iops min_node_operations max_node_operations"
     return run_loads(settings, "", names, block=load, sector=f"{load} --block-size 512")
 
@@ -165,13 +176,13 @@ def measure_failover(settings: Settings) -> Json:
 
     def freeze_target() -> None:
         with freeze_process(cluster.get_target_pids()[0]):
-            time.sleep(5)
+            time.sleep(4)
 
-    load = f"--seconds 10 --interval 0.1 {DEPLOYMENT_LOAD} --rate {DEPLOYMENT_RATE}"
+    load = f"--warmup 3 --interval 0.1 {DEPLOYMENT_LOAD} --rate {DEPLOYMENT_RATE}"
     with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
-        killed = cluster.run_bench(load, lambda: kill_target(cluster, 2))
+        killed = cluster.run_bench(f"{load} --seconds 10", lambda: kill_target(cluster, 2))
     with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
-        frozen = cluster.run_bench(load, freeze_target)
+        frozen = cluster.run_bench(f"{load} --seconds 5", freeze_target)
     return {
         "killed.stall_ms": killed["longest_stall_ms"],
         "frozen.stall_ms": frozen["longest_stall_ms"],
@@ -218,7 +229,7 @@ def measure_nbd(settings: Settings) -> Json:
 
 def measure_sequential(settings: Settings) -> Json:
     """B11: 1 MiB sequential IO, and the discard of a 2 TB volume."""
-    load = "--block-size 1M --distribution sequential --queue-depth 4"
+    load = "--block-size 1M --distribution sequential --queue-depth 4 --warmup 2"
     figures = run_loads(settings, "", "iops cpu_cores", write_1m=load, read_1m=f"{load} --read-percent 100")
     discard = (
         "--clients 1 --volumes 1 --volume-size 2TB --no-prefill --distribution uniform --rate 1000 --discard"
@@ -243,8 +254,8 @@ def measure_idle(settings: Settings) -> Json:
 def measure_encryption(settings: Settings) -> Json:
     """The loads of B1 and B2 with and without encryption of block data."""
     names = "iops iops_per_core p50_us"
-    plain = run_loads(settings, "", names, plain="", plain_depth_1=DEPTH_1)
-    return plain | run_loads(settings, "--encrypt", names, encrypted="", encrypted_depth_1=DEPTH_1)
+    plain = run_loads(settings, "", names, plain=STEADY, plain_depth_1=DEPTH_1)
+    return plain | run_loads(settings, "--encrypt", names, encrypted=STEADY, encrypted_depth_1=DEPTH_1)
 
 
 def measure_patterns(settings: Settings) -> Json:
