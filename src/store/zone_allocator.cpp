@@ -85,6 +85,7 @@ void ZoneAllocator::finish_restore() {
     if (zone.state == ZoneState::kSlots) add_slot_zone(index);
   }
   unbacked_zones_.insert(unbacked_zones_.end(), formerly_backed.begin(), formerly_backed.end());
+  untried_zone_count_ = unbacked_zones_.size();
 }
 
 Task<bool> ZoneAllocator::back_zone(bool should_write_zeros) {
@@ -94,8 +95,16 @@ Task<bool> ZoneAllocator::back_zone(bool should_write_zeros) {
     unbacked_zones_.push_back(zones_.size());
     zones_.emplace_back();
   }
-  const uint32_t zone = unbacked_zones_.back();
-  const Status status = co_await drive_.allocate(geometry_.get_zone_offset(zone), geometry_.zone_size_bytes);
+  uint32_t zone = unbacked_zones_.back();
+  Status status = co_await drive_.allocate(geometry_.get_zone_offset(zone), geometry_.zone_size_bytes);
+  // After a restart any of these zones may still have its space, so each is tried once.
+  while (!status.is_ok() && untried_zone_count_ > 0) {
+    --untried_zone_count_;
+    unbacked_zones_.pop_back();
+    unbacked_zones_.push_front(zone);
+    zone = unbacked_zones_.back();
+    status = co_await drive_.allocate(geometry_.get_zone_offset(zone), geometry_.zone_size_bytes);
+  }
   if (!status.is_ok() && !is_backing_exhausted_) {
     mark_coverage("store_file_system_full");
     spdlog::warn("drive {} cannot grow: {}", drive_.get_path(), status);

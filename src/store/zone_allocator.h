@@ -120,12 +120,13 @@ class ZoneAllocator {
   Semaphore backing_lock_;
   std::deque<Zone> zones_;
   std::vector<bool> evacuating_zones_;  // Repeats a state compactly, because a checkpoint tests every extent.
-  std::vector<uint32_t> unbacked_zones_;  // Below the zone limit; the last is backed first.
-  std::vector<uint32_t> free_zones_;      // The last is used first, while it may still be in a cache.
+  std::deque<uint32_t> unbacked_zones_;  // Below the zone limit; the last is backed first.
+  std::vector<uint32_t> free_zones_;     // The last is used first, while it may still be in a cache.
   std::deque<uint32_t> tail_zones_;
   // By SlotUse: the hole count and index of each slot zone that has holes and is not open.
   std::array<std::set<std::pair<uint32_t, uint32_t>>, 2> zones_by_hole_count_;
   std::array<uint32_t, 2> open_slot_zones_{};  // By SlotUse.
+  uint32_t untried_zone_count_ = 0;
   uint32_t slot_zone_count_ = 0;
   uint64_t hole_count_ = 0;
   bool should_fill_holes_ = false;

@@ -69,6 +69,10 @@ void run_overload(uint64_t seed) {
     RC_ASSERT(harness.try_write({block, 8, 1}).is_ok());
 }
 
+TEST(StoreSpaceProperty, DeletionWorksAfterRestartOnFullFileSystem) {
+  EXPECT_NO_THROW(run_overload(4544708605802359265));
+}
+
 TEST(StoreSpaceProperty, OverloadNeverFailsTheStoreOrLosesSpace) {
   set_default_property_parameters();
   const auto draw_seed = rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint64_t>()));
