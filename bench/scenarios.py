@@ -29,6 +29,7 @@ DEPTH_1 = "--clients 1 --queue-depth 1 --volume-size 4M --warmup 1.5"
 DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 1G"
 DEPLOYMENT_LOAD = "--clients 14 --nodes 1200 --volumes 1200 --volume-size 1M --shared-percent 2"
 DEPLOYMENT_RATE = 200_000  # Each write has two replicas, so each of the 4 targets gets 100,000 per second.
+DEPLOYMENT_WARMUP_WRITE_COUNT = 1_600_000
 P99_LIMIT_US = 300
 
 
@@ -105,9 +106,8 @@ def measure_deployment(settings: Settings) -> Json:
     figures = {}
     with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
         for label, rate in (("nominal", DEPLOYMENT_RATE), ("half", DEPLOYMENT_RATE // 2)):
-            report = cluster.run_bench(
-                f"--seconds {settings.seconds} --warmup {1_600_000 / rate} {DEPLOYMENT_LOAD} --rate {rate}"
-            )
+            timing = f"--seconds {settings.seconds} --warmup {DEPLOYMENT_WARMUP_WRITE_COUNT / rate}"
+            report = cluster.run_bench(f"{timing} {DEPLOYMENT_LOAD} --rate {rate}")
             figures.update(select_figures(report, label, "iops p50_us p99_us p999_us"))
             figures[f"{label}.worst_volume_p99_us"] = report["worst_volume"]["p99_us"]
             figures[f"{label}.target_cores"] = max(report["process_cpu_cores"].values())
