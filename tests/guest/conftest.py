@@ -8,7 +8,7 @@ import pytest
 TESTS_DIRECTORY = Path(__file__).resolve().parent.parent
 sys.path += [str(TESTS_DIRECTORY), str(TESTS_DIRECTORY / "cluster")]
 
-from cluster.conftest import cluster, start_cluster, work_directory  # noqa: E402, F401
+from cluster.conftest import *  # noqa: E402, F401, F403
 from guest_image import build_guest_image  # noqa: E402
 from guest_node import GuestNode  # noqa: E402
 from harness.cluster import CRASH_PATTERN  # noqa: E402
@@ -21,7 +21,7 @@ def image(tmp_path_factory):
 
 
 @pytest.fixture
-def start_nodes(image, cluster):  # noqa: F811
+def start_nodes(image, cluster):
     """Returns a function that boots one or two nodes, each with its daemon running."""
     nodes = []
 
