@@ -187,7 +187,8 @@ void NbdConnection::list_exports(ByteSpan payload) {
 }
 
 void NbdConnection::send_option_reply(uint32_t option, nbd::OptionReplyType type, ByteSpan payload) {
-  send(get_object_bytes(nbd::OptionReplyHeader{.option = option, .type = type, .size_bytes = payload.size()}));
+  send(
+      get_object_bytes(nbd::OptionReplyHeader{.option = option, .type = type, .size_bytes = payload.size()}));
   send(payload);
 }
 
@@ -239,7 +240,7 @@ Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
     case nbd::kFlush:
       status = co_await export_->flush();
       break;
-    default:  // kFlagNoHole needs no allocation: a volume's space is reserved when it is created.
+    default:  // kFlagNoHole is accepted and allocates nothing (docs/attaching.md).
       status = co_await export_->write_zeroes(request.offset_bytes, request.size_bytes);
   }
   send_reply(request, to_nbd_error(status.get_code(), request.command));
