@@ -1,8 +1,10 @@
 """Injects faults into a local cluster under recorded load, and checks the record. Requires root."""
 
+import argparse
 import contextlib
 import json
 import os
+import random
 import signal
 import sys
 import time
@@ -134,8 +136,59 @@ class Scenario:
             cluster.run("drive", "format", drive_path, config=config_path, size="8G")
             cluster.start()
 
+    def pause_clients(self, node_names, seconds):
+        pids, start = list(map(self.get_client_pid, node_names)), time.time()
+        for signal_number, delay_seconds in [(signal.SIGSTOP, seconds), (signal.SIGCONT, 0)]:
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):  # The recorder is replacing a failed serve.
+                    os.kill(pid, signal_number)
+            time.sleep(delay_seconds)
+        for name in node_names:
+            self.record.append_event("pause", start, node=name)
+
+    def inject_random_faults(self, seconds, generator):
+        """Overlaps up to 3 faults, and begins the next round without waiting for recovery."""
+        cluster, deadline = self.cluster, time.time() + seconds
+        server_ids = cluster.list_process_ids("target") * 3 + cluster.list_process_ids("manager")
+        shared_nodes = [name for name in self.recorders if name.split("-")[0] in SHARED_VOLUMES]
+        while time.time() < deadline:
+            paused_ids = []
+            for process_id in dict.fromkeys(generator.sample(server_ids, generator.randint(1, 3))):
+                start, node_name = time.time(), generator.choice(shared_nodes)
+                fault = generator.choice(["kill", "kill", "freeze", "cut", "cut client", "pause client"])
+                if fault == "kill":
+                    cluster.kill(process_id)
+                elif fault == "freeze":
+                    cluster.pause(process_id)
+                    paused_ids.append(process_id)
+                elif fault == "pause client":
+                    self.pause_clients([node_name], generator.choice([0.2, 1.5, 6]))
+                else:
+                    peer = generator.choice(["0.0.0.0/0", "127.1.0.0/16", "127.3.0.0/16", "127.4.0.0/16"])
+                    peer = self.hosts[node_name] if fault == "cut client" else peer
+                    hosts = generator.sample([[cluster.get_host(process_id)], [peer]], 2)
+                    cluster.network.cut(*hosts, one_way=generator.random() < 0.5)
+                self.record.append_event("fault", start, description=f"{fault} {process_id} {node_name}")
+                time.sleep(generator.choice([0, 0.05, 0.5, 1.5]))
+            cluster.network.heal()
+            cluster.resume(*paused_ids)
+            cluster.start()
+            if generator.random() < 0.3:
+                node_name = generator.choice(shared_nodes)
+                fence_node(self.record, node_name.split("-")[0], node_name)
+            time.sleep(generator.random())
+        self.wait_for_progress()
+
     def inject_cluster_faults(self):
-        cluster = self.cluster
+        cluster, node_names = self.cluster, [f"successor-{interface}" for interface in INTERFACES]
+        with self.record_fault("pause exclusive clients without a fence"):
+            start = time.time()
+            self.pause_clients(node_names, 11)
+        for name in node_names:
+            statuses = {
+                event.get("status") for event in self.read_complete_events(name) if event["end"] > start
+            }
+            assert statuses <= {"ok", "miscompare"}, f"{name} did not resume unharmed: {statuses}"
         with self.record_fault("fence running clients, and kill a serve process"):
             for interface in INTERFACES:
                 self.fence_node("shared", f"shared-{interface}")
@@ -175,7 +228,7 @@ class Scenario:
                 self.cluster.start()
 
 
-def run_scenario():
+def run_scenario(options):
     with create_work_directory() as work_directory, enter_network_namespace() as network:
         with contextlib.closing(Cluster(work_directory, network)) as cluster:
             os.environ.update(cluster.get_environment())
@@ -185,7 +238,7 @@ def run_scenario():
             with scenario.pause_and_fence_clients():
                 scenario.inject_target_faults()
             scenario.inject_cluster_faults()
-            time.sleep(2)
+            scenario.inject_random_faults(options.random_seconds, random.Random(options.seed))
             scenario.compare_copies()
         events = load_events(sorted(work_directory.glob("*.jsonl")))
         if report_violations(events):
@@ -196,4 +249,7 @@ def run_scenario():
 
 
 if __name__ == "__main__":
-    sys.exit(run_scenario())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--random-seconds", type=float, default=10, help="duration of the random faults")
+    parser.add_argument("--seed", type=int, default=1, help="of the random faults")
+    sys.exit(run_scenario(parser.parse_args()))
