@@ -73,7 +73,8 @@ class Soak:
 
     def run(self, seconds):
         cluster = self.cluster
-        cluster.start(targets=5, drives=2, drive_size="1G", shards=1)
+        # The overcommit lets a round create its volume while the killed targets are still in quarantine.
+        cluster.start(targets=5, drives=2, drive_size="2G", shards=1, overcommit=2)
         ready_path = cluster.work_directory / "ready"
         flags = [
             "--clients",
