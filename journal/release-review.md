@@ -23,10 +23,10 @@ The client's protocol logic, the target, the recovery agent and most of the mana
 |---|---|---|
 | `drive format --force` checked only that no process had the drive open. | It erased a stopped target's drive that held a group's last `in_sync` copy. | It asks the manager, and prints what it destroys (`test_forced_format_refuses_the_last_in_sync_copy`). The check uses the cluster's health, so it also refuses an unrelated drive while any group is unavailable. |
 | No directory `fsync` followed the creation of a drive file, or the renaming of a configuration file. The lists of issued and revoked credentials had no `fsync` at all. | A power loss could remove a drive file, restore an old drive list, or drop a revocation that metadata recovery needs. | Synced (`FilesTest`). |
-| The write unit of a block device was its logical sector size. | With 4 KiB physical sectors and 512-byte logical ones, a torn append could damage the previous, acknowledged record. | The write unit should follow `BLKPBSZGET`. A file on such a device has the same limit; power-loss protection avoids it. |
+| The write unit of a block device was its logical sector size. | With 4 KiB physical sectors and 512-byte logical ones, a torn append could damage the previous, acknowledged record. | The write unit follows the physical sector size, or is 4 KiB if that is unknown. Not tested on such a device. An image with a 512-byte write unit does not open on one. |
 | Targets and nodes accept a revoked manager certificate. | A revocation does not lock out a manager. | Not changed: a revoked leader would also have to step down, and peers would have to store the list. `docs/security.md` states the limit, and `credential revoke manager:NAME` warns. |
 | `docs/security.md` said that a credential is valid for 30 years. | Control and data connections do not check the dates. | The page says so. |
-| `NBD_CMD_FLAG_NO_HOLE` allocates nothing. | With `overcommit` above 1, or sparse drive files, a later write to the range can fail with `ENOSPC`. | Not changed. |
+| `NBD_CMD_FLAG_NO_HOLE` allocates nothing. | With `overcommit` above 1, or sparse drive files, a later write to the range can fail with `ENOSPC`. | `docs/attaching.md` states the limit. |
 
 ## Maintenance
 
