@@ -1,0 +1,50 @@
+# Waiting and batching
+
+**Problem.** Waking a thread on this VM takes 40 to 60 µs and about 30 µs of CPU, and a send costs 6 µs whatever it
+carries. One default has to serve dedicated cores and hundreds of nodes on one machine.
+
+The setup is that of [io-submission.md](io-submission.md).
+
+## Polling against sleeping
+
+One exploratory run each, at the first complete commit:
+
+| `TWINBLOCK_POLLING` | Depth-1 p50 / p99, µs | Cores at depth 1 | B1, thousand IOPS per core |
+|---|---|---|---|
+| `never` | 123 / 221 | 1.2 | 43 |
+| `adaptive` | 31 / 94 | 4.9 | 36 to 39 |
+| `always` | 29 / 66 | 6.0 | 38 |
+
+Polling is worth a factor of four in latency. Sleeping saves little at depth 32, because the idle periods are about as
+short as a wake-up. The loop spins on the ring's flags, without a system call, while its mean idle period is under 300 µs,
+and yields every 5 µs in case the thread that it waits for shares its core.
+
+- The spin limit was 200 µs at first. NBD's p99 at 20,000 writes/s suggested that gaps between bursts put every loop to
+  sleep, so it became 1 ms. By itself that gained nothing: 913 (586 to 1,335) against 897 (856 to 938) µs.
+- The first backoff stopped spinning after 2 ms of preemption, whatever the machine's load. But this kernel packs sleeping
+  threads onto few cores (B1 then runs on 3 cores at a third of the rate, and so does `mirror_floor`), and moves only
+  threads that stay runnable. The loop now persists for 25 ms if the machine has spare cores.
+- With more runnable threads than cores, one client at depth 32 gave 34k to 51k IOPS per core with `adaptive`, 38k to 48k
+  with `never`, and 8k to 34k with `always` (single runs at three levels of competing load).
+
+## When to flush
+
+Sockets and commits flush when the run queue is empty. In B1's first profile, sends still took 8.3 of 24 µs per write:
+each batch of replies from one target made the client send one or two requests to all four.
+
+| Change, each by itself | B1, thousand IOPS per core | p99, µs |
+|---|---|---|
+| Flush when idle | 47.2 (44.2 to 50.1) | 1,147 (1,081 to 1,278) |
+| Hold a flush until the peer's next bytes, at most 50 µs | 49.7 (45.8 to 52.2) | 1,081 (967 to 1,114) |
+| The same, at most 200 µs (chosen) | 50.8 (50.2 to 51.4) | 934 (852 to 967) |
+| The same, never polling | 52.7 (47.0 to 53.3) | 868 (836 to 1,311) |
+
+The hold applies only with four or more requests outstanding on the connection, so shallow queues never wait.
+
+The targets were then the bottleneck, and the clients spun for half their time. A client that is holding output behind
+eight or more requests now sleeps for 40 µs, ignoring events, and handles the replies together. On a busy machine, in three
+alternating runs, B1 went from 46.6 (41.9 to 47.8) to 53.4 (52.0 to 57.1) thousand IOPS per core. A sleep of 100 µs was
+no better. Without a further condition the sleep cost a single client at depth 32 about 10% (170k to 152k IOPS), because
+that client is itself the bottleneck; it now requires the loop to be idle for a third of its time. Whether that removed
+the whole loss is not established: 150k and 166k against 188k and 190k in the two undisturbed pairs, although the client
+no longer slept in one of them.
