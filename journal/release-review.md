@@ -28,6 +28,14 @@ The client's protocol logic, the target, the recovery agent and most of the mana
 | `docs/security.md` said that a credential is valid for 30 years. | Control and data connections do not check the dates. | The page says so. |
 | `NBD_CMD_FLAG_NO_HOLE` allocates nothing. | With `overcommit` above 1, or sparse drive files, a later write to the range can fail with `ENOSPC`. | `docs/attaching.md` states the limit. |
 
+## The OCFS2 test under `flock`
+
+The change described in [front-end-tests.md](front-end-tests.md) is sound. In Linux's `fs/ocfs2/file.c` at 0238617, which
+is older than the guest's kernel, a buffered append takes its offset before the inode lock refreshes the size, so two
+nodes can write at one offset on any disk. The test still requires 40 lines, 40 correct checksums on both nodes and a
+clean `fsck`, and both nodes still rewrite the same blocks in turn. The original workload was never seen to fail on the
+plain disk, so the cause of that one failure is inferred.
+
 ## Maintenance
 
 Includes follow the order in `docs/architecture.md`, no file exceeds 500 lines, and a search of the headers found no
