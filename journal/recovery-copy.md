@@ -44,3 +44,20 @@ memory. So the dead target holds one copy of every group. Single exploratory run
 - With one shard for all writes, p99 reached seconds even before the kill. It now has four.
 - Its file was deleted at the moment of the kill, and the stall was 1.4 to 5 s. The likely cause is that the dying
   process freed the file before it closed its sockets; with the deletion a second later the stall is under 0.2 s.
+
+## Latency limit and transfer size
+
+`bench/rebuild/run --size-gib 6 --seconds 12`, three alternating runs each on an otherwise idle 32-core VM:
+
+| Limit, commit | GB/s | p99 of the median second, µs | p99 of the worst second, µs |
+|---|---|---|---|
+| 400 µs, a25e68e | 1.15, 0.94, 1.24 | 1,737, 1,344, 1,212 | 1,966, 1,540, 1,376 |
+| 800 µs, d79cfbd | 1.06, 1.23, 1.16 | 1,704, 1,278, 1,540 | 2,425, 1,704, 1,933 |
+
+The higher limit gained no rate and exceeded 2 ms once, so it was reverted. The expectation was that the limit
+sets the rate. The likely reason that it does not: a survivor's only event loop is saturated by about 200 MB/s in
+each direction beside its foreground load, in iterations that are each shorter than the limit, and a shared write
+waits for about four of them. A limit below 400 µs, and several shards per survivor, were not measured.
+
+Transfers of 64 KiB instead of 128 KiB rest on one exploratory run each, with a p99 of about 1.5 ms against
+2.9 ms, in which first-touch page faults also differed.
