@@ -28,6 +28,10 @@ Task<Status> GroupChannel::read(const IoContext& io, BlockRange range, size_t of
 }
 
 bool GroupChannel::has_exclusive_token() const {
+  // R5: only a token of its own time lets a syncing replica prove that a write is current.
+  const Membership& members = group_->get_membership();
+  if (members.all != members.in_sync && get_token_epoch(last_exclusive_version_.major) < members.epoch)
+    return false;
   return last_exclusive_version_.major != 0 && last_exclusive_version_.minor < kMaxSequence;
 }
 
@@ -65,7 +69,7 @@ Task<Status> GroupChannel::write_unlocked(const IoContext& io, BlockRange range,
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
   }
   author_.written_blocks.invalidate_range(range);
- VersionedWrite write(range, data);
+  VersionedWrite write(range, data);
   if (has_exclusive_token()) {
     write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
   } else {

@@ -90,6 +90,28 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
   return fmt::format("metadata revision {}", registration.highest_metadata_revision());
 }
 
+// A registration of an earlier process that was delayed in the network looks like a rollback, which would
+// take the replicas out of service for good. Only a process that still runs registers a second time.
+Status TargetRegistry::confirm_rollbacks(const pb::RegisterShard& registration) {
+  Status status;
+  for (const pb::DriveInventory& inventory : registration.drives()) {
+    const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
+    if (drive == nullptr || inventory.report().health() != pb::DRIVE_HEALTH_OK ||
+        drive->stored.incarnation() == registration.incarnation() ||
+        inventory.opened_commit_sequence() >= drive->stored.commit_sequence()) {
+      continue;
+    }
+    uint64_t& suspected_incarnation = suspected_incarnations_[drive->get_uuid()];
+    if (std::exchange(suspected_incarnation, registration.incarnation()) == registration.incarnation())
+      continue;
+    mark_coverage("manager_unconfirmed_rollback");
+    status = make_error(ErrorCode::kUnavailable,
+                        "drive {:?} is behind its recorded commit sequence; register again to confirm it",
+                        inventory.report().path());
+  }
+  return status;
+}
+
 Status TargetRegistry::register_shard(SessionId id, const std::string& target_name,
                                       const pb::RegisterShard& registration) {
   TWINBLOCK_RETURN_IF_ERROR(validate_registration(target_name, registration));
@@ -101,6 +123,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
     state_.save_cluster();
     return {};
   }
+  TWINBLOCK_RETURN_IF_ERROR(confirm_rollbacks(registration));
   const bool is_new_target = !state_.targets.contains(target_name);
   Target& target = state_.add_target(target_name);
   std::vector<Drive*> previous_drives;

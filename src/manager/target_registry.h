@@ -27,6 +27,7 @@ class TargetRegistry {
   Status replace_earlier_sessions(Target& target, const pb::RegisterShard& registration,
                                   std::vector<Drive*>& previous_drives);
   void add_shard(SessionId id, Target& target, const pb::RegisterShard& registration);
+  Status confirm_rollbacks(const pb::RegisterShard& registration);
   void advance_commit_sequence(Drive& drive);
   // Returns its drives, whose availability the caller has to update.
   std::vector<Drive*> remove_shard(Shard& shard);
@@ -40,6 +41,7 @@ class TargetRegistry {
   SessionTable& sessions_;
   std::set<std::string> advanced_drives_;  // Whose commit sequence is unsaved.
   std::string last_saved_uuid_;
+  std::map<std::string, uint64_t> suspected_incarnations_;  // By UUID of a drive that seems rolled back.
 };
 
 }  // namespace twinblock::manager

@@ -82,12 +82,23 @@ class LostRangeList {
 
 // Each of these functions takes the state of one block on every replica of the salvage epoch.
 
-// Whether a replica got the block, by a write or by the copy, while it received every write.
+// A resent write can land on a blank replica although the others hold a higher version. Its author then
+// repairs the block before it settles the write. A version with a token from `since_epoch` or later is above
+// all earlier ones.
+bool may_be_superseded(const BlockRun& run, uint32_t since_epoch) {
+  return run.has_flag(kRunUnsettled) &&
+         get_token_epoch(std::max(run.version.major, run.version.minor)) < Epoch{since_epoch};
+}
+
+// Whether a replica got the current version, by a write or by the copy, while it received every write.
 bool has_continuous_copy(const pb::GroupRecord& group, RunSpan runs) {
   for (int index = 0; index < group.replicas_size(); ++index) {
     const uint32_t since_epoch = group.replicas(index).salvage_source().continuous_since_epoch();
-    if (since_epoch != 0 && !runs[index].has_flag(kRunSuspect) && runs[index].applied_epoch >= since_epoch)
+    const BlockRun& run = runs[index];
+    if (since_epoch != 0 && !run.has_flag(kRunSuspect) && run.applied_epoch >= since_epoch &&
+        !may_be_superseded(run, since_epoch)) {
       return true;
+    }
   }
   return false;
 }

@@ -14,7 +14,7 @@ class SalvageTest : public RecoveryTest {
     simulation.run_for(2s);  // Until the blocks are durably settled.
     crash_target(0);
     activate_epoch({{1}, {2, 2}});
-    write({1, 2}, make_write(1, take_version(), 'd'), false);
+    write({1, 2}, make_write(1, {make_token(Epoch{2}, 1), 1}, 'd'), false);
     write({1, 2}, make_write(2, take_version(), 0));
     crash_target(1);
   }
@@ -62,6 +62,17 @@ TEST_F(RecoveryTest, SalvageDoesNotRestoreAWriteThatTheGroupDropped) {
       pb::GROUP_PHASE_SALVAGING);
   ASSERT_TRUE(wait_for_copy(2));
   EXPECT_THAT(read_blocks(2, {0, 1, 2}), ElementsAre("lost", "d", "a"));
+}
+
+TEST_F(RecoveryTest, SalvageDoesNotTrustAResentWriteOnABlankReplica) {
+  const Version resent_version = take_version();
+  write({0, 1}, make_write(0, take_version(), 'n'), false);
+  activate_epoch({{1}, {2, 2}});
+  write({1, 2}, make_write(0, resent_version, 'o'), false);
+  crash_target(1);
+  activate_epoch({{.target_index = 2, .continuous_since_epoch = 2}}, pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(2));
+  EXPECT_EQ(read_block(2, 0), "lost");
 }
 
 TEST_F(SalvageTest, GapBetweenSourcesLosesTheOldBlocks) {
