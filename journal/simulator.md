@@ -33,7 +33,7 @@ nothing. Disabling rules became the measure of the simulator. Violations per see
 ## Bugs found
 
 The fixed seed set is the regression test for these: the frequent ones recur in it if reintroduced. The rare ones
-(3, 4, 7, 13 to 15) need the large runs, or a unit test in their module.
+(3, 4, 7, 13 to 18) need the large runs, or a unit test in their module.
 
 | # | Effect | Cause | Found by |
 |---|---|---|---|
@@ -52,6 +52,9 @@ The fixed seed set is the regression test for these: the frequent ones recur in 
 | 13 | **A volume id was reused, and read as zeros** | Targets without replicas did not know that the cluster had metadata | E1 and G2, 4 in 348,484 |
 | 14 | **An attachment id was reused** | An attach confirmed while no replica was reachable left no trace on a drive | Healing and G3, 4 in 348,484 |
 | 15 | An epoch number was reused | A manager on a backup acted before the running targets had reconnected | E1, 1 in 348,484 |
+| 16 | **Wrong data** | Salvage took a resent old write on a blank `syncing` replica for the current one. The fix of 3 had made this visible | G2, 3 in 3,492,936 |
+| 17 | A group needed salvage although no drive was harmed | The delayed registration of a dead process looked like a rollback | Healing, 2 in 3,492,936 |
+| 18 | A drive refused to open after two plain crashes | "Log record is damaged"; see the store's journal | Healing, 1 in 3,492,936 |
 
 No violation of G1 to G4 came from the data path itself (sections "Target" to "Recovery" of the protocol, apart from
 salvage). That part had been model-checked before it was written; metadata recovery and salvage had not.
@@ -66,6 +69,7 @@ listed in docs/testing.md.
 - A manager on a restored backup that hears first from a target as old as the backup. Bugs 6, 14 and 15 narrowed this,
   and 2 failures in 208,537 seeds remained. The procedure is now to erase the metadata and recover it.
 - `recover-metadata` while all targets of a volume are absent: the manager confirmed a detach that fenced nothing.
+- Rot in the only copy of a half-written block makes it unreadable: T2 cannot go back to the mirror's lower version.
 - Salvage undoes an unacknowledged write that a lone replica served. The alternative is to mark every block lost
   whenever a two-target group loses its last replica.
 

@@ -61,8 +61,13 @@ Task<Status> ReplicaComparison::compare_range(MirrorClient& client, const pb::Gr
         const bool is_damaged =
             ((expected[block].flags | actual[block].flags) & (kRunDamaged | kRunSuspect)) != 0;
         if (is_damaged ? may_be_damaged : expected[block] == actual[block]) continue;
-        co_return make_error(ErrorCode::kDataLoss, "group {} volume {} segment block {}: {}, and {}",
-                             group.group_id(), to_integer(range.segment.volume_id), range.first_block + block,
+        const BlockState& newer =
+            expected[block].version > actual[block].version ? expected[block] : actual[block];
+        const bool is_only_copy_damaged =
+            expected[block].version != actual[block].version && (newer.flags & kRunDamaged) != 0;
+        co_return make_error(is_only_copy_damaged ? ErrorCode::kIoError : ErrorCode::kDataLoss,
+                             "group {} volume {} segment block {}: {}, and {}", group.group_id(),
+                             to_integer(range.segment.volume_id), range.first_block + block,
                              format_block(group.replicas(0), expected[block]),
                              format_block(group.replicas(index), actual[block]));
       }
@@ -78,7 +83,8 @@ Task<Status> ReplicaComparison::compare_replicas(bool may_be_damaged) {
   const VolumeLayout layout(volume_.volume().volume());
   TWINBLOCK_CHECK(static_cast<size_t>(volume_.groups_size()) == layout.get_group_ids().size());
   for (const pb::GroupRecord& group : volume_.groups()) {
-    if (group.replicas().empty()) co_return make_error(ErrorCode::kUnavailable, "group {} has no epoch", group.group_id());
+    if (group.replicas().empty())
+      co_return make_error(ErrorCode::kUnavailable, "group {} has no epoch", group.group_id());
     client->update_group(group);
     for (const BlockRange& segment : layout.list_segments(GroupId{group.group_id()})) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await compare_range(*client, group, segment, may_be_damaged));

@@ -11,7 +11,8 @@ class ReplicaComparison {
   ReplicaComparison(Process& administrator, pb::AdminReply volume)
       : process_(administrator), volume_(std::move(volume)) {}
 
-  // G4: fails with kDataLoss if the replicas differ. Damaged blocks are ignored if `may_be_damaged`.
+  // G4: fails with kDataLoss if the replicas differ, or with kIoError if the only copy of a half-written
+  // block is damaged. Damaged blocks are ignored if `may_be_damaged`.
   Task<Status> compare_replicas(bool may_be_damaged);
   // G3: fails if a replica serves the epoch before the current one.
   Task<Status> check_old_epoch_is_rejected();

@@ -163,6 +163,12 @@ class SeedExecution {
     Duration end_time = context_.get_elapsed_time() + (has_damage ? kScrubTimeout : kConvergenceTimeout);
     for (Status status = compare_all_replicas(); !status.is_ok(); status = compare_all_replicas()) {
       spdlog::info("the replicas have not converged: {}", status);
+      if (status.get_code() == ErrorCode::kIoError && has_damage && context_.get_elapsed_time() > end_time) {
+        // R4: the block stays unreadable until it is overwritten.
+        context_.count_event("total.runs_with_rot_in_half_written_block");
+        is_data_unavailable_ = true;
+        return;
+      }
       if (context_.get_elapsed_time() > end_time) {
         expect_ok("G4", "the replicas differ", status);
         return;
@@ -269,10 +275,13 @@ class SeedExecution {
     Status first_error;
     for (const VolumeScenario& volume : scenario_.volumes) {
       Status status = ErrorCode::kFenced;
-      // A late attach request of a crashed client can preempt the reader.
-      for (int attempt = 0; attempt < attempt_count &&
-                            (status.get_code() == ErrorCode::kFenced || (should_discard && !status.is_ok()));
-           ++attempt) {
+      // A late attach request of a crashed client can preempt the reader, and a target that missed the
+      // metadata recovery makes another one necessary.
+      const auto should_retry = [&] {
+        return status.get_code() == ErrorCode::kFenced || (should_discard && !status.is_ok()) ||
+               status.get_message().find("recover-metadata") != std::string::npos;
+      };
+      for (int attempt = 0; attempt < attempt_count && should_retry(); ++attempt) {
         if (attempt > 0) std::ignore = wait_for_health(5s);
         status = simulation_.run_task(read_volume(*node, volume, should_discard));
       }
@@ -286,6 +295,7 @@ class SeedExecution {
   // if half-written blocks exceed it, no attach completes. Such a run is checked for safety only.
   void free_space() {
     if (!scenario_.has_small_drives) return;
+    for (ClientMachine& client : clients_) client.crash();  // They would fill the drives again.
     is_data_unavailable_ = !visit_volumes(true, 4).is_ok();
     context_.count_event(is_data_unavailable_ ? "total.runs_stuck_on_full_drives" : "check.space_freed");
   }
