@@ -45,8 +45,8 @@ typedef enum twinblock_status {
 
 /* Returns a static string. */
 TWINBLOCK_API const char* twinblock_get_status_name(twinblock_status status);
-/* Describes the last failed call of this thread or, inside a callback, the failure that it reports. Valid until
- * the thread's next call to this library. */
+/* Describes the last failed call of this thread or, inside a callback, the failure that it reports. Valid
+ * until the thread's next call to this library. */
 TWINBLOCK_API const char* twinblock_get_last_error(void);
 
 /* ---- Nodes. A node has one event loop, and one connection per target shard for all of its volumes. */
@@ -57,8 +57,8 @@ typedef enum twinblock_threading {
   /* A thread of the library runs the event loop and the callbacks. Any thread may call any function. */
   TWINBLOCK_THREADING_LIBRARY = 0,
   /* The thread that opens the node runs the event loop, inside twinblock_poll and the blocking functions, and
-   * only that thread may use the node. This has the lowest latency. The thread must run the loop at least once
-   * a second: 8 s without it fence the node's shared attachments. */
+   * only that thread may use the node. This has the lowest latency. The thread must run the loop at least
+   * once a second: 8 s without it fence the node's shared attachments. */
   TWINBLOCK_THREADING_CALLER = 1
 } twinblock_threading;
 
@@ -70,14 +70,17 @@ typedef struct twinblock_node_options {
   twinblock_threading threading;
 } twinblock_node_options;
 
-/* `options` may be NULL. Does not wait for the cluster. A node cannot be used in a child process after fork. */
-TWINBLOCK_API twinblock_status twinblock_open_node(const twinblock_node_options* options, twinblock_node** node);
+/* `options` may be NULL. Does not wait for the cluster. A node cannot be used in a child process after fork.
+ */
+TWINBLOCK_API twinblock_status twinblock_open_node(const twinblock_node_options* options,
+                                                   twinblock_node** node);
 /* Detaches the remaining volumes and frees the node, also if a detach fails. No other call on the node or its
  * volumes may be in progress. */
 TWINBLOCK_API twinblock_status twinblock_close_node(twinblock_node* node);
 /* For TWINBLOCK_THREADING_CALLER: runs the event loop until a callback has run or `timeout_us` have passed. 0
  * does not wait, and a negative value waits indefinitely. `callback_count` may be NULL. */
-TWINBLOCK_API twinblock_status twinblock_poll(twinblock_node* node, int64_t timeout_us, size_t* callback_count);
+TWINBLOCK_API twinblock_status twinblock_poll(twinblock_node* node, int64_t timeout_us,
+                                              size_t* callback_count);
 
 /* ---- Volumes */
 
@@ -98,7 +101,8 @@ typedef struct twinblock_attach_options {
 
 /* `options` may be NULL. */
 TWINBLOCK_API twinblock_status twinblock_attach(twinblock_node* node, const char* volume_name,
-                                                const twinblock_attach_options* options, twinblock_volume** volume);
+                                                const twinblock_attach_options* options,
+                                                twinblock_volume** volume);
 /* Waits for the callbacks of pending requests, and frees the volume, also on failure. On success, no write of
  * this attachment can take effect any more. Only callbacks may use the volume during this call. */
 TWINBLOCK_API twinblock_status twinblock_detach(twinblock_volume* volume);
@@ -135,22 +139,25 @@ typedef struct twinblock_request {
 } twinblock_request;
 
 /* Copies `request`. Its buffers must stay valid until the callback. If `data` changes in the meantime, it is
- * unspecified which bytes are written, but all replicas get the same ones. After TWINBLOCK_OK the callback runs
- * exactly once, and never inside this call; after an error it does not run. Requests complete in any order. */
+ * unspecified which bytes are written, but all replicas get the same ones. After TWINBLOCK_OK the callback
+ * runs exactly once, and never inside this call; after an error it does not run. Requests complete in any
+ * order. */
 TWINBLOCK_API twinblock_status twinblock_submit(twinblock_volume* volume, const twinblock_request* request);
 
 /* ---- Blocking IO */
 
 TWINBLOCK_API twinblock_status twinblock_read(twinblock_volume* volume, uint64_t offset_bytes, void* output,
                                               size_t size_bytes);
-TWINBLOCK_API twinblock_status twinblock_write(twinblock_volume* volume, uint64_t offset_bytes, const void* data,
-                                               size_t size_bytes);
+TWINBLOCK_API twinblock_status twinblock_write(twinblock_volume* volume, uint64_t offset_bytes,
+                                               const void* data, size_t size_bytes);
 TWINBLOCK_API twinblock_status twinblock_write_zeroes(twinblock_volume* volume, uint64_t offset_bytes,
                                                       uint64_t size_bytes);
 /* The same as twinblock_write_zeroes. */
-TWINBLOCK_API twinblock_status twinblock_discard(twinblock_volume* volume, uint64_t offset_bytes, uint64_t size_bytes);
+TWINBLOCK_API twinblock_status twinblock_discard(twinblock_volume* volume, uint64_t offset_bytes,
+                                                 uint64_t size_bytes);
 TWINBLOCK_API twinblock_status twinblock_compare_and_write(twinblock_volume* volume, uint64_t offset_bytes,
-                                                           const void* expected, const void* data, size_t size_bytes);
+                                                           const void* expected, const void* data,
+                                                           size_t size_bytes);
 TWINBLOCK_API twinblock_status twinblock_flush(twinblock_volume* volume);
 
 /* ---- Reservations, with the semantics of NVMe. A registration belongs to the node name. All calls block. */
@@ -200,8 +207,10 @@ typedef struct twinblock_registrant {
 TWINBLOCK_API twinblock_status twinblock_change_reservation(twinblock_volume* volume,
                                                             const twinblock_reservation_change* change);
 /* Stores the first `registrant_capacity` registrants. reservation->registrant_count counts all. */
-TWINBLOCK_API twinblock_status twinblock_get_reservation(twinblock_volume* volume, twinblock_reservation* reservation,
-                                                         twinblock_registrant* registrants, size_t registrant_capacity);
+TWINBLOCK_API twinblock_status twinblock_get_reservation(twinblock_volume* volume,
+                                                         twinblock_reservation* reservation,
+                                                         twinblock_registrant* registrants,
+                                                         size_t registrant_capacity);
 
 #ifdef __cplusplus
 }

@@ -6,11 +6,22 @@ namespace twinblock {
 namespace {
 
 // Indexed by twinblock_status.
-constexpr std::array kErrorCodes = {
-    ErrorCode::kOk, ErrorCode::kInvalidArgument, ErrorCode::kOutOfRange, ErrorCode::kNotFound,
-    ErrorCode::kPermissionDenied, ErrorCode::kBusy, ErrorCode::kNoSpace, ErrorCode::kTimeout,
-    ErrorCode::kUnavailable, ErrorCode::kIoError, ErrorCode::kDataLoss, ErrorCode::kUnsupportedVersion,
-    ErrorCode::kFenced, ErrorCode::kReadOnly, ErrorCode::kMiscompare, ErrorCode::kReservationConflict};
+constexpr std::array kErrorCodes = {ErrorCode::kOk,
+                                    ErrorCode::kInvalidArgument,
+                                    ErrorCode::kOutOfRange,
+                                    ErrorCode::kNotFound,
+                                    ErrorCode::kPermissionDenied,
+                                    ErrorCode::kBusy,
+                                    ErrorCode::kNoSpace,
+                                    ErrorCode::kTimeout,
+                                    ErrorCode::kUnavailable,
+                                    ErrorCode::kIoError,
+                                    ErrorCode::kDataLoss,
+                                    ErrorCode::kUnsupportedVersion,
+                                    ErrorCode::kFenced,
+                                    ErrorCode::kReadOnly,
+                                    ErrorCode::kMiscompare,
+                                    ErrorCode::kReservationConflict};
 static_assert(kErrorCodes.size() == TWINBLOCK_RESERVATION_CONFLICT + 1);
 
 thread_local std::string last_error;
@@ -21,7 +32,8 @@ twinblock_status report_status(const Status& status) {
   if (status.is_ok()) return TWINBLOCK_OK;
   last_error = status.get_message();
   const auto* const code = std::ranges::find(kErrorCodes, status.get_code());
-  return code == kErrorCodes.end() ? TWINBLOCK_IO_ERROR : static_cast<twinblock_status>(code - kErrorCodes.begin());
+  return code == kErrorCodes.end() ? TWINBLOCK_IO_ERROR
+                                   : static_cast<twinblock_status>(code - kErrorCodes.begin());
 }
 
 twinblock_status report_null_argument(std::string_view parameter_names) {

@@ -119,7 +119,8 @@ twinblock_status twinblock_attach(twinblock_node* node, const char* volume_name,
     converted.mode = static_cast<pb::AttachmentMode>(mode);
     converted.preempt = options->preempt;
     if (options->io_timeout_ms != 0) converted.io_timeout = std::chrono::milliseconds(options->io_timeout_ms);
-    if (options->attach_timeout_ms != 0) converted.attach_timeout = std::chrono::milliseconds(options->attach_timeout_ms);
+    if (options->attach_timeout_ms != 0)
+      converted.attach_timeout = std::chrono::milliseconds(options->attach_timeout_ms);
   }
   return report_status(node->loop->run_blocking([&] { return attach_volume(*node, converted, *volume); }));
 }

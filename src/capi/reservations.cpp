@@ -8,7 +8,8 @@ static_assert(TWINBLOCK_MAX_NAME_LENGTH == kMaxNameLength);
 static_assert(TWINBLOCK_ACTION_CLEAR == int{pb::RESERVATION_ACTION_CLEAR} &&
               TWINBLOCK_RESERVATION_EXCLUSIVE_ACCESS_ALL_REGISTRANTS == int{pb::ReservationType_MAX});
 
-Task<Status> request_reservation(Attachment& attachment, pb::ReservationRequest request, pb::Reservation& result) {
+Task<Status> request_reservation(Attachment& attachment, pb::ReservationRequest request,
+                                 pb::Reservation& result) {
   auto reservation = co_await attachment.change_reservation(std::move(request));
   if (reservation.is_ok()) result = std::move(*reservation);
   co_return reservation.get_status();
@@ -16,8 +17,8 @@ Task<Status> request_reservation(Attachment& attachment, pb::ReservationRequest 
 
 twinblock_status run_reservation_request(twinblock_volume& volume, const pb::ReservationRequest& request,
                                          pb::Reservation& result) {
-  return report_status(
-      volume.node.loop->run_blocking([&] { return request_reservation(*volume.attachment, request, result); }));
+  return report_status(volume.node.loop->run_blocking(
+      [&] { return request_reservation(*volume.attachment, request, result); }));
 }
 
 }  // namespace
@@ -25,12 +26,15 @@ twinblock_status run_reservation_request(twinblock_volume& volume, const pb::Res
 
 using namespace twinblock;
 
-twinblock_status twinblock_change_reservation(twinblock_volume* volume, const twinblock_reservation_change* change) {
+twinblock_status twinblock_change_reservation(twinblock_volume* volume,
+                                              const twinblock_reservation_change* change) {
   if (volume == nullptr || change == nullptr) return report_null_argument("volume and change");
   const int action = load_enumerator(change->action);
   const int type = load_enumerator(change->type);
-  if (action < TWINBLOCK_ACTION_REGISTER || action > TWINBLOCK_ACTION_CLEAR || !pb::ReservationType_IsValid(type)) {
-    return report_status(make_error(ErrorCode::kInvalidArgument, "unknown reservation action {} or type {}", action, type));
+  if (action < TWINBLOCK_ACTION_REGISTER || action > TWINBLOCK_ACTION_CLEAR ||
+      !pb::ReservationType_IsValid(type)) {
+    return report_status(
+        make_error(ErrorCode::kInvalidArgument, "unknown reservation action {} or type {}", action, type));
   }
   pb::ReservationRequest request;
   request.set_action(static_cast<pb::ReservationAction>(action));

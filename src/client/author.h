@@ -16,7 +16,7 @@ struct Author {
   Requester requester;
   bool is_exclusive = false;
   uint64_t last_lock_id = 0;
- WrittenBlockCache written_blocks;
+  WrittenBlockCache written_blocks;
   TaskScope background_tasks;  // Token rounds and unlocks, which outlive a cancelled IO.
 };
 

@@ -25,7 +25,8 @@ VersionedWrite::VersionedWrite(const BlockRange& blocks, ByteSpan stable_data)
 
 bool apply_update(const BlockUpdate& update, MutableByteSpan block) {
   const MutableByteSpan destination = block.subspan(update.offset_bytes);
-  if (!update.expected.empty() && std::memcmp(destination.data(), update.expected.data(), update.expected.size()) != 0) {
+  if (!update.expected.empty() &&
+      std::memcmp(destination.data(), update.expected.data(), update.expected.size()) != 0) {
     return false;
   }
   std::ranges::copy(update.data, destination.begin());

@@ -32,7 +32,8 @@ bool ConnectionPool::claim_redial() {
   if (tick_count_ < next_redial_tick_) return false;
   next_redial_tick_ = tick_count_ + kTicksPerRedial;
   return tick_count_ < mass_redial_end_tick_ ||
-         std::ranges::count_if(busy_connections_, &TargetConnection::is_unreachable) <= kMaxSilentConnectionCount;
+         std::ranges::count_if(busy_connections_, &TargetConnection::is_unreachable) <=
+             kMaxSilentConnectionCount;
 }
 
 void ConnectionPool::run_tick() {

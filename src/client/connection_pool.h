@@ -45,8 +45,8 @@ class ConnectionPool {
   void add_busy_connection(TargetConnection& connection) { busy_connections_.push_back(connection); }
   void add_settling_connection(TargetConnection& connection) { settling_connections_.push_back(connection); }
   // Returns whether a silent connection may be replaced now.
- bool claim_redial();
- void request_expiry_checks() { needs_expiry_checks_ = true; }
+  bool claim_redial();
+  void request_expiry_checks() { needs_expiry_checks_ = true; }
 
  private:
   Environment& environment_;
@@ -55,9 +55,9 @@ class ConnectionPool {
   TaggedList<TargetConnection, BusyConnectionTag> busy_connections_;
   TaggedList<TargetConnection, SettlingConnectionTag> settling_connections_;
   bool needs_expiry_checks_ = false;
- uint64_t tick_count_ = 0;
- uint64_t next_redial_tick_ = 0;
- uint64_t mass_redial_end_tick_ = 0;
+  uint64_t tick_count_ = 0;
+  uint64_t next_redial_tick_ = 0;
+  uint64_t mass_redial_end_tick_ = 0;
   std::set<uint64_t> revoked_serials_;
   std::map<std::string, uint64_t> attempt_counts_;
   std::map<std::pair<std::string, std::string>, TargetConnection> connections_;

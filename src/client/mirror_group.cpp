@@ -17,7 +17,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
 
   const auto previous_replicas = std::exchange(replicas_, {});
   membership_ = {.epoch = epoch};
- next_poll_time_ = {};
+  next_poll_time_ = {};
   for (int index = 0; index < record.replicas_size(); ++index) {
     const pb::Replica& replica = record.replicas(index);
     TargetConnection& connection = connections_.get_connection(replica.target_name(), replica.address());

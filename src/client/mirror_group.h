@@ -39,7 +39,6 @@ class MirrorGroup {
   struct Replica {
     TargetConnection* connection = nullptr;
     uint64_t grant_count = 0;  // T6: the highest received in this epoch.
-    
   };
 
   // A step in progress.
@@ -80,7 +79,7 @@ class MirrorGroup {
   GroupId id_;
   Membership membership_;
   TimePoint next_poll_time_;
- Duration poll_interval_{};
+  Duration poll_interval_{};
   boost::container::small_vector<Replica, 2> replicas_;
   TaggedList<Observer, GroupObserverTag> observers_;
 };

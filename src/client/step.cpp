@@ -19,8 +19,6 @@ RequestHeader make_header(const EpochContext& context, const BlockRange& range) 
           .access_generation = context.io.get_access_generation()};
 }
 
-
-
 Status decode_rejection(const DataReply& reply, const TargetConnection& connection) {
   const ErrorCode code = reply.header.code;
   const bool has_message = !reply.data.empty() && code != ErrorCode::kStaleEpoch;
@@ -31,9 +29,7 @@ Status decode_rejection(const DataReply& reply, const TargetConnection& connecti
 }  // namespace
 
 Step::Step(const EpochContext& context, const BlockRange& range, ReplicaViews* views)
-    : context_(context),
-      views_(views),
-      header_(make_header(context, range)){
+    : context_(context), views_(views), header_(make_header(context, range)) {
   // Observing the time also lets a shared attachment fence itself before it sends after a pause (F2).
   const TimePoint now = context.io.get_clock().observe_time();
   poll_time_ = now + kStallCheckInterval;
@@ -95,13 +91,13 @@ void Step::send_write(Opcode opcode) {
 // is asked first, and the others only once it has accepted.
 void Step::send_deferred_writes() {
   ReplicaMask mask = deferred_mask_;
- TimePoint latest_time = context_.io.get_clock().get_next_tick_time() - kNoSpaceMemory;
+  TimePoint latest_time = context_.io.get_clock().get_next_tick_time() - kNoSpaceMemory;
   for (ReplicaMask rest = data_.empty() ? 0 : deferred_mask_; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
     const TimePoint no_space_time = context_.group.get_replica(index).connection->get_no_space_time();
- if (no_space_time <= latest_time) continue;
- latest_time = no_space_time;
- mask = to_mask(index);
+    if (no_space_time <= latest_time) continue;
+    latest_time = no_space_time;
+    mask = to_mask(index);
   }
   deferred_mask_ &= ~mask;
   send(mask, header_.opcode);
@@ -264,9 +260,9 @@ void Step::arm_timer() {
 void Step::wake() {
   timer_.cancel();
   if (epoch_poll_) {
- epoch_poll_->cancel();
- epoch_poll_->TaggedHook<PollTag>::unlink();
- }
+    epoch_poll_->cancel();
+    epoch_poll_->TaggedHook<PollTag>::unlink();
+  }
   if (handle_) context_.io.get_environment().schedule(*this);
 }
 

@@ -66,9 +66,9 @@ class Step final : private Runnable, private MirrorGroup::Observer {
     explicit EpochPoll(Step& owner) : step(owner) {}
     OutgoingRequest build_request() const override;
     void on_reply(const DataReply& received) override {
- TaggedHook<PollTag>::unlink();
- step.adopt_newer_record(received);
- }
+      TaggedHook<PollTag>::unlink();
+      step.adopt_newer_record(received);
+    }
 
     Step& step;
   };
@@ -105,7 +105,7 @@ class Step final : private Runnable, private MirrorGroup::Observer {
   bool is_waiting_for_epoch_ = false;
   Duration resend_delay_{};
   TimePoint resend_time_ = kNoDeadline;
-  
+
   TimePoint poll_time_;
   int last_polled_index_ = -1;
   std::optional<EpochPoll> epoch_poll_;

@@ -125,12 +125,12 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   int silent_tick_count_ = 0;
   int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
   bool has_old_settles_ = false;
- TimePoint no_space_time_ = TimePoint::min();
+  TimePoint no_space_time_ = TimePoint::min();
   boost::container::small_vector<Settle, 1> settles_;
   // Omits a call that was sent while no other was outstanding: that one is the first of sent_calls_.
   boost::unordered_flat_map<uint32_t, Call*> calls_by_request_id_;
   TaggedList<Poll, PollTag> polls_;
- int unused_tick_count_ = 0;
+  int unused_tick_count_ = 0;
   int replica_count_ = 0;
   uint64_t incarnation_ = 0;
   TimePoint connect_time_;

@@ -7,12 +7,12 @@
 
 namespace twinblock {
 
-// The blocks that the latest partial writes of an exclusive attachment produced. Nobody else writes the volume,
-// so the next partial write to one of them needs no read: an append to a log takes one round trip.
+// The blocks that the latest partial writes of an exclusive attachment produced. Nobody else writes the
+// volume, so the next partial write to one of them needs no read: an append to a log takes one round trip.
 //
-// An entry holds an acknowledged version, and is dropped before a higher sequence of its block is assigned. So
-// every failed write that may still be in the network is below it. Reads never use it, because they must find out
-// about a fence.
+// An entry holds an acknowledged version, and is dropped before a higher sequence of its block is assigned.
+// So every failed write that may still be in the network is below it. Reads never use it, because they must
+// find out about a fence.
 class WrittenBlockCache {
  public:
   // Removes the entry of `block` and returns its bytes, or an empty buffer.

@@ -98,7 +98,8 @@ class FileRecorder final : public Recorder {
   void map_next_chunk() {
     const auto offset_bytes = static_cast<off_t>(chunks_.size() * kChunkSizeBytes);
     int error_number = posix_fallocate(file_descriptor_, offset_bytes, kChunkSizeBytes);
-    void* chunk = mmap(nullptr, kChunkSizeBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_descriptor_, offset_bytes);
+    void* chunk =
+        mmap(nullptr, kChunkSizeBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_descriptor_, offset_bytes);
     if (chunk == MAP_FAILED) error_number = errno;
     if (error_number != 0) {
       spdlog::critical("{}", make_system_error(error_number, "extend history file " + path_));
@@ -127,18 +128,23 @@ bool decode_record(const Record& record, History& history) {
   const auto event = load_object<AttachmentRecord>(record.payload);
   const std::string node(event.node.data(), strnlen(event.node.data(), event.node.size()));
   if (record.type == RecordType::kAttach) {
-    history.attaches.push_back({event.volume_id, event.attachment_id, node, event.mode, event.invoke_ns, event.response_ns});
+    history.attaches.push_back(
+        {event.volume_id, event.attachment_id, node, event.mode, event.invoke_ns, event.response_ns});
   } else if (record.type == RecordType::kFence) {
-    history.fences.push_back({event.volume_id, event.attachment_id, node, event.invoke_ns, event.response_ns});
+    history.fences.push_back(
+        {event.volume_id, event.attachment_id, node, event.invoke_ns, event.response_ns});
   }
-  return record.type == RecordType::kAttach || record.type == RecordType::kFence || record.type == RecordType::kUnused;
+  return record.type == RecordType::kAttach || record.type == RecordType::kFence ||
+         record.type == RecordType::kUnused;
 }
 
 Result<FileHeader> read_history_file(const std::string& path, History& history) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return make_system_error(errno, "open " + path);
   Record record;
-  const auto read_record = [&] { return !file.read(reinterpret_cast<char*>(&record), sizeof(record)).fail(); };
+  const auto read_record = [&] {
+    return !file.read(reinterpret_cast<char*>(&record), sizeof(record)).fail();
+  };
   if (!read_record() || load_object<FileHeader>(record.payload).magic != kMagic) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a history file", path);
   }

@@ -16,7 +16,8 @@ enum class ClockKind : uint32_t {
   kRealtime,
 };
 
-// Fails if `path` exists. The recorder aborts if the file cannot grow, because the history would be incomplete.
+// Fails if `path` exists. The recorder aborts if the file cannot grow, because the history would be
+// incomplete.
 Result<std::unique_ptr<Recorder>> create_history_file(const std::string& path, ClockKind clock);
 
 // Merges the files. Fails if their clocks are not comparable.

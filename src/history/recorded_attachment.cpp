@@ -38,7 +38,8 @@ class PendingRequest {
  public:
   explicit PendingRequest(Recording& recording) : recording_(recording) {}
   ~PendingRequest() {
-    if (operations.front()->outcome == Outcome::kPending) record_outcome(Outcome::kFailed, recording_.recorder.get_time_ns());
+    if (operations.front()->outcome == Outcome::kPending)
+      record_outcome(Outcome::kFailed, recording_.recorder.get_time_ns());
   }
 
   void record_outcome(Outcome outcome, int64_t response_ns) {

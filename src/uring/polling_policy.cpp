@@ -14,9 +14,9 @@ namespace {
 
 // Below kMaxSpinTime, so that the gap between two bursts does not put every loop on the path to sleep.
 constexpr Duration kMaxMeanIdleTime = 300us;
-// Each preemption incurs a debt of a multiple of its duration, which time repays. Above the limit, the loop does
-// not spin until it has repaid everything. So it tolerates 2 ms of preemption at a time on an overloaded machine,
-// and otherwise 25 ms, because the kernel moves only a thread that stays runnable to an idle core.
+// Each preemption incurs a debt of a multiple of its duration, which time repays. Above the limit, the loop
+// does not spin until it has repaid everything. So it tolerates 2 ms of preemption at a time on an overloaded
+// machine, and otherwise 25 ms, because the kernel moves only a thread that stays runnable to an idle core.
 constexpr int kOverloadedDebtFactor = 250;
 constexpr int kSpareCoreDebtFactor = 20;
 constexpr Duration kPreemptionDebtLimit = 500ms;
@@ -35,7 +35,9 @@ bool check_machine_overload() {
   const FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
   std::array<char, 128> buffer{};
   cpu_set_t cores;
-  if (read(file.get(), buffer.data(), buffer.size() - 1) <= 0 || sched_getaffinity(0, sizeof(cores), &cores) != 0) return true;
+  if (read(file.get(), buffer.data(), buffer.size() - 1) <= 0 ||
+      sched_getaffinity(0, sizeof(cores), &cores) != 0)
+    return true;
   // The fourth field is "RUNNABLE/TOTAL".
   const std::string_view text(buffer.data());
   const size_t field_start = text.rfind(' ', text.find('/')) + 1;
@@ -49,7 +51,9 @@ Duration PollingPolicy::get_spin_time(TimePoint now, bool is_event_expected) con
 }
 
 void PollingPolicy::record_idle_period(TimePoint start, TimePoint end) {
-  const auto add_sample = [](Duration& mean, Duration sample) { mean += (std::min(sample, 2 * kMaxSpinTime) - mean) / 16; };
+  const auto add_sample = [](Duration& mean, Duration sample) {
+    mean += (std::min(sample, 2 * kMaxSpinTime) - mean) / 16;
+  };
   add_sample(mean_idle_time_, end - start);
   add_sample(mean_busy_time_, start - std::exchange(last_idle_end_, end));
 }
@@ -60,7 +64,8 @@ bool PollingPolicy::should_coalesce_events() const {
 
 void PollingPolicy::record_preemption(TimePoint now, Duration duration, bool is_machine_overloaded) {
   const int factor = is_machine_overloaded ? kOverloadedDebtFactor : kSpareCoreDebtFactor;
-  preemption_debt_end_ = std::max(preemption_debt_end_, now) + std::min(factor * duration, kPreemptionDebtLimit);
+  preemption_debt_end_ =
+      std::max(preemption_debt_end_, now) + std::min(factor * duration, kPreemptionDebtLimit);
   if (preemption_debt_end_ >= now + kPreemptionDebtLimit) backoff_end_ = preemption_debt_end_;
 }
 

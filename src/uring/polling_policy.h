@@ -22,8 +22,8 @@ class PollingPolicy {
   explicit PollingPolicy(PollingMode mode) : mode_(mode) {}
 
   Duration get_spin_time(TimePoint now, bool is_event_expected = false) const;
-  // Whether a loop with a backlogged peer should sleep briefly, ignoring events, instead of spinning. A loop that
-  // is itself the bottleneck would lose throughput.
+  // Whether a loop with a backlogged peer should sleep briefly, ignoring events, instead of spinning. A loop
+  // that is itself the bottleneck would lose throughput.
   bool should_coalesce_events() const;
   // The loop had no work from `start` to `end`, spinning or asleep.
   void record_idle_period(TimePoint start, TimePoint end);

@@ -23,7 +23,8 @@ constexpr size_t kMebibyte = 1 << 20;
 
 class PatternTimer {
  public:
-  PatternTimer(Node& node, Volume& volume, Seconds duration) : node_(node), volume_(volume), duration_(duration) {
+  PatternTimer(Node& node, Volume& volume, Seconds duration)
+      : node_(node), volume_(volume), duration_(duration) {
     for (std::byte& value : data_) value = static_cast<std::byte>(random_());
   }
 
@@ -33,7 +34,8 @@ class PatternTimer {
     time_pattern("write 4 KiB, first", kBlock, [this](uint64_t index) {
       return write(kRegionSize + index * 7919 % (kRegionSize / kBlock) * kBlock, kBlock);
     });
-    for (uint64_t offset = 0; offset < kRegionSize; offset += kMebibyte) throw_if_error(write(offset, kMebibyte));
+    for (uint64_t offset = 0; offset < kRegionSize; offset += kMebibyte)
+      throw_if_error(write(offset, kMebibyte));
   }
 
   void time_small_io() {
@@ -43,37 +45,50 @@ class PatternTimer {
 
   void time_other_operations() {
     for (const size_t size : {2 * kBlock, 4 * kBlock, kMebibyte}) {
-      time_pattern(fmt::format("write {} KiB", size >> 10), size, [&](uint64_t) { return write(draw_offset(size), size); });
-      time_pattern(fmt::format("read {} KiB", size >> 10), size, [&](uint64_t) { return read(draw_offset(size), size); });
+      time_pattern(fmt::format("write {} KiB", size >> 10), size,
+                   [&](uint64_t) { return write(draw_offset(size), size); });
+      time_pattern(fmt::format("read {} KiB", size >> 10), size,
+                   [&](uint64_t) { return read(draw_offset(size), size); });
     }
-    time_pattern("append 512 B", kSector, [this](uint64_t index) { return write(index * kSector % kRegionSize, kSector); });
-    time_pattern("write 4 KiB, unaligned", kBlock, [this](uint64_t) { return write(draw_offset(kBlock) + kSector, kBlock); });
+    time_pattern("append 512 B", kSector,
+                 [this](uint64_t index) { return write(index * kSector % kRegionSize, kSector); });
+    time_pattern("write 4 KiB, unaligned", kBlock,
+                 [this](uint64_t) { return write(draw_offset(kBlock) + kSector, kBlock); });
     throw_if_error(write(0, kSector));
     time_pattern("compare-and-write 512 B", kSector, [this](uint64_t index) {
       return volume_.compare_and_write(0, std::span(data_).subspan(index % 2 * kSector, kSector),
                                        std::span(data_).subspan((index + 1) % 2 * kSector, kSector));
     });
     time_pattern("32 appends of 512 B at once", 32 * kSector, [this](uint64_t index) {
-      return write_burst(32, kSector, [&](uint64_t part) { return (index * 32 + part) * kSector % kRegionSize; });
+      return write_burst(32, kSector,
+                         [&](uint64_t part) { return (index * 32 + part) * kSector % kRegionSize; });
     });
     time_pattern("256 writes of 4 KiB at once", 256 * kBlock, [this](uint64_t) {
       return write_burst(256, kBlock, [this](uint64_t) { return draw_offset(kBlock); });
     });
     is_scanning_ = true;
     submit_scan();
-    time_pattern("write 4 KiB beside a 1 MiB scan", kBlock, [this](uint64_t) { return write(draw_offset(kBlock), kBlock); });
+    time_pattern("write 4 KiB beside a 1 MiB scan", kBlock,
+                 [this](uint64_t) { return write(draw_offset(kBlock), kBlock); });
     is_scanning_ = false;
     while (pending_count_ > 0) node_.poll(-1);
-    time_pattern("discard 4 KiB", 0, [this](uint64_t) { return volume_.write_zeroes(draw_offset(kBlock), kBlock); });
-    time_pattern("discard 1 MiB", 0, [this](uint64_t) { return volume_.write_zeroes(draw_offset(kMebibyte), kMebibyte); });
+    time_pattern("discard 4 KiB", 0,
+                 [this](uint64_t) { return volume_.write_zeroes(draw_offset(kBlock), kBlock); });
+    time_pattern("discard 1 MiB", 0,
+                 [this](uint64_t) { return volume_.write_zeroes(draw_offset(kMebibyte), kMebibyte); });
   }
 
  private:
   uint64_t draw_offset(size_t alignment) { return random_() % (kRegionSize / alignment) * alignment; }
-  twinblock_status write(uint64_t offset, size_t size) { return volume_.write(offset, std::span(data_).first(size)); }
-  twinblock_status read(uint64_t offset, size_t size) { return volume_.read(offset, std::span(output_).first(size)); }
+  twinblock_status write(uint64_t offset, size_t size) {
+    return volume_.write(offset, std::span(data_).first(size));
+  }
+  twinblock_status read(uint64_t offset, size_t size) {
+    return volume_.read(offset, std::span(output_).first(size));
+  }
 
-  twinblock_status write_burst(size_t count, size_t size, const std::function<uint64_t(uint64_t)>& get_offset) {
+  twinblock_status write_burst(size_t count, size_t size,
+                               const std::function<uint64_t(uint64_t)>& get_offset) {
     for (size_t index = 0; index < count; ++index) {
       submit_request({TWINBLOCK_OPERATION_WRITE, get_offset(index), size, nullptr, data_.data()});
     }
@@ -98,7 +113,8 @@ class PatternTimer {
     throw_if_error(twinblock_submit(volume_.get_handle(), &request));
   }
 
-  void time_pattern(std::string_view name, size_t size, const std::function<twinblock_status(uint64_t)>& operation) {
+  void time_pattern(std::string_view name, size_t size,
+                    const std::function<twinblock_status(uint64_t)>& operation) {
     std::vector<double> latencies_us;
     const Clock::time_point start_time = Clock::now();
     Clock::time_point now = start_time;
@@ -129,7 +145,8 @@ class PatternTimer {
 void time_attachment(const std::string& volume_name, twinblock_mode mode, twinblock_threading threading,
                      Seconds duration) {
   const bool uses_caller_thread = threading == TWINBLOCK_THREADING_CALLER;
-  fmt::print("# {}, {} thread: p50 us, p99 us, MB/s\n", mode == TWINBLOCK_MODE_SHARED ? "shared" : "exclusive",
+  fmt::print("# {}, {} thread: p50 us, p99 us, MB/s\n",
+             mode == TWINBLOCK_MODE_SHARED ? "shared" : "exclusive",
              uses_caller_thread ? "caller's" : "library's");
   Node node({.threading = threading});
   Volume volume(node, volume_name, {.mode = mode});

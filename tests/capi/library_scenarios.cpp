@@ -151,10 +151,12 @@ TEST(Library, RejectsBadRequestsAndChangesNothing) {
   EXPECT_EQ(twinblock_write(handle, 0, nullptr, kBlock), TWINBLOCK_INVALID_ARGUMENT);
   EXPECT_EQ(twinblock_write(nullptr, 0, ones.data(), kBlock), TWINBLOCK_INVALID_ARGUMENT);
   EXPECT_EQ(twinblock_write(handle, kVolumeSize - kBlock, ones.data(), 2 * kBlock), TWINBLOCK_OUT_OF_RANGE);
-  EXPECT_EQ(twinblock_write(handle, UINT64_MAX - kBlock + 1, ones.data(), 2 * kBlock), TWINBLOCK_OUT_OF_RANGE);
+  EXPECT_EQ(twinblock_write(handle, UINT64_MAX - kBlock + 1, ones.data(), 2 * kBlock),
+            TWINBLOCK_OUT_OF_RANGE);
   EXPECT_EQ(twinblock_discard(handle, kBlock, UINT64_MAX - kBlock + 1), TWINBLOCK_OUT_OF_RANGE);
   EXPECT_EQ(twinblock_read(handle, 0, nullptr, kBlock), TWINBLOCK_INVALID_ARGUMENT);
-  EXPECT_EQ(twinblock_compare_and_write(handle, kSector, zeros.data(), ones.data(), kBlock), TWINBLOCK_INVALID_ARGUMENT);
+  EXPECT_EQ(twinblock_compare_and_write(handle, kSector, zeros.data(), ones.data(), kBlock),
+            TWINBLOCK_INVALID_ARGUMENT);
   EXPECT_EQ(twinblock_compare_and_write(handle, 0, zeros.data(), ones.data(), 0), TWINBLOCK_INVALID_ARGUMENT);
   EXPECT_EQ(twinblock_compare_and_write(handle, 0, nullptr, ones.data(), kBlock), TWINBLOCK_INVALID_ARGUMENT);
   EXPECT_EQ(volume.submit({}, [](twinblock_status) { ADD_FAILURE(); }), TWINBLOCK_INVALID_ARGUMENT);
@@ -194,7 +196,8 @@ TEST(Library, BoundsPendingRequestsAndDrainsThemOnDetach) {
     return volume.submit({TWINBLOCK_OPERATION_WRITE, block * kBlock, kBlock, nullptr, data.data()},
                          [&](twinblock_status status) { success_count += status == TWINBLOCK_OK ? 1 : 0; });
   };
-  for (int block = 0; block < TWINBLOCK_MAX_PENDING_REQUESTS; ++block) ASSERT_EQ(submit_write(block), TWINBLOCK_OK);
+  for (int block = 0; block < TWINBLOCK_MAX_PENDING_REQUESTS; ++block)
+    ASSERT_EQ(submit_write(block), TWINBLOCK_OK);
   EXPECT_EQ(submit_write(0), TWINBLOCK_BUSY);
   std::jthread([&] { EXPECT_EQ(volume.flush(), TWINBLOCK_INVALID_ARGUMENT); }).join();
   EXPECT_EQ(volume.detach(), TWINBLOCK_OK);
@@ -206,7 +209,8 @@ TEST(Library, RunsCallbacksOutsideSubmit) {
   Volume volume(node, "data");
   std::vector<twinblock_status> statuses;
   const auto record_status = [&](twinblock_status status) { statuses.push_back(status); };
-  ASSERT_EQ(volume.submit({TWINBLOCK_OPERATION_WRITE_ZEROES, kVolumeSize, kBlock}, record_status), TWINBLOCK_OK);
+  ASSERT_EQ(volume.submit({TWINBLOCK_OPERATION_WRITE_ZEROES, kVolumeSize, kBlock}, record_status),
+            TWINBLOCK_OK);
   ASSERT_EQ(volume.submit({TWINBLOCK_OPERATION_FLUSH}, record_status), TWINBLOCK_OK);
   EXPECT_TRUE(statuses.empty());
   while (statuses.size() < 2) node.poll(-1);
@@ -218,8 +222,9 @@ TEST(Library, RefusesBlockingCallInCallback) {
   Node node;
   Volume volume(node, "data");
   std::promise<twinblock_status> result;
-  ASSERT_EQ(volume.submit({TWINBLOCK_OPERATION_FLUSH}, [&](twinblock_status) { result.set_value(volume.flush()); }),
-            TWINBLOCK_OK);
+  ASSERT_EQ(
+      volume.submit({TWINBLOCK_OPERATION_FLUSH}, [&](twinblock_status) { result.set_value(volume.flush()); }),
+      TWINBLOCK_OK);
   EXPECT_EQ(result.get_future().get(), TWINBLOCK_INVALID_ARGUMENT);
   EXPECT_EQ(volume.detach(), TWINBLOCK_OK);
 }

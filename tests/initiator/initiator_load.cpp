@@ -36,7 +36,9 @@ class Load {
     end_time_ = environment_.get_time() + Duration(static_cast<int64_t>(options_.seconds * 1e9));
     co_await run_workers(&Load::run_random_io);
     co_await run_workers(&Load::verify_range);
-    const auto to_microseconds = [](Duration duration) { return static_cast<double>(duration.count()) / 1e3; };
+    const auto to_microseconds = [](Duration duration) {
+      return static_cast<double>(duration.count()) / 1e3;
+    };
     fmt::print(R"({{"iops": {:.0f}, "p50_us": {:.1f}, "p99_us": {:.1f}, "max_us": {:.1f}, "errors": {}}})"
                "\n",
                static_cast<double>(latencies_.get_count()) / options_.seconds,
@@ -48,7 +50,8 @@ class Load {
  private:
   template <typename Protocol>
   Task<Result<Protocol*>> open_connection() {
-    auto stream = co_await environment_.get_network().connect(options_.address, environment_.get_time() + 10s);
+    auto stream =
+        co_await environment_.get_network().connect(options_.address, environment_.get_time() + 10s);
     if (!stream.is_ok()) co_return stream.get_status();
     connections_.push_back(std::make_unique<Protocol>(environment_, std::move(*stream)));
     co_return static_cast<Protocol*>(connections_.back().get());
@@ -59,14 +62,16 @@ class Load {
       const Result<NbdInitiator*> connection = co_await open_connection<NbdInitiator>();
       if (!connection.is_ok()) co_return connection.get_status();
       if (co_await (*connection)->select_export(options_.nbd_export_name)) co_return {};
-      co_return make_error(ErrorCode::kNotFound, "the server refused the export {}", options_.nbd_export_name);
+      co_return make_error(ErrorCode::kNotFound, "the server refused the export {}",
+                           options_.nbd_export_name);
     }
     for (const uint16_t queue_id : {0, 1}) {
       const Result<NvmeInitiator*> queue = co_await open_connection<NvmeInitiator>();
       if (!queue.is_ok()) co_return queue.get_status();
       options_.nvme.queue_id = queue_id;
       const NvmeResponse response = co_await (*queue)->connect_queue(options_.nvme);
-      if (response.status != 0) co_return make_error(ErrorCode::kIoError, "Connect status {:#x}", response.status);
+      if (response.status != 0)
+        co_return make_error(ErrorCode::kIoError, "Connect status {:#x}", response.status);
       options_.nvme.controller_id = response.value;
     }
     co_return {};
@@ -89,8 +94,10 @@ class Load {
     Random& random = environment_.get_random();
     Buffer data = make_random_buffer();
     for (TimePoint start_time = environment_.get_time(); start_time < end_time_ && error_count_ == 0;) {
-      const size_t index = random.draw_below(stamps_.size() / options_.queue_depth) * options_.queue_depth + worker_index;
-      co_await (random.draw_below(100) < options_.read_percent ? check_stamp(index, data) : write_stamp(index, data));
+      const size_t index =
+          random.draw_below(stamps_.size() / options_.queue_depth) * options_.queue_depth + worker_index;
+      co_await (random.draw_below(100) < options_.read_percent ? check_stamp(index, data)
+                                                               : write_stamp(index, data));
       const TimePoint now = environment_.get_time();
       latencies_.record(now - std::exchange(start_time, now));
     }
@@ -136,8 +143,10 @@ class Load {
 };
 
 Status run_load(LoadOptions options) {
-  if (options.request_bytes % kSectorSize != 0 || options.range_bytes / options.request_bytes < options.queue_depth) {
-    return {ErrorCode::kInvalidArgument, "--request-bytes must be whole sectors, and fit --queue-depth times in the range"};
+  if (options.request_bytes % kSectorSize != 0 ||
+      options.range_bytes / options.request_bytes < options.queue_depth) {
+    return {ErrorCode::kInvalidArgument,
+            "--request-bytes must be whole sectors, and fit --queue-depth times in the range"};
   }
   const auto environment = create_uring_environment();
   if (!environment.is_ok()) return environment.get_status();
@@ -156,7 +165,8 @@ int main(int argument_count, char** arguments) {
   command.add_option("--subsystem-nqn", options.nvme.subsystem_nqn);
   command.add_option("--host-nqn", options.nvme.host_nqn);
   command.add_option("--digests", options.nvme.digest_flags, "1: header, 2: data, 3: both");
-  command.add_option("--queue-depth", options.queue_depth)->check(CLI::Range(1U, twinblock::nvme::kMaxQueueEntryCount - 1));
+  command.add_option("--queue-depth", options.queue_depth)
+      ->check(CLI::Range(1U, twinblock::nvme::kMaxQueueEntryCount - 1));
   command.add_option("--request-bytes", options.request_bytes)->check(CLI::PositiveNumber);
   command.add_option("--range-bytes", options.range_bytes);
   command.add_option("--read-percent", options.read_percent);

@@ -11,7 +11,8 @@ namespace twinblock {
 // preconditions, which the front ends must have refused.
 class MemoryAttachment final : public Attachment {
  public:
-  MemoryAttachment(Environment& environment, const std::string& name, size_t size_bytes, pb::AttachmentMode mode)
+  MemoryAttachment(Environment& environment, const std::string& name, size_t size_bytes,
+                   pb::AttachmentMode mode)
       : environment_(environment), mode_(mode) {
     state_.mutable_volume()->set_name(name);
     state_.mutable_volume()->set_uuid("0123456789abcdef");
@@ -32,7 +33,9 @@ class MemoryAttachment final : public Attachment {
   pb::AttachmentMode get_mode() const override { return mode_; }
   const pb::VolumeState& get_volume_state() const override { return state_; }
   bool is_fenced() const override { return is_fenced_; }
-  void set_change_callback(std::function<void()> callback) override { change_callback_ = std::move(callback); }
+  void set_change_callback(std::function<void()> callback) override {
+    change_callback_ = std::move(callback);
+  }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     co_await sleep_for(environment_, latency);

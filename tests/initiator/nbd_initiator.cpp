@@ -4,8 +4,8 @@ namespace twinblock {
 
 Buffer encode_nbd_handshake(std::string_view export_name) {
   Buffer bytes(get_object_bytes(nbd::big_uint32_t(nbd::kFixedNewstyle | nbd::kNoZeroes)));
-  bytes.append(
-      get_object_bytes(nbd::OptionHeader{.option = nbd::kOptionExportName, .size_bytes = export_name.size()}));
+  bytes.append(get_object_bytes(
+      nbd::OptionHeader{.option = nbd::kOptionExportName, .size_bytes = export_name.size()}));
   bytes.append(to_bytes(export_name));
   return bytes;
 }
@@ -27,11 +27,13 @@ Task<uint32_t> NbdInitiator::execute_request(nbd::Request request, ByteSpan outp
 }
 
 Task<uint32_t> NbdInitiator::read(uint64_t offset_bytes, MutableByteSpan data) {
-  return execute_request({.command = nbd::kRead, .offset_bytes = offset_bytes, .size_bytes = data.size()}, {}, data);
+  return execute_request({.command = nbd::kRead, .offset_bytes = offset_bytes, .size_bytes = data.size()}, {},
+                         data);
 }
 
 Task<uint32_t> NbdInitiator::write(uint64_t offset_bytes, ByteSpan data) {
-  return execute_request({.command = nbd::kWrite, .offset_bytes = offset_bytes, .size_bytes = data.size()}, data);
+  return execute_request({.command = nbd::kWrite, .offset_bytes = offset_bytes, .size_bytes = data.size()},
+                         data);
 }
 
 size_t NbdInitiator::handle_message(ByteSpan bytes) {
@@ -45,7 +47,8 @@ size_t NbdInitiator::handle_message(ByteSpan bytes) {
   if (bytes.size() < sizeof(nbd::Reply)) return 0;
   const auto reply = load_object<nbd::Reply>(bytes);
   TWINBLOCK_CHECK(reply.magic == nbd::kReplyMagic);
-  const MutableByteSpan input = reply.error == nbd::kSuccess ? get_request(reply.cookie).input : MutableByteSpan();
+  const MutableByteSpan input =
+      reply.error == nbd::kSuccess ? get_request(reply.cookie).input : MutableByteSpan();
   if (bytes.size() < sizeof(reply) + input.size()) return 0;
   std::ranges::copy(bytes.subspan(sizeof(reply), input.size()), input.begin());
   complete_request(reply.cookie, reply.error);

@@ -52,23 +52,27 @@ Task<NvmeResponse> NvmeInitiator::connect_queue(NvmeConnectOptions options) {
   co_return response;
 }
 
-Task<NvmeResponse> NvmeInitiator::execute_command(nvme::Command command, ByteSpan output, MutableByteSpan input) {
+Task<NvmeResponse> NvmeInitiator::execute_command(nvme::Command command, ByteSpan output,
+                                                  MutableByteSpan input) {
   PendingRequest pending(*this, output, input);
   const ByteSpan capsule_data = output.size() <= options_.max_capsule_data_bytes ? output : ByteSpan();
   command.command_id = pending.id;
   command.sgl_type = capsule_data.empty() ? nvme::kSglTransport : nvme::kSglInCapsule;
   command.sgl_size_bytes = output.size() + input.size();
-  send_pdu({nvme::CommandPdu{{.type = nvme::kCommandCapsule}, command}, capsule_data, framing_}, capsule_data);
+  send_pdu({nvme::CommandPdu{{.type = nvme::kCommandCapsule}, command}, capsule_data, framing_},
+           capsule_data);
   if (!is_closed()) co_await pending.completion.wait();
   co_return {pending.status, pending.value};
 }
 
 Task<uint32_t> NvmeInitiator::read(uint64_t offset_bytes, MutableByteSpan data) {
-  co_return (co_await execute_command(make_sector_command(nvme::kRead, offset_bytes, data.size()), {}, data)).status;
+  co_return (co_await execute_command(make_sector_command(nvme::kRead, offset_bytes, data.size()), {}, data))
+      .status;
 }
 
 Task<uint32_t> NvmeInitiator::write(uint64_t offset_bytes, ByteSpan data) {
-  co_return (co_await execute_command(make_sector_command(nvme::kWrite, offset_bytes, data.size()), data)).status;
+  co_return (co_await execute_command(make_sector_command(nvme::kWrite, offset_bytes, data.size()), data))
+      .status;
 }
 
 void NvmeInitiator::send_pdu(const nvme::EncodedPdu& pdu, ByteSpan data) {
@@ -113,7 +117,8 @@ size_t NvmeInitiator::handle_message(ByteSpan bytes) {
       const MutableByteSpan input = get_request(header.command_id).input;
       TWINBLOCK_CHECK(header.offset_bytes + pdu.data.size() <= input.size());
       std::ranges::copy(pdu.data, input.begin() + header.offset_bytes);
-      if ((header.header.flags & nvme::kDataSuccess) != 0) complete_request(header.command_id, nvme::kSuccess);
+      if ((header.header.flags & nvme::kDataSuccess) != 0)
+        complete_request(header.command_id, nvme::kSuccess);
       break;
     }
     case nvme::kReadyToTransfer:

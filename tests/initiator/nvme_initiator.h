@@ -32,8 +32,8 @@ class NvmeInitiator final : public Initiator {
  public:
   using Initiator::Initiator;
 
-  // Initializes the connection, sends Connect and, on the admin queue, enables the controller. The value of the
-  // response is the controller id.
+  // Initializes the connection, sends Connect and, on the admin queue, enables the controller. The value of
+  // the response is the controller id.
   Task<NvmeResponse> connect_queue(NvmeConnectOptions options);
   // Fills in the command id and the data pointer.
   Task<NvmeResponse> execute_command(nvme::Command command, ByteSpan output = {}, MutableByteSpan input = {});

@@ -23,12 +23,14 @@ nlohmann::json take_statistics(history::Recording& recording) {
 
 }  // namespace
 
-NodeFleet::NodeFleet(Environment& environment, ClusterNetworks networks, const ClusterConfig& config, const Plan& plan,
-                     history::Recorder& recorder, FleetOptions options)
+NodeFleet::NodeFleet(Environment& environment, ClusterNetworks networks, const ClusterConfig& config,
+                     const Plan& plan, history::Recorder& recorder, FleetOptions options)
     : environment_(environment),
       plan_(plan),
       options_(options),
-      shared_workload_{.block_count = kSharedBlockCount, .queue_depth = 1, .requests_per_second = options.requests_per_node_second / 100},
+      shared_workload_{.block_count = kSharedBlockCount,
+                       .queue_depth = 1,
+                       .requests_per_second = options.requests_per_node_second / 100},
       exclusive_recording_{recorder, (2 * options.first_node + 1) << 40, {}},
       shared_recording_{recorder, (2 * options.first_node + 2) << 40, {}},
       stop_(environment),
@@ -40,8 +42,9 @@ NodeFleet::NodeFleet(Environment& environment, ClusterNetworks networks, const C
     for (size_t index = 0; index < plan.volumes.size(); ++index) {
       const PlannedVolume& volume = plan.volumes[index];
       // The prime factor spreads the nodes that share a volume over all processes.
-      const bool is_user = volume.is_shared ? (number * 37 + index / 100 * kSharingNodeCount) % total < kSharingNodeCount
-                                            : (index + index / total) % total == number;
+      const bool is_user = volume.is_shared
+                               ? (number * 37 + index / 100 * kSharingNodeCount) % total < kSharingNodeCount
+                               : (index + index / total) % total == number;
       if (is_user) node.uses.push_back(&uses_.emplace_back(VolumeUse{node, volume, nullptr}));
     }
   }
@@ -65,7 +68,8 @@ Task<Status> NodeFleet::attach_volume(VolumeUse& use) {
 }
 
 Task<Status> NodeFleet::attach_volumes() {
-  return run_in_parallel(environment_, uses_.size(), 32, [this](size_t index) { return attach_volume(uses_[index]); });
+  return run_in_parallel(environment_, uses_.size(), 32,
+                         [this](size_t index) { return attach_volume(uses_[index]); });
 }
 
 Task<Status> NodeFleet::access_block(VolumeUse& use, OperationKind kind, uint64_t first_block) {
@@ -78,11 +82,13 @@ Task<> NodeFleet::run_skewed_load(Node& node) {
   Random& random = environment_.get_random();
   const Duration interval(static_cast<int64_t>(1e9 / options_.requests_per_node_second));
   while (!stop_.is_requested() && !node.uses.empty()) {
-    VolumeUse& use = *node.uses[random.draw_below(1 + random.draw_below(1 + random.draw_below(node.uses.size())))];
+    VolumeUse& use =
+        *node.uses[random.draw_below(1 + random.draw_below(1 + random.draw_below(node.uses.size())))];
     const std::vector<uint64_t>& blocks = use.volume.group_blocks;
     co_await stop_.wait_until(environment_.get_time() + random.add_jitter(interval));
-    std::ignore = co_await access_block(use, random.draw_below(4) == 0 ? OperationKind::kRead : OperationKind::kWrite,
-                                        blocks[random.draw_below(1 + random.draw_below(blocks.size()))]);
+    std::ignore =
+        co_await access_block(use, random.draw_below(4) == 0 ? OperationKind::kRead : OperationKind::kWrite,
+                              blocks[random.draw_below(1 + random.draw_below(blocks.size()))]);
   }
 }
 
@@ -100,7 +106,8 @@ void NodeFleet::advance_victim() {
   const size_t victim = started_victim_count_++;
   victim_writer_count_ = 0;
   for (VolumeUse& use : uses_) {
-    if (victim == 0 && use.volume.is_shared) load_.spawn(history::run_workload(*use.attachment, shared_workload_, stop_));
+    if (victim == 0 && use.volume.is_shared)
+      load_.spawn(history::run_workload(*use.attachment, shared_workload_, stop_));
     if (victim >= plan_.victims.size() || use.volume.victim_blocks[victim] < 0) continue;
     ++victim_writer_count_;
     load_.spawn(run_victim_writes(use, victim));
@@ -116,7 +123,8 @@ nlohmann::json NodeFleet::take_report() {
   for (Node& node : nodes_) {
     ClientStatistics previous = std::exchange(node.reported_statistics, node.client->get_statistics());
     const ClientStatistics& current = node.reported_statistics;
-    max_message_count = std::max(max_message_count, current.manager_message_count - previous.manager_message_count);
+    max_message_count =
+        std::max(max_message_count, current.manager_message_count - previous.manager_message_count);
     for (const auto& [target, total_count] : current.connection_attempt_counts) {
       const uint64_t previous_count = previous.connection_attempt_counts[target];
       if (total_count == previous_count) continue;
@@ -125,7 +133,8 @@ nlohmann::json NodeFleet::take_report() {
     }
   }
   return {{"attachments", uses_.size()},
-          {"shared_attachments", std::ranges::count_if(uses_, [](const VolumeUse& use) { return use.volume.is_shared; })},
+          {"shared_attachments",
+           std::ranges::count_if(uses_, [](const VolumeUse& use) { return use.volume.is_shared; })},
           {"exclusive", take_statistics(exclusive_recording_)},
           {"shared", take_statistics(shared_recording_)},
           {"victim_writers", victim_writer_count_},

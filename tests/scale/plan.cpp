@@ -16,7 +16,8 @@ uint64_t draw_size_bytes(size_t volume_index) {
 
 Task<Status> create_volume(ManagerConnection& manager, Plan& plan, size_t index) {
   PlannedVolume& volume = plan.volumes[index];
-  volume = {fmt::format("volume-{}", index), index % 100 == 0, {}, std::vector<int64_t>(plan.victims.size(), -1)};
+  volume = {
+      fmt::format("volume-{}", index), index % 100 == 0, {}, std::vector<int64_t>(plan.victims.size(), -1)};
   pb::AdminRequest request;
   request.mutable_create_volume()->set_name(volume.name);
   request.mutable_create_volume()->set_size_bytes(draw_size_bytes(index));
@@ -43,9 +44,8 @@ Task<Status> create_volume(ManagerConnection& manager, Plan& plan, size_t index)
 Task<Result<Plan>> create_volumes(Environment& environment, ManagerConnection& manager, size_t volume_count,
                                   std::vector<std::string> victims) {
   Plan plan{std::vector<PlannedVolume>(volume_count), victims, std::vector<uint64_t>(victims.size())};
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_in_parallel(environment, volume_count, 256, [&](size_t index) {
-    return create_volume(manager, plan, index);
-  }));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_in_parallel(
+      environment, volume_count, 256, [&](size_t index) { return create_volume(manager, plan, index); }));
   co_return plan;
 }
 

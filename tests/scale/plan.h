@@ -17,8 +17,8 @@ constexpr uint64_t kSharedBlockCount = 64;
 struct PlannedVolume {
   std::string name;
   bool is_shared = false;
-  std::vector<uint64_t> group_blocks;   // A volume block in each group.
-  std::vector<int64_t> victim_blocks;   // For each victim, one of those that it stores, or -1.
+  std::vector<uint64_t> group_blocks;  // A volume block in each group.
+  std::vector<int64_t> victim_blocks;  // For each victim, one of those that it stores, or -1.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlannedVolume, name, is_shared, group_blocks, victim_blocks)
 

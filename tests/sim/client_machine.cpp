@@ -13,8 +13,9 @@ history::WorkloadOptions draw_burst_workload(Random& random, const Scenario& sce
   return workload;
 }
 
-Task<> run_workload_and_notify(history::RecordedAttachment& attachment, const history::WorkloadOptions& workload,
-                               history::StopSignal& stop, history::StopSignal& completion) {
+Task<> run_workload_and_notify(history::RecordedAttachment& attachment,
+                               const history::WorkloadOptions& workload, history::StopSignal& stop,
+                               history::StopSignal& completion) {
   co_await history::run_workload(attachment, workload, stop);
   completion.request_stop();
 }
@@ -112,8 +113,9 @@ Task<> ClientMachine::use_attachment(Session& session) {
     }
     bool is_requested = false;
     do {
-      is_requested = co_await burst_requests_.wait(is_holding_ ? kNoDeadline
-                                                               : process_.get_time() + random.add_jitter(context_.scenario.burst_interval));
+      is_requested = co_await burst_requests_.wait(
+          is_holding_ ? kNoDeadline
+                      : process_.get_time() + random.add_jitter(context_.scenario.burst_interval));
     } while (is_holding_ && !is_requested);
   }
   ++activity_count_;
@@ -135,10 +137,14 @@ Task<> ClientMachine::run_burst(Session& session) {
   history::StopSignal completion(process_);
   TaskScope requests(process_);
   requests.spawn(run_workload_and_notify(*session.attachment, workload, stop, completion));
-  if (draw_boolean(random)) co_await sleep_for(process_, draw_duration(random, request_time, context_.scenario.max_burst_length * request_time));
+  if (draw_boolean(random))
+    co_await sleep_for(
+        process_, draw_duration(random, request_time, context_.scenario.max_burst_length * request_time));
   stop.request_stop();
   const bool is_cancelled = !is_holding_ && draw_boolean(random, context_.scenario.cancellation_probability);
-  co_await completion.wait_until(is_cancelled ? process_.get_time() + draw_duration(random, request_time / 2, 64 * request_time) : kNoDeadline);
+  co_await completion.wait_until(is_cancelled ? process_.get_time() +
+                                                    draw_duration(random, request_time / 2, 64 * request_time)
+                                              : kNoDeadline);
   --activity_count_;
   --session.burst_count;
 }

@@ -19,7 +19,7 @@ void Node::start() {
   if (std::exchange(is_running_, true)) return;
   spdlog::info("starting {}", get_name());
   ++start_count_;
-process_.power_on();
+  process_.power_on();
   start_program();
 }
 
@@ -73,8 +73,9 @@ void TargetNode::start_program() {
                              .manager_addresses = list_manager_addresses(scenario),
                              .store = scenario.store,
                              .format_blank_drives = true};
-  if (scenario.rack_count > 0) options.rack = fmt::format("rack-{}", process_.get_index() % scenario.rack_count);
-if (scenario.damage_scope != DamageScope::kNone) options.scrub_period = 20s;
+  if (scenario.rack_count > 0)
+    options.rack = fmt::format("rack-{}", process_.get_index() % scenario.rack_count);
+  if (scenario.damage_scope != DamageScope::kNone) options.scrub_period = 20s;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
     options.listen_address = fmt::format("{}:{}", get_name(), 7100 + options.shard_index);
     std::vector<std::unique_ptr<Drive>> drives;
@@ -96,7 +97,8 @@ std::vector<std::string> list_manager_addresses(const Scenario& scenario) {
 }
 
 bool requests_metadata_recovery(const pb::ClusterStatus& status) {
-  return !status.problems().empty() && status.problems(0).action().find("recover-metadata") != std::string::npos;
+  return !status.problems().empty() &&
+         status.problems(0).action().find("recover-metadata") != std::string::npos;
 }
 
 Cluster::Cluster(RunContext& context)
@@ -136,7 +138,9 @@ Task<> Cluster::recover_metadata() {
   pb::AdminRequest request;
   request.mutable_get_status();
   const Result<pb::AdminReply> reply = co_await call_admin(request);
-  if (!reply.is_ok() || !requests_metadata_recovery(reply->status()) || reply->status().targets_size() < std::ssize(targets)) co_return;
+  if (!reply.is_ok() || !requests_metadata_recovery(reply->status()) ||
+      reply->status().targets_size() < std::ssize(targets))
+    co_return;
   request.mutable_recover_metadata();
   const Status status = (co_await call_admin(request, 5s)).get_status();
   spdlog::info("ADMIN recover_metadata: {}", status);

@@ -3,9 +3,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "sim/seed_execution.h"
 #include "sim/fault_injector.h"
 #include "sim/rule_check.h"
+#include "sim/seed_execution.h"
 #include "sim/seed_runner.h"
 
 namespace twinblock::sim {
@@ -43,9 +43,12 @@ int print_report(const RunnerReport& report, const RunOptions& options, bool pri
              report.failures.size());
   if (report.failures.empty()) return 0;
   std::string flags;
-  if (!options.allowed_faults.empty()) flags += fmt::format(" --faults {}", fmt::join(options.allowed_faults, ","));
-  if (!options.disabled_rules.empty()) flags += fmt::format(" --disable-rule {}", fmt::join(options.disabled_rules, ","));
-  fmt::print("failing seed: {0}; to replay it, run scripts/simulate --seed {0} --trace debug{1}\n", report.failures.begin()->first, flags);
+  if (!options.allowed_faults.empty())
+    flags += fmt::format(" --faults {}", fmt::join(options.allowed_faults, ","));
+  if (!options.disabled_rules.empty())
+    flags += fmt::format(" --disable-rule {}", fmt::join(options.disabled_rules, ","));
+  fmt::print("failing seed: {0}; to replay it, run scripts/simulate --seed {0} --trace debug{1}\n",
+             report.failures.begin()->first, flags);
   return 1;
 }
 
@@ -83,7 +86,8 @@ int run_main(int argument_count, char** arguments) {
       ->check(CLI::IsMember(fault_names));
   app.add_option("--disable-rule", run.disabled_rules, "Disable protocol rules; seeds should then fail")
       ->delimiter(',');
-  app.add_option("--check-rules", checked_rules, "Disable each rule in turn; fail unless some seed then fails")
+  app.add_option("--check-rules", checked_rules,
+                 "Disable each rule in turn; fail unless some seed then fails")
       ->check(CLI::IsMember({"core", "all"}));
   app.add_flag("--coverage", prints_coverage, "Print how often each coverage mark, fault and check ran");
   try {
@@ -95,7 +99,7 @@ int run_main(int argument_count, char** arguments) {
   run.trace_level = spdlog::level::from_str(trace_level);
   if (seed) return replay_seed(*seed, run, prints_coverage);
   if (!checked_rules.empty()) return check_rules(runner, checked_rules == "all") ? 0 : 1;
-if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
+  if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
   if (runner.seed_count == UINT64_MAX && runner.duration_seconds == 0) runner.duration_seconds = 60;
   return print_report(run_seeds(runner, run), run, prints_coverage);
 }

@@ -48,16 +48,20 @@ Task<> ReservationLog::execute_random_command(Attachment& attachment, size_t cli
 // Whether the result of `command` is known to be the state from its response until the next command starts.
 bool ReservationLog::is_isolated(const Command& command, const std::vector<const Command*>& commands) {
   return command.result && std::ranges::all_of(commands, [&](const Command* other) {
-    return other == &command || other->response_ns < command.invoke_ns || other->invoke_ns > command.response_ns;
-  });
+           return other == &command || other->response_ns < command.invoke_ns ||
+                  other->invoke_ns > command.response_ns;
+         });
 }
 
-void ReservationLog::check_denial(const history::AttachEvent& attach, int64_t start_ns, int64_t end_ns) const {
+void ReservationLog::check_denial(const history::AttachEvent& attach, int64_t start_ns,
+                                  int64_t end_ns) const {
   context_.count_event("check.reservation_denial");
   for (const history::Operation& operation : context_.get_operations()) {
     if (operation.attachment_id == attach.attachment_id && operation.kind != history::OperationKind::kRead &&
-        operation.outcome == history::Outcome::kOk && operation.invoke_ns > start_ns && operation.response_ns < end_ns) {
-      context_.report_violation("reservation", "a node without write access wrote: " + format_operation(operation));
+        operation.outcome == history::Outcome::kOk && operation.invoke_ns > start_ns &&
+        operation.response_ns < end_ns) {
+      context_.report_violation("reservation",
+                                "a node without write access wrote: " + format_operation(operation));
     }
   }
 }
@@ -65,7 +69,8 @@ void ReservationLog::check_denial(const history::AttachEvent& attach, int64_t st
 void ReservationLog::check_commands(history::History& history) const {
   std::map<uint64_t, std::vector<const Command*>> commands_by_volume;
   for (const Command& command : commands_) {
-    if (command.result || command.response_ns == history::kNever) commands_by_volume[command.volume_id].push_back(&command);
+    if (command.result || command.response_ns == history::kNever)
+      commands_by_volume[command.volume_id].push_back(&command);
   }
   for (const history::AttachEvent& attach : history.attaches) {
     const std::vector<const Command*>& commands = commands_by_volume[attach.volume_id];
@@ -79,7 +84,11 @@ void ReservationLog::check_commands(history::History& history) const {
         check_denial(attach, command.response_ns, is_last ? history::kNever : commands[index + 1]->invoke_ns);
         // A write that was in flight when access ended must not land even after access returns.
         if (had_access || is_last) {
-          history.fences.push_back({attach.volume_id, attach.attachment_id, {}, command.invoke_ns, command.response_ns,
+          history.fences.push_back({attach.volume_id,
+                                    attach.attachment_id,
+                                    {},
+                                    command.invoke_ns,
+                                    command.response_ns,
                                     is_last ? history::kNever : command.invoke_ns});
         }
       }
@@ -89,7 +98,7 @@ void ReservationLog::check_commands(history::History& history) const {
 }
 
 Task<Status> ReservationLog::clear_reservation(Attachment& attachment) {
- commands_.push_back({attachment.get_volume_state().volume().volume_id(), context_.get_time_ns()});
+  commands_.push_back({attachment.get_volume_state().volume().volume_id(), context_.get_time_ns()});
   constexpr uint64_t kKey = 1000;
   pb::ReservationRequest request;
   request.set_action(pb::RESERVATION_ACTION_REGISTER);

@@ -11,8 +11,8 @@ class ReservationLog {
 
   Task<> execute_random_command(Attachment& attachment, size_t client_index);
   // Removes the reservation and all registrations.
- Task<Status> clear_reservation(Attachment& attachment);
-// Checks that no node wrote without access, and adds a fence for each loss of write access.
+  Task<Status> clear_reservation(Attachment& attachment);
+  // Checks that no node wrote without access, and adds a fence for each loss of write access.
   void check_commands(history::History& history) const;
 
  private:

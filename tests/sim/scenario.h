@@ -62,7 +62,7 @@ struct Scenario {
   Duration attachment_lifetime{};
   Duration burst_interval{};
   double read_burst_probability = 0;
-  uint32_t max_burst_length = 4;  // In request times.
+  uint32_t max_burst_length = 4;         // In request times.
   double request_fault_probability = 0;  // That a request is held up in the network.
   double cancellation_probability = 0;
   size_t max_transaction_size = 128;
@@ -77,7 +77,7 @@ struct Scenario {
   double fault_point_probability = 0;
   bool has_manager_outage = false;
   bool has_small_drives = false;  // The working set does not fit.
-  size_t rack_count = 0;  // 0 leaves the targets without a rack label.
+  size_t rack_count = 0;          // 0 leaves the targets without a rack label.
 
   // About the latency of one write when nothing is wrong.
   Duration get_request_time() const { return 4 * fabric.delay + disk_latency; }

@@ -139,7 +139,7 @@ class SeedRunner {
   void record_failure(uint64_t seed, const Violation& violation) {
     shared_->failures.add_entry(violation.check, seed);
     if (!options_.prints_failures) return;
-const std::string_view description = violation.description;
+    const std::string_view description = violation.description;
     fmt::print("seed {} failed {}: {}\n", seed, violation.check,
                options_.max_failure_count == 1
                    ? description

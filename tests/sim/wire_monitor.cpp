@@ -77,17 +77,15 @@ WireMonitor::WireMonitor(RunContext& context, WriteAudit& audit) : context_(cont
   context.simulation.get_fabric().send_observer = std::bind_front(&WireMonitor::observe_bytes, this);
 }
 
-WireMonitor::~WireMonitor() {
-  context_.simulation.get_fabric().send_observer = nullptr;
-}
+WireMonitor::~WireMonitor() { context_.simulation.get_fabric().send_observer = nullptr; }
 
 void WireMonitor::observe_bytes(const Process& source, const Process& destination, ByteSpan bytes,
                                 bool is_from_initiator) {
   const bool is_tracing = spdlog::should_log(spdlog::level::trace);
   if (!is_manager(source) && !is_manager(destination)) {
     if (is_from_initiator) {
-      visit_data_messages<DataRequest>(destination, bytes,
-                                       [&](const DataRequest& request) { observe_request(destination, request); });
+      visit_data_messages<DataRequest>(
+          destination, bytes, [&](const DataRequest& request) { observe_request(destination, request); });
     } else if (is_tracing) {
       visit_data_messages<DataReply>(destination, bytes, [](const DataReply&) {});
     }
@@ -114,21 +112,24 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
   const pb::TargetUpdate& update = message.target_update();
   if (!update.installs().empty()) context_.fire_trigger(Trigger::kInstall, &destination);
   if (!update.activations().empty()) context_.fire_trigger(Trigger::kActivation, &destination);
-  if (!update.volumes().empty() || !update.repairs().empty()) context_.fire_trigger(Trigger::kRevocation, &destination);
+  if (!update.volumes().empty() || !update.repairs().empty())
+    context_.fire_trigger(Trigger::kRevocation, &destination);
   for (const pb::GroupRecord& record : update.activations()) audit_.observe_active_record(record);
 }
 
 void WireMonitor::observe_request(const Process& destination, const DataRequest& request) {
   const Opcode opcode = request.header.opcode;
   if (opcode == Opcode::kLock) {
-context_.fire_trigger(Trigger::kLock, &destination);
-audit_.observe_lock(request.header);
-}
-  if (opcode == Opcode::kRepairWrite || opcode == Opcode::kDigest) context_.fire_trigger(Trigger::kRepair, &destination);
-  if (opcode != Opcode::kProbe && opcode != Opcode::kSettle && context_.request_observer && context_.simulation.get_current_process() != nullptr) {
+    context_.fire_trigger(Trigger::kLock, &destination);
+    audit_.observe_lock(request.header);
+  }
+  if (opcode == Opcode::kRepairWrite || opcode == Opcode::kDigest)
+    context_.fire_trigger(Trigger::kRepair, &destination);
+  if (opcode != Opcode::kProbe && opcode != Opcode::kSettle && context_.request_observer &&
+      context_.simulation.get_current_process() != nullptr) {
     context_.request_observer(*context_.simulation.get_current_process(), destination);
   }
-if (opcode != Opcode::kWrite && opcode != Opcode::kLockedWrite) return;
+  if (opcode != Opcode::kWrite && opcode != Opcode::kLockedWrite) return;
   context_.fire_trigger(Trigger::kWrite, &destination);
   audit_.observe_write(request);
 }

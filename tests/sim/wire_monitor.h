@@ -4,15 +4,16 @@
 
 namespace twinblock::sim {
 
-// Decodes the traffic of the cluster, without changing it. It fires the fault triggers, prints the messages at
-// trace level, feeds the write audit, and checks that no block data reaches a manager (G7).
+// Decodes the traffic of the cluster, without changing it. It fires the fault triggers, prints the messages
+// at trace level, feeds the write audit, and checks that no block data reaches a manager (G7).
 class WireMonitor {
  public:
   WireMonitor(RunContext& context, WriteAudit& audit);
   ~WireMonitor();
 
  private:
-  void observe_bytes(const Process& source, const Process& destination, ByteSpan bytes, bool is_from_initiator);
+  void observe_bytes(const Process& source, const Process& destination, ByteSpan bytes,
+                     bool is_from_initiator);
   void observe_control_message(const Process& destination, const pb::ControlMessage& message);
   void observe_request(const Process& destination, const DataRequest& request);
 

@@ -158,7 +158,9 @@ std::vector<uint64_t> Disk::list_written_pages() const {
 
 std::vector<uint64_t> Disk::list_unchanged_pages(const Disk& snapshot) const {
   std::vector<uint64_t> offsets = list_written_pages();
-  std::erase_if(offsets, [&](uint64_t offset) { return find_page(offset / kPageSize) != snapshot.find_page(offset / kPageSize); });
+  std::erase_if(offsets, [&](uint64_t offset) {
+    return find_page(offset / kPageSize) != snapshot.find_page(offset / kPageSize);
+  });
   return offsets;
 }
 

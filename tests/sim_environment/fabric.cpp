@@ -128,7 +128,8 @@ void Fabric::stall_connections(const Process& source, const Process& destination
 void Fabric::release_stalls() {
   for (const std::weak_ptr<Pipe>& entry : pipes_) {
     const std::shared_ptr<Pipe> pipe = entry.lock();
-    if (pipe && std::exchange(pipe->stalled_until, {}) > simulation_.get_elapsed_time()) pipe->schedule_delivery();
+    if (pipe && std::exchange(pipe->stalled_until, {}) > simulation_.get_elapsed_time())
+      pipe->schedule_delivery();
   }
 }
 

@@ -29,7 +29,8 @@ class ControlConnection final : public Connection {
   bool save_state(pb::ConnectionState& /*state*/) const override { return false; }
 
   size_t handle_message(ByteSpan bytes) override {
-    if (has_request_ || is_draining() || bytes.size() < sizeof(uint32_t)) return reject_if_oversized(bytes.size());
+    if (has_request_ || is_draining() || bytes.size() < sizeof(uint32_t))
+      return reject_if_oversized(bytes.size());
     const auto size_bytes = load_object<uint32_t>(bytes);
     const ByteSpan body = bytes.subspan(sizeof(uint32_t));
     if (size_bytes > kMaxRequestBytes || body.size() < size_bytes) return reject_if_oversized(size_bytes);
@@ -88,7 +89,8 @@ Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory
   request.set_format_version(kDaemonFormatVersion);
   const Buffer message = encode_message(request);
   uint32_t size_bytes = 0;
-  if (std::cmp_equal(::send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL), message.size()) &&
+  if (std::cmp_equal(::send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL),
+                     message.size()) &&
       receive_exactly(connection, &size_bytes, sizeof(size_bytes))) {
     std::string body(size_bytes, '\0');
     pb::DaemonReply reply;

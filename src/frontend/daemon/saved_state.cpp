@@ -57,7 +57,8 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_d
   const TimePoint deadline = std::chrono::steady_clock::now() + kLockTimeout;
   while (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
     if (std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kBusy, "another daemon uses the state directory {}", state_directory.string());
+      return make_error(ErrorCode::kBusy, "another daemon uses the state directory {}",
+                        state_directory.string());
     }
     std::this_thread::sleep_for(10ms);
   }

@@ -1,13 +1,13 @@
-// How the daemon's exports reach its next process: through a file after a crash, and through memory in a planned
-// restart. Only the second kind says that all started IO was answered (F3).
+// How the daemon's exports reach its next process: through a file after a crash, and through memory in a
+// planned restart. Only the second kind says that all started IO was answered (F3).
 #pragma once
 
 #include <filesystem>
 #include <optional>
 
 #include "base/status.h"
-#include "uring/file_descriptor.h"
 #include "protocol/frontend.pb.h"
+#include "uring/file_descriptor.h"
 
 namespace twinblock {
 
@@ -17,7 +17,8 @@ constexpr uint32_t kDaemonFormatVersion = 1;
 std::filesystem::path get_default_state_directory();
 std::filesystem::path get_control_socket_path(const std::filesystem::path& state_directory);
 
-// Creates the directory and locks it until the result is destroyed. Fails with kBusy if another daemon has it.
+// Creates the directory and locks it until the result is destroyed. Fails with kBusy if another daemon has
+// it.
 Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_directory);
 Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state);
 

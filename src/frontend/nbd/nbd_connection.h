@@ -7,8 +7,8 @@ namespace twinblock {
 
 uint16_t get_nbd_transmission_flags(const Export& exported);
 
-// The server side of one NBD connection. A write is durable on all replicas before its reply, which is all that
-// FUA, flush and multi-connection require.
+// The server side of one NBD connection. A write is durable on all replicas before its reply, which is all
+// that FUA, flush and multi-connection require.
 class NbdConnection final : public Connection {
  public:
   // Starts with the handshake. `exports` must outlive the connection.

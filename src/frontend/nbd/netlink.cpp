@@ -15,8 +15,8 @@ struct MessageHeader {
   genlmsghdr generic;
 };
 
-Result<NetlinkAttributes> call_family(uint16_t family_id, uint8_t command, const NetlinkAttributes& attributes,
-                                      std::string_view description) {
+Result<NetlinkAttributes> call_family(uint16_t family_id, uint8_t command,
+                                      const NetlinkAttributes& attributes, std::string_view description) {
   const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_GENERIC));
   if (!netlink.is_valid()) return make_system_error(errno, description);
   const auto size_bytes = static_cast<uint32_t>(sizeof(MessageHeader) + attributes.get_bytes().size());
@@ -24,7 +24,8 @@ Result<NetlinkAttributes> call_family(uint16_t family_id, uint8_t command, const
       .netlink = {.nlmsg_len = size_bytes, .nlmsg_type = family_id, .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK},
       .generic = {.cmd = command, .version = 1}}));
   message.append(attributes.get_bytes());
-  if (send(netlink.get(), message.data(), message.size(), 0) < 0) return make_system_error(errno, description);
+  if (send(netlink.get(), message.data(), message.size(), 0) < 0)
+    return make_system_error(errno, description);
 
   // The reply, if any, and then the acknowledgement, are one datagram each.
   NetlinkAttributes reply;
@@ -73,8 +74,8 @@ Result<NetlinkAttributes> call_generic_netlink(const std::string& family_name, u
                                                const NetlinkAttributes& attributes) {
   NetlinkAttributes query;
   query.add_text(CTRL_ATTR_FAMILY_NAME, family_name);
-  const Result<NetlinkAttributes> family = call_family(GENL_ID_CTRL, CTRL_CMD_GETFAMILY, query,
-                                                       "find the kernel module " + family_name);
+  const Result<NetlinkAttributes> family =
+      call_family(GENL_ID_CTRL, CTRL_CMD_GETFAMILY, query, "find the kernel module " + family_name);
   if (!family.is_ok()) return family.get_status();
   return call_family(load_object<uint16_t>(family->find_value(CTRL_ATTR_FAMILY_ID)), command, attributes,
                      fmt::format("netlink command {} of the kernel module {}", command, family_name));

@@ -61,14 +61,16 @@ void NvmeController::close_queues(uint16_t first_queue_id) {
     keep_alive_timer_.cancel();
     state_.set_configuration(0);
   }
-  for (auto entry = queues_.lower_bound(first_queue_id); entry != queues_.end(); ++entry) entry->second->close();
+  for (auto entry = queues_.lower_bound(first_queue_id); entry != queues_.end(); ++entry)
+    entry->second->close();
 }
 
 void NvmeController::restart_keep_alive_timer() {
   const Duration timeout = std::chrono::milliseconds(state_.keep_alive_timeout_ms());
   Environment& environment = server_.get_environment();
-  environment.arm_timer(keep_alive_timer_,
-                        timeout == 0s ? kNoDeadline : environment.get_time() + timeout + kKeepAliveGranularity);
+  environment.arm_timer(keep_alive_timer_, timeout == 0s
+                                               ? kNoDeadline
+                                               : environment.get_time() + timeout + kKeepAliveGranularity);
 }
 
 std::optional<CommandResult> NvmeController::execute_admin_command(const nvme::Command& command) {

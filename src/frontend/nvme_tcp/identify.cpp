@@ -18,32 +18,34 @@ constexpr uint16_t kBlockSectorLimit = kBlockSize / kSectorSize - 1;
 
 Buffer build_controller_structure(const Export* exported, uint16_t controller_id) {
   StructureBuilder structure(kIdentifySizeBytes);
-  structure.set_text(4, 20, fmt::format("{:012x}", exported != nullptr ? exported->get_instance_id() : 0));  // SN
-  structure.set_text(24, 40, "Twinblock");  // MN
-  structure.set_text(64, 8, "1");  // FR
-  structure.set<uint8_t>(77, std::countr_zero(kMaxTransferBytes / 4096));  // MDTS
+  structure.set_text(4, 20,
+                     fmt::format("{:012x}", exported != nullptr ? exported->get_instance_id() : 0));  // SN
+  structure.set_text(24, 40, "Twinblock");                                                            // MN
+  structure.set_text(64, 8, "1");                                                                     // FR
+  structure.set<uint8_t>(77, std::countr_zero(kMaxTransferBytes / 4096));                             // MDTS
   structure.set<uint16_t>(78, controller_id);
   structure.set<uint32_t>(80, kVersion);
-  structure.set<uint32_t>(96, 1);  // CTRATT: 128-bit host identifiers
+  structure.set<uint32_t>(96, 1);                            // CTRATT: 128-bit host identifiers
   structure.set<uint8_t>(111, exported != nullptr ? 1 : 2);  // CNTRLTYPE: IO or discovery
-  structure.set<uint8_t>(259, kMaxEventRequestCount - 1);  // AERL
-  structure.set<uint8_t>(260, 0b11);  // FRMW: one read-only slot
-  structure.set<uint8_t>(261, 1 << 2);  // LPA: log page offsets
-  structure.set<uint16_t>(320, 10);  // KAS: 1 s
-  structure.set<uint8_t>(512, 0x66);  // SQES
-  structure.set<uint8_t>(513, 0x44);  // CQES
-  structure.set<uint16_t>(514, kMaxQueueEntryCount);  // MAXCMD
-  structure.set<uint32_t>(536, 1U | 1U << 20 | 1U << 21);  // SGLS: offsets and transport descriptors
-  structure.set_bytes(768, to_bytes(exported != nullptr ? get_subsystem_nqn(*exported) : std::string(kDiscoveryNqn)));
+  structure.set<uint8_t>(259, kMaxEventRequestCount - 1);    // AERL
+  structure.set<uint8_t>(260, 0b11);                         // FRMW: one read-only slot
+  structure.set<uint8_t>(261, 1 << 2);                       // LPA: log page offsets
+  structure.set<uint16_t>(320, 10);                          // KAS: 1 s
+  structure.set<uint8_t>(512, 0x66);                         // SQES
+  structure.set<uint8_t>(513, 0x44);                         // CQES
+  structure.set<uint16_t>(514, kMaxQueueEntryCount);         // MAXCMD
+  structure.set<uint32_t>(536, 1U | 1U << 20 | 1U << 21);    // SGLS: offsets and transport descriptors
+  structure.set_bytes(
+      768, to_bytes(exported != nullptr ? get_subsystem_nqn(*exported) : std::string(kDiscoveryNqn)));
   structure.set<uint32_t>(1792, (sizeof(Command) + kMaxCapsuleDataBytes) / 16);  // IOCCSZ
-  structure.set<uint32_t>(1796, sizeof(Completion) / 16);  // IORCSZ
-  structure.set<uint8_t>(1803, 1);  // MSDBD
+  structure.set<uint32_t>(1796, sizeof(Completion) / 16);                        // IORCSZ
+  structure.set<uint8_t>(1803, 1);                                               // MSDBD
   if (exported != nullptr) {
     structure.set<uint32_t>(92, kNamespaceChangeEvents);  // OAES
-    structure.set<uint32_t>(516, 1);  // NN
+    structure.set<uint32_t>(516, 1);                      // NN
     structure.set<uint16_t>(520, 0b101101);  // ONCS: compare, deallocate, write zeroes, reservations
-    structure.set<uint16_t>(522, 1);  // FUSES: compare and write
-    structure.set<uint8_t>(525, 0b110);  // VWC: no volatile cache; flush accepts kAllNamespaces
+    structure.set<uint16_t>(522, 1);         // FUSES: compare and write
+    structure.set<uint8_t>(525, 0b110);      // VWC: no volatile cache; flush accepts kAllNamespaces
   }
   return structure.take_bytes();
 }
@@ -54,16 +56,16 @@ Buffer build_namespace_structure(const Export& exported) {
     structure.set<uint64_t>(offset, exported.get_size_bytes() / kSectorSize);
   }
   structure.set<uint8_t>(24, 1 << 1 | 1 << 4);  // NSFEAT: the atomic and preferred sizes are valid
-  structure.set<uint8_t>(30, 1);  // NMIC: may be shared
-  structure.set<uint8_t>(31, 0xff);  // RESCAP: all six types, persistent, IEKEY as in NVMe 1.3
-  structure.set<uint8_t>(33, 1 | 1 << 3);  // DLFEAT: deallocated sectors read as zeros
+  structure.set<uint8_t>(30, 1);                // NMIC: may be shared
+  structure.set<uint8_t>(31, 0xff);             // RESCAP: all six types, persistent, IEKEY as in NVMe 1.3
+  structure.set<uint8_t>(33, 1 | 1 << 3);       // DLFEAT: deallocated sectors read as zeros
   // NAWUN, NAWUPF, NACWU, NABSN, NABSPF: a block is atomic (G2). NPWG, NPWA, NPDG, NPDA, NOWS: and preferred.
   for (const size_t offset : {34, 36, 38, 40, 44, 64, 66, 68, 70, 72}) {
     structure.set<uint16_t>(offset, kBlockSectorLimit);
   }
-  structure.set<uint8_t>(99, exported.is_read_only() ? 1 : 0);  // NSATTR
+  structure.set<uint8_t>(99, exported.is_read_only() ? 1 : 0);       // NSATTR
   structure.set_bytes(104, to_bytes(exported.get_volume().uuid()));  // NGUID
-  structure.set<uint8_t>(130, std::countr_zero(kSectorSize));  // LBADS of format 0
+  structure.set<uint8_t>(130, std::countr_zero(kSectorSize));        // LBADS of format 0
   return structure.take_bytes();
 }
 
@@ -129,13 +131,13 @@ Buffer build_discovery_log(const ExportTable& exports, std::string_view address)
     const size_t offset = ++entry_count * kEntrySizeBytes;
     const std::string nqn = get_subsystem_nqn(*exported);
     generation = compute_crc32c(to_bytes(nqn), generation);
-    log.set<uint8_t>(offset, 3);  // TRTYPE: TCP
+    log.set<uint8_t>(offset, 3);                                                     // TRTYPE: TCP
     log.set<uint8_t>(offset + 1, host.find(':') == std::string_view::npos ? 1 : 2);  // ADRFAM: IPv4 or IPv6
-    log.set<uint8_t>(offset + 2, 2);  // SUBTYPE: NVM subsystem
+    log.set<uint8_t>(offset + 2, 2);                                                 // SUBTYPE: NVM subsystem
     log.set<uint8_t>(offset + 3, 1 << 2);  // TREQ: flow control may be disabled
-    log.set<uint16_t>(offset + 4, 1);  // PORTID
+    log.set<uint16_t>(offset + 4, 1);      // PORTID
     log.set<uint16_t>(offset + 6, kDynamicControllerId);
-    log.set<uint16_t>(offset + 8, kMaxQueueEntryCount);  // ASQSZ
+    log.set<uint16_t>(offset + 8, kMaxQueueEntryCount);            // ASQSZ
     log.set_text(offset + 32, 32, address.substr(separator + 1));  // TRSVCID
     log.set_bytes(offset + 256, to_bytes(nqn));
     log.set_text(offset + 512, 256, host);  // TRADDR

@@ -55,16 +55,16 @@ Task<CommandResult> execute_dataset_management(Export& exported, Command command
     if (!status.is_ok()) co_return to_status_code(status);
   }
   for (const DatasetRange& range : ranges) {
-    const Status status =
-        co_await exported.write_zeroes(to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count));
+    const Status status = co_await exported.write_zeroes(to_bytes_saturated(range.first_sector),
+                                                         to_bytes_saturated(range.sector_count));
     if (!status.is_ok()) co_return to_status_code(status);
   }
   co_return kSuccess;
 }
 
 pb::ReservationAction find_reservation_action(const Command& command) {
-  static constexpr std::array kRegisterActions{pb::RESERVATION_ACTION_REGISTER,
-                                               pb::RESERVATION_ACTION_UNREGISTER, pb::RESERVATION_ACTION_REPLACE};
+  static constexpr std::array kRegisterActions{
+      pb::RESERVATION_ACTION_REGISTER, pb::RESERVATION_ACTION_UNREGISTER, pb::RESERVATION_ACTION_REPLACE};
   static constexpr std::array kAcquireActions{pb::RESERVATION_ACTION_ACQUIRE, pb::RESERVATION_ACTION_PREEMPT,
                                               pb::RESERVATION_ACTION_PREEMPT_AND_ABORT};
   static constexpr std::array kReleaseActions{pb::RESERVATION_ACTION_RELEASE, pb::RESERVATION_ACTION_CLEAR};
@@ -152,7 +152,8 @@ Task<CommandResult> execute_io_command(IoContext context, Command command, ByteS
     case kFlush:
       co_return to_status_code(co_await exported.flush());
     case kWriteZeroes:
-      co_return to_status_code(co_await exported.write_zeroes(get_offset_bytes(command), get_size_bytes(command)));
+      co_return to_status_code(
+          co_await exported.write_zeroes(get_offset_bytes(command), get_size_bytes(command)));
     case kCompare:
       co_return co_await execute_compare(exported, command, Buffer(data));
     case kDatasetManagement:
@@ -168,8 +169,8 @@ Task<CommandResult> execute_io_command(IoContext context, Command command, ByteS
   }
 }
 
-Task<StatusCode> execute_compare_and_write(Export& exported, Command compare, ByteSpan expected, Command write,
-                                           ByteSpan data) {
+Task<StatusCode> execute_compare_and_write(Export& exported, Command compare, ByteSpan expected,
+                                           Command write, ByteSpan data) {
   if (compare.opcode != kCompare || write.opcode != kWrite ||
       compare.get_first_sector() != write.get_first_sector() ||
       compare.get_sector_count() != write.get_sector_count()) {

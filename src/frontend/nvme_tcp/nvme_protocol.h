@@ -1,4 +1,5 @@
-// Commands and status codes of NVMe 1.4 and NVMe over Fabrics 1.1. Integers are little-endian, as is the host.
+// Commands and status codes of NVMe 1.4 and NVMe over Fabrics 1.1. Integers are little-endian, as is the
+// host.
 #pragma once
 
 #include <array>
@@ -162,7 +163,9 @@ struct CommandResult {
 // A zero-filled data structure whose fields are set by the byte offsets that the specification gives.
 class StructureBuilder {
  public:
-  explicit StructureBuilder(size_t size_bytes) : bytes_(size_bytes) { std::ranges::fill(bytes_, std::byte{0}); }
+  explicit StructureBuilder(size_t size_bytes) : bytes_(size_bytes) {
+    std::ranges::fill(bytes_, std::byte{0});
+  }
 
   template <typename Integer>
   void set(size_t offset, std::type_identity_t<Integer> value) {
@@ -174,7 +177,8 @@ class StructureBuilder {
   }
   // Truncates `text` to `width`, or pads it with spaces.
   void set_text(size_t offset, size_t width, std::string_view text) {
-    for (size_t index = 0; index < width; ++index) set<char>(offset + index, index < text.size() ? text[index] : ' ');
+    for (size_t index = 0; index < width; ++index)
+      set<char>(offset + index, index < text.size() ? text[index] : ' ');
   }
   Buffer take_bytes() { return std::move(bytes_); }
 

@@ -52,7 +52,8 @@ ParsedPdu parse_pdu(ByteSpan input, const Framing& framing) {
     return make_field_error(offsetof(PduHeader, header_size_bytes));
   }
   const uint8_t digest_flags = uses_framing(header.type) ? framing.digest_flags : 0;
-  if (((header.flags ^ digest_flags) & kHeaderDigest) != 0) return make_field_error(offsetof(PduHeader, flags));
+  if (((header.flags ^ digest_flags) & kHeaderDigest) != 0)
+    return make_field_error(offsetof(PduHeader, flags));
   const bool has_header_digest = (digest_flags & kHeaderDigest) != 0;
   const size_t header_end = header.header_size_bytes + (has_header_digest ? kDigestSizeBytes : 0);
   if (header.size_bytes < header_end) return make_field_error(offsetof(PduHeader, size_bytes));

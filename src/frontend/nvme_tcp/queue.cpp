@@ -18,7 +18,8 @@ nvme::StatusCode resolve_data_pointer(const nvme::Command& command, ByteSpan& ca
     return nvme::kInvalidField;
   }
   if (command.sgl_size_bytes == 0) return nvme::kSuccess;
-  if (command.sgl_type == nvme::kSglTransport) return capsule.empty() ? nvme::kSuccess : nvme::kInvalidSglType;
+  if (command.sgl_type == nvme::kSglTransport)
+    return capsule.empty() ? nvme::kSuccess : nvme::kInvalidSglType;
   if (command.sgl_type != nvme::kSglInCapsule || !command.has_host_data()) return nvme::kInvalidSglType;
   if (command.sgl_offset > capsule.size()) return nvme::kInvalidSglOffset;
   if (command.sgl_size_bytes > capsule.size() - command.sgl_offset) return nvme::kInvalidSglLength;
@@ -88,7 +89,8 @@ size_t NvmeQueue::handle_message(ByteSpan bytes) {
 }
 
 std::optional<FatalError> NvmeQueue::handle_pdu(const nvme::ParsedPdu& pdu) {
-  if (is_initialized_ == (pdu.get_type() == nvme::kInitializeRequest)) return FatalError{nvme::kPduSequenceError};
+  if (is_initialized_ == (pdu.get_type() == nvme::kInitializeRequest))
+    return FatalError{nvme::kPduSequenceError};
   switch (pdu.get_type()) {
     case nvme::kInitializeRequest:
       return handle_initialization(load_object<nvme::InitializePdu>(pdu.bytes));
@@ -107,8 +109,9 @@ std::optional<FatalError> NvmeQueue::handle_pdu(const nvme::ParsedPdu& pdu) {
 void NvmeQueue::terminate(FatalError error, ByteSpan input) {
   spdlog::warn("closing an NVMe/TCP connection: fatal error status {}, information {}",
                static_cast<int>(error.status), error.information);
-  const size_t header_size_bytes = std::clamp<size_t>(load_object<nvme::PduHeader>(input).header_size_bytes,
-                                                      sizeof(nvme::PduHeader), nvme::kMaxTerminationDataBytes);
+  const size_t header_size_bytes =
+      std::clamp<size_t>(load_object<nvme::PduHeader>(input).header_size_bytes, sizeof(nvme::PduHeader),
+                         nvme::kMaxTerminationDataBytes);
   send_pdu(nvme::TerminationPdu{.header = {.type = nvme::kControllerTermination},
                                 .status = error.status,
                                 .information = std::bit_cast<std::array<uint8_t, 4>>(error.information)},
@@ -143,7 +146,8 @@ std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) 
   ByteSpan data = pdu.data;
   nvme::StatusCode status = resolve_data_pointer(command, data);
   if (!pdu.is_data_intact) status = nvme::kTransientTransportError;
-  if (controller_ == nullptr && (!command.is_connect() || is_connecting_)) status = nvme::kCommandSequenceError;
+  if (controller_ == nullptr && (!command.is_connect() || is_connecting_))
+    status = nvme::kCommandSequenceError;
   if (queue_id_ == 0 && command.get_fusion() != nvme::kNotFused) status = nvme::kInvalidField;
 
   const bool is_second = command.get_fusion() == nvme::kFusedSecond;
@@ -174,7 +178,8 @@ void NvmeQueue::add_transfer(const nvme::Command& command, nvme::StatusCode stat
   unpaired_key_ = command.get_fusion() == nvme::kFusedFirst ? std::optional(key) : std::nullopt;
   Operation& operation = operations_[key];
   const auto transfer_tag = static_cast<uint16_t>(2 * key + operation.size());
-  Transfer& transfer = operation.emplace_back(Transfer{command, status, get_host_data_bytes(command, status)});
+  Transfer& transfer =
+      operation.emplace_back(Transfer{command, status, get_host_data_bytes(command, status)});
   transfer.data.append(capsule_data);
   if (transfer.data.size() < transfer.size_bytes) {
     send_pdu(nvme::TransferPdu{.header = {.type = nvme::kReadyToTransfer},
@@ -285,8 +290,9 @@ Task<> NvmeQueue::execute_fused(Operation operation) {
   }
   const bool has_failed = compare.status != nvme::kSuccess || write.status != nvme::kSuccess;
   for (const Transfer& transfer : operation) {
-    send_response(transfer.command.command_id,
-                  has_failed && transfer.status == nvme::kSuccess ? nvme::kFusedCommandFailed : transfer.status);
+    send_response(transfer.command.command_id, has_failed && transfer.status == nvme::kSuccess
+                                                   ? nvme::kFusedCommandFailed
+                                                   : transfer.status);
   }
 }
 

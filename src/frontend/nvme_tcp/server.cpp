@@ -52,7 +52,8 @@ void NvmeServer::report_events() {
   }
 }
 
-Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command, const nvme::ConnectData& data) {
+Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
+                                                          const nvme::ConnectData& data) {
   const uint16_t queue_id = command.dword10 >> 16;
   const uint32_t entry_count = (command.dword11 & 0xffff) + 1;
   if ((command.dword10 & 0xffff) != 0) co_return {nvme::kConnectIncompatibleFormat};
@@ -60,7 +61,8 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
     spdlog::warn("refused an NVMe host whose NQN is not {}", allowed_host_nqn_);
     co_return {nvme::kConnectInvalidHost};
   }
-  if (entry_count < 2 || entry_count > nvme::kMaxQueueEntryCount) co_return reject_command_field(kQueueSizeOffset);
+  if (entry_count < 2 || entry_count > nvme::kMaxQueueEntryCount)
+    co_return reject_command_field(kQueueSizeOffset);
   std::shared_ptr<Export> exported = find_subsystem(get_nqn(data.subsystem_nqn));
   if (exported == nullptr && get_nqn(data.subsystem_nqn) != nvme::kDiscoveryNqn) {
     co_return reject_data_field(offsetof(nvme::ConnectData, subsystem_nqn));

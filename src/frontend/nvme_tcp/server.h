@@ -36,7 +36,8 @@ class NvmeServer {
  private:
   std::shared_ptr<NvmeController> find_controller(uint16_t controller_id) const;
   std::shared_ptr<Export> find_subsystem(std::string_view nqn) const;
-  std::shared_ptr<NvmeController> add_controller(std::shared_ptr<Export> exported, pb::NvmeControllerState state);
+  std::shared_ptr<NvmeController> add_controller(std::shared_ptr<Export> exported,
+                                                 pb::NvmeControllerState state);
   uint16_t allocate_controller_id();
 
   Environment& environment_;

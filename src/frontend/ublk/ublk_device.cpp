@@ -7,8 +7,8 @@
 
 #include <bit>
 
-#include "uring/file_descriptor.h"
 #include "frontend/ublk/ublk_queue.h"
+#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {
@@ -60,7 +60,8 @@ class UblkDevice final : public KernelDevice {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("add", kAddDevice, get_object_bytes(information_)));
     index_ = information_.dev_id;
     parameters_ = make_parameters(*exported);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("configure", kSetParameters, get_object_bytes(parameters_)));
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await run_command("configure", kSetParameters, get_object_bytes(parameters_)));
     TWINBLOCK_CO_RETURN_IF_ERROR(start_queue(std::move(exported)));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("start", kStartDevice));
     co_await shorten_request_timeout();
@@ -108,8 +109,10 @@ class UblkDevice final : public KernelDevice {
   }
 
   Task<Status> read_information() {
-    const int result = index_ ? co_await submit_command(kGetInformation, get_object_bytes(information_)) : -ENODEV;
-    if (result == -ENODEV || result == -ENOENT || (result == 0 && information_.ublksrv_flags != instance_id_)) {
+    const int result =
+        index_ ? co_await submit_command(kGetInformation, get_object_bytes(information_)) : -ENODEV;
+    if (result == -ENODEV || result == -ENOENT ||
+        (result == 0 && information_.ublksrv_flags != instance_id_)) {
       co_return make_error(ErrorCode::kNotFound, "{} no longer exists", get_path());
     }
     co_return result == 0 ? Status() : make_system_error(-result, "query " + get_path());
@@ -123,8 +126,8 @@ class UblkDevice final : public KernelDevice {
                              kUblkControlPath));
   }
 
-  // Returns a negative errno value on failure. The kernel may write to `payload`. It runs the command on a worker
-  // thread, so the queue is served meanwhile: starting a device reads its partition table.
+  // Returns a negative errno value on failure. The kernel may write to `payload`. It runs the command on a
+  // worker thread, so the queue is served meanwhile: starting a device reads its partition table.
   Task<int> submit_command(uint32_t opcode, ByteSpan payload) {
     const FileDescriptor control(open(kUblkControlPath, O_RDWR | O_CLOEXEC));
     if (!control.is_valid()) co_return -errno;
@@ -143,7 +146,8 @@ class UblkDevice final : public KernelDevice {
     std::memcpy(reinterpret_cast<std::byte*>(entry) + offsetof(io_uring_sqe, cmd), &command, sizeof(command));
     if (const int result = io_uring_submit(&ring); result < 0) co_return result;
     io_uring_cqe* completion = nullptr;
-    while (io_uring_peek_cqe(&ring, &completion) != 0) co_await environment_.wait_until_readable(ring.ring_fd);
+    while (io_uring_peek_cqe(&ring, &completion) != 0)
+      co_await environment_.wait_until_readable(ring.ring_fd);
     co_return completion->res;
   }
 

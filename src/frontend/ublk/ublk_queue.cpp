@@ -74,7 +74,8 @@ Task<> UblkQueue::poll_requests() {
       if (result == UBLK_IO_RES_OK) {
         requests_.spawn(execute_request(tag));
       } else if (result != UBLK_IO_RES_ABORT) {
-        spdlog::error("ublk command for {} failed: {}", export_->get_name(), make_system_error(-result, "fetch"));
+        spdlog::error("ublk command for {} failed: {}", export_->get_name(),
+                      make_system_error(-result, "fetch"));
       }
     }
     co_await environment_.wait_until_readable(ring_.ring_fd);
@@ -116,7 +117,8 @@ void UblkQueue::queue_command(uint32_t opcode, uint16_t tag, int32_t result) {
   *entry = {.opcode = IORING_OP_URING_CMD, .fd = character_device_.get()};
   entry->cmd_op = opcode;
   entry->user_data = tag;
-  const ublksrv_io_cmd command{.tag = tag, .result = result, .addr = reinterpret_cast<uintptr_t>(get_buffer(tag))};
+  const ublksrv_io_cmd command{
+      .tag = tag, .result = result, .addr = reinterpret_cast<uintptr_t>(get_buffer(tag))};
   std::memcpy(reinterpret_cast<std::byte*>(entry) + offsetof(io_uring_sqe, cmd), &command, sizeof(command));
   environment_.schedule_when_idle(submission_);
 }

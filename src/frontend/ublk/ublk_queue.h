@@ -10,8 +10,8 @@
 
 namespace twinblock {
 
-// Serves the single hardware queue of a ublk device. It has a ring of its own, which the event loop polls, so a
-// request reaches the client library without leaving the thread.
+// Serves the single hardware queue of a ublk device. It has a ring of its own, which the event loop polls, so
+// a request reaches the client library without leaving the thread.
 class UblkQueue {
  public:
   static constexpr uint16_t kDepth = 128;

@@ -11,20 +11,25 @@ Task<> store_status(Task<Status> operation, std::optional<Status>& status) { sta
 
 void ClientTest::SetUp() {
   manager_ = std::move(*start_manager(manager_process_, manager_process_.get_network(), *metadata_store_,
-                                      {.manager_name = "manager-1", .listen_address = kManagerAddress,
-                                       .overcommit_ratio = 100'000, .groups_per_volume = 1}));
+                                      {.manager_name = "manager-1",
+                                       .listen_address = kManagerAddress,
+                                       .overcommit_ratio = 100'000,
+                                       .groups_per_volume = 1}));
   admin_connection_ = std::make_unique<ManagerConnection>(administrator_, administrator_.get_network(),
                                                           std::vector<std::string>{kManagerAddress}, nullptr);
   for (const std::string name : {"target-1", "target-2", "target-3"}) {
-    targets_.push_back({simulation_.add_process(name, Role::kTarget), simulation_.create_disk(name, 256 << 20)});
+    targets_.push_back(
+        {simulation_.add_process(name, Role::kTarget), simulation_.create_disk(name, 256 << 20)});
     start_target(targets_.back());
   }
   simulation_.run_for(2s);
   create_volume("data", 16 << 20);
-  fabric_.send_observer = [this](const sim::Process& source, const sim::Process& destination, ByteSpan bytes, bool /*is_from_initiator*/) { record_requests(source, destination, bytes); };
+  fabric_.send_observer = [this](const sim::Process& source, const sim::Process& destination, ByteSpan bytes,
+                                 bool /*is_from_initiator*/) { record_requests(source, destination, bytes); };
 }
 
-void ClientTest::record_requests(const sim::Process& source, const sim::Process& destination, ByteSpan bytes) {
+void ClientTest::record_requests(const sim::Process& source, const sim::Process& destination,
+                                 ByteSpan bytes) {
   if (!source.get_name().starts_with("node") || !destination.get_name().starts_with("target")) return;
   for (DataRequest request;; bytes = bytes.subspan(request.size_bytes)) {
     const Result<bool> is_complete = parse_message(bytes, request);
@@ -37,13 +42,19 @@ void ClientTest::start_target(Target& target) {
   std::vector<std::unique_ptr<Drive>> drives;
   drives.push_back(target.disk->open(target.process));
   const std::string& name = target.process.get_name();
-  target.shard = std::move(*start_target_shard(target.process, target.process.get_networks(), std::move(drives),
-      {.target_name = name, .cluster_id = "test", .incarnation = simulation_.get_random()(),
-       .listen_address = name + ":7100", .manager_addresses = {kManagerAddress}, .format_blank_drives = true}));
+  target.shard =
+      std::move(*start_target_shard(target.process, target.process.get_networks(), std::move(drives),
+                                    {.target_name = name,
+                                     .cluster_id = "test",
+                                     .incarnation = simulation_.get_random()(),
+                                     .listen_address = name + ":7100",
+                                     .manager_addresses = {kManagerAddress},
+                                     .format_blank_drives = true}));
 }
 
 pb::AdminReply ClientTest::run_admin(const pb::AdminRequest& request) {
-  const auto reply = simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s));
+  const auto reply =
+      simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s));
   EXPECT_TRUE(reply.is_ok()) << reply.get_status().get_message();
   return *reply;
 }
@@ -72,11 +83,13 @@ pb::AdminReply ClientTest::show_volume(const std::string& name) {
 
 ClientTest::Target& ClientTest::get_replica_target(int replica_index) {
   const std::string name = show_volume().groups(0).replicas(replica_index).target_name();
-  return *std::ranges::find_if(targets_, [&](const Target& target) { return target.process.get_name() == name; });
+  return *std::ranges::find_if(targets_,
+                               [&](const Target& target) { return target.process.get_name() == name; });
 }
 
 VerificationReport ClientTest::verify_copies(const std::string& name) {
-  const auto report = simulation_.run_task(verify_volume(administrator_, administrator_.get_network(), show_volume(name)));
+  const auto report =
+      simulation_.run_task(verify_volume(administrator_, administrator_.get_network(), show_volume(name)));
   EXPECT_TRUE(report.is_ok()) << report.get_status().get_message();
   return *report;
 }
@@ -100,12 +113,15 @@ void ClientTest::wait_until_healthy() {
   FAIL() << "the cluster did not become healthy";
 }
 
-ClientTest::Client& ClientTest::attach(pb::AttachmentMode mode, Duration io_timeout, const std::string& volume_name) {
+ClientTest::Client& ClientTest::attach(pb::AttachmentMode mode, Duration io_timeout,
+                                       const std::string& volume_name) {
   const std::string name = fmt::format("node-{}", clients_.size() + 1);
   sim::Process& process = simulation_.add_process(name, Role::kClient);
-  clients_.push_back({process, create_client_node(process, process.get_networks(), {name, {kManagerAddress}})});
+  clients_.push_back(
+      {process, create_client_node(process, process.get_networks(), {name, {kManagerAddress}})});
   Client& client = clients_.back();
-  auto attachment = simulation_.run_task(client.node->attach({.volume_name = volume_name, .mode = mode, .io_timeout = io_timeout}));
+  auto attachment = simulation_.run_task(
+      client.node->attach({.volume_name = volume_name, .mode = mode, .io_timeout = io_timeout}));
   EXPECT_TRUE(attachment.is_ok()) << attachment.get_status().get_message();
   client.volume = std::move(*attachment);
   requests_.clear();
@@ -133,7 +149,8 @@ Bytes ClientTest::read_bytes(Client& client, uint64_t offset_bytes, size_t size_
 
 size_t ClientTest::count_requests(Opcode opcode, const Target* destination) const {
   return std::ranges::count_if(requests_, [&](const SentRequest& request) {
-    return request.header.opcode == opcode && (destination == nullptr || request.destination == &destination->process);
+    return request.header.opcode == opcode &&
+           (destination == nullptr || request.destination == &destination->process);
   });
 }
 

@@ -15,7 +15,9 @@ namespace twinblock {
 
 using Bytes = std::vector<std::byte>;
 
-inline Bytes make_bytes(uint8_t value, size_t size_bytes = kBlockSize) { return Bytes(size_bytes, std::byte{value}); }
+inline Bytes make_bytes(uint8_t value, size_t size_bytes = kBlockSize) {
+  return Bytes(size_bytes, std::byte{value});
+}
 
 // The production manager and three targets on the simulator, with the volume "data" in one mirror group.
 class ClientTest : public testing::Test {

@@ -14,7 +14,8 @@ BlockRun make_run(uint64_t major, uint32_t flags = 0, uint32_t first_block = 0, 
 
 ReplicaView make_view(ReadMode mode, std::initializer_list<BlockRun> runs) {
   ReplicaView view{mode, {.runs = runs}};
-  if (mode == ReadMode::kData) view.content.data.resize(std::ranges::count_if(runs, &BlockRun::has_data) * kBlockSize);
+  if (mode == ReadMode::kData)
+    view.content.data.resize(std::ranges::count_if(runs, &BlockRun::has_data) * kBlockSize);
   return view;
 }
 
@@ -30,7 +31,9 @@ using Masks = std::pair<ReplicaMask, ReplicaMask>;
 
 TEST(ReplicaViews, ProbeNeedsNoRepairIfSettledOrEqual) {
   EXPECT_EQ(resolve_block(make_run(5), make_view(ReadMode::kUnsettled, {})), Masks(0, 0));
-  EXPECT_EQ(resolve_block(make_run(5, kRunUnsettled), make_view(ReadMode::kUnsettled, {make_run(5, kRunUnsettled)})), Masks(0, 0));
+  EXPECT_EQ(resolve_block(make_run(5, kRunUnsettled),
+                          make_view(ReadMode::kUnsettled, {make_run(5, kRunUnsettled)})),
+            Masks(0, 0));
 }
 
 TEST(ReplicaViews, EmptyProbeDoesNotConfirmAnUnsettledVersion) {
@@ -38,7 +41,8 @@ TEST(ReplicaViews, EmptyProbeDoesNotConfirmAnUnsettledVersion) {
 }
 
 TEST(ReplicaViews, HigherVersionIsFetched) {
-  EXPECT_EQ(resolve_block(make_run(5), make_view(ReadMode::kUnsettled, {make_run(6, kRunUnsettled)})), Masks(0b10, 0b01));
+  EXPECT_EQ(resolve_block(make_run(5), make_view(ReadMode::kUnsettled, {make_run(6, kRunUnsettled)})),
+            Masks(0b10, 0b01));
 }
 
 TEST(ReplicaViews, SettledVersionIsWrittenToASyncingReplicaThatLacksIt) {
@@ -46,18 +50,23 @@ TEST(ReplicaViews, SettledVersionIsWrittenToASyncingReplicaThatLacksIt) {
 }
 
 TEST(ReplicaViews, NeverWrittenReplacesSuspect) {
-  EXPECT_EQ(resolve_block(make_run(0, kRunZero), make_view(ReadMode::kMetadata, {make_run(9, kRunSuspect)}), kSecondSyncing), Masks(0, 0b10));
+  EXPECT_EQ(resolve_block(make_run(0, kRunZero), make_view(ReadMode::kMetadata, {make_run(9, kRunSuspect)}),
+                          kSecondSyncing),
+            Masks(0, 0b10));
 }
 
 TEST(ReplicaViews, DamagedBlockIsRestoredOnlyFromTheSameOrAHigherVersion) {
   EXPECT_EQ(resolve_block(make_run(5, kRunDamaged), make_view(ReadMode::kUnsettled, {})), Masks(0b10, 0));
-  EXPECT_EQ(resolve_block(make_run(5, kRunDamaged), make_view(ReadMode::kData, {make_run(5)})), Masks(0, 0b01));
-  const ReplicaViews views{make_view(ReadMode::kData, {make_run(5, kRunDamaged)}), make_view(ReadMode::kData, {make_run(4)})};
+  EXPECT_EQ(resolve_block(make_run(5, kRunDamaged), make_view(ReadMode::kData, {make_run(5)})),
+            Masks(0, 0b01));
+  const ReplicaViews views{make_view(ReadMode::kData, {make_run(5, kRunDamaged)}),
+                           make_view(ReadMode::kData, {make_run(4)})};
   EXPECT_FALSE(resolve_parts(views, kBothInSync, {.block_count = 1}, true).front().is_readable());
 }
 
 TEST(ReplicaViews, SyncingReplicaAloneProvesNothing) {
-  const ReplicaViews views{make_view(ReadMode::kData, {make_run(0, kRunSuspect)}), make_view(ReadMode::kData, {make_run(4)})};
+  const ReplicaViews views{make_view(ReadMode::kData, {make_run(0, kRunSuspect)}),
+                           make_view(ReadMode::kData, {make_run(4)})};
   EXPECT_FALSE(resolve_parts(views, kSecondSyncing, {.block_count = 1}, true).front().is_readable());
 }
 

@@ -28,7 +28,8 @@ class FrontendFixture : public testing::Test {
 
   template <typename Protocol>
   std::unique_ptr<Protocol> open_connection() {
-    return std::make_unique<Protocol>(process, std::move(*run(process.get_network().connect(kAddress, kNoDeadline))));
+    return std::make_unique<Protocol>(process,
+                                      std::move(*run(process.get_network().connect(kAddress, kNoDeadline))));
   }
 
   template <typename Value>

@@ -43,8 +43,9 @@ TEST_F(NbdTest, InvalidRequestsChangeNothingAndKeepTheConnection) {
   EXPECT_EQ(run(client->write(0, std::vector(kMaxIoSizeBytes + kSectorSize, std::byte{1}))), nbd::kInvalid);
   EXPECT_EQ(run(client->execute_request({.command = nbd::kRead, .size_bytes = 0xfffff000})), nbd::kInvalid);
   EXPECT_EQ(run(client->execute_request({.command = 99})), nbd::kInvalid);
-  EXPECT_EQ(run(client->execute_request({.flags = 0x100, .command = nbd::kWrite, .size_bytes = kBlockSize}, block)),
-            nbd::kInvalid);
+  EXPECT_EQ(
+      run(client->execute_request({.flags = 0x100, .command = nbd::kWrite, .size_bytes = kBlockSize}, block)),
+      nbd::kInvalid);
   EXPECT_TRUE(is_volume_zero());
   EXPECT_EQ(run(client->execute_request({.command = nbd::kFlush})), nbd::kSuccess);
 }
@@ -59,7 +60,8 @@ TEST_F(NbdTest, ReadOnlyExportRefusesChanges) {
   replace_export(pb::ATTACHMENT_MODE_READ_ONLY);
   const auto client = connect();
   EXPECT_EQ(run(client->write(0, block)), nbd::kNotPermitted);
-  EXPECT_EQ(run(client->execute_request({.command = nbd::kTrim, .size_bytes = kBlockSize})), nbd::kNotPermitted);
+  EXPECT_EQ(run(client->execute_request({.command = nbd::kTrim, .size_bytes = kBlockSize})),
+            nbd::kNotPermitted);
   EXPECT_EQ(run(client->read(0, block)), nbd::kSuccess);
 }
 

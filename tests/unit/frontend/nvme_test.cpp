@@ -108,7 +108,8 @@ TEST_F(NvmeTest, InvalidCommandsChangeNothing) {
   const Host host = connect();
   EXPECT_EQ(run(host.io->write(kVolumeSizeBytes - kSectorSize, block)), nvme::kLbaOutOfRange);
   nvme::Command command = make_sector_command(nvme::kWrite, 0, kBlockSize);
-  EXPECT_EQ(run(host.io->execute_command(command, std::span(block).first(kSectorSize))).status, nvme::kInvalidSglLength);
+  EXPECT_EQ(run(host.io->execute_command(command, std::span(block).first(kSectorSize))).status,
+            nvme::kInvalidSglLength);
   command.dword11 = 1U << 23;  // The byte offset is 2^64.
   EXPECT_EQ(run(host.io->execute_command(command, block)).status, nvme::kLbaOutOfRange);
   command.namespace_id = 2;
@@ -121,8 +122,10 @@ TEST_F(NvmeTest, InvalidCommandsChangeNothing) {
 TEST_F(NvmeTest, DeallocateChecksAllRangesFirst) {
   const Host host = connect();
   ASSERT_EQ(run(host.io->write(0, block)), nvme::kSuccess);
-  const nvme::Command command{
-      .opcode = nvme::kDatasetManagement, .namespace_id = 1, .dword10 = 1, .dword11 = nvme::kDatasetDeallocate};
+  const nvme::Command command{.opcode = nvme::kDatasetManagement,
+                              .namespace_id = 1,
+                              .dword10 = 1,
+                              .dword11 = nvme::kDatasetDeallocate};
   std::array<nvme::DatasetRange, 2> ranges{{{0, 4, 0}, {0, 4, kVolumeSizeBytes}}};
   EXPECT_EQ(run(host.io->execute_command(command, get_object_bytes(ranges))).status, nvme::kLbaOutOfRange);
   EXPECT_TRUE(contains_bytes(0, block));
@@ -139,12 +142,16 @@ TEST_F(NvmeTest, FusedCompareAndWrite) {
     const nvme::Command compare = make_fused(nvme::kCompare, 0);
     const nvme::Command write = make_fused(nvme::kWrite, 0);
     const nvme::Command flush{.opcode = nvme::kFlush, .namespace_id = 1};
-    EXPECT_EQ(execute_pair(host, compare, block, write, block), StatusPair(nvme::kCompareFailure, nvme::kFusedCommandFailed));
-    EXPECT_EQ(execute_pair(host, compare, zeros, flush, {}), StatusPair(nvme::kFusedCommandMissing, nvme::kSuccess));
-    EXPECT_EQ(execute_pair(host, flush, {}, write, block), StatusPair(nvme::kSuccess, nvme::kFusedCommandMissing));
+    EXPECT_EQ(execute_pair(host, compare, block, write, block),
+              StatusPair(nvme::kCompareFailure, nvme::kFusedCommandFailed));
+    EXPECT_EQ(execute_pair(host, compare, zeros, flush, {}),
+              StatusPair(nvme::kFusedCommandMissing, nvme::kSuccess));
+    EXPECT_EQ(execute_pair(host, flush, {}, write, block),
+              StatusPair(nvme::kSuccess, nvme::kFusedCommandMissing));
     EXPECT_EQ(execute_pair(host, compare, zeros, make_fused(nvme::kWrite, kBlockSize), block),
               StatusPair(nvme::kInvalidField, nvme::kInvalidField));
-    EXPECT_EQ(execute_pair(host, make_fused(nvme::kCompare, kSectorSize), zeros, make_fused(nvme::kWrite, kSectorSize), block),
+    EXPECT_EQ(execute_pair(host, make_fused(nvme::kCompare, kSectorSize), zeros,
+                           make_fused(nvme::kWrite, kSectorSize), block),
               StatusPair(nvme::kAtomicWriteUnitExceeded, nvme::kAtomicWriteUnitExceeded));
     EXPECT_TRUE(is_volume_zero());
     EXPECT_EQ(execute_pair(host, compare, zeros, write, block), StatusPair(nvme::kSuccess, nvme::kSuccess));

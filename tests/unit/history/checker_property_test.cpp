@@ -14,7 +14,8 @@ struct GeneratorOptions {
   size_t operation_count = 0;
   double failure_probability = 0;
   bool has_partial_discards = false;
-  std::array<double, 5> weights = {35, 25, 20, 5, 15};  // Read, write, sector write, discard, compare-and-write.
+  std::array<double, 5> weights = {35, 25, 20, 5,
+                                   15};  // Read, write, sector write, discard, compare-and-write.
 };
 
 bool matches_block(const Operation& operation, const BlockValue& block) {
@@ -69,7 +70,8 @@ History generate_history(std::mt19937_64& random, const GeneratorOptions& option
       if (!matches_block(operation, block)) operation.outcome = Outcome::kMiscompare;
     }
     const bool has_failed = std::bernoulli_distribution(options.failure_probability)(random);
-    if (operation.outcome == Outcome::kOk && !(has_failed && random() % 2 == 0)) apply_write(operation, block);
+    if (operation.outcome == Outcome::kOk && !(has_failed && random() % 2 == 0))
+      apply_write(operation, block);
     if (has_failed) operation.outcome = Outcome::kFailed;
   }
   return history;
@@ -126,11 +128,12 @@ TEST(CheckerPropertyTest, AgreesWithExhaustiveSearchOnSmallHistories) {
                                                 .has_partial_discards = seed % 3 == 0,
                                                 .weights = {35, 15, 15, 15, 20}});
     for (int count = 0; count < 3; ++count) mutate_history(random, history);
-    const Verdict expected = has_linearization(history.operations, 0, {}) ? Verdict::kOk : Verdict::kViolation;
+    const Verdict expected =
+        has_linearization(history.operations, 0, {}) ? Verdict::kOk : Verdict::kViolation;
     violation_count += expected == Verdict::kViolation ? 1 : 0;
     const CheckReport report = check_history(history);
-    ASSERT_EQ(report.verdict, expected) << "seed " << seed << ": "
-                                        << (report.findings.empty() ? "" : report.findings[0].description);
+    ASSERT_EQ(report.verdict, expected)
+        << "seed " << seed << ": " << (report.findings.empty() ? "" : report.findings[0].description);
   }
   EXPECT_GT(violation_count, kSeedCount / 5);
 }
@@ -139,8 +142,8 @@ class HotBlockTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(HotBlockTest, AcceptsValidHistoryAndRejectsOneStaleRead) {
   std::mt19937_64 random(GetParam());
-  History history =
-      generate_history(random, {.client_count = GetParam(), .operation_count = 200'000, .failure_probability = 0.002});
+  History history = generate_history(
+      random, {.client_count = GetParam(), .operation_count = 200'000, .failure_probability = 0.002});
   const CheckReport report = check_history(history);
   ASSERT_EQ(report.verdict, Verdict::kOk) << report.findings[0].description;
 

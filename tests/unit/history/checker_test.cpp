@@ -6,16 +6,21 @@ namespace twinblock::history {
 namespace {
 
 BlockValue make_value(uint64_t low_sectors, uint64_t high_sectors) {
-  return {low_sectors, low_sectors, low_sectors, low_sectors, high_sectors, high_sectors, high_sectors, high_sectors};
+  return {low_sectors,  low_sectors,  low_sectors,  low_sectors,
+          high_sectors, high_sectors, high_sectors, high_sectors};
 }
 
 class CheckerTest : public testing::Test {
  protected:
   Operation& add_operation(OperationKind kind, int64_t invoke_ns, int64_t response_ns) {
-    return history.operations.emplace_back(Operation{
-        .attachment_id = 1, .invoke_ns = invoke_ns, .response_ns = response_ns, .kind = kind, .outcome = Outcome::kOk});
+    return history.operations.emplace_back(Operation{.attachment_id = 1,
+                                                     .invoke_ns = invoke_ns,
+                                                     .response_ns = response_ns,
+                                                     .kind = kind,
+                                                     .outcome = Outcome::kOk});
   }
-  Operation& add_write(int64_t invoke_ns, int64_t response_ns, uint64_t write_id, uint8_t mask = kAllSectors) {
+  Operation& add_write(int64_t invoke_ns, int64_t response_ns, uint64_t write_id,
+                       uint8_t mask = kAllSectors) {
     Operation& operation = add_operation(OperationKind::kWrite, invoke_ns, response_ns);
     operation.write_id = write_id;
     operation.sector_mask = mask;
@@ -27,13 +32,16 @@ class CheckerTest : public testing::Test {
   void add_read(int64_t invoke_ns, int64_t response_ns, uint64_t write_id) {
     add_read(invoke_ns, response_ns, make_value(write_id, write_id));
   }
-  Operation& add_compare_and_write(int64_t invoke_ns, int64_t response_ns, uint64_t expected, uint64_t write_id) {
+  Operation& add_compare_and_write(int64_t invoke_ns, int64_t response_ns, uint64_t expected,
+                                   uint64_t write_id) {
     Operation& operation = add_operation(OperationKind::kCompareAndWrite, invoke_ns, response_ns);
     operation.value.fill(expected);
     operation.write_id = write_id;
     return operation;
   }
-  Verdict get_verdict(const CheckOptions& options = {}) const { return check_history(history, options).verdict; }
+  Verdict get_verdict(const CheckOptions& options = {}) const {
+    return check_history(history, options).verdict;
+  }
 
   History history;
 };
@@ -121,7 +129,8 @@ TEST_F(CheckerTest, RejectsWriteThatTakesEffectAfterFenceOrConflictingAttach) {
   history.fences.back().node = "a";
   EXPECT_EQ(get_verdict(), Verdict::kViolation);
   history.fences.clear();
-  history.attaches.push_back({.attachment_id = 2, .mode = AccessMode::kExclusive, .invoke_ns = 15, .response_ns = 20});
+  history.attaches.push_back(
+      {.attachment_id = 2, .mode = AccessMode::kExclusive, .invoke_ns = 15, .response_ns = 20});
   EXPECT_EQ(get_verdict(), Verdict::kViolation);
 }
 

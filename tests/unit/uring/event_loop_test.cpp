@@ -59,10 +59,10 @@ TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
   TimePoint now(1h);
   const auto record_idle_periods = [&](Duration duration) {
     for (int index = 0; index < 100; ++index) {
- const TimePoint start = now + 20us;
- now = start + duration;
- policy.record_idle_period(start, now);
-}
+      const TimePoint start = now + 20us;
+      now = start + duration;
+      policy.record_idle_period(start, now);
+    }
   };
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
   record_idle_periods(2us);
