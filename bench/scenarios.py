@@ -139,7 +139,8 @@ def measure_mixes(settings: Settings) -> Json:
 
 def measure_hot_block(settings: Settings) -> Json:
     """B7: 64 nodes write one block."""
-    load = "--mode shared --nodes 64 --volumes 1 --volume-size 1M --queue-depth 1 --distribution single-block --warmup 1"
+    load = "--mode shared --nodes 64 --volumes 1 --volume-size 1M --queue-depth 1 --warmup 1"
+    load += " --distribution single-block"
     names = "iops min_node_operations max_node_operations"
     return run_loads(settings, "", names, block=load, sector=f"{load} --block-size 512")
 
