@@ -21,7 +21,7 @@ allocated but unwritten space. It does 81k random writes and 124k random reads p
 | Hash waiting operations by stripe unit, and let only the first waiter of a class test for space | One list made ordering quadratic. An open loop that fell behind once never recovered: the first benchmark ran for 10 minutes until it was killed. | Recovers from a backlog |
 | Batches of 4 blocks on an inline drive, and pauses while a checkpoint is ahead | The first version detected an inline drive by "completes without suspending", which the real drive never does, so it copied 128 blocks at a time | 10 drives at 100k/s, skewed: p99 377 to 53 µs |
 | Admit writes at the pace of the checkpoint | Longer slices did not help, because the drive polls after 256 KiB anyway. The tail reached its hard limit and writes stopped. | 80% full: maximum 67 ms to 0.5 ms |
-| Align large records and convert their zones to slot zones; let evacuation grow the file; start it early | After a sequential fill, garbage is spread thinly over every zone. Copying a zone to a free one gains 10%, so the first reclaim took 11 checkpoints with writes stopped. | That stall: 11 checkpoints to 5 to 9 ms. Write amplification 2.40 to 2.10. |
+| Align large records and convert their zones to slot zones; let evacuation grow the file; start it early | After a sequential fill, garbage is spread thinly over every zone. Copying a zone to a free one gains 10%, so the first reclaim took 11 checkpoints with writes stopped. | The stall fell from 11 checkpoints to 5-9 ms. Write amplification 2.40 to 2.10. |
 | Separate slot zones for map pages and data | Data filled the holes of map zones, which never became free again | Stops a loss of about one log zone per checkpoint |
 | Zero new zones on a disk, in bursts | Unwritten extents | Idle machine, depth-1 p50: 623-688 to 344-500 µs |
 | Read evacuated blocks in source order on a disk | One random read per moved block | 80% full: 34k and 43k to 41k and 49k IOPS |
