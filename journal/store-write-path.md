@@ -47,6 +47,7 @@ against 99-129k for `mirror_floor`, whose log is written in advance.
 |---|---|---|
 | A new drive on a full file system could not store its first record, so its group never activated | The cluster simulator | `NewStoreOnFullFileSystemAcceptsRecords` |
 | After a restart on a full file system, the first zone that had lost its space hid all later zones that still had theirs, and even a deletion got "no space" | The overload property test | `DeletionWorksAfterRestartOnFullFileSystem` |
+| Data loss: after a restart, the first zone of the tail could have no unmerged block and was converted to slots while replay still needed its records. A second crash during that checkpoint left a drive that refused to open. | The cluster simulator, in 1 of 3.5 million seeds | `TailZoneIsNotConvertedBeforeItsCheckpointIsDurable` |
 | A drive whose reads all failed would have had its blocks recorded as damaged | Reading the code | `UnreadableDriveFailsInsteadOfLosingBlocks` |
 
 The crash property test (450 further cases) and the fuzzer (190,000 inputs) found nothing.

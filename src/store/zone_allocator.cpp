@@ -156,7 +156,11 @@ void ZoneAllocator::mark_evacuating(uint32_t zone) {
 }
 
 void ZoneAllocator::truncate_tail() {
-  for (; tail_zones_.size() > 2; tail_zones_.pop_front()) zones_[tail_zones_.front()].state = ZoneState::kLog;
+  for (; tail_zones_.size() > 2; tail_zones_.pop_front()) {
+    Zone& zone = zones_[tail_zones_.front()];
+    zone.state = ZoneState::kLog;
+    zone.is_needed_for_replay = true;
+  }
 }
 
 uint32_t ZoneAllocator::open_slot_zone(SlotUse use) {
@@ -214,7 +218,7 @@ void ZoneAllocator::add_slot_zone(uint32_t zone) {
 
 bool ZoneAllocator::try_convert_to_slots(uint32_t index) {
   const Zone& zone = zones_[index];
-  if (zone.state != ZoneState::kLog || zone.has_unaligned_block || zone.unmerged_count > 0 ||
+  if (zone.state != ZoneState::kLog || zone.has_unaligned_block || zone.is_needed_for_replay ||
       !can_add_slot_zone()) {
     return false;
   }
@@ -232,7 +236,10 @@ uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
     free_zone(index);
     return slots_per_zone;
   }
-  if (zone.state == ZoneState::kLog) zone.unmerged_count = 0;
+  if (zone.state == ZoneState::kLog) {
+    zone.unmerged_count = 0;
+    zone.is_needed_for_replay = false;
+  }
   if (zone.state != ZoneState::kSlots) return 0;
 
   const uint32_t used_count = zone.count_used_slots();

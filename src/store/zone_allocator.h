@@ -32,7 +32,8 @@ class ZoneAllocator {
     ZoneState state = ZoneState::kUnbacked;
     SlotUse use = SlotUse::kData;
     bool has_unaligned_block = false;
-    uint16_t unmerged_count = 0;  // Blocks of a log zone that no checkpoint has merged yet.
+    bool is_needed_for_replay = false;  // In the tail of the last durable checkpoint.
+    uint16_t unmerged_count = 0;        // Blocks of a log zone that no checkpoint has merged yet.
     uint16_t reserved_count = 0;
     SlotBitmap used_slots{};      // In a log zone: the slots in which a block of the map pages starts.
     SlotBitmap reserved_slots{};  // Used, or freed since the last checkpoint.
