@@ -90,15 +90,35 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
   return fmt::format("metadata revision {}", registration.highest_metadata_revision());
 }
 
-// A registration of an earlier process that was delayed in the network looks like a rollback, which would
-// take the replicas out of service for good. Only a process that still runs registers a second time.
+// A replica confirms an install only once it is durable. This also exposes a clone whose commit sequence has
+// overtaken the recorded one.
+bool TargetRegistry::lacks_active_epoch(const Drive& drive, const pb::DriveInventory& inventory) {
+  std::map<GroupId, uint32_t> installed_epochs;
+  for (const pb::ReplicaReport& report : inventory.replicas()) {
+    installed_epochs[GroupId{report.group_id()}] = report.installed_epoch();
+  }
+  for (const auto& [id, group] : drive.groups) {
+    const Holder& holder = *group->find_holder(drive.get_uuid());
+    if (holder.replica != nullptr && !holder.stored.is_rolled_back() &&
+        installed_epochs[id] < group->active.epoch())
+      return true;
+  }
+  return false;
+}
+
+// A registration that was delayed, in the network or by a pause of this manager, looks like a rollback, which
+// would take the replicas out of service for good. A second registration is newer than the first refusal.
 Status TargetRegistry::confirm_rollbacks(const pb::RegisterShard& registration) {
   Status status;
   for (const pb::DriveInventory& inventory : registration.drives()) {
     const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
     if (drive == nullptr || inventory.report().health() != pb::DRIVE_HEALTH_OK ||
-        drive->stored.incarnation() == registration.incarnation() ||
-        inventory.opened_commit_sequence() >= drive->stored.commit_sequence()) {
+        inventory.report().capacity_bytes() == 0)
+      continue;
+    const bool is_behind = drive->stored.incarnation() != registration.incarnation() &&
+                           inventory.opened_commit_sequence() < drive->stored.commit_sequence();
+    if (!is_behind && !lacks_active_epoch(*drive, inventory)) {
+      suspected_incarnations_.erase(drive->get_uuid());
       continue;
     }
     uint64_t& suspected_incarnation = suspected_incarnations_[drive->get_uuid()];
@@ -106,7 +126,7 @@ Status TargetRegistry::confirm_rollbacks(const pb::RegisterShard& registration) 
       continue;
     mark_coverage("manager_unconfirmed_rollback");
     status = make_error(ErrorCode::kUnavailable,
-                        "drive {:?} is behind its recorded commit sequence; register again to confirm it",
+                        "drive {:?} seems to be rolled back; register again to confirm it",
                         inventory.report().path());
   }
   return status;
@@ -229,15 +249,7 @@ void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& i
     state_.add_holder(group, drive);
     reports[group.get_id()] = &report;
   }
-  // A replica confirms an install only once it is durable. This also exposes a clone whose commit sequence
-  // has overtaken the recorded one.
-  for (const auto& [id, group] : drive.groups) {
-    const auto report = reports.find(id);
-    is_rolled_back |=
-        group->find_holder(drive.get_uuid())->replica != nullptr && is_rule_enabled("e4_rollback") &&
-        (report == reports.end() || report->second->installed_epoch() < group->active.epoch()) &&
-        !group->find_holder(drive.get_uuid())->stored.is_rolled_back();
-  }
+  is_rolled_back |= is_rule_enabled("e4_rollback") && lacks_active_epoch(drive, inventory);
   if (is_rolled_back) {
     mark_coverage("manager_rolled_back_drive");
     spdlog::warn("drive {:?} of target {} has been rolled back; its replicas are no longer in_sync",

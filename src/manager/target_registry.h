@@ -27,6 +27,7 @@ class TargetRegistry {
   Status replace_earlier_sessions(Target& target, const pb::RegisterShard& registration,
                                   std::vector<Drive*>& previous_drives);
   void add_shard(SessionId id, Target& target, const pb::RegisterShard& registration);
+  static bool lacks_active_epoch(const Drive& drive, const pb::DriveInventory& inventory);
   Status confirm_rollbacks(const pb::RegisterShard& registration);
   void advance_commit_sequence(Drive& drive);
   // Returns its drives, whose availability the caller has to update.
