@@ -54,7 +54,7 @@ The fixed seed set is the regression test for these: the frequent ones recur in 
 | 15 | An epoch number was reused | A manager on a backup acted before the running targets had reconnected | E1, 1 in 348,484 |
 | 16 | **Wrong data** | Salvage took a resent old write on a blank `syncing` replica for the current one. The fix of 3 had made this visible | G2, 3 in 3,492,936 |
 | 17 | A group needed salvage although no drive was harmed | A delayed registration, of a dead process or behind a paused manager, looked like a rollback | Healing, 2 in 3,492,936 |
-| 18 | A drive refused to open after two plain crashes | "Log record is damaged"; see the store's journal | Healing, 1 in 3,492,936 |
+| 18 | A drive refused to open after two plain crashes | A log zone was reused before the checkpoint that covers it was durable | Healing, 1 in 3,492,936 |
 
 No violation of G1 to G4 came from the data path itself (sections "Target" to "Recovery" of the protocol, apart from
 salvage). That part had been model-checked before it was written; metadata recovery and salvage had not.
