@@ -153,23 +153,11 @@ def kill_target(cluster: LocalCluster, delay_seconds: float) -> None:
 
 def measure_rebuild(settings: Settings) -> Json:
     """B8: one of 8 targets is killed while 64 nodes write one volume."""
-    figures: Json = {}
-
-    def time_rebuild() -> None:
-        kill_target(cluster, 2)
-        start = time.monotonic()
-        time.sleep(0.3)
-        while (status := cluster.get_status())["health"] != "ok" and time.monotonic() < start + 120:
-            time.sleep(0.1)
-        figures["rebuild_seconds"] = round(time.monotonic() - start, 2)
-        copied_bytes = sum(target["recovery_bytes_received"] for target in status["targets"])
-        figures["rebuild_gb_per_second"] = round(copied_bytes / figures["rebuild_seconds"] / 1e9, 2)
-
-    with start_cluster(settings.variant, settings.memory_directory, "--targets 8 --drive-size 8G") as cluster:
-        load = "--mode shared --nodes 64 --volumes 1 --volume-size 16G --rate 50000"
-        report = cluster.run_bench(f"--seconds 10 {load}", time_rebuild)
-    figures["worst_second_p99_us"] = max(interval["p99_us"] for interval in report["intervals"])
-    return figures | {"longest_stall_ms": report["longest_stall_ms"]}
+    command = [str(Path(__file__).parent / "rebuild/run"), "--size-gib", "6", "--seconds", "12"]
+    command += ["--binary", settings.variant.binary, "--directory", settings.memory_directory]
+    environment = {**os.environ, **settings.variant.environment}
+    figures: Json = json.loads(subprocess.check_output(command, env=environment))
+    return figures
 
 
 def measure_failover(settings: Settings) -> Json:

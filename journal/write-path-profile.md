@@ -48,3 +48,15 @@ one.
   copy for that reason.
 - A sparse drive grows to three times its data before reclaim holds it steady, which takes 3 s of B1. The default warm-up
   was 1 s and is now 4 s.
+
+## Open problems
+
+- B4's p50 improved, but its p99 did not: 1,966 (737 to 3,539) µs against the baseline's 1,770 (1,081 to 2,425). The same
+  code varies fivefold between runs with 30 of 32 cores polling, so the host's interference is probably part of it.
+- B3 saturates between 300k and 400k IOPS on 17 loops, although 8 loops reach 435k in B1's closed loop. More targets mean
+  fewer requests per send. No other division of the 18 cores was tried, and B3 was not profiled.
+- B9's stall is 716 ms at B4's load and was 19 ms in one run at 5,000 writes/s, which points at the overload of the
+  survivors and not at the failover itself.
+- Registered buffers and registered files were built, but not measured by themselves, and no submission variant was
+  measured on disk.
+- 8 KiB writes reach only a quarter of the IOPS of 4 KiB writes in short runs. Not investigated.
