@@ -94,7 +94,8 @@ def measure_peak(settings: Settings) -> Json:
         while sum(point["p99_us"] > P99_LIMIT_US for point in curve) < 2:
             report = cluster.run_bench(f"{load} --rate {rate}")
             curve.append(
-                {name: report[name] for name in ("iops", "p50_us", "p99_us", "p999_us", "cpu_cores")}
+                {"rate": rate}
+                | {name: report[name] for name in ("iops", "p50_us", "p99_us", "p999_us", "cpu_cores")}
             )
             rate += 100_000
     best_iops = max((point["iops"] for point in curve if point["p99_us"] <= P99_LIMIT_US), default=0)
