@@ -11,7 +11,7 @@ over TCP, where one loopback round trip costs about 35 µs with polling and 140 
 | Option | Round trips per write | Requests | After a power loss | A paused writer |
 |---|---|---|---|---|
 | NVMesh's scheme: lock the owner, lock the copy, write; dirty bits in RAM | 3 | 6 | Compare all data | Blocks the range until it is fenced |
-| A primary that forwards to the copy | 2 | 2 | Replay a log | Harmless, but the requirements ask for client-side mirroring |
+| A primary that forwards to the copy | 2 | 2 | Replay a log | Harmless, but mirroring is the client's job |
 | A durable version per block, highest wins | 1 exclusive, 2 shared | 2 or 4 | Compare metadata | Harmless for full blocks |
 
 Versions were chosen. Copies converge whatever the arrival order, so a rebuild is just another writer that takes

@@ -29,6 +29,15 @@ bool have_same_replicas(const pb::GroupRecord& first, const pb::GroupRecord& sec
          std::ranges::equal(first.replicas(), second.replicas(), {}, get_fields, get_fields);
 }
 
+// The same replicas keep serving, so every client that uses the group can learn the record from them.
+bool is_promotion(const pb::GroupRecord& previous, const pb::GroupRecord& next) {
+  const auto get_identity = [](const pb::Replica& replica) {
+    return std::pair(std::string_view(replica.drive_uuid()), replica.incarnation());
+  };
+  return previous.phase() == pb::GROUP_PHASE_SERVING && next.phase() == pb::GROUP_PHASE_SERVING &&
+         std::ranges::is_permutation(previous.replicas(), next.replicas(), {}, get_identity, get_identity);
+}
+
 bool is_pending_epoch_valid(const Group& group) {
   return group.pending && !group.is_epoch_requested &&
          std::ranges::all_of(group.pending->replicas(), [&](const pb::Replica& replica) {
@@ -306,12 +315,13 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
     // The shard may have dropped these states with an earlier replica, and the drive has to store them.
     for (const auto& [id, volume] : group.volumes) volume->shard_versions[holder.drive->shard->id].sent = 0;
   }
+  const bool is_urgent = !is_promotion(group.active, record);
   state_.set_active_record(group, std::move(record));
   group.is_missing = group.is_salvage_requested = false;
   group.cold_start_time.reset();
   ++state_.activated_epoch_count;
   state_.save_group(group);
-  outbox_.notify_subscribers(group);
+  outbox_.notify_subscribers(group, is_urgent);
 }
 
 void GroupReconciler::publish_active_epoch(Group& group) {

@@ -6,6 +6,7 @@ namespace {
 // A node gets a few deltas at once and then one per interval, so a large failover costs it few messages.
 constexpr Duration kDeltaInterval = 100ms;
 constexpr int kDeltaBurstCount = 4;
+constexpr Duration kDeferralTime = 2s;
 
 }  // namespace
 
@@ -42,11 +43,18 @@ void Outbox::send_delta(Node& node) {
   state_.request_round();
 }
 
-void Outbox::notify_subscribers(const Group& group) {
+void Outbox::notify_subscribers(const Group& group, bool is_urgent) {
+  if (deferred_nodes_.empty()) deferral_deadline_ = state_.get_time() + kDeferralTime;
   for (const auto& [id, volume] : group.volumes) {
     for (const Attachment* attachment : volume->attachments) {
       Node* node = attachment->node;
-      if (node != nullptr && node->changed_groups.insert(group.get_id()).second) send_delta(*node);
+      if (node == nullptr) continue;
+      node->changed_groups.insert(group.get_id());
+      if (is_urgent) {
+        send_delta(*node);
+      } else {
+        deferred_nodes_.insert(node->id);
+      }
     }
   }
 }
@@ -94,11 +102,13 @@ MessageBatch Outbox::take_batch() {
         ->Swap(&shard.update);
   }
   const TimePoint now = state_.get_time();
+  if (now >= deferral_deadline_) pending_nodes_.merge(std::exchange(deferred_nodes_, {}));
   std::erase_if(pending_nodes_, [&](SessionId id) {
     const auto entry = state_.nodes.find(id);
     if (entry == state_.nodes.end()) return true;
     Node& node = entry->second;
     if (node.rate_limit_time > now) return false;
+    deferred_nodes_.erase(id);
     node.rate_limit_time =
         std::max(node.rate_limit_time, now - (kDeltaBurstCount - 1) * kDeltaInterval) + kDeltaInterval;
     *batch_.messages.emplace_back(id, pb::ControlMessage()).second.mutable_topology_delta() =

@@ -29,10 +29,11 @@ class Outbox {
 
   // Call after a change to the unsent delta of `node`.
   void send_delta(Node& node);
-  void notify_subscribers(const Group& group);
+  // A change that is not urgent waits up to two seconds, because a target's rejection also delivers it (E1).
+  void notify_subscribers(const Group& group, bool is_urgent);
   // Call after ClusterState::publish_volume().
   void notify_subscribers(Volume& volume);
-  bool has_delayed_deltas() const { return !pending_nodes_.empty(); }
+  bool has_delayed_deltas() const { return !pending_nodes_.empty() || !deferred_nodes_.empty(); }
 
   void send_reply(ReplyCallback callback, pb::ControlMessage reply);
 
@@ -46,6 +47,8 @@ class Outbox {
   ClusterState& state_;
   std::set<SessionId> pending_shards_;
   std::set<SessionId> pending_nodes_;
+  std::set<SessionId> deferred_nodes_;
+  TimePoint deferral_deadline_;
   MessageBatch batch_;
 };
 

@@ -164,7 +164,7 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_new_groups(volume));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
     TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
-    for (const Group* group : volume->groups) outbox_.notify_subscribers(*group);
+    for (const Group* group : volume->groups) outbox_.notify_subscribers(*group, true);
   }
   pb::VolumeRecord& record = *volume->stored.mutable_state()->mutable_volume();
   if (request.has_size_bytes()) record.set_size_bytes(request.size_bytes());

@@ -1,0 +1,52 @@
+# Running the full deployment
+
+## Problem
+
+Unit tests with stub peers showed that the manager's work is linear. They could not show what 192,000 real
+connections, 160 processes and starved event loops do to failure detection.
+
+## The test
+
+Thirty processes host 40 client nodes each, because a process may hold 20,000 sockets and a node has 163. Each
+attachment that has a group on the next victim writes to that group every 180 ms. The first victim's groups are
+rebuilt elsewhere and do not move back, so each pass has its own victim.
+
+Two mistakes in the test itself: it counted a connection to a restarted earlier victim as "reopened", and the
+drivers logged to the stream that carried their reports.
+
+## What it found
+
+| Run | Symptom | Cause | Change |
+|---|---|---|---|
+| A tenth of the size | News delayed by 3 s stalled IO for 3.5 s, although the survivor had the new epoch | A step that waited only for the dead replica sent nothing that could be rejected | A stalled step probes the survivor |
+| The same | 12 to 15 manager messages per node | Every batch of finished copies was its own delta, and reports were repeated and withdrawn | Lazy deltas for epochs that remove nobody; fewer reports |
+| Full size, on a machine with a load average of 70 | Never healed in 5 minutes: 20,000 groups copying, 15,510 unavailable with all targets alive, 764 MB in etcd | Starved clients reported 142 of 160 targets as unreachable. Each eviction caused handshakes and copies, which starved more clients. | Reports evict only outliers; the silence timeout stretches when many targets are late |
+| Full size, 15 machines, 300 nodes on each client machine | After a 2.5 s cut, errors for the rest of the run; 1.5 million packets dropped on one machine's tunnel device; 23,000 connections redialled | The probes from the first row, and redials of silent connections, fed a network that was already at its packet limit | At most one probe per connection and two redials per second |
+| The same | Leader failover took 7 s | Loading and decoding all metadata, then 160 registrations | Standbys keep a copy; cheaper registration: 3.0 s |
+| Full size, 17 machines, 200 nodes on each | Recovered from every phase, but stalls of 6.4 and 7.5 s, and one fenced attachment | Still 55,000 to 223,000 drops per machine, and TCP's retransmission backoff | None. A faster network is the test that is missing. |
+
+The history was linearizable and the copies equal in both runs on separate machines, including the collapse. One
+check reported 32,018 violations: a machine's history files were missing, so its writes looked invented.
+
+The wrong guess behind three of the rows was that reacting sooner is free. Each timeout that is right for one dead
+target is a feedback loop when everything is slow at once.
+
+## Faults on ten machines
+
+| Symptom | Cause | Change |
+|---|---|---|
+| An island returned, and a healthy node was fenced | The island's former replica reported a lock whose unlock could never reach it | Only current replicas' reports count |
+| An island returned, and three healthy targets were evicted | Its five nodes delivered their stale reports | A node's reports are ignored for 10 s after its own silence |
+| No leader for 6.8 s when the leader's machine, with its etcd member, was cut off | Requests went to the dead member first | See `etcd-election.md` |
+
+Process tests on one machine found two more. After a 12 s cut of the manager, the first target to register again
+evicted the others. And a drive at 2 Mbit/s made a lock last 5 s, so its innocent holder was fenced; a lock's age
+now counts only while its groups have no slow drive and no epoch change.
+
+## Scale-out
+
+The first plan ran a client and a target on every machine. At four machines a quarter of the traffic would have
+stayed on loopback and flattered the base, so half of the machines are clients and half targets. With 64 writes in
+flight per client machine, the result is 64 divided by the latency, and the latency is the tunnel's: the median
+rose from 4 to 6 ms with the machine count, while no machine used more than 3.7 of its 8 cores. Eight times as many
+writes in flight gave 1.7 times the IOPS, at a median of 24 ms. `docs/scale.md` has the figures.
