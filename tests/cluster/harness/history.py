@@ -46,7 +46,7 @@ class History:
         Each recorder has its own source address, `host`. The default rate, per attachment, suits a few nodes.
         """
         path = self.create_path()
-        host, ready_path = f"127.4.0.{path.stem}", path.with_suffix(".ready")
+        host, ready_path = "127.4.{}.{}".format(*divmod(int(path.stem), 256)), path.with_suffix(".ready")
         options = {"blocks": self.block_count, "rate": scale_load(1000, minimum=100), **options}
         flags = format_flags(
             {"node": node, "output": path, "ready_file": ready_path, "json": True, **options}
