@@ -50,3 +50,14 @@ stayed on loopback and flattered the base, so half of the machines are clients a
 flight per client machine, the result is 64 divided by the latency, and the latency is the tunnel's: the median
 rose from 4 to 6 ms with the machine count, while no machine used more than 3.7 of its 8 cores. Eight times as many
 writes in flight gave 1.7 times the IOPS, at a median of 24 ms. `docs/scale.md` has the figures.
+
+## Messages per failover
+
+Rate-limiting the deltas left 12 or 13 messages per node, because finished copies kept arriving for seconds. An epoch
+that only promotes a replica is now published within 2 s instead of at once. At a tenth of the size that gave 2 or 3.
+
+## Soak
+
+The first run ended after 11 rounds, probably because the killed targets were in quarantine and the rest had no room
+for the next volume; the cluster is now overcommitted. The second ended after 28 minutes, when the harness gave its
+86th recorder the address 127.4.0.257.
