@@ -61,3 +61,10 @@ waits for about four of them. A limit below 400 µs, and several shards per surv
 
 Transfers of 64 KiB instead of 128 KiB rest on one exploratory run each, with a p99 of about 1.5 ms against
 2.9 ms, in which first-touch page faults also differed.
+
+## The 30-second rebuild
+
+The benchmark first sized its volume at 41% of the available memory, on the guess that two copies need little more
+than twice their data. On a machine with 128 GiB the kernel killed two of its processes for lack of memory, and there
+was no result. Sparse drives grow to about three times their live data under overwrites, which is the likely cause.
+The default is now a tenth of the memory, which is too little for 30 s; that default has not been run.
