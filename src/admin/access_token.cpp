@@ -6,9 +6,9 @@
 #include <boost/algorithm/string/split.hpp>
 #include <vector>
 
-#include "config/base64.h"
 #include "config/credential_files.h"
 #include "security/openssl_support.h"
+#include "text/base64.h"
 
 namespace twinblock {
 namespace {

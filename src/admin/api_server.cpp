@@ -3,7 +3,7 @@
 #include "admin/access_token.h"
 #include "admin/api_routes.h"
 #include "config/credential_files.h"
-#include "config/files.h"
+#include "files/files.h"
 
 namespace twinblock {
 namespace {

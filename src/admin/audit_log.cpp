@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/admin_json.h"
-#include "config/files.h"
+#include "files/files.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock {

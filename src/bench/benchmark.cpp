@@ -7,7 +7,7 @@
 #include "bench/interruption.h"
 #include "bench/volume_administrator.h"
 #include "bench/worker_pool.h"
-#include "config/files.h"
+#include "files/files.h"
 
 namespace twinblock::bench {
 namespace {

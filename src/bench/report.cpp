@@ -1,6 +1,6 @@
 #include "bench/report.h"
 
-#include "config/size.h"
+#include "text/size.h"
 
 namespace twinblock::bench {
 namespace {

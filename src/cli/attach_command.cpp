@@ -3,10 +3,10 @@
 
 #include "cli/export_options.h"
 #include "cli/output.h"
-#include "config/address.h"
-#include "config/size.h"
 #include "frontend/daemon/control_socket.h"
 #include "frontend/daemon/saved_state.h"
+#include "text/address.h"
+#include "text/size.h"
 
 namespace twinblock {
 namespace {

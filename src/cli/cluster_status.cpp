@@ -2,9 +2,9 @@
 
 #include "cli/output.h"
 #include "config/local_cluster.h"
-#include "config/size.h"
 #include "io/task_scope.h"
 #include "local_cluster/process_control.h"
+#include "text/size.h"
 
 namespace twinblock {
 namespace {

@@ -5,7 +5,7 @@
 #include "cli/output.h"
 #include "config/local_cluster.h"
 #include "config/process_config.h"
-#include "config/size.h"
+#include "text/size.h"
 
 namespace twinblock {
 namespace {

@@ -3,8 +3,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "config/size.h"
 #include "config/toml_reader.h"
+#include "text/size.h"
 #include "topology/names.h"
 
 namespace twinblock {

@@ -6,10 +6,10 @@
 #include "cli/cluster_status.h"
 #include "cli/output.h"
 #include "config/credential_files.h"
-#include "config/files.h"
 #include "config/local_cluster.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
+#include "files/files.h"
 #include "local_cluster/provisioning.h"
 
 namespace twinblock {

@@ -5,9 +5,9 @@
 
 #include "cli/maintenance.h"
 #include "cli/output.h"
-#include "config/files.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
+#include "files/files.h"
 #include "local_cluster/provisioning.h"
 #include "store/block_store.h"
 

@@ -6,8 +6,8 @@
 #include <csignal>
 
 #include "cli/admin_session.h"
-#include "config/files.h"
 #include "config/process_config.h"
+#include "files/files.h"
 #include "local_cluster/local_etcd.h"
 #include "local_cluster/process_control.h"
 #include "local_cluster/provisioning.h"

@@ -3,9 +3,9 @@
 #include <csignal>
 
 #include "cli/output.h"
-#include "config/address.h"
 #include "local_cluster/local_etcd.h"
 #include "local_cluster/process_control.h"
+#include "text/address.h"
 
 namespace twinblock {
 namespace {

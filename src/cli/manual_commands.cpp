@@ -5,7 +5,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "cli/command.h"
-#include "config/files.h"
+#include "files/files.h"
 
 namespace twinblock {
 namespace {

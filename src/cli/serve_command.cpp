@@ -7,11 +7,11 @@
 
 #include "cli/export_options.h"
 #include "cli/process_support.h"
-#include "config/address.h"
 #include "config/cluster_config.h"
 #include "frontend/daemon/daemon.h"
 #include "frontend/daemon/saved_state.h"
 #include "monitoring/metrics_server.h"
+#include "text/address.h"
 
 namespace twinblock {
 namespace {

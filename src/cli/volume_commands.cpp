@@ -3,7 +3,7 @@
 #include "admin/admin_json.h"
 #include "cli/admin_session.h"
 #include "cli/output.h"
-#include "config/size.h"
+#include "text/size.h"
 
 namespace twinblock {
 namespace {

@@ -5,9 +5,9 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "config/files.h"
 #include "config/local_cluster.h"
 #include "config/toml_reader.h"
+#include "files/files.h"
 #include "topology/names.h"
 
 namespace twinblock {

@@ -6,8 +6,8 @@
 #include <fstream>
 #include <iterator>
 
-#include "config/files.h"
 #include "config/local_cluster.h"
+#include "files/files.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock {

@@ -8,7 +8,7 @@
 #include <array>
 #include <charconv>
 
-#include "config/files.h"
+#include "files/files.h"
 #include "uring/file_descriptor.h"
 
 namespace twinblock {

@@ -10,9 +10,9 @@
 #include <set>
 #include <sstream>
 
-#include "config/address.h"
-#include "config/files.h"
-#include "config/size.h"
+#include "files/files.h"
+#include "text/address.h"
+#include "text/size.h"
 
 namespace twinblock {
 

@@ -12,8 +12,8 @@
 #include <thread>
 
 #include "base/time.h"
-#include "config/address.h"
 #include "config/credential_files.h"
+#include "text/address.h"
 
 namespace twinblock {
 namespace {

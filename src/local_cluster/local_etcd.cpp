@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "config/credential_files.h"
-#include "config/files.h"
 #include "config/toml_reader.h"
+#include "files/files.h"
 #include "local_cluster/process_control.h"
 #include "metadata/etcd_membership.h"
 

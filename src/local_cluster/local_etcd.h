@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "config/address.h"
 #include "config/local_cluster.h"
+#include "text/address.h"
 
 namespace twinblock {
 

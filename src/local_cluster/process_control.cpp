@@ -17,7 +17,7 @@
 #include <sstream>
 #include <thread>
 
-#include "config/files.h"
+#include "files/files.h"
 #include "uring/file_descriptor.h"
 
 namespace twinblock {

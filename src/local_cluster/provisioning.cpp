@@ -7,10 +7,10 @@
 #include <random>
 
 #include "config/credential_files.h"
-#include "config/files.h"
 #include "config/local_cluster.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
+#include "files/files.h"
 #include "local_cluster/local_etcd.h"
 
 namespace twinblock {

@@ -6,8 +6,8 @@
 
 #include "base/metrics_sink.h"
 #include "io/environment.h"
+#include "io/metadata_store.h"
 #include "io/network.h"
-#include "manager/metadata_store.h"
 #include "protocol/admin.pb.h"
 
 namespace twinblock {

@@ -13,8 +13,8 @@
 #include <string>
 #include <vector>
 
+#include "io/metadata_store.h"
 #include "manager/cluster_state.h"
-#include "manager/metadata_store.h"
 
 namespace twinblock::manager {
 

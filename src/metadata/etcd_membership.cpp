@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "config/base64.h"
+#include "text/base64.h"
 
 namespace twinblock {
 namespace {

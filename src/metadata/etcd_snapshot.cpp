@@ -1,6 +1,6 @@
 #include "metadata/etcd_snapshot.h"
 
-#include "config/base64.h"
+#include "text/base64.h"
 
 namespace twinblock {
 namespace {

@@ -18,10 +18,10 @@
 #include <atomic>
 #include <thread>
 
-#include "config/base64.h"
 #include "io/task_scope.h"
 #include "metadata/etcd_snapshot.h"
 #include "metadata/etcd_worker.h"
+#include "text/base64.h"
 
 namespace twinblock {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "config/process_config.h"
-#include "manager/metadata_store.h"
+#include "io/metadata_store.h"
 #include "uring/uring_environment.h"
 
 namespace twinblock {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "manager/metadata_store.h"
+#include "io/metadata_store.h"
 #include "uring/uring_environment.h"
 
 namespace twinblock {

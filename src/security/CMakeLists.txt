@@ -1,1 +1,1 @@
-twinblock_add_library(security twinblock_io twinblock_topology twinblock_uring OpenSSL::SSL)
+twinblock_add_library(security twinblock_io twinblock_topology twinblock_files OpenSSL::SSL)

@@ -9,8 +9,8 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <filesystem>
 
+#include "files/files.h"
 #include "security/openssl_support.h"
 #include "topology/names.h"
 #include "uring/file_descriptor.h"
@@ -163,21 +163,7 @@ Result<Credential> load_credential(const std::string& path) {
 }
 
 Status save_credential(const Credential& credential, const std::string& path) {
-  const std::string operation = "write credential " + path;
-  std::string temporary_path = path + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));  // Creates it with mode 0600.
-  if (!file.is_valid()) return make_system_error(errno, operation);
-  errno = ENOSPC;  // The cause of a short write.
-  if (write(file.get(), credential.pem.data(), credential.pem.size()) != std::ssize(credential.pem) ||
-      fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
-    Status status = make_system_error(errno, operation);
-    unlink(temporary_path.c_str());
-    return status;
-  }
-  const auto directory_path = std::filesystem::path(path).replace_filename(".");
-  const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_valid() || fsync(directory.get()) != 0) return make_system_error(errno, operation);
-  return {};
+  return write_private_file(path, credential.pem);
 }
 
 }  // namespace twinblock

@@ -3,7 +3,7 @@
 
 #include "admin/access_token.h"
 #include "admin/api_routes.h"
-#include "config/size.h"
+#include "text/size.h"
 
 using namespace twinblock;
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "manager/metadata_store.h"
+#include "io/metadata_store.h"
 #include "sim_environment/simulation.h"
 
 namespace twinblock::sim {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "config/files.h"
+#include "files/files.h"
 #include "frontend/daemon/control_socket.h"
 #include "frontend/daemon/saved_state.h"
 #include "frontend/nbd/nbd_connection.h"

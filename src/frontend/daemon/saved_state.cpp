@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "config/files.h"
+#include "files/files.h"
 
 namespace twinblock {
 namespace {

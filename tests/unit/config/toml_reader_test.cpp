@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "config/files.h"
+#include "files/files.h"
 #include "unit/uring/loop_fixture.h"
 
 namespace twinblock {

@@ -1,4 +1,4 @@
-#include "config/files.h"
+#include "files/files.h"
 
 #include <dirent.h>
 #include <fcntl.h>
@@ -20,6 +20,28 @@ struct FileCloser {
 };
 using File = std::unique_ptr<FILE, FileCloser>;
 
+// Sets errno on failure.
+bool write_all(const FileDescriptor& file, std::string_view content) {
+  while (!content.empty()) {
+    const ssize_t written_bytes = write(file.get(), content.data(), content.size());
+    if (written_bytes < 0 && errno != EINTR) return false;
+    if (written_bytes > 0) content.remove_prefix(written_bytes);
+  }
+  return true;
+}
+
+// If `file` is invalid, errno must hold the reason.
+Status commit_temporary_file(const FileDescriptor& file, const std::string& temporary_path,
+                             const std::filesystem::path& path, std::string_view content) {
+  if (file.is_valid() && write_all(file, content) && fsync(file.get()) == 0 &&
+      std::rename(temporary_path.c_str(), path.c_str()) == 0) {
+    return sync_parent_directory(path);
+  }
+  const int error_number = errno;
+  if (file.is_valid()) unlink(temporary_path.c_str());
+  return make_system_error(error_number, "cannot write " + path.string());
+}
+
 }  // namespace
 
 Result<std::string> read_small_file(const std::filesystem::path& path) {
@@ -38,29 +60,25 @@ Result<std::string> read_small_file(const std::filesystem::path& path) {
 
 Status write_file(const std::filesystem::path& path, std::string_view content) {
   const std::string temporary_path = path.string() + ".tmp";
-  const File file(std::fopen(temporary_path.c_str(), "we"));
-  if (struct stat existing{}; file && stat(path.c_str(), &existing) == 0) {
-    if (fchown(fileno(file.get()), existing.st_uid, existing.st_gid) != 0 ||
-        fchmod(fileno(file.get()), existing.st_mode) != 0)
+  const FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+  if (struct stat existing{}; file.is_valid() && stat(path.c_str(), &existing) == 0) {
+    if (fchown(file.get(), existing.st_uid, existing.st_gid) != 0 ||
+        fchmod(file.get(), existing.st_mode) != 0)
       return make_system_error(errno, "cannot keep the owner and mode of " + path.string());
   }
-  if (!file || std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() ||
-      std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0 ||
-      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(errno, "cannot write " + path.string());
-  }
-  return sync_parent_directory(path);
+  return commit_temporary_file(file, temporary_path, path, content);
+}
+
+Status write_private_file(const std::filesystem::path& path, std::string_view content) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));  // Creates it with mode 0600.
+  return commit_temporary_file(file, temporary_path, path, content);
 }
 
 Status append_to_file(const std::filesystem::path& path, std::string_view content) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_DSYNC, 0600));
   if (!file.is_valid()) return make_system_error(errno, "cannot open " + path.string());
-  while (!content.empty()) {
-    const ssize_t written_bytes = write(file.get(), content.data(), content.size());
-    if (written_bytes < 0 && errno != EINTR) return make_system_error(errno, "cannot write " + path.string());
-    if (written_bytes > 0) content.remove_prefix(written_bytes);
-  }
-  return {};
+  return write_all(file, content) ? Status() : make_system_error(errno, "cannot write " + path.string());
 }
 
 Status sync_parent_directory(const std::filesystem::path& path) {

@@ -1,4 +1,4 @@
-#include "config/address.h"
+#include "text/address.h"
 
 #include <charconv>
 

@@ -12,6 +12,8 @@ namespace twinblock {
 Result<std::string> read_small_file(const std::filesystem::path& path);
 // Replaces the file atomically and durably, and keeps its owner and mode.
 Status write_file(const std::filesystem::path& path, std::string_view content);
+// As write_file, but the file has mode 0600 from its creation.
+Status write_private_file(const std::filesystem::path& path, std::string_view content);
 // Appends with O_DSYNC. A new file has mode 0600.
 Status append_to_file(const std::filesystem::path& path, std::string_view content);
 // Makes the creation or renaming of `path` durable, which an fsync of the file does not.

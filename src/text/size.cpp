@@ -1,4 +1,4 @@
-#include "config/size.h"
+#include "text/size.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <optional>

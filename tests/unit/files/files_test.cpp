@@ -1,4 +1,4 @@
-#include "config/files.h"
+#include "files/files.h"
 
 #include <gmock/gmock.h>
 

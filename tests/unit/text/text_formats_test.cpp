@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "config/address.h"
-#include "config/base64.h"
-#include "config/size.h"
+#include "text/address.h"
+#include "text/base64.h"
+#include "text/size.h"
 
 namespace twinblock {
 namespace {

@@ -1,0 +1,1 @@
+twinblock_add_library(files twinblock_uring)

@@ -1,0 +1,1 @@
+twinblock_add_library(text twinblock_base OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+twinblock_add_test(text twinblock_text)
