@@ -21,9 +21,10 @@ def image(tmp_path_factory):
 
 
 @pytest.fixture
-def start_nodes(image, cluster):
+def start_nodes(request, image, cluster):
     """Returns a function that boots one or two nodes, each with its daemon running."""
     nodes = []
+    previous_failure_count = request.session.testsfailed
 
     def start(node_count):
         for index in range(node_count):
@@ -34,6 +35,8 @@ def start_nodes(image, cluster):
 
     yield start
     for node in nodes:
+        if request.session.testsfailed > previous_failure_count:
+            node.dump_blocked_tasks()
         node.destroy()
         print(f"==== {node.name}", node.read_console(), node.read_daemon_log()[-4000:], sep="\n")
     for node in nodes:

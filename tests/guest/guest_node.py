@@ -101,11 +101,11 @@ class GuestNode(VirtualMachine):
             lambda: int(self.run_script(f"blockdev --getsize64 {device}")) == size_bytes, "the new size"
         )
 
-    def start_endless_writer(self, device, size_bytes, job_name="writer"):
+    def start_endless_writer(self, device, size_bytes, job_name="writer", fio_options="--iodepth=32"):
         """Starts a job that ends with the first IO error."""
         self.start_job(
             job_name,
-            f"fio --name=writer --filename={device} --direct=1 --ioengine=libaio --iodepth=32 --rw=randwrite "
+            f"fio --name=writer --filename={device} --direct=1 --ioengine=libaio --rw=randwrite {fio_options} "
             f"--size={size_bytes} --time_based --runtime=1h",
         )
         self.wait_for_writes(device)

@@ -1,5 +1,6 @@
 """A QEMU guest under software emulation that runs bash scripts for a test."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -7,11 +8,20 @@ import subprocess
 from pathlib import Path
 from typing import Sequence
 
+from console_log import summarize_console_log
 from guest_image import GuestImage
 
 BOOT_TIMEOUT_SECONDS = 300
-SCRIPT_TIMEOUT_SECONDS = 600
-KERNEL_ARGUMENTS = "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests tsc=reliable no_timer_check"
+SCRIPT_TIMEOUT_SECONDS = 300
+HUNG_TASK_TIMEOUT_SECONDS = 90
+PANIC_TIMEOUT_SECONDS = 30
+KERNEL_ARGUMENTS = (
+    "console=ttyS0 mitigations=off cryptomgr.notests tsc=reliable no_timer_check "
+    # A hung task, an oops or an NMI causes a panic, which prints all blocked tasks (0x80) and ends QEMU.
+    "panic=-1 panic_print=0x80 oops=panic unknown_nmi_panic sysctl.kernel.hung_task_panic=1 "
+    f"sysctl.kernel.hung_task_timeout_secs={HUNG_TASK_TIMEOUT_SECONDS} "
+    "sysctl.kernel.hung_task_check_interval_secs=5"
+)
 SCRIPT_PROLOGUE = "set -euo pipefail\nexport PATH=/run/bin:/usr/sbin:/usr/bin TMPDIR=/run\ncd /run\n"
 
 
@@ -33,6 +43,7 @@ class VirtualMachine:
             "-kernel": str(image.kernel),
             "-initrd": str(image.initramfs),
             "-append": KERNEL_ARGUMENTS,
+            "-monitor": "stdio",
             "-serial": f"file:{exchange_directory}/console.log",
             "-nic": "user,model=virtio-net-pci,ipv6=off",
             "-chardev": f"socket,id=control,fd={guest_socket.fileno()}",
@@ -44,7 +55,12 @@ class VirtualMachine:
         command += ["-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"]
         command += ["-virtfs", f"local,path={exchange_directory},mount_tag=exchange,security_model=none"]
         with guest_socket:
-            self._process = subprocess.Popen([*command, *extra_arguments], pass_fds=[guest_socket.fileno()])
+            self._process = subprocess.Popen(
+                [*command, *extra_arguments],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[guest_socket.fileno()],
+            )
 
     def wait_until_booted(self) -> None:
         self._read_exit_status(BOOT_TIMEOUT_SECONDS)
@@ -57,11 +73,17 @@ class VirtualMachine:
         self._control_socket.sendall(f"{path.name}\n".encode())
         exit_status = self._read_exit_status(SCRIPT_TIMEOUT_SECONDS)
         output = path.with_suffix(".out").read_text(errors="replace")
-        assert exit_status == 0, f"exit status {exit_status} from:\n{script}\n{output}\n{self.read_console()}"
+        assert exit_status == 0, f"exit status {exit_status} from:\n{script}\n{output}"
         return output.strip()
 
     def read_console(self) -> str:
-        return (self.exchange_directory / "console.log").read_text(errors="replace")[-4000:]
+        return summarize_console_log((self.exchange_directory / "console.log").read_text(errors="replace"))
+
+    def dump_blocked_tasks(self) -> None:
+        """Writes the stacks of all blocked tasks to the console, and ends the guest."""
+        self.resume()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.communicate(b"nmi\n", timeout=PANIC_TIMEOUT_SECONDS)
 
     def pause(self) -> None:
         self._process.send_signal(signal.SIGSTOP)
@@ -73,6 +95,7 @@ class VirtualMachine:
     def destroy(self) -> None:
         self._process.kill()
         self._process.wait()
+        self._process.stdin.close()
         self._replies.close()
         self._control_socket.close()
 
@@ -81,6 +104,6 @@ class VirtualMachine:
         try:
             line = self._replies.readline()
         except TimeoutError:
-            line = ""
-        assert line, f"the guest exited or did not reply within {timeout_seconds} s:\n{self.read_console()}"
+            raise AssertionError(f"the guest did not reply within {timeout_seconds} s") from None
+        assert line, "the guest exited; its console log shows the panic and the blocked tasks"
         return int(line)

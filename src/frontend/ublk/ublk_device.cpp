@@ -26,6 +26,7 @@ constexpr uint32_t kAnyIndex = UINT32_MAX;
 constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
 // For the kernel to notice that the previous process has gone.
 constexpr Duration kQuiesceTimeout = 60s;
+constexpr Duration kQuiescePollInterval = 10ms;
 
 ublk_params make_parameters(const Export& exported) {
   constexpr uint8_t kBlockShift = std::countr_zero(kBlockSize);
@@ -72,13 +73,15 @@ class UblkDevice final : public KernelDevice {
     const TimePoint deadline = environment_.get_time() + kQuiesceTimeout;
     while (true) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_information());
-      const int result = co_await submit_command(kStartRecovery, {});
+      // The driver cancels all commands just after it has set this state. It must not find the new ones.
+      co_await sleep_for(environment_, kQuiescePollInterval);
+      int result = -EBUSY;
+      if (information_.state == UBLK_S_DEV_QUIESCED) result = co_await submit_command(kStartRecovery, {});
       // EINVAL: the previous process was killed after it had started a recovery.
-      if (result == 0 || (result == -EINVAL && information_.state == UBLK_S_DEV_QUIESCED)) break;
+      if (result == 0 || result == -EINVAL) break;
       if (result != -EBUSY || environment_.get_time() > deadline) {
         co_return make_system_error(-result, "recover " + get_path());
       }
-      co_await sleep_for(environment_, 10ms);
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(start_queue(std::move(exported)));
     co_return co_await run_command("recover", kEndRecovery);
@@ -87,6 +90,7 @@ class UblkDevice final : public KernelDevice {
   Task<Status> remove() override {
     Status status = co_await read_information();
     if (status.is_ok()) status = co_await run_command("delete", kDeleteDeviceAsynchronously);
+    if (status.is_ok() && queue_ != nullptr) queue_->mark_device_deleted();
     queue_.reset();
     co_return status.get_code() == ErrorCode::kNotFound ? Status() : status;
   }
@@ -131,24 +135,19 @@ class UblkDevice final : public KernelDevice {
   Task<int> submit_command(uint32_t opcode, ByteSpan payload) {
     const FileDescriptor control(open(kUblkControlPath, O_RDWR | O_CLOEXEC));
     if (!control.is_valid()) co_return -errno;
-    io_uring ring{};
-    if (const int result = io_uring_queue_init(2, &ring, IORING_SETUP_SQE128); result < 0) co_return result;
-    const std::unique_ptr<io_uring, void (*)(io_uring*)> ring_owner(&ring, io_uring_queue_exit);
-
-    io_uring_sqe* entry = io_uring_get_sqe(&ring);
-    *entry = {.opcode = IORING_OP_URING_CMD, .fd = control.get()};
-    entry->cmd_op = opcode;
+    UblkRing ring(environment_);
+    if (const int result = ring.open(1, IORING_SETUP_SQE128); result < 0) co_return result;
     const ublksrv_ctrl_cmd command{.dev_id = index_.value_or(kAnyIndex),
                                    .queue_id = UINT16_MAX,
                                    .len = static_cast<uint16_t>(payload.size()),
                                    .addr = reinterpret_cast<uintptr_t>(payload.data()),
                                    .data = {static_cast<uint64_t>(getpid())}};
-    std::memcpy(reinterpret_cast<std::byte*>(entry) + offsetof(io_uring_sqe, cmd), &command, sizeof(command));
-    if (const int result = io_uring_submit(&ring); result < 0) co_return result;
-    io_uring_cqe* completion = nullptr;
-    while (io_uring_peek_cqe(&ring, &completion) != 0)
-      co_await environment_.wait_until_readable(ring.ring_fd);
-    co_return completion->res;
+    ring.queue_command(control, opcode, 0, get_object_bytes(command));
+    if (const int result = ring.submit_commands(); result < 0) co_return result;
+    while (true) {
+      if (const auto completion = ring.take_completion()) co_return completion->result;
+      co_await ring.wait_for_completion();
+    }
   }
 
   ublksrv_ctrl_dev_info information_{};

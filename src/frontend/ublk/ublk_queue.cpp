@@ -29,12 +29,19 @@ int to_error_number(ErrorCode code) {
 }  // namespace
 
 UblkQueue::UblkQueue(UringEnvironment& environment, std::shared_ptr<Export> exported)
-    : environment_(environment), export_(std::move(exported)), requests_(environment), poller_(environment) {}
+    : environment_(environment),
+      export_(std::move(exported)),
+      ring_(environment),
+      requests_(environment),
+      poller_(environment) {}
 
 UblkQueue::~UblkQueue() {
   poller_.cancel_all();
   requests_.cancel_all();
-  if (ring_.ring_fd >= 0) io_uring_queue_exit(&ring_);
+  if (!is_device_deleted_) {
+    ring_.leave_open();
+    return;
+  }
   for (const MutableByteSpan mapping : {descriptors_, buffers_}) {
     if (!mapping.empty()) munmap(mapping.data(), mapping.size());
   }
@@ -44,16 +51,17 @@ Status UblkQueue::start(uint32_t device_index) {
   const std::string path = fmt::format("/dev/ublkc{}", device_index);
   character_device_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!character_device_.is_valid()) return make_system_error(errno, "open " + path);
-  TWINBLOCK_RETURN_IF_ERROR(map_memory(descriptors_, kDepth * sizeof(ublksrv_io_desc), PROT_READ,
-                                       MAP_SHARED | MAP_POPULATE, character_device_.get()));
   TWINBLOCK_RETURN_IF_ERROR(map_memory(buffers_, size_t{kDepth} * kMaxRequestBytes, PROT_READ | PROT_WRITE,
                                        MAP_PRIVATE | MAP_ANONYMOUS, -1));
-  if (const int result = io_uring_queue_init(kDepth, &ring_, 0); result < 0) {
-    ring_.ring_fd = -1;
-    return make_system_error(-result, "io_uring_setup for a ublk queue");
+  if (const int result = ring_.open(kDepth, 0); result < 0) {
+    return make_system_error(-result, "create the ring of a ublk queue");
   }
   for (uint16_t tag = 0; tag < kDepth; ++tag) queue_command(kFetchRequest, tag, 0);
   submit_commands();
+  // The driver binds the device to the first process that maps this, and undoes that only in a recovery that
+  // follows the fetches. In the other order, a kill between the two would leave the device unrecoverable.
+  TWINBLOCK_RETURN_IF_ERROR(map_memory(descriptors_, kDepth * sizeof(ublksrv_io_desc), PROT_READ,
+                                       MAP_SHARED | MAP_POPULATE, character_device_.get()));
   poller_.spawn(poll_requests());
   return {};
 }
@@ -61,24 +69,20 @@ Status UblkQueue::start(uint32_t device_index) {
 Task<> UblkQueue::drain() {
   poller_.cancel_all();
   co_await requests_.wait_for_all();
-  while (io_uring_sq_ready(&ring_) > 0) co_await sleep_for(environment_, 1ms);
+  while (ring_.has_unsubmitted_commands()) co_await sleep_for(environment_, 1ms);
 }
 
 Task<> UblkQueue::poll_requests() {
   while (true) {
-    io_uring_cqe* completion = nullptr;
-    while (io_uring_peek_cqe(&ring_, &completion) == 0) {
-      const auto tag = static_cast<uint16_t>(completion->user_data);
-      const int result = completion->res;
-      io_uring_cqe_seen(&ring_, completion);
-      if (result == UBLK_IO_RES_OK) {
-        requests_.spawn(execute_request(tag));
-      } else if (result != UBLK_IO_RES_ABORT) {
+    while (const std::optional<UblkRing::Completion> completion = ring_.take_completion()) {
+      if (completion->result == UBLK_IO_RES_OK) {
+        requests_.spawn(execute_request(completion->tag));
+      } else if (completion->result != UBLK_IO_RES_ABORT) {
         spdlog::error("ublk command for {} failed: {}", export_->get_name(),
-                      make_system_error(-result, "fetch"));
+                      make_system_error(-completion->result, "fetch"));
       }
     }
-    co_await environment_.wait_until_readable(ring_.ring_fd);
+    co_await ring_.wait_for_completion();
   }
 }
 
@@ -112,21 +116,15 @@ Task<> UblkQueue::execute_request(uint16_t tag) {
 }
 
 void UblkQueue::queue_command(uint32_t opcode, uint16_t tag, int32_t result) {
-  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-  TWINBLOCK_CHECK(entry != nullptr);  // Each tag has at most one command.
-  *entry = {.opcode = IORING_OP_URING_CMD, .fd = character_device_.get()};
-  entry->cmd_op = opcode;
-  entry->user_data = tag;
   const ublksrv_io_cmd command{
       .tag = tag, .result = result, .addr = reinterpret_cast<uintptr_t>(get_buffer(tag))};
-  std::memcpy(reinterpret_cast<std::byte*>(entry) + offsetof(io_uring_sqe, cmd), &command, sizeof(command));
+  ring_.queue_command(character_device_, opcode, tag, get_object_bytes(command));  // At most one per tag.
   environment_.schedule_when_idle(submission_);
 }
 
 void UblkQueue::submit_commands() {
-  io_uring_submit(&ring_);
-  // The kernel takes fewer entries if it is short of memory.
-  if (io_uring_sq_ready(&ring_) > 0) environment_.arm_timer(retry_timer_, environment_.get_time() + 1ms);
+  ring_.submit_commands();
+  if (ring_.has_unsubmitted_commands()) environment_.arm_timer(retry_timer_, environment_.get_time() + 1ms);
 }
 
 }  // namespace twinblock

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <liburing.h>
-
 #include <memory>
 
 #include "frontend/export.h"
+#include "frontend/ublk/ublk_ring.h"
 #include "io/task_scope.h"
-#include "uring/uring_environment.h"
 
 namespace twinblock {
 
@@ -18,12 +16,15 @@ class UblkQueue {
   static constexpr uint32_t kMaxRequestBytes = 512 << 10;
 
   UblkQueue(UringEnvironment& environment, std::shared_ptr<Export> exported);
+  // Unless the device has been deleted, the ring and the buffers remain until exec or exit, because the
+  // driver keeps delivering requests to them for as long as this thread exists.
   ~UblkQueue();
 
   // Opens /dev/ublkc<device_index> and fetches a request for each tag.
   Status start(uint32_t device_index);
   // Completes the started requests. The kernel reissues the others to the next process.
   Task<> drain();
+  void mark_device_deleted() { is_device_deleted_ = true; }
 
  private:
   Task<> poll_requests();
@@ -34,7 +35,8 @@ class UblkQueue {
 
   UringEnvironment& environment_;
   std::shared_ptr<Export> export_;
-  io_uring ring_{.ring_fd = -1};
+  UblkRing ring_;
+  bool is_device_deleted_ = false;
   FileDescriptor character_device_;
   MutableByteSpan descriptors_;
   MutableByteSpan buffers_;
