@@ -8,8 +8,11 @@ namespace twinblock {
 
 // The state that the writers of one attachment share.
 struct Author {
+  // G5: an IO must have failed by `timeout`, and timers fire late under load, so it expires 2.5% earlier.
   Author(PauseClock& pause_clock, Duration timeout)
-      : clock(pause_clock), io_timeout(timeout), background_tasks(pause_clock.get_environment()) {}
+      : clock(pause_clock),
+        io_timeout(timeout - timeout / 40),
+        background_tasks(pause_clock.get_environment()) {}
 
   PauseClock& clock;
   Duration io_timeout;

@@ -83,8 +83,11 @@ Task<> TargetConnection::dial() {
   for (Duration timeout = kMinimumConnectTimeout; needs_stream(); ++failure_count_) {
     const Duration delay = kReconnectDelays[std::min<size_t>(failure_count_, kReconnectDelays.size() - 1)];
     // Also suspends for a delay of zero: the caller may be in the middle of a group update.
-    co_await restart_notification_.wait(environment.get_time() + delay / 2 +
-                                        environment.get_random().add_jitter(delay / 2));
+    const Duration jittered_delay = delay / 2 + environment.get_random().add_jitter(delay / 2);
+    const bool has_restarted = co_await restart_notification_.wait(environment.get_time() + jittered_delay);
+    // A dead target whose removal this node has not heard of yet is dialed half as often if no request waits.
+    if (!has_restarted && delay == kReconnectDelays.back() && unsent_calls_.empty())
+      co_await restart_notification_.wait(environment.get_time() + jittered_delay);
     last_error_ = co_await try_connect(timeout);
     if (last_error_.is_ok()) co_return;
     if (last_error_.get_code() == ErrorCode::kTimeout) {

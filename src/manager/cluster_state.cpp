@@ -81,7 +81,11 @@ Target& ClusterState::add_target(const std::string& name) {
 
 Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
   Drive& drive = drives[uuid];
-  if (drive.target != nullptr) drive.target->drives.erase(uuid);
+  if (drive.target != nullptr) {
+    drive.target->drives.erase(uuid);
+    drive.target->incoming_copy_count -= drive.incoming_copy_count;
+  }
+  target.incoming_copy_count += drive.incoming_copy_count;
   drive.stored.set_uuid(uuid);
   drive.stored.set_target_name(target.get_name());
   drive.target = &target;
@@ -152,7 +156,11 @@ void ClusterState::set_charges(Group& group, std::vector<Group::Charge> charges,
     for (const auto [drive, is_copying] : group.charges) {
       drive->provisioned_bytes += sign * group.provisioned_bytes;
       drive->replica_count += sign;
-      drive->incoming_copy_count += is_copying ? sign : 0;
+      if (is_copying) {
+        drive->incoming_copy_count += sign;
+        drive->target->incoming_copy_count += sign;
+        incoming_copy_count += sign;
+      }
       reindex_drive(*this, *drive);
     }
   };

@@ -70,6 +70,8 @@ struct Target {
   // Whether its last session ended with a reset, which is evidence about the target and not the manager.
   bool is_known_dead = false;
   TimePoint registration_time;
+  TimePoint restart_time;            // When a known drive last registered with a new incarnation.
+  uint32_t incoming_copy_count = 0;  // The sum over its drives.
   // The longest recent silence that ended without a restart.
   Duration longest_gap{};
   TimePoint longest_gap_time;
@@ -151,6 +153,11 @@ struct Group {
     Drive* drive = nullptr;
     bool is_copying = false;
   };
+  // R6: no replica stayed up, and the group waits for the absent ones.
+  struct ReplicaWait {
+    TimePoint start_time;
+    bool is_cold_start = false;  // Cleared when the wait ends.
+  };
 
   pb::GroupRecord active;
   uint32_t last_epoch = 0;
@@ -168,7 +175,7 @@ struct Group {
 
   Health health = Health::kOk;
   std::optional<TimePoint> change_start_time;  // Set while the group is not serving.
-  std::optional<TimePoint> cold_start_time;
+  std::optional<ReplicaWait> replica_wait;
   TimePoint copy_start_time;  // For a replica that has to copy everything.
   TimePoint last_outage_time;
   std::vector<pb::LostRange> lost_ranges;  // Of the last salvage.
@@ -177,6 +184,7 @@ struct Group {
   int get_copy_count() const { return static_cast<int>(active.copy_count()); }
   bool has_data() const { return !volumes.empty() && (active.epoch() != 0 || is_missing); }
   bool needs_epoch() const { return is_epoch_requested || last_epoch != active.epoch(); }
+  bool is_waiting_for_cold_start() const { return replica_wait && replica_wait->is_cold_start; }
   Holder* find_holder(std::string_view drive_uuid);
   const Holder* find_holder(std::string_view drive_uuid) const;
   // E2: the holder may be in_sync in the next epoch.
@@ -350,6 +358,7 @@ struct ClusterState {
   std::map<SessionId, Node> nodes;
 
   std::map<Drive::LoadKey, Drive*> placeable_drives;  // Least provisioned first.
+  uint64_t incoming_copy_count = 0;                   // The sum over all drives.
   uint64_t capacity_version = 1;                      // Raised by update_placeability().
   std::set<GroupId> unsettled_groups;                 // Those that are not whole, or are changing.
   std::set<GroupId> short_groups;                     // Those of them that wait for any further target.

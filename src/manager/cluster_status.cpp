@@ -109,13 +109,21 @@ class StatusBuilder {
     GroupList unwritable_groups;
     GroupList short_groups;
     GroupList copying_groups;
+    GroupList cold_start_groups;
     std::set<std::string_view> awaited_targets;
+    std::set<std::string_view> cold_start_targets;
     for (const GroupId id : state_.unsettled_groups) {
       const Group& group = state_.groups.at(id);
       add_copy_progress(group);
       const pb::GroupRecord& record = group.pending ? *group.pending : group.active;
       if (group.health == Health::kOk) continue;
-      if (group.health == Health::kUnavailable) {
+      if (group.is_waiting_for_cold_start()) {
+        cold_start_groups.push_back(&group);
+        for (const Holder& holder : group.holders) {
+          if (group.is_eligible(holder) && !holder.drive->is_reachable())
+            cold_start_targets.insert(holder.drive->target->get_name());
+        }
+      } else if (group.health == Health::kUnavailable) {
         unavailable_groups.push_back(&group);
         for (const Holder& holder : group.holders) {
           if (group.is_eligible(holder)) awaited_targets.insert(holder.drive->target->get_name());
@@ -127,11 +135,11 @@ class StatusBuilder {
         copying_groups.push_back(&group);
       }
     }
-    status_.set_unavailable_group_count(unavailable_groups.size());
+    status_.set_unavailable_group_count(unavailable_groups.size() + cold_start_groups.size());
     status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + copying_groups.size());
-    status_.set_health(get_health_name(!unavailable_groups.empty()          ? Health::kUnavailable
-                                       : status_.degraded_group_count() > 0 ? Health::kDegraded
-                                                                            : Health::kOk));
+    status_.set_health(get_health_name(status_.unavailable_group_count() > 0 ? Health::kUnavailable
+                                       : status_.degraded_group_count() > 0  ? Health::kDegraded
+                                                                             : Health::kOk));
     if (const uint32_t count = status_.rebuild().group_count(); count > 0) {
       status_.mutable_rebuild()->set_completed_fraction(completed_sum_ / count);
     }
@@ -147,6 +155,9 @@ class StatusBuilder {
             : fmt::format("bring back {}; if the data is lost for good, run `twinblock volume salvage` "
                           "on the affected volumes",
                           fmt::join(awaited_targets, ", ")));
+    add_group_problem(cold_start_groups, "wait up to 60 s after a cold start for their absent replicas",
+                      fmt::format("start {}, or end the wait with `twinblock target drain`",
+                                  fmt::join(cold_start_targets, ", ")));
     add_group_problem(unwritable_groups, "have one copy and no second target, so their writes fail",
                       "start or add a target");
     add_group_problem(short_groups, "lack a copy and have no target for it", "start or add a target");

@@ -126,6 +126,16 @@ void FailureDetector::handle_contact(Shard& shard) {
   handle_return(shard);
 }
 
+// The kernel closes the thousands of sockets of a killed process one by one, which takes up to 150 ms.
+void FailureDetector::handle_process_exit(const Target& target) {
+  // After the manager's own outage, each shard closes its connection and opens a new one.
+  if (state_.is_suspicious()) return;
+  for (const auto& [index, shard] : target.shards) {
+    shard->is_silent = true;
+    update_drives(*shard);
+  }
+}
+
 void FailureDetector::handle_return(Shard& shard) {
   shard.target->registration_time = state_.get_time();
   if (isolation_start_time_ && std::ranges::any_of(shard.drives, &Drive::has_been_reachable)) {
@@ -280,7 +290,11 @@ Duration FailureDetector::get_silence_timeout() const {
 
 void FailureDetector::check_silence() {
   const Duration timeout = get_silence_timeout();
-  is_timeout_stretched_ = timeout > state_.options.target_silence_timeout;
+  const bool is_stretched = timeout > state_.options.target_silence_timeout;
+  if (std::exchange(is_timeout_stretched_, is_stretched) != is_stretched) {
+    spdlog::info("the silence timeout is now {} ms: {} targets are late", timeout / 1ms,
+                 is_stretched ? "many" : "few");
+  }
   const TimePoint now = state_.get_time();
   size_t late_count = 0;
   bool has_timeout = false;

@@ -15,6 +15,8 @@ class FailureDetector {
   void update_availability(Drive& drive);
   void handle_registration(Shard& shard);
   void handle_contact(Shard& shard);
+  // One shard has closed its connection. The others count as silent until their next message.
+  void handle_process_exit(const Target& target);
   void handle_unreachable_report(const Node& node,
                                  const google::protobuf::RepeatedPtrField<std::string>& target_names);
   void handle_agent_report(const Shard& shard,

@@ -11,10 +11,12 @@ namespace {
 
 // A full copy waits this long, in case the lost target only restarts.
 constexpr Duration kCopyDelay = 1s;
-// R6. When no replica stayed up, the group waits briefly for all of them. It then serves with a replacement,
-// whose full copy waits longer.
-constexpr Duration kColdStartEpochDelay = 2s;
-constexpr Duration kColdStartCopyDelay = 30s;
+// R6. When no replica stayed up, the group waits for all of them: a minute in a cold start of the cluster,
+// and otherwise briefly, so that its IO does not time out. The full copy of a replacement waits longer than
+// that.
+constexpr Duration kColdStartTimeout = 60s;
+constexpr Duration kAbsentReplicaTimeout = 2s;
+constexpr Duration kAbsentReplicaCopyDelay = 30s;
 constexpr Duration kConfirmationTimeout = 5s;
 // An epoch change that takes longer than this makes the group degraded.
 constexpr Duration kChangeGraceTime = 2s;
@@ -49,6 +51,15 @@ bool is_pending_epoch_valid(const Group& group) {
 bool has_lost_replica(const Group& group) {
   return std::ranges::any_of(
       group.holders, [](const Holder& holder) { return holder.replica != nullptr && !holder.is_running(); });
+}
+
+// Fewer than half of the targets have stayed up during the last minute.
+bool is_cold_start(const ClusterState& state) {
+  const size_t stable_count = std::ranges::count_if(state.targets, [&](const auto& entry) {
+    const Target& target = entry.second;
+    return !target.shards.empty() && state.get_time() - target.restart_time >= kColdStartTimeout;
+  });
+  return 2 * stable_count < state.targets.size();
 }
 
 void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) {
@@ -220,23 +231,32 @@ void GroupReconciler::check_confirmation_timeouts(Group& group) {
   }
 }
 
-bool GroupReconciler::should_wait_for_cold_start(Group& group) {
+bool GroupReconciler::should_wait_for_replicas(Group& group) {
   bool has_restarted_replica = false;
   bool has_absent_replica = false;
   for (const Holder& holder : group.holders) {
     if (!group.is_eligible(holder)) continue;
     if (holder.is_running()) return false;
-    (holder.drive->is_reachable() ? has_restarted_replica : has_absent_replica) = true;
+    has_restarted_replica |= holder.drive->is_reachable();
+    // An administrator ends the wait by draining the absent drive.
+    has_absent_replica |= !holder.drive->is_reachable() && !holder.drive->stored.is_draining();
   }
   // Any target that has yet to register could prove the metadata stale.
   if (has_restarted_replica && state_.is_starting) return true;
-  if (!has_restarted_replica || !has_absent_replica) return false;
-  if (!group.cold_start_time) {
-    group.cold_start_time = state_.get_time();
-    state_.wake_group_at(group, *group.cold_start_time + kColdStartEpochDelay);
+  if (!has_restarted_replica || !has_absent_replica) {
+    group.replica_wait.reset();
+    return false;
   }
-  if (state_.get_time() < *group.cold_start_time + kColdStartEpochDelay) return true;
-  group.copy_start_time = *group.cold_start_time + kColdStartCopyDelay;
+  const TimePoint now = state_.get_time();
+  if (!group.replica_wait) group.replica_wait = {now, is_cold_start(state_)};
+  auto& [start_time, is_cold] = *group.replica_wait;
+  const TimePoint deadline = start_time + (is_cold ? kColdStartTimeout : kAbsentReplicaTimeout);
+  if (now < deadline) {
+    state_.wake_group_at(group, deadline);
+    return true;
+  }
+  is_cold = false;
+  group.copy_start_time = start_time + kAbsentReplicaCopyDelay;
   return false;
 }
 
@@ -246,7 +266,7 @@ void GroupReconciler::update_plan(Group& group) {
     ++state_.abandoned_epoch_count;
     group.pending.reset();
   }
-  if (should_wait_for_cold_start(group)) return;
+  if (should_wait_for_replicas(group)) return;
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
   if (!record) return;
   if (group.move_source != nullptr && (find_replica(*record, group.move_source->get_uuid()) == nullptr ||
@@ -318,7 +338,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   const bool is_urgent = !is_promotion(group.active, record);
   state_.set_active_record(group, std::move(record));
   group.is_missing = group.is_salvage_requested = false;
-  group.cold_start_time.reset();
+  group.replica_wait.reset();
   ++state_.activated_epoch_count;
   state_.save_group(group);
   outbox_.notify_subscribers(group, is_urgent);
@@ -406,7 +426,7 @@ void GroupReconciler::update_health(Group& group) {
   if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
     group.health = Health::kOk;
   } else if (std::ranges::any_of(group.holders, is_available)) {
-    group.health = Health::kDegraded;
+    group.health = group.is_waiting_for_cold_start() ? Health::kUnavailable : Health::kDegraded;
   } else if (!group.has_data() && group.pending) {
     // A new group is not a fault while its first epoch is being installed.
     group.health = group.pending->replicas_size() >= group.get_copy_count() ? Health::kOk : Health::kDegraded;

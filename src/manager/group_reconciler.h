@@ -31,7 +31,7 @@ class GroupReconciler {
   void reconcile(Group& group);
   void start_confirmation_timer(const Group& group, Holder& holder);
   void check_confirmation_timeouts(Group& group);
-  bool should_wait_for_cold_start(Group& group);
+  bool should_wait_for_replicas(Group& group);
   void update_plan(Group& group);
   void propose_epoch(Group& group, pb::GroupRecord record);
   // Returns whether every replica has confirmed.

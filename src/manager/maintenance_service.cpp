@@ -184,6 +184,7 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
   for (Drive* drive : drives) {
     drive->stored.set_is_draining(true);
     update_drive(*drive);
+    state_.should_wake_unsettled_groups = true;  // They may be waiting for this drive (R6).
   }
   return fmt::format("draining {} replicas from {} drives", replica_count, drives.size());
 }

@@ -17,6 +17,8 @@ constexpr int kCandidateCount = 16;
 // Scores are fractions of a drive. This is the size of one full group.
 constexpr double kGroupScore = 1.0 / kGroupsPerDrive;
 constexpr double kFullFraction = 0.95;
+// A target takes no further replacement while it has more than this multiple of the mean number of copies.
+constexpr uint64_t kCopySkewFactor = 2;
 
 uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -312,20 +314,30 @@ Result<pb::VolumeExtent> Placement::allocate_extent(uint64_t size_bytes, uint32_
 
 Drive* Placement::choose_replacement(const Group& group, const DriveList& members) {
   const uint64_t used_bytes = members.empty() ? 0 : estimate_used_bytes(group, *members.front());
+  const auto has_room = [&](const Drive& drive) {
+    return drive.provisioned_bytes + group.provisioned_bytes <= get_provisionable_bytes(drive);
+  };
+  const auto choose_among = [&](const auto& is_allowed) {
+    return choose_drive(
+        state_,
+        [&](const Drive& drive) { return is_allowed(drive) && can_join(drive, members, state_.get_time()); },
+        [&](const Drive& drive) { return get_copy_score(drive) + (has_room(drive) ? 0 : kGroupsPerDrive); });
+  };
+  // An empty target would otherwise take all groups of a failed one, and stall them while every node connects
+  // to it (journal/scale-test.md).
+  const uint64_t max_copy_count =
+      kCopySkewFactor * state_.incoming_copy_count / std::max<size_t>(get_capacity().target_count, 1);
+  Drive* preferred_drive = choose_among([&](const Drive& drive) {
+    return drive.target->incoming_copy_count <= max_copy_count && has_room(drive) &&
+           has_physical_space(drive, used_bytes) && !shares_rack_with_any(drive, members);
+  });
+  if (preferred_drive != nullptr) return preferred_drive;
   for (const bool needs_space : {true, false}) {
     for (const bool needs_distinct_rack : {true, false}) {
-      Drive* drive = choose_drive(
-          state_,
-          [&](const Drive& candidate) {
-            return can_join(candidate, members, state_.get_time()) &&
-                   !(needs_space && !has_physical_space(candidate, used_bytes)) &&
-                   !(needs_distinct_rack && shares_rack_with_any(candidate, members));
-          },
-          [&](const Drive& candidate) {
-            const bool fits =
-                candidate.provisioned_bytes + group.provisioned_bytes <= get_provisionable_bytes(candidate);
-            return get_copy_score(candidate) + (fits ? 0 : kGroupsPerDrive);
-          });
+      Drive* drive = choose_among([&](const Drive& candidate) {
+        return !(needs_space && !has_physical_space(candidate, used_bytes)) &&
+               !(needs_distinct_rack && shares_rack_with_any(candidate, members));
+      });
       if (drive != nullptr) return drive;
     }
   }

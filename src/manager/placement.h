@@ -23,8 +23,8 @@ class Placement {
   // volume. Fails with kNoSpace or kUnavailable, and then changes nothing.
   Result<pb::VolumeExtent> allocate_extent(uint64_t size_bytes, uint32_t copy_count);
 
-  // E3: needs only physical space. Prefers a rack that `members` do not use. Returns null if no target is
-  // left.
+  // E3: needs only physical space. Prefers a rack that `members` do not use, and spreads concurrent copies
+  // over the targets. Returns null if no target is left.
   Drive* choose_replacement(const Group& group, const DriveList& members);
   // Returns a drive to take over the replica on `source` within its capacity, or null.
   Drive* choose_move_destination(const Group& group, const Drive& source);

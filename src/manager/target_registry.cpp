@@ -229,6 +229,7 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
   drive.report = report;
   shard.drives.push_back(&drive);
   if (is_restarted) {
+    if (known_drive != nullptr) shard.target->restart_time = state_.get_time();
     drive.stored.set_incarnation(shard.incarnation);
     drive.stored.set_commit_sequence(0);
     drive.stored.set_is_stopping(false);
@@ -297,8 +298,10 @@ std::vector<Drive*> TargetRegistry::remove_shard(Shard& shard) {
 void TargetRegistry::unregister_shard(Shard& shard, bool is_closed_by_peer) {
   spdlog::warn("target {} shard {} disconnected", shard.target->get_name(), shard.index);
   detector_.check_pause();
-  shard.target->is_known_dead = is_closed_by_peer && !shard.is_silent;
+  Target& target = *shard.target;
+  target.is_known_dead = is_closed_by_peer && !shard.is_silent;
   for (Drive* drive : remove_shard(shard)) detector_.update_availability(*drive);
+  if (target.is_known_dead) detector_.handle_process_exit(target);
 }
 
 void TargetRegistry::advance_commit_sequence(Drive& drive) {

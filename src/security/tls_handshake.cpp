@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kRecordHeaderBytes = 5;
 constexpr size_t kMaxRecordCount = 32;
+constexpr Duration kMaxTimeBudget = 50ms;
 constexpr std::byte kPlainMode{'P'};
 constexpr std::byte kEncryptedMode{'E'};
 
@@ -141,10 +142,16 @@ Task<Result<std::unique_ptr<Stream>>> HandshakeRunner::authenticate(std::unique_
     }
     const Semaphore::Permit turn = co_await turn_.acquire(1, deadline);
     if (!turn) co_return Status(ErrorCode::kTimeout);
-    co_await sleep_for(environment_, 0ns);
+    if (time_budget_ <= 0ns) {
+      const TimePoint poll_time = environment_.get_time();
+      co_await sleep_for(environment_, 0ns);
+      time_budget_ = std::min(environment_.get_time() - poll_time, kMaxTimeBudget);
+    }
 
+    const TimePoint start_time = environment_.get_time();
     if (!handshake) handshake.emplace(*this, *transport, side);
     const Result<bool> result = handshake->process_record(*record);
+    time_budget_ -= environment_.get_time() - start_time;
     if (!result.is_ok()) co_return result.get_status();
     is_complete = *result;
   }

@@ -10,8 +10,9 @@
 
 namespace twinblock {
 
-// Runs the handshakes of one network. They take turns, one record between two polls of the loop, so that a
-// burst of connections delays IO by one step at a time.
+// Runs the handshakes of one network. They take turns, and between two polls of the loop they get one record
+// or as much time as all its other work took. So a burst of connections neither starves IO nor is starved by
+// it.
 class HandshakeRunner {
  public:
   HandshakeRunner(Environment& environment, OpensslPointer<SSL_CTX> context, Encryption encryption)
@@ -27,6 +28,7 @@ class HandshakeRunner {
   OpensslPointer<SSL_CTX> context_;
   Encryption encryption_;
   Semaphore turn_{environment_, 1};
+  Duration time_budget_{};  // Until the next poll.
   // One new handshake at a time competes for the turn. Under overload the started ones then finish, instead
   // of all advancing together to their deadlines.
   Semaphore admission_{environment_, 1};

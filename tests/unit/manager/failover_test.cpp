@@ -30,6 +30,14 @@ class FailoverTest : public ManagerFixture {
     target.start();
     simulation.run_for(100ms);
   }
+  void restart_cluster_without(const StubTarget& absent_target) {
+    crash_manager(0);
+    for (StubTarget& target : targets) target.crash();
+    start_manager_process(0);
+    for (StubTarget& target : targets) {
+      if (&target != &absent_target) target.start();
+    }
+  }
   // From all nodes, every 500 ms.
   void send_reports(const std::vector<std::string>& target_names, int report_count) {
     for (int count = 0; count < report_count; ++count) {
@@ -131,13 +139,8 @@ TEST_F(FailoverTest, WrongSurvivorDoesNotServe) {
 
 TEST_F(FailoverTest, ColdStartMergesWithoutReplacement) {
   start();
-  crash_manager(0);
-  for (StubTarget& target : targets) target.crash();
-  start_manager_process(0);
-  for (StubTarget& target : targets) {
-    if (&target != second) target.start();
-  }
-  simulation.run_for(4s);
+  restart_cluster_without(*second);
+  simulation.run_for(55s);
   start_target(*second);
   EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
   EXPECT_TRUE(complete_copies(1s));
@@ -145,17 +148,52 @@ TEST_F(FailoverTest, ColdStartMergesWithoutReplacement) {
   EXPECT_EQ(get_group().epoch(), 3);
 }
 
-TEST_F(FailoverTest, ColdStartWithAbsentReplicaServesButDefersCopy) {
+TEST_F(FailoverTest, ColdStartWaitsOneMinuteBeforeItReplacesAbsentReplica) {
   start();
-  crash_manager(0);
-  first->crash();
-  second->crash();
-  start_manager_process(0);
-  first->start();
-  simulation.run_for(20s);
+  restart_cluster_without(*second);
+  simulation.run_for(58s);
+  EXPECT_EQ(get_group().epoch(), 1);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  EXPECT_THAT(get_problems(), HasSubstr("start " + second->name + ", or end the wait"));
+  simulation.run_for(7s);
   EXPECT_THAT(describe_replicas(), ElementsAre(first->name, EndsWith("syncing")));
+  EXPECT_TRUE(complete_copies(1s));
+}
+
+TEST_F(FailoverTest, DrainOfAbsentTargetEndsColdStartWait) {
+  start();
+  restart_cluster_without(*second);
+  simulation.run_for(10s);
+  EXPECT_OK(change_target(second->name, "DRAIN").get_status());
+  simulation.run_for(100ms);
+  EXPECT_THAT(describe_replicas(), ElementsAre(first->name, EndsWith("syncing")));
+}
+
+TEST_F(FailoverTest, RestartedReplicaInRunningClusterServesAfterTwoSecondsButDefersCopy) {
+  start();
+  first->crash();
+  crash_target(*second);
+  start_target(*first);
+  simulation.run_for(2100ms);
+  EXPECT_THAT(describe_replicas(), ElementsAre(first->name, EndsWith("syncing")));
+  simulation.run_for(20s);
   EXPECT_EQ(get_replica_target(1).permission_count, 0);
   EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(FailoverTest, EmptyTargetTakesNoMoreThanItsShareOfReplacements) {
+  start_cluster(0);
+  for (int count = 0; count < 20; ++count) add_target(4).start();
+  simulation.run_for(1s);
+  for (int number = 0; number < 100; ++number) create_volume(fmt::format("v{}", number), kGiB);
+  StubTarget& empty_target = add_target(4);
+  start_target(empty_target);
+  set_copies_completing(false);
+  const size_t lost_count = targets[0].count_replicas();
+  ASSERT_GE(lost_count, 80);
+  crash_target(targets[0]);
+  EXPECT_GT(empty_target.count_replicas(), 0);
+  EXPECT_LE(empty_target.count_replicas(), 2 * lost_count / 20 + 1) << lost_count;
 }
 
 TEST_F(FailoverTest, RolledBackDriveIsNeverInSync) {
