@@ -35,6 +35,10 @@ install(FILES ${source_directory}/library/twinblock-config.cmake ${output_direct
         DESTINATION ${library_directory}/cmake/twinblock)
 install(FILES examples/shared_log.c DESTINATION share/doc/libtwinblock-dev/examples)
 
+install(FILES ${source_directory}/copyright DESTINATION share/doc/twinblock COMPONENT program)
+install(FILES ${source_directory}/copyright DESTINATION share/doc/libtwinblock${PROJECT_VERSION_MAJOR} COMPONENT library)
+install(FILES ${source_directory}/copyright DESTINATION share/doc/libtwinblock-dev COMPONENT development)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Twinblock <twinblock@twinblock.invalid>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "mirrored block storage")

@@ -138,11 +138,6 @@ Status revoke_credentials(const CredentialOptions& options, const GlobalOptions&
     const std::string& directory = (*session)->get_config().local_directory;
     if (!directory.empty()) TWINBLOCK_RETURN_IF_ERROR(record_revocation(directory, serial));
   }
-  if (options.selector.starts_with("manager:")) {
-    fmt::print(stderr,
-               "warning: targets and nodes still accept a revoked manager; remove its address from their "
-               "configuration and its access to etcd\n");
-  }
   print_message(global, fmt::format("revoked serial {}", fmt::join(*serials, ", ")));
   return {};
 }

@@ -35,7 +35,9 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
   ManagerOptions options{.manager_name = config.credential.identity.name,
                          .listen_address = config.listen_address,
                          .overcommit_ratio = config.overcommit_ratio,
-                         .audit_callback = std::bind_front(&AuditLog::append_entry, &audit_log)};
+                         .audit_callback = std::bind_front(&AuditLog::append_entry, &audit_log),
+                         .certificate_serial = config.credential.identity.certificate_serial,
+                         .revocation_callback = exit_process};
   if (config.target_silence_timeout_ms != 0)
     options.target_silence_timeout = std::chrono::milliseconds(config.target_silence_timeout_ms);
   if (config.groups_per_volume != 0) options.groups_per_volume = config.groups_per_volume;

@@ -19,9 +19,22 @@ struct MetadataOptions {
   std::optional<Duration> timeout;
 };
 
+// A leader that refuses to revoke its own credential does not keep the other credentials valid.
+Status restore_revocations(AdminSession& session, const std::string& cluster_directory) {
+  Status refusal;
+  for (const uint64_t serial : list_recorded_revocations(cluster_directory)) {
+    Status status = session.revoke_credential(serial);
+    if (status.is_ok()) continue;
+    if (status.get_code() != ErrorCode::kBusy) return status;
+    refusal = std::move(status);
+  }
+  return refusal;
+}
+
 Status recover_metadata(const MetadataOptions& options, AdminSession& session, const GlobalOptions& global) {
   pb::AdminRequest request;
   request.mutable_recover_metadata()->set_allow_missing_targets(options.allows_missing_targets);
+  print_progress_step("rebuilding the metadata from the drives", 0, 2);
   const Result<pb::AdminReply> reply = session.send_request(request, kRecoveryTimeout);
   if (!reply.is_ok()) return reply.get_status();
   const std::string& directory = session.get_config().local_directory;
@@ -30,8 +43,8 @@ Status recover_metadata(const MetadataOptions& options, AdminSession& session, c
         "revocations may be lost; run this command again with --cluster naming the directory of `cluster "
         "init`");
   } else {
-    for (const uint64_t serial : list_recorded_revocations(directory))
-      TWINBLOCK_RETURN_IF_ERROR(session.revoke_credential(serial));
+    print_progress_step("restoring the revocations", 1, 2);
+    TWINBLOCK_RETURN_IF_ERROR(restore_revocations(session, directory));
   }
   print_message(global, reply->message());
   return {};

@@ -35,4 +35,9 @@ void announce_stop(int signal_number) {
   notify_service_manager("STOPPING=1");
 }
 
+void exit_process(const Status& status) {
+  if (!status.is_ok()) spdlog::error("{}", status);
+  std::_Exit(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
 }  // namespace twinblock

@@ -33,4 +33,8 @@ void collect_credential_metrics(const Credential& credential, MetricsSink& sink)
 // Tells systemd and `cluster up` that the process is about to exit.
 void announce_stop(int signal_number);
 
+// Logs an error status. Stores must survive a crash at any point, so the process exits without a teardown,
+// which a hung drive could block.
+[[noreturn]] void exit_process(const Status& status);
+
 }  // namespace twinblock

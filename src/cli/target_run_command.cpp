@@ -20,13 +20,7 @@ constexpr Duration kRegistrationPollInterval = 10ms;
 constexpr Duration kMaxRegistrationPollInterval = 500ms;
 constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kPlannedStopTimeout = 10s;
-
-// The store must survive a crash at any point, so the process exits without a teardown, which a hung drive
-// could block.
-[[noreturn]] void exit_process(const Status& status) {
-  if (!status.is_ok()) spdlog::error("{}", status);
-  std::_Exit(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
-}
+constexpr Duration kPlannedStopRetryInterval = 200ms;
 
 template <typename Value>
 Value take_value_or_exit(Result<Value> result) {
@@ -117,12 +111,29 @@ class TargetProcess {
     const int signal_number = co_await signals_.wait_for_signal(environment);
     announce_stop(signal_number);
     if (signal_number == SIGTERM) {
-      if (const Status status = co_await prepare_stop(environment, control_network); !status.is_ok())
+      TaskScope tasks(environment);
+      tasks.spawn(exit_on_interrupt(environment));
+      const Status status = co_await prepare_stop(environment, control_network);
+      if (status.get_code() == ErrorCode::kBusy) {
+        spdlog::error(
+            "stopping with a last in_sync copy; its data is intact, but unavailable until this target starts "
+            "again: {}",
+            status);
+      } else if (!status.is_ok()) {
         spdlog::warn("stopping without a planned epoch change: {}", status);
+      }
     }
     exit_process({});
   }
 
+  Task<> exit_on_interrupt(UringEnvironment& environment) {
+    while (co_await signals_.wait_for_signal(environment) != SIGINT) {
+    }
+    exit_process({});
+  }
+
+  // A service manager kills a process that ignores SIGTERM, so a target with a last copy can only delay its
+  // exit. It serves meanwhile, which lets a mirror that has just restarted finish its copy.
   Task<Status> prepare_stop(Environment& environment, Network& control_network) const {
     ManagerConnection manager(environment, control_network, config_.cluster.manager_addresses, nullptr);
     for (const TimePoint deadline = environment.get_time() + kLeaderTimeout; !manager.is_connected();) {
@@ -133,8 +144,16 @@ class TargetProcess {
     pb::AdminRequest request;
     request.mutable_change_target()->set_target_name(get_name());
     request.mutable_change_target()->set_action(pb::TARGET_ACTION_PREPARE_STOP);
-    co_return (co_await manager.call_admin(request, environment.get_time() + kPlannedStopTimeout))
-        .get_status();
+    const TimePoint deadline = environment.get_time() + kPlannedStopTimeout;
+    Status status = (co_await manager.call_admin(request, deadline)).get_status();
+    if (status.get_code() == ErrorCode::kBusy)
+      spdlog::warn("delaying the stop by up to {} s; SIGINT stops at once: {}", kPlannedStopTimeout / 1s,
+                   status);
+    while (status.get_code() == ErrorCode::kBusy && environment.get_time() + kLeaderTimeout < deadline) {
+      co_await sleep_for(environment, kPlannedStopRetryInterval);
+      status = (co_await manager.call_admin(request, deadline)).get_status();
+    }
+    co_return status;
   }
 
   const std::string& get_name() const { return config_.cluster.credential.identity.name; }

@@ -3,10 +3,14 @@
 #include "admin/admin_json.h"
 #include "cli/admin_session.h"
 #include "cli/output.h"
+#include "io/task_scope.h"
 #include "text/size.h"
 
 namespace twinblock {
 namespace {
+
+constexpr Duration kSalvageTimeout = 168h;
+constexpr Duration kSalvagePollInterval = 250ms;
 
 struct VolumeOptions {
   std::string name;
@@ -98,6 +102,31 @@ void build_update_request(const VolumeOptions& options, const CLI::App& command,
   update.set_name(options.name);
 }
 
+Task<> show_salvage_progress(AdminSession& session, std::string volume_name) {
+  Environment& environment = session.get_environment();
+  ProgressBar progress("salvaging");
+  pb::AdminRequest request;
+  request.mutable_show_volume()->set_name(volume_name);
+  for (std::ptrdiff_t group_count = 0;;) {
+    co_await sleep_for(environment, kSalvagePollInterval);
+    const auto reply =
+        co_await session.get_connection().call_admin(request, environment.get_time() + kAdminTimeout);
+    if (!reply.is_ok()) continue;
+    const auto remaining_count =
+        std::ranges::count(reply->groups(), pb::GROUP_PHASE_SALVAGING, &pb::GroupRecord::phase);
+    group_count = std::max(group_count, remaining_count);
+    if (group_count == 0) continue;
+    progress.update_progress(1 - static_cast<double>(remaining_count) / group_count,
+                             fmt::format("{} groups remain", remaining_count));
+  }
+}
+
+Result<pb::AdminReply> salvage_volume(AdminSession& session, const pb::AdminRequest& request) {
+  TaskScope tasks(session.get_environment());
+  tasks.spawn(show_salvage_progress(session, request.salvage_volume().name()));
+  return session.send_request(request, kSalvageTimeout);
+}
+
 class VolumeCommands {
  public:
   explicit VolumeCommands(CommandLine& command_line) : command_line_(command_line) {
@@ -110,19 +139,20 @@ class VolumeCommands {
   CLI::App& add_command(const std::string& name, const std::string& description,
                         RequestBuilder build_request) {
     const CLI::App& group = command_line_.get_group("volume");
-    CLI::App& command =
-        add_admin_command(command_line_, "volume " + name, description,
-                          [options = options_, &group, name, build_request](
-                              AdminSession& session, const GlobalOptions& global) -> Status {
-                            pb::AdminRequest request;
-                            build_request(*options, *group.get_subcommand(name), request);
-                            const Result<pb::AdminReply> reply = session.send_request(
-                                request, request.has_salvage_volume() ? 168h : kLongAdminTimeout);
-                            if (!reply.is_ok()) return reply.get_status();
-                            global.is_json ? print_json(convert_reply_to_json(request, *reply))
-                                           : print_reply(*options, request, *reply);
-                            return {};
-                          });
+    CLI::App& command = add_admin_command(
+        command_line_, "volume " + name, description,
+        [options = options_, &group, name, build_request](AdminSession& session,
+                                                          const GlobalOptions& global) -> Status {
+          pb::AdminRequest request;
+          build_request(*options, *group.get_subcommand(name), request);
+          const Result<pb::AdminReply> reply = request.has_salvage_volume()
+                                                   ? salvage_volume(session, request)
+                                                   : session.send_request(request, kLongAdminTimeout);
+          if (!reply.is_ok()) return reply.get_status();
+          global.is_json ? print_json(convert_reply_to_json(request, *reply))
+                         : print_reply(*options, request, *reply);
+          return {};
+        });
     if (name != "list")
       command.add_option("NAME", options_->name, "Volume name")
           ->required()

@@ -240,6 +240,13 @@ class Leader final : public TermHandler {
       return Status(ErrorCode::kInvalidArgument,
                     "the serial number to revoke is 0, or that of the credential in use");
     }
+    if (serial == state_.options.certificate_serial) {
+      return make_error(
+          ErrorCode::kBusy,
+          "manager {} leads with serial {}; first stop it so that a standby takes over, or restart "
+          "it with a new credential",
+          state_.options.manager_name, serial);
+    }
     if (state_.revoked_serials.values_size() >= kMaxRevokedSerialCount) {
       return make_error(ErrorCode::kNoSpace, "the limit of {} revoked credentials is reached",
                         kMaxRevokedSerialCount);

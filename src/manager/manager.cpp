@@ -353,6 +353,14 @@ class ManagerServer final : public Manager, private SessionTable {
   Task<Status> create_handler() {
     const auto snapshot = co_await store_.load_all();
     if (!snapshot.is_ok()) co_return snapshot.get_status();
+    if (decode_revoked_serials(*snapshot).contains(options_.certificate_serial)) {
+      const Status reason =
+          make_error(ErrorCode::kPermissionDenied,
+                     "the credential of manager {} (serial {}) is revoked; install a new one",
+                     options_.manager_name, options_.certificate_serial);
+      if (options_.revocation_callback) options_.revocation_callback(reason);
+      co_return reason;
+    }
     const Duration startup_timeout =
         std::max(options_.target_silence_timeout, start_time_ + kReconnectTime - environment_.get_time());
     const TermContext context{environment_, options_, store_, *this,

@@ -23,6 +23,10 @@ struct ManagerOptions {
   // Receives each administrative request that changes something, and each refusal of any peer.
   std::function<void(const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result)>
       audit_callback;
+  // Of this manager's credential. It does not lead with a revoked one, and calls revocation_callback. Its
+  // owner must then close the store, so that a standby takes over.
+  uint64_t certificate_serial = 0;
+  std::function<void(const Status& reason)> revocation_callback;
 };
 
 // Destroying a manager is equivalent to a crash.

@@ -36,6 +36,14 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
     return fmt::format("{}: {}", address_, channel_ ? "not the leader" : last_error_.get_message());
   }
 
+  void close_if_revoked() {
+    if (!channel_) return;
+    if (const Status permission = owner_.check_manager(channel_->get_peer()); !permission.is_ok()) {
+      spdlog::warn("closing the connection to {}: {}", address_, permission);
+      on_close(permission);
+    }
+  }
+
   void send_hello() {
     pb::ControlMessage message;
     message.mutable_hello()->set_protocol_version(kControlProtocolVersion);
@@ -51,9 +59,10 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       auto stream = co_await owner_.network_.connect(address_, environment.get_time() + kConnectTimeout);
       if (!stream.is_ok()) {
         last_error_ = stream.get_status();
-      } else if (const PeerIdentity& peer = (*stream)->get_peer(); peer.role != Role::kManager) {
-        last_error_ =
-            make_error(ErrorCode::kPermissionDenied, "peer {} is not a manager", format_principal(peer));
+      } else if (const Status permission = owner_.check_manager((*stream)->get_peer()); !permission.is_ok()) {
+        if (last_error_.get_code() != ErrorCode::kPermissionDenied)
+          spdlog::warn("refusing {}: {}", address_, permission);
+        last_error_ = permission;
       } else {
         co_await run_session(std::move(*stream));
       }
@@ -170,6 +179,7 @@ void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) 
   if (leader_ != &link) return;
   last_contact_time_ = environment_.get_time();
   if (message.request_id() == 0) {
+    record_revocations(message);
     if (!message.has_ping() && handler_ != nullptr) handler_->on_leader_message(message);
     return;
   }
@@ -178,6 +188,26 @@ void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) 
   if (const auto call = pending_calls_.find(message.request_id()); call != pending_calls_.end()) {
     call->second->complete(std::move(message));
   }
+}
+
+void ManagerConnection::record_revocations(const pb::ControlMessage& message) {
+  const auto& serials = message.has_target_update()
+                            ? message.target_update().revocations().certificate_serials()
+                            : message.topology_delta().revocations().certificate_serials();
+  if (serials.empty()) return;
+  revoked_serials_.insert(serials.begin(), serials.end());
+  // A leader refuses to revoke its own credential.
+  for (const auto& link : links_) {
+    if (link.get() != leader_) link->close_if_revoked();
+  }
+}
+
+Status ManagerConnection::check_manager(const PeerIdentity& peer) const {
+  if (peer.role != Role::kManager)
+    return make_error(ErrorCode::kPermissionDenied, "peer {} is not a manager", format_principal(peer));
+  if (revoked_serials_.contains(peer.certificate_serial))
+    return make_error(ErrorCode::kPermissionDenied, "credential {} has been revoked", format_principal(peer));
+  return {};
 }
 
 void ManagerConnection::fail_calls_if_refused() {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace twinblock {
 
 // Keeps a connection to every manager, with pings and jittered reconnects, and presents the one to the
 // leader. Used by client nodes, target shards and administrative commands. See control.proto.
+// It refuses a manager whose certificate is in a revocation list that any leader has sent on it.
 class ManagerConnection {
  public:
   // No callback may destroy the ManagerConnection.
@@ -49,6 +51,8 @@ class ManagerConnection {
 
   void handle_message(Link& link, pb::ControlMessage& message);
   void set_leader(Link* link);
+  void record_revocations(const pb::ControlMessage& message);
+  Status check_manager(const PeerIdentity& peer) const;
   // Waiting cannot help when every manager refuses this credential or protocol version.
   void fail_calls_if_refused();
   std::string describe_links() const;
@@ -62,6 +66,7 @@ class ManagerConnection {
   uint64_t last_request_id_ = 0;
   TimePoint last_contact_time_;
   std::map<uint64_t, PendingCall*> pending_calls_;
+  std::set<uint64_t> revoked_serials_;
   std::vector<std::unique_ptr<Link>> links_;
 };
 

@@ -14,6 +14,7 @@ mount -t tmpfs tmpfs "$2"
 # Container images exclude manual pages and documentation.
 dpkg --path-include='/usr/share/*' --install "$1"/*.deb
 getent passwd twinblock
+ls /usr/share/doc/{twinblock,libtwinblock1,libtwinblock-dev}/copyright
 
 if command -v systemd-analyze; then
   [ -z "$(systemd-analyze verify --man=no /usr/lib/systemd/system/twinblock-*.service 2>&1 | grep twinblock || true)" ]

@@ -6,7 +6,17 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.machine import create_work_directory  # noqa: E402
-from harness.network import enter_network_namespace  # noqa: E402
+from harness.network import enter_mount_namespace, enter_network_namespace  # noqa: E402
+
+
+def pytest_collection_modifyitems(items):
+    """A slow test that starts last would leave the other workers idle."""
+    items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def mount_namespace():
+    enter_mount_namespace()
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 import contextlib
 import os
 
+import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
@@ -46,6 +47,7 @@ def save_screenshot(browser, name):
         browser.save_screenshot(f"{directory}/{name}.png")
 
 
+@pytest.mark.slow
 def test_dashboard_shows_load_and_failures(start_cluster):
     target_count = scale_load(160, minimum=10)
     cluster = start_cluster(targets=target_count, drives=10, drive_size="256M", racks=10)
@@ -64,7 +66,7 @@ def test_dashboard_shows_load_and_failures(start_cluster):
         assert browser.execute_script("return document.documentElement.scrollHeight <= innerHeight")
         history.start_recorder("node")
         wait_for_text(browser, "#p99", "s")
-        assert read_texts(browser, "#iops") != ["0"]
+        wait_until(lambda: read_texts(browser, "#iops") != ["0"], "nonzero IOPS")
         save_screenshot(browser, "healthy")
 
         # A drive path is text, whatever it contains.

@@ -113,6 +113,7 @@ def test_io_resumes_beside_a_hung_drive(drive):
     history.check()
 
 
+@pytest.mark.slow
 def test_slow_drive_is_drained(drive):
     cluster = drive.cluster
     history, recorder = start_load(cluster)

@@ -1,11 +1,13 @@
 """Planned changes under verified load: what moves where, and what is refused."""
 
+import signal
+import statistics
 import time
 
 import pytest
 
 from harness.history import History
-from harness.machine import wait_until
+from harness.machine import get_stall_limit_seconds, wait_until
 from recovery_support import MIB, check_volume, fill_volume
 
 
@@ -71,6 +73,44 @@ def test_planned_stop_starts_no_rebuild_and_never_takes_the_last_copy(cluster):
     assert count_copied_bytes(cluster) < 8 * MIB
     recorder.stop_without_errors(0.5)
     history.check()
+
+
+@pytest.mark.exclusive
+def test_planned_stop_stalls_io_for_less_than_50_ms(cluster):
+    """The median, because the host of a virtual machine can delay any one request by as much."""
+    history = History(cluster, cluster.create_volume("data"))
+    stalls_ms = []
+    for index, target_id in enumerate([*cluster.list_process_ids("target"), "target-1"]):
+        recorder = history.start_recorder(f"node-{index}", nodes=3)
+        time.sleep(0.2)
+        cluster.run("target", "stop", target_id)
+        time.sleep(0.2)
+        stalls_ms.append(recorder.stop_without_errors(0.5)["longest_stall_ms"])
+        cluster.start()
+        cluster.wait_until_healthy()
+    print(f"stalls in ms: {stalls_ms}")
+    assert statistics.median(stalls_ms) < 1000 * get_stall_limit_seconds(0.05), stalls_ms
+    history.check()
+
+
+@pytest.mark.parametrize("outcome", ["mirror_returns", "timeout", "interrupt"])
+def test_sigterm_delays_the_stop_of_a_last_copy_and_loses_nothing(start_cluster, outcome):
+    cluster = start_cluster(targets=2)
+    fill_volume(cluster, cluster.create_volume("data"), 4 * MIB)
+    cluster.run("target", "stop", "target-1")
+    cluster.send_signal(signal.SIGTERM, ["target-2"])
+    wait_until(lambda: "delaying the stop" in cluster.read_log("target-2"), "the delay")
+    if outcome == "mirror_returns":
+        cluster.start(only="target-1")
+    elif outcome == "interrupt":
+        cluster.send_signal(signal.SIGINT, ["target-2"])
+    else:
+        check_volume(cluster, "data", 4 * MIB)
+    wait_until(lambda: not cluster.is_running("target-2"), "the exit of target-2")
+    assert ("stopping with a last in_sync copy" in cluster.read_log("target-2")) == (outcome == "timeout")
+    if outcome != "mirror_returns":
+        cluster.start()
+    check_volume(cluster, "data", 4 * MIB)
 
 
 def test_rolling_restart_replaces_every_process(start_cluster):

@@ -136,11 +136,13 @@ def test_leader_fails_at_each_step_of_a_fence(start_cluster, kind):
         assert fence.wait() == 0
         assert list_attached_nodes(cluster) == ["node-1", "node-2", "node-3"]
         fault.repair()
+        victim.wait_until_fenced()
         assert victim.stop()["fenced_attachments"] == 1
     recorder.stop_without_errors(STALL_GOAL_SECONDS)
     history.check()
 
 
+@pytest.mark.slow
 def test_io_continues_and_nobody_is_fenced_after_a_minute_without_managers(start_cluster):
     cluster = start_cluster(managers=3)
     history = History(cluster, cluster.create_volume("data"))
@@ -173,7 +175,7 @@ def check_refusal_and_recover(cluster):
     wait_until(is_refusing, "the refusal to lead")
     result = cluster.run("volume", "create", "refused", size="1M", check=False)
     assert result.returncode == 1 and "recover-metadata" in result.stderr
-    cluster.run("cluster", "recover-metadata")
+    assert "50% restoring the revocations" in cluster.run("cluster", "recover-metadata").stderr
     cluster.wait_until_healthy()
 
 

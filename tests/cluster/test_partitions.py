@@ -85,6 +85,7 @@ def test_manager_cut_from_one_target(cluster, direction):
     history.check()
 
 
+@pytest.mark.slow
 def test_manager_cut_from_everything_fences_and_evicts_nobody(cluster):
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("writer", nodes=3)

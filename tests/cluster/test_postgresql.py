@@ -5,6 +5,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from frontend_support import Daemon, mount_filesystem, open_loop_device, run_program
 from harness.machine import wait_until
 
@@ -52,6 +54,7 @@ def run_postgresql(cluster, data_directory):
         server.terminate()
 
 
+@pytest.mark.slow
 def test_no_committed_transaction_is_lost(cluster, work_directory):
     work_directory.chmod(0o711)
     daemon = Daemon(cluster)

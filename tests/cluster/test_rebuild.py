@@ -9,7 +9,7 @@ import nbd
 import pytest
 
 from harness.history import History
-from harness.machine import scale_load, wait_until
+from harness.machine import TWINBLOCK, scale_load, wait_until
 from recovery_support import (
     BLOCK_SIZE,
     MIB,
@@ -44,6 +44,7 @@ def run_on_volumes(function, cluster, volume_names, size_bytes):
         list(executor.map(lambda volume_name: function(cluster, volume_name, size_bytes), volume_names))
 
 
+@pytest.mark.slow
 def test_rebuild_of_a_40_tb_target_under_64_writers(start_cluster):
     cluster = start_large_cluster(start_cluster)
     filled_names = [f"volume-{index}" for index in range(1, 7)]
@@ -90,6 +91,10 @@ def test_rejoin_receives_bytes_in_proportion_to_the_changes(start_cluster):
         cluster.start()
         cluster.wait_until_healthy()
         cluster.network.heal()
+    # The counter arrives with the heartbeats.
+    wait_until(
+        lambda: get_received_bytes(cluster, "target-1") >= len(changed_blocks) * BLOCK_SIZE, "the count"
+    )
     time.sleep(0.5)
     received_bytes = get_received_bytes(cluster, "target-1")
     print(f"{len(changed_blocks) * BLOCK_SIZE} bytes changed; the rejoin received {received_bytes}")
@@ -160,6 +165,25 @@ def test_half_built_copy_never_serves(start_cluster):
     assert cluster.get_status()["health"] == "unavailable"
     cluster.start(only="target-2")
     check_rebuilt_copy_alone(cluster, history)
+
+
+def test_salvage_shows_its_progress(start_cluster):
+    cluster = start_with_spare_target(start_cluster, ["volume"])
+    fill_volume(cluster, "volume", 16 * MIB)
+    hold_copy_after(cluster, "target-2", "target-3", 1)
+    cluster.kill("target-1")
+    cluster.wait_until_removed("target-1", "volume")
+    cluster.kill("target-2")
+    cluster.start(only="target-1")
+    wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the loss of the last complete copy")
+    cluster.network.cut([cluster.get_host("target-1")], [cluster.get_host("target-3")])
+    salvage = cluster.spawn("salvage", [TWINBLOCK, "volume", "salvage", "volume"])
+    wait_until(
+        lambda: salvage.assert_running() or "groups remain" in salvage.stderr_path.read_text(), "the progress"
+    )
+    cluster.network.heal()
+    assert salvage.wait() == 0
+    check_volume(cluster, "volume", 16 * MIB)
 
 
 @pytest.mark.parametrize("has_former_copy", [True, False])

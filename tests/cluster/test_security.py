@@ -1,5 +1,6 @@
 """Each refusal of the control plane, as a user with the wrong credential meets it."""
 
+import shutil
 import socket
 import stat
 import struct
@@ -136,8 +137,6 @@ def test_revocation_ends_access_and_survives_a_restart(cluster):
     assert_refused(cluster.run("credential", "revoke", "client:nobody", check=False), "no credential")
     for principal in ["client:node-1", "administrator:operator", "target:target-4"]:
         cluster.run("credential", "revoke", principal)
-    issue_credential(cluster, "manager", "retired")
-    assert "still accept a revoked manager" in cluster.run("credential", "revoke", "manager:retired").stderr
 
     def is_write_refused():
         try:
@@ -167,6 +166,55 @@ def test_revocation_survives_the_loss_of_the_metadata(cluster):
     cluster.run("cluster", "recover-metadata")
     assert cluster.show_volume("data")["name"] == "data"
     assert_refused(cluster.run("volume", "list", cluster=config_path, check=False), "revoked")
+
+
+def test_revoked_standby_is_refused_and_never_leads(start_cluster):
+    cluster = start_cluster(managers=3, targets=2)
+    server = cluster.serve(cluster.create_volume("data"))
+    leader_id = cluster.get_leader()
+    revoked_id, standby_id = sorted(set(cluster.list_process_ids("manager")) - {leader_id})
+    assert_refused(cluster.run("credential", "revoke", f"manager:{leader_id}", check=False), "first stop it")
+    cluster.run("credential", "revoke", f"manager:{revoked_id}")
+    refusal = f"credential manager:{revoked_id} has been revoked"
+    wait_until(lambda: refusal in cluster.read_log("target-1"), "the target's refusal")
+    wait_until(lambda: refusal in server.stderr_path.read_text(), "the node's refusal")
+
+    cluster.kill(standby_id, leader_id)
+    wait_until(lambda: not cluster.is_running(revoked_id), "the exit of the revoked manager")
+    log = cluster.read_log(revoked_id)
+    assert "is revoked; install a new one" in log and "begins term" not in log
+    cluster.start(only=standby_id)
+    cluster.wait_until_healthy()
+    connect_nbd(server.get_uri()).pwrite(bytes(4096), 0)
+
+
+def count_peers(cluster):
+    status = cluster.get_status()
+    return status["node_count"] + sum(target["state"] == "up" for target in status["targets"])
+
+
+def test_peers_refuse_a_revoked_manager_whose_metadata_lacks_the_revocation(cluster, work_directory):
+    server = cluster.serve(cluster.create_volume("data"))
+    manager_directory, backup_directory = cluster.directory / "manager-1", work_directory / "backup"
+    credentials = cluster.run_json("credential", "list")["credentials"]
+    (old_serial,) = [entry["serial"] for entry in credentials if entry["principal"] == "manager:manager-1"]
+    cluster.kill("manager-1")
+    shutil.copytree(manager_directory, backup_directory)
+    issue_credential(cluster, "manager", "manager-1").rename(next(manager_directory.glob("*.pem")))
+    cluster.start()
+    wait_until(lambda: count_peers(cluster) == 5, "the four targets and the node")
+    cluster.run("credential", "revoke", old_serial)
+    # The manager sends the revocation before it answers a later request.
+    cluster.show_volume("data")
+    cluster.kill("manager-1")
+
+    shutil.rmtree(manager_directory)
+    backup_directory.rename(manager_directory)
+    cluster.start()
+    for path in [server.stderr_path, *cluster.directory.glob("target-*/log")]:
+        wait_until(lambda: "manager-1 has been revoked" in path.read_text(), f"the refusal in {path}")
+    wait_until(lambda: count_peers(cluster) == 0, "the absence of every peer")
+    connect_nbd(server.get_uri()).pwrite(bytes(4096), 0)
 
 
 def test_secrets_are_private_and_never_logged(start_cluster, monkeypatch):

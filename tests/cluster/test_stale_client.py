@@ -45,9 +45,7 @@ def has_unsent_data(host):
 
 
 def assert_fenced(recorder):
-    wait_until(
-        lambda: "fenced" in recorder.process.stderr_path.read_text(), "the client to learn of its fence"
-    )
+    recorder.wait_until_fenced()
     wait_until(lambda: not has_unsent_data(recorder.host), "the delivery of the held writes", 90, 0.5)
     time.sleep(1)
     summary = recorder.stop()
@@ -56,6 +54,7 @@ def assert_fenced(recorder):
 
 @pytest.mark.parametrize("fault", ["pause", "cut"])
 @pytest.mark.parametrize("mode", ["exclusive", "shared"])
+@pytest.mark.slow
 def test_stale_writes_are_refused(cluster, mode, fault):
     history = History(cluster, cluster.create_volume("data"), block_count=256)
     stale = start_stale_writer(history, mode)
@@ -70,6 +69,7 @@ def test_stale_writes_are_refused(cluster, mode, fault):
 
 
 @pytest.mark.parametrize("mode", ["exclusive", "shared"])
+@pytest.mark.slow
 def test_stale_writes_are_refused_by_restarted_targets_without_a_manager(cluster, mode):
     history = History(cluster, cluster.create_volume("data"), block_count=256)
     stale = start_stale_writer(history, mode)
@@ -87,6 +87,7 @@ def test_stale_writes_are_refused_by_restarted_targets_without_a_manager(cluster
     history.check()
 
 
+@pytest.mark.slow
 def test_stale_writes_do_not_reach_a_volume_that_reuses_the_name_and_space(cluster):
     stale = start_stale_writer(History(cluster, cluster.create_volume("data"), block_count=256), "exclusive")
     start = begin_outage(cluster, stale, "pause")
@@ -99,6 +100,7 @@ def test_stale_writes_do_not_reach_a_volume_that_reuses_the_name_and_space(clust
     history.check()
 
 
+@pytest.mark.slow
 def test_paused_exclusive_client_that_nobody_replaced_resumes(cluster):
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("owner", mode="exclusive", queue_depth=32)

@@ -141,6 +141,7 @@ def test_no_write_is_acknowledged_on_one_copy(start_cluster):
     history.check()
 
 
+@pytest.mark.slow
 def test_flapping_target_is_readmitted_without_errors(cluster):
     load = Load(cluster)
     victim = cluster.get_replica_targets("shared")[0]

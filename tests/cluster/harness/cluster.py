@@ -152,6 +152,9 @@ class Cluster:
 
     def kill(self, *process_ids):
         self.send_signal(signal.SIGKILL, process_ids)
+        self.wait_for_exit(process_ids)
+
+    def wait_for_exit(self, process_ids):
         wait_until(
             lambda: not any(map(self.is_running, process_ids)),
             f"the exit of {process_ids}",
@@ -168,8 +171,11 @@ class Cluster:
         """Kills every process, and fails if any logged a failed check or a sanitizer report."""
         for process in self.processes:
             process.kill()
-        with contextlib.suppress(ProcessLookupError):
-            self.kill(*filter(self.is_running, self.list_process_ids()))
+        for process_id in filter(self.is_running, self.list_process_ids()):
+            # It may be exiting by itself.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.get_pid(process_id), signal.SIGKILL)
+        self.wait_for_exit(self.list_process_ids())
         for path in self.list_log_paths():
             text = path.read_text(errors="replace")
             match = CRASH_PATTERN.search(text)

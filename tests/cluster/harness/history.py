@@ -12,6 +12,11 @@ class Recorder:
     def __init__(self, process, node, host):
         self.process, self.node, self.host = process, node, host
 
+    def wait_until_fenced(self):
+        wait_until(
+            lambda: "fenced" in self.process.stderr_path.read_text(), f"{self.node} to learn of its fence"
+        )
+
     def stop(self):
         """Ends the load, detaches, and returns the JSON summary."""
         exit_status = self.process.terminate()

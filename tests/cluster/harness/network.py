@@ -5,6 +5,7 @@ import ctypes
 import os
 import subprocess
 
+CLONE_NEWNS = 0x20000
 CLONE_NEWNET = 0x40000000
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -12,6 +13,14 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 def check_system_call(result, name):
     if result != 0:
         raise OSError(ctypes.get_errno(), f"{name} failed; the cluster tests require root")
+
+
+def enter_mount_namespace():
+    """Hides later mounts from other processes. One that copied them into a new namespace would keep a file
+    system mounted after its test has unmounted it."""
+    check_system_call(LIBC.unshare(CLONE_NEWNS), "unshare")
+    # This fails in a chroot whose root is not a mount point.
+    subprocess.run(["mount", "--make-rprivate", "/"], check=False)
 
 
 @contextlib.contextmanager
