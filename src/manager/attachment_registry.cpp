@@ -45,13 +45,18 @@ AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& det
 Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
                                          const pb::RegisterNode& registration) {
   TWINBLOCK_RETURN_IF_ERROR(validate_name("node", registration.node_name()));
-  if (const auto previous = state_.nodes.find(id); previous != state_.nodes.end()) {
+  const auto previous = state_.nodes.find(id);
+  if (previous != state_.nodes.end() && previous->second.name != registration.node_name())
     unregister_node(previous->second, false);
-  }
-  Node& node = state_.nodes[id] = Node{.id = id,
-                                       .name = registration.node_name(),
-                                       .principal = format_principal(peer),
-                                       .last_contact_time = state_.get_time()};
+  // A repeated registration only adds bindings: it cannot list an attachment whose reply is still on its way.
+  Node& node =
+      state_.nodes
+          .try_emplace(id,
+                       Node{.id = id, .name = registration.node_name(), .principal = format_principal(peer)})
+          .first->second;
+  const TimePoint previous_contact_time = std::exchange(node.last_contact_time, state_.get_time());
+  if (!node.attachments.empty() && node.last_contact_time - previous_contact_time >= kNodeSilenceThreshold)
+    node.last_outage_time = node.last_contact_time;
   boost::unordered_flat_map<GroupId, uint32_t> known_epochs(registration.groups_size());
   for (const pb::GroupEpoch& entry : registration.groups())
     known_epochs[GroupId{entry.group_id()}] = entry.epoch();

@@ -112,6 +112,7 @@ Group& ClusterState::add_group(GroupId id, uint32_t copy_count) {
   Group& group = groups[id];
   group.active.set_group_id(to_integer(id));
   group.active.set_copy_count(copy_count);
+  group.encoded_active = group.active.SerializeAsString();
   return group;
 }
 
@@ -138,6 +139,7 @@ void ClusterState::remove_holder(Group& group, const Drive& drive) {
 
 void ClusterState::set_active_record(Group& group, pb::GroupRecord record) {
   group.active = std::move(record);
+  group.encoded_active = group.active.SerializeAsString();
   for (Holder& holder : group.holders)
     holder.replica = find_replica(group.active, holder.stored.drive_uuid());
 }
@@ -216,6 +218,17 @@ void ClusterState::remove_volume(Volume& volume) {
   volume.changes.notify_all();
   volumes_by_name.erase(volume.get_name());
   volumes.erase(volume.get_id());
+}
+
+Volume::ShardVersions& ClusterState::get_shard_versions(Volume& volume, SessionId id) const {
+  auto& versions = volume.shard_versions;
+  if (const auto entry = versions.find(id); entry != versions.end()) return entry->second;
+  // The entries of closed sessions are dropped before the table grows.
+  if (versions.size() == versions.capacity()) {
+    for (auto entry = versions.begin(); entry != versions.end();)
+      entry = shards.contains(entry->first) ? std::next(entry) : versions.erase(entry);
+  }
+  return versions[id];
 }
 
 Attachment& ClusterState::index_attachment(Volume& volume, const pb::AttachmentRecord& record) {

@@ -54,7 +54,8 @@ struct Shard {
   pb::ShardHeartbeat rate_sample;
   TimePoint rate_sample_time;
   uint64_t sent_revision = 0;
-  pb::TargetUpdate update;  // Unsent.
+  pb::TargetUpdate update;      // Unsent.
+  std::string encoded_volumes;  // Further fields of `update`.
 };
 
 // Counts failures that follow each other closely, for exponential backoff.
@@ -160,6 +161,7 @@ struct Group {
   };
 
   pb::GroupRecord active;
+  std::string encoded_active;  // Saves a deep copy for each message that carries it.
   uint32_t last_epoch = 0;
   std::optional<pb::GroupRecord> pending;
   bool is_epoch_requested = false;  // The pending epoch, if any, is obsolete too.
@@ -311,6 +313,7 @@ struct ClusterState {
   Volume& add_volume(pb::StoredVolume stored);
   void link_groups(Volume& volume);
   void remove_volume(Volume& volume);
+  Volume::ShardVersions& get_shard_versions(Volume& volume, SessionId id) const;
   Attachment& index_attachment(Volume& volume, const pb::AttachmentRecord& record);
 
   Drive* find_drive(const std::string& uuid);

@@ -333,7 +333,8 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
     holder.copy.Clear();
     if (replica == nullptr) continue;
     // The shard may have dropped these states with an earlier replica, and the drive has to store them.
-    for (const auto& [id, volume] : group.volumes) volume->shard_versions[holder.drive->shard->id].sent = 0;
+    for (const auto& [id, volume] : group.volumes)
+      state_.get_shard_versions(*volume, holder.drive->shard->id).sent = 0;
   }
   const bool is_urgent = !is_promotion(group.active, record);
   state_.set_active_record(group, std::move(record));

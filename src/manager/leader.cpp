@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/task_scope.h"
+#include "manager/authorization.h"
 #include "manager/cluster_status.h"
 #include "manager/group_reconciler.h"
 #include "manager/maintenance_service.h"
@@ -20,6 +21,13 @@ constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
 constexpr int kMaxRevokedSerialCount = 50000;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
+constexpr Duration kRegistrationBatchTime = 1s;
+
+enum class RequestKind : uint8_t {
+  kStatus,  // Answered at once.
+  kQuery,   // Waits for admission.
+  kChange,  // Its reply also waits for proof of leadership: even "nothing to fence" must be current (G6).
+};
 
 class Leader final : public TermHandler {
  public:
@@ -34,12 +42,12 @@ class Leader final : public TermHandler {
     for (;;) {
       while (!std::exchange(state_.has_work, false)) co_await state_.work.wait();
       if (state_.cluster.is_stale()) co_return co_await save_staleness();
-      groups_.reconcile_woken_groups();
+      if (!is_collecting_registrations()) groups_.reconcile_woken_groups();
       volumes_.reconcile_woken_volumes();
       std::vector<Mutation> mutations = take_mutations(state_);
       MessageBatch batch = outbox_.take_batch();
       admit_waiting_requests();
-      if (!mutations.empty()) {
+      if (!mutations.empty() || batch.needs_leadership_check) {
         const TimePoint start_time = context_.environment.get_time();
         mutation_count_ += mutations.size();
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
@@ -75,9 +83,10 @@ class Leader final : public TermHandler {
 
   void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request,
                             ReplyCallback callback) override {
-    const bool needs_admission = !request.has_get_status();
-    tasks_.spawn(serve_request(format_principal(peer), needs_admission,
-                               answer_admin_request(peer, std::move(request)), std::move(callback)));
+    RequestKind kind = is_query(request) ? RequestKind::kQuery : RequestKind::kChange;
+    if (request.has_get_status()) kind = RequestKind::kStatus;
+    tasks_.spawn(serve_request(format_principal(peer), kind, answer_admin_request(peer, std::move(request)),
+                               std::move(callback)));
   }
 
   void handle_close(SessionId id, bool is_closed_by_peer) override {
@@ -99,6 +108,11 @@ class Leader final : public TermHandler {
   }
 
  private:
+  // Each registration wakes its groups, which are then reconciled once and not once per replica.
+  bool is_collecting_registrations() const {
+    return state_.is_starting && context_.environment.get_time() < start_time_ + kRegistrationBatchTime;
+  }
+
   Task<Status> save_staleness() {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, state_.cluster));
     co_return Status(ErrorCode::kDataLoss, "the metadata is older than the drives");
@@ -112,7 +126,7 @@ class Leader final : public TermHandler {
       detector_.check_timeouts();
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
-      if (outbox_.has_delayed_deltas()) state_.request_round();
+      if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
       if (tick % 2 == 0) maintenance_.start_moves();
       if (tick % 5 == 0) attachments_.fence_silent_attachments();
       if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
@@ -138,7 +152,8 @@ class Leader final : public TermHandler {
     if (now - std::exchange(node.last_contact_time, now) >= kNodeSilenceThreshold)
       node.last_outage_time = now;
     const auto serve = [&](Task<Result<pb::ControlMessage>> request) {
-      tasks_.spawn(serve_request(node.principal, true, std::move(request), std::move(callback)));
+      tasks_.spawn(
+          serve_request(node.principal, RequestKind::kChange, std::move(request), std::move(callback)));
     };
     if (message.has_node_report()) {
       detector_.handle_unreachable_report(node, message.node_report().unreachable_targets());
@@ -160,7 +175,7 @@ class Leader final : public TermHandler {
     if (admitted_count_ > 0) state_.request_round();
   }
 
-  Task<> serve_request(std::string principal, bool needs_admission, Task<Result<pb::ControlMessage>> request,
+  Task<> serve_request(std::string principal, RequestKind kind, Task<Result<pb::ControlMessage>> request,
                        ReplyCallback callback) {
     if (outstanding_request_count_ >= kMaxOutstandingRequestCount ||
         request_counts_[principal] >= kMaxOutstandingRequestsPerPeer) {
@@ -172,12 +187,13 @@ class Leader final : public TermHandler {
     ++outstanding_request_count_;
     ++request_counts_[principal];
     // Until the targets have registered, the metadata may turn out to be stale.
-    if (needs_admission &&
+    if (kind != RequestKind::kStatus &&
         (state_.is_starting || admission_.has_waiters() || ++admitted_count_ > kMaxRequestsPerRound)) {
       state_.request_round();
       co_await admission_.wait();
     }
     auto reply = co_await request;
+    if (kind == RequestKind::kChange) outbox_.request_leadership_check();
     --outstanding_request_count_;
     if (--request_counts_[principal] == 0) request_counts_.erase(principal);
     outbox_.send_reply(std::move(callback),

@@ -155,10 +155,7 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
     }
     co_return status;
   }
-  pb::ControlMessage reply;
-  reply.mutable_attach_reply()->set_attachment_id(attachment_id);
-  describe_volume(*volume, *reply.mutable_attach_reply());
-  co_return reply;
+  co_return make_attach_reply(attachment->id, *volume);
 }
 
 Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id, pb::DetachRequest request) {

@@ -34,10 +34,4 @@ class NodeService {
   Outbox& outbox_;
 };
 
-// Copies the volume's state and the active records of its groups into an AttachReply or an AdminReply.
-void describe_volume(const Volume& volume, auto& reply) {
-  *reply.mutable_volume() = volume.get_state();
-  for (const Group* group : volume.groups) *reply.add_groups() = group->active;
-}
-
 }  // namespace twinblock::manager

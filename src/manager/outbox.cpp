@@ -1,5 +1,9 @@
 #include "manager/outbox.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
+#include <array>
+
 namespace twinblock::manager {
 namespace {
 
@@ -8,7 +12,43 @@ constexpr Duration kDeltaInterval = 100ms;
 constexpr int kDeltaBurstCount = 4;
 constexpr Duration kDeferralTime = 2s;
 
+// Records are encoded once and sent as bytes, because copying and freeing their many strings for each peer
+// took half of the manager's time (journal/leader-failover.md).
+void append_field(std::string& fields, uint32_t field_number, std::string_view encoded_message) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr uint32_t kLengthDelimitedWireType = 2;
+  std::array<uint8_t, 10> header{};
+  uint8_t* end =
+      CodedOutputStream::WriteTagToArray(field_number << 3 | kLengthDelimitedWireType, header.data());
+  end = CodedOutputStream::WriteVarint32ToArray(encoded_message.size(), end);
+  fields.append(header.data(), end).append(encoded_message);
+}
+
+// The receiver's parser merges `fields` into the body with this field number.
+void add_body_fields(pb::ControlMessage& message, int body_field_number, std::string fields) {
+  if (fields.empty()) return;
+  *pb::ControlMessage::GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
+      body_field_number) = std::move(fields);
+}
+
+const std::string& get_encoded_state(Volume& volume) {
+  if (std::exchange(volume.encoded_version, volume.get_version()) != volume.get_version())
+    volume.encoded_state = volume.get_state().SerializeAsString();
+  return volume.encoded_state;
+}
+
 }  // namespace
+
+pb::ControlMessage make_attach_reply(AttachmentId id, Volume& volume) {
+  std::string fields;
+  append_field(fields, pb::AttachReply::kVolumeFieldNumber, get_encoded_state(volume));
+  for (const Group* group : volume.groups)
+    append_field(fields, pb::AttachReply::kGroupsFieldNumber, group->encoded_active);
+  pb::ControlMessage reply;
+  reply.mutable_attach_reply()->set_attachment_id(to_integer(id));
+  add_body_fields(reply, pb::ControlMessage::kAttachReplyFieldNumber, std::move(fields));
+  return reply;
+}
 
 pb::TargetUpdate& Outbox::get_update(Shard& shard) {
   pending_shards_.insert(shard.id);
@@ -18,16 +58,11 @@ pb::TargetUpdate& Outbox::get_update(Shard& shard) {
 
 void Outbox::send_volume(Shard& shard, Volume& volume) {
   if (volume.stored.is_being_created()) return;
-  uint64_t& sent_version = volume.shard_versions[shard.id].sent;
+  uint64_t& sent_version = state_.get_shard_versions(volume, shard.id).sent;
   if (sent_version == volume.get_version()) return;
   sent_version = volume.get_version();
-  if (std::exchange(volume.encoded_version, sent_version) != sent_version) {
-    volume.encoded_state = volume.get_state().SerializeAsString();
-  }
-  // On the wire this equals add_volumes(). It saves a deep copy for each of the volume's shards.
-  pb::TargetUpdate::GetReflection()
-      ->MutableUnknownFields(&get_update(shard))
-      ->AddLengthDelimited(pb::TargetUpdate::kVolumesFieldNumber, volume.encoded_state);
+  get_update(shard);
+  append_field(shard.encoded_volumes, pb::TargetUpdate::kVolumesFieldNumber, get_encoded_state(volume));
 }
 
 void Outbox::send_revocations(Shard& shard) {
@@ -72,11 +107,13 @@ void Outbox::send_reply(ReplyCallback callback, pb::ControlMessage reply) {
   state_.request_round();
 }
 
-pb::TopologyDelta Outbox::take_delta(Node& node) {
-  pb::TopologyDelta delta;
+pb::ControlMessage Outbox::take_delta(Node& node) {
+  pb::ControlMessage message;
+  pb::TopologyDelta& delta = *message.mutable_topology_delta();
+  std::string fields;
   for (const GroupId id : std::exchange(node.changed_groups, {})) {
     if (const Group& group = state_.groups.at(id); group.active.epoch() != 0)
-      *delta.add_groups() = group.active;
+      append_field(fields, pb::TopologyDelta::kGroupsFieldNumber, group.encoded_active);
   }
   for (const VolumeId id : std::exchange(node.changed_volumes, {})) {
     if (const Volume* volume = state_.find_volume(to_integer(id))) *delta.add_volumes() = volume->get_state();
@@ -85,7 +122,8 @@ pb::TopologyDelta Outbox::take_delta(Node& node) {
     delta.add_fenced_attachment_ids(to_integer(id));
   }
   if (std::exchange(node.needs_revocations, false)) fill_revocations(*delta.mutable_revocations());
-  return delta;
+  add_body_fields(message, pb::ControlMessage::kTopologyDeltaFieldNumber, std::move(fields));
+  return message;
 }
 
 MessageBatch Outbox::take_batch() {
@@ -97,9 +135,10 @@ MessageBatch Outbox::take_batch() {
     shard.update.set_metadata_revision(revision);
     shard.sent_revision = shard.target->sent_revision = revision;
     for (Drive* drive : shard.drives) drive->sent_revision = revision;
-    batch_.messages.emplace_back(id, pb::ControlMessage())
-        .second.mutable_target_update()
-        ->Swap(&shard.update);
+    pb::ControlMessage& message = batch_.messages.emplace_back(id, pb::ControlMessage()).second;
+    message.mutable_target_update()->Swap(&shard.update);
+    add_body_fields(message, pb::ControlMessage::kTargetUpdateFieldNumber,
+                    std::exchange(shard.encoded_volumes, {}));
   }
   const TimePoint now = state_.get_time();
   if (now >= deferral_deadline_) pending_nodes_.merge(std::exchange(deferred_nodes_, {}));
@@ -111,8 +150,7 @@ MessageBatch Outbox::take_batch() {
     deferred_nodes_.erase(id);
     node.rate_limit_time =
         std::max(node.rate_limit_time, now - (kDeltaBurstCount - 1) * kDeltaInterval) + kDeltaInterval;
-    *batch_.messages.emplace_back(id, pb::ControlMessage()).second.mutable_topology_delta() =
-        take_delta(node);
+    batch_.messages.emplace_back(id, take_delta(node));
     return true;
   });
   return std::exchange(batch_, {});

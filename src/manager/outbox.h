@@ -16,7 +16,11 @@ struct MessageBatch {
   std::vector<std::pair<ReplyCallback, pb::ControlMessage>> replies;
   // To send after the replies, because a delta may be newer than the reply that subscribes to it.
   std::vector<std::pair<SessionId, pb::ControlMessage>> messages;
+  bool needs_leadership_check = false;
 };
+
+// Only for sending: the volume's state and groups appear in the reply once it has been serialized and parsed.
+pb::ControlMessage make_attach_reply(AttachmentId id, Volume& volume);
 
 class Outbox {
  public:
@@ -36,12 +40,14 @@ class Outbox {
   bool has_delayed_deltas() const { return !pending_nodes_.empty() || !deferred_nodes_.empty(); }
 
   void send_reply(ReplyCallback callback, pb::ControlMessage reply);
+  // Holds this round's messages until the store has confirmed the term, even if nothing has to be committed.
+  void request_leadership_check() { batch_.needs_leadership_check = true; }
 
   // Call after take_mutations(), which sets the revision that the batch carries.
   MessageBatch take_batch();
 
  private:
-  pb::TopologyDelta take_delta(Node& node);
+  pb::ControlMessage take_delta(Node& node);
   void fill_revocations(pb::CredentialRevocations& revocations) const;
 
   ClusterState& state_;

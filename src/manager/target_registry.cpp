@@ -149,8 +149,10 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
   std::vector<Drive*> previous_drives;
   // A shard registers again on its session when a drive opens late.
   pb::TargetUpdate unsent_update;
+  std::string unsent_volumes;
   if (const auto previous = state_.shards.find(id); previous != state_.shards.end()) {
     unsent_update = std::move(previous->second.update);
+    unsent_volumes = std::move(previous->second.encoded_volumes);
     previous_drives = remove_shard(previous->second);
   }
   const Status status = replace_earlier_sessions(target, registration, previous_drives);
@@ -160,6 +162,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
       state_.save_target(target);
     }
     state_.shards[id].update = std::move(unsent_update);
+    state_.shards[id].encoded_volumes = std::move(unsent_volumes);
     add_shard(id, target, registration);
   }
   for (Drive* drive : previous_drives) detector_.update_availability(*drive);
@@ -282,7 +285,7 @@ void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& reg
       // During a fence the state is sent again, because only its confirmation proves that admitted IO is
       // done. The entry itself makes sure that the shard hears of a deletion.
       const uint64_t version = volume->stored.fence_version() == 0 ? entry.state_version() : 0;
-      volume->shard_versions[shard.id] = {version, version};
+      state_.get_shard_versions(*volume, shard.id) = {version, version};
     }
   }
 }

@@ -12,7 +12,7 @@ void VolumeReconciler::handle_update_result(const Shard& shard, const pb::Target
   for (const pb::VolumeVersion& entry : result.volumes()) {
     Volume* volume = state_.find_volume(entry.volume_id());
     if (volume == nullptr) continue;
-    uint64_t& confirmed_version = volume->shard_versions[shard.id].confirmed;
+    uint64_t& confirmed_version = state_.get_shard_versions(*volume, shard.id).confirmed;
     confirmed_version = std::max(confirmed_version, entry.state_version());
     if (volume->needs_reconciliation) state_.wake_volume(*volume);
   }
@@ -82,12 +82,6 @@ void VolumeReconciler::reconcile(Volume& volume) {
   volume.distributed_version = std::max(volume.distributed_version, distributed_version);
   volume.needs_reconciliation =
       !is_settled || distributed_version < volume.get_version() || volume.running_fence_version != 0;
-  if (!volume.needs_reconciliation) {
-    auto& versions = volume.shard_versions;
-    for (auto entry = versions.begin(); entry != versions.end();) {
-      entry = state_.shards.contains(entry->first) ? std::next(entry) : versions.erase(entry);
-    }
-  }
   if (volume.running_fence_version != 0 &&
       std::ranges::all_of(volume.group_fences, &GroupFence::is_complete)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
@@ -108,7 +102,7 @@ uint64_t VolumeReconciler::distribute_state(Volume& volume, const Group& group) 
     if (!holder.is_running()) continue;
     Shard& shard = *holder.drive->shard;
     outbox_.send_volume(shard, volume);
-    confirmed_version = std::min(confirmed_version, volume.shard_versions[shard.id].confirmed);
+    confirmed_version = std::min(confirmed_version, state_.get_shard_versions(volume, shard.id).confirmed);
   }
   return confirmed_version;
 }

@@ -65,7 +65,8 @@ std::string generate_uuid(Random& random) {
 
 pb::AdminReply make_reply(const Volume& volume, std::string message = {}) {
   pb::AdminReply reply;
-  describe_volume(volume, reply);
+  *reply.mutable_volume() = volume.get_state();
+  for (const Group* group : volume.groups) *reply.add_groups() = group->active;
   reply.set_message(std::move(message));
   return reply;
 }
@@ -249,6 +250,7 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
     co_return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
   spdlog::warn("salvaging {} groups of volume {}", groups.size(), name);
   for (Group* group : groups) {
+    if (!is_being_salvaged(group)) group->lost_ranges.clear();
     group->is_salvage_requested = true;
     state_.wake_group(*group);
   }

@@ -6,7 +6,7 @@
 //   format     the version of this layout
 //   data/...   the keys of the manager
 //
-// A standby that reads the same revision of `heartbeat` for over a second takes over, on condition that the
+// A standby that reads the same revision of `heartbeat` for a second takes over, on condition that the
 // revision is still the same. etcd's leases are not used because the shortest lasts 2 s.
 //
 // Every data transaction compares and advances `sequence`, and a takeover resets it. That rejects a deposed
@@ -32,8 +32,8 @@ using nlohmann::json;
 constexpr const char* kFormatVersion = "1";
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr Duration kHeartbeatTimeout = 500ms;
-constexpr Duration kPollInterval = 100ms;
-constexpr Duration kTakeoverDelay = 1200ms;
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kTakeoverDelay = 1s;
 // Short, because a member drops what it forwards to a dead etcd leader, and the next poll shows the outcome.
 constexpr Duration kTakeoverTimeout = 200ms;
 

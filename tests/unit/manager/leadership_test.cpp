@@ -66,6 +66,24 @@ TEST_F(LeadershipTest, DeposedLeaderChangesNothing) {
   EXPECT_EQ(get_group().DebugString(), group);
 }
 
+TEST_F(LeadershipTest, LeaderThatCannotConfirmItsTermReportsNoFence) {
+  start_with_one_group();
+  simulation.get_fabric().partition(managers[0].process, metadata.get_process());
+  const auto fence = start_task(call_admin("fence_node { volume_name: 'v' node_name: 'a' }"));
+  EXPECT_FALSE(wait_for_success(fence, 3s));
+  simulation.get_fabric().heal();
+  EXPECT_TRUE(wait_for_success(fence));
+}
+
+TEST_F(LeadershipTest, RepeatedRegistrationKeepsUnlistedAttachment) {
+  start_with_one_group();
+  StubNode& node = add_node("a");
+  ASSERT_TRUE(attach(node, "SHARED").is_ok());
+  node.connection->send(parse_message<pb::ControlMessage>("register_node { node_name: 'a' }"));
+  simulation.run_for(20s);
+  EXPECT_EQ(show_volume("v").volume().attachments_size(), 1);
+}
+
 TEST_F(LeadershipTest, LongOutageFencesNobodyAndChangesNoEpoch) {
   start_with_one_group();
   StubNode& node = add_node("a");
