@@ -154,8 +154,7 @@ def kill_target(cluster: LocalCluster, delay_seconds: float) -> None:
 
 def measure_rebuild(settings: Settings) -> Json:
     """B8: one of 8 targets is killed while 64 nodes write one volume."""
-    command = [str(Path(__file__).parent / "rebuild/run"), "--size-gib", "6", "--seconds", "12"]
-    command += ["--binary", settings.variant.binary, "--directory", settings.memory_directory]
+    command = [str(Path(__file__).parent / "rebuild/run"), "--binary", settings.variant.binary]
     environment = {**os.environ, **settings.variant.environment}
     figures: Json = json.loads(subprocess.check_output(command, env=environment))
     return figures

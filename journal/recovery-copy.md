@@ -68,3 +68,11 @@ The benchmark first sized its volume at 41% of the available memory, on the gues
 than twice their data. On a machine with 128 GiB the kernel killed two of its processes for lack of memory, and there
 was no result. Sparse drives grow to about three times their live data under overwrites, which is the likely cause.
 The default is now a tenth of the memory, which is too little for 30 s; that default has not been run.
+
+## Bugs
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| Wrong data: salvage trusted the history of a rejoined replica for a block whose suspect, acknowledged version an older resent write had replaced | Code review | `SalvageDoesNotTrustAResentWriteThatReplacedASuspectBlock` |
+| Wrong data: salvage restored a fenced client's write from a replica that the manager had rejoined but that crashed before it marked its suspect blocks | Code review | `SalvageDoesNotRestoreADroppedWriteOfAReplicaThatMissedItsRejoin` |
+| The scrub ended silently when a full file system refused its position record | Code review | None |

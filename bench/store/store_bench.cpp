@@ -1,4 +1,4 @@
-// Drives block stores on one event loop, without a network: fills them, ages them, measures 4 KiB random
+// Drives block stores on one event loop, without a network: fills them, ages them, measures
 // writes, restarts them and verifies a sample with cold reads. Prints one line of name=value pairs.
 #include <fcntl.h>
 #include <malloc.h>
@@ -17,6 +17,7 @@ namespace twinblock {
 namespace {
 
 constexpr uint32_t kPatternCount = 61;
+constexpr uint32_t kUnitBlockCount = kStripeUnitBlockCount;  // Of the fill, and the largest write.
 constexpr uint32_t kMaxOutstandingCount = 1024;
 constexpr uint32_t kVerifiedBlockCount = 5000;
 
@@ -28,6 +29,8 @@ struct Options {
   double aging_pass_count = 2;
   uint32_t segment_count = 8;
   bool is_skewed = false;
+  bool is_sequential = false;
+  uint32_t write_block_count = 1;
   uint32_t queue_depth = 32;
   double rate = 0;
   double seconds = 5;
@@ -55,9 +58,9 @@ class StoreBenchmark {
         blocks_per_segment_(static_cast<uint32_t>(static_cast<double>(options.drive_size_bytes) *
                                                   options.fill_fraction / kBlockSize /
                                                   options.segment_count) /
-                            kMaxDataBlockCount * kMaxDataBlockCount),
+                            kUnitBlockCount * kUnitBlockCount),
         block_count_(uint64_t{blocks_per_segment_} * options.segment_count * options.drive_count),
-        patterns_((kPatternCount + kMaxDataBlockCount) * kBlockSize),
+        patterns_((kPatternCount + kUnitBlockCount) * kBlockSize),
         versions_(block_count_) {
     TWINBLOCK_CHECK(blocks_per_segment_ > 0 && blocks_per_segment_ <= kMaxSegmentBlockCount);
     for (std::byte& byte : patterns_) byte = static_cast<std::byte>(random_());
@@ -75,7 +78,7 @@ class StoreBenchmark {
     for (int count = 0; count < 8; ++count) tasks.spawn(fill_blocks(next_block));
     co_await tasks.wait_for_all();
     const auto aging_count =
-        static_cast<uint64_t>(options_.aging_pass_count * static_cast<double>(block_count_));
+        static_cast<uint64_t>(options_.aging_pass_count * static_cast<double>(block_count_)) / options_.write_block_count;
     co_await run_closed_loop(128, aging_count, kNoDeadline);
 
     co_await measure_writes();
@@ -106,9 +109,12 @@ class StoreBenchmark {
 
   // Skewed: the rank is log-uniform, which approximates Zipf with exponent 1. Hot blocks are scattered.
   uint64_t draw_block() {
-    if (!options_.is_skewed) return random_.draw_below(block_count_);
-    const auto rank = static_cast<uint64_t>(std::pow(block_count_, random_.draw_fraction()));
-    return Random(rank).draw_below(block_count_);
+    const uint64_t position_count = block_count_ / options_.write_block_count;
+    uint64_t position = options_.is_sequential ? last_version_ % position_count : random_.draw_below(position_count);
+    if (options_.is_skewed) {
+      position = Random(static_cast<uint64_t>(std::pow(position_count, random_.draw_fraction()))).draw_below(position_count);
+    }
+    return position * options_.write_block_count;
   }
 
   double sum_metric(const std::string& name) const {
@@ -147,7 +153,7 @@ class StoreBenchmark {
     RunList runs;
     for (uint32_t offset = 0; offset < count; ++offset) {
       runs.push_back({location.block + offset, 1, {1, version}, checksums_[pattern + offset], kRunUnsettled});
-      if ((index + offset) % kMaxDataBlockCount == 0) versions_[index + offset] = version;
+      if ((index + offset) % kUnitBlockCount == 0) versions_[index + offset] = version;
     }
     const ByteSpan data = ByteSpan(patterns_).subspan(pattern * kBlockSize, count * kBlockSize);
     check_status((co_await location.store.write(location.segment, to_span(runs), data, {})).get_status());
@@ -157,7 +163,7 @@ class StoreBenchmark {
 
   Task<> fill_blocks(uint64_t& next_block) {
     while (next_block < block_count_) {
-      co_await write_blocks(std::exchange(next_block, next_block + kMaxDataBlockCount), kMaxDataBlockCount,
+      co_await write_blocks(std::exchange(next_block, next_block + kUnitBlockCount), kUnitBlockCount,
                             loop_.get_time());
     }
   }
@@ -165,7 +171,7 @@ class StoreBenchmark {
   Task<> write_repeatedly(uint64_t& remaining_count, TimePoint deadline) {
     for (TimePoint now; remaining_count > 0 && (now = loop_.get_time()) < deadline;) {
       --remaining_count;
-      co_await write_blocks(draw_block(), 1, now);
+      co_await write_blocks(draw_block(), options_.write_block_count, now);
       // A target gets its next request from the network, so its loop polls between two writes.
       co_await sleep_until(loop_, TimePoint::min());
     }
@@ -179,7 +185,7 @@ class StoreBenchmark {
   }
 
   Task<> write_with_permit([[maybe_unused]] Semaphore::Permit permit, TimePoint start) {
-    co_await write_blocks(draw_block(), 1, start);
+    co_await write_blocks(draw_block(), options_.write_block_count, start);
   }
 
   // Poisson arrivals, timed from the intended submission.
@@ -187,7 +193,7 @@ class StoreBenchmark {
     Semaphore permits(loop_, kMaxOutstandingCount);
     TaskScope tasks(loop_);
     for (TimePoint next = loop_.get_time(); next < deadline;) {
-      while (loop_.get_time() < next) co_await sleep_until(loop_, TimePoint::min());
+      if (loop_.get_time() < next) co_await sleep_until(loop_, next);
       tasks.spawn(write_with_permit(co_await permits.acquire(), next));
       next += Duration(static_cast<int64_t>(-std::log1p(-random_.draw_fraction()) * 1e9 / options_.rate));
     }
@@ -215,7 +221,7 @@ class StoreBenchmark {
       fmt::print("{}_us={:.1f} ", name, to_microseconds(latencies_.get_quantile(fraction)));
     }
     for (auto& [name, value] : deltas) value = sum_metric(name) - value;
-    const double user_bytes = count * kBlockSize;
+    const double user_bytes = count * options_.write_block_count * kBlockSize;
     fmt::print(
         "write_amplification={:.2f} moved={:.2f} metadata={:.2f} read={:.2f} checkpoints={} space_waits={} ",
         deltas["device_written_bytes_total"] / user_bytes, deltas["evacuated_bytes_total"] / user_bytes,
@@ -227,7 +233,7 @@ class StoreBenchmark {
     LatencyHistogram latencies;
     RunBuffer result;
     for (uint32_t count = 0; count < kVerifiedBlockCount; ++count) {
-      const uint64_t index = random_.draw_below(block_count_) / kMaxDataBlockCount * kMaxDataBlockCount;
+      const uint64_t index = random_.draw_below(block_count_) / kUnitBlockCount * kUnitBlockCount;
       const Location location = locate(index);
       const TimePoint start = loop_.get_time();
       check_status(
@@ -274,6 +280,8 @@ int main(int argument_count, char** arguments) {
                  "Random writes per block before the measurement");
   app.add_option("--segments", options.segment_count, "Per drive")->check(CLI::PositiveNumber);
   app.add_flag("--skewed", options.is_skewed);
+  app.add_flag("--sequential", options.is_sequential);
+  app.add_option("--write-blocks", options.write_block_count, "4 KiB blocks per write")->check(CLI::IsMember({1, 2, 4, 8, 16, 32}));
   app.add_option("--queue-depth", options.queue_depth)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.rate, "Writes per second, open loop");
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);

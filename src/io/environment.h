@@ -70,19 +70,28 @@ class Environment {
   void schedule_when_idle(Runnable& runnable) {
     if (!runnable.is_linked()) idle_queue_.push_back(runnable);
   }
+  // Runs `runnable` in a loop iteration that has no other work, one runnable per iteration. A saturated shard
+  // has no such iteration, so the caller also arms a timer.
+  void schedule_in_spare_time(Runnable& runnable) {
+    runnable.unlink();
+    spare_time_queue_.push_back(runnable);
+  }
   // Replaces the previous deadline of `timer`. kNoDeadline cancels it.
   void arm_timer(Timer& timer, TimePoint deadline);
 
-  // For the implementation's loop. Fires the due timers, then runs both queues until they are empty.
-  // Returns whether anything ran.
+  // For the implementation's loop. Fires the due timers, then runs the run queue and the idle queue until they
+  // are empty. Returns whether anything ran.
   bool run_ready_work();
-  bool has_ready_work() const { return !run_queue_.empty() || !idle_queue_.empty(); }
+  bool has_ready_work() const { return has_foreground_work() || !spare_time_queue_.empty(); }
   TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->deadline_; }
 
  private:
+  bool has_foreground_work() const { return !run_queue_.empty() || !idle_queue_.empty(); }
+
   Random random_;
   IntrusiveList<Runnable> run_queue_;
   IntrusiveList<Runnable> idle_queue_;
+  IntrusiveList<Runnable> spare_time_queue_;
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
 };
 

@@ -49,6 +49,32 @@ class Waiter final : public Runnable {
   return sleep_until(environment, environment.get_time() + duration);
 }
 
+// Suspends background work until the shard has nothing else to do, but no longer than `deadline`.
+class SpareTimeWaiter final : public Runnable, public std::suspend_always {
+ public:
+  SpareTimeWaiter(Environment& environment, TimePoint deadline) : environment_(environment), deadline_(deadline) {}
+
+  void await_suspend(std::coroutine_handle<> handle) {
+    handle_ = handle;
+    environment_.schedule_in_spare_time(*this);
+    environment_.arm_timer(timer_, deadline_);
+  }
+  void run() override {
+    timer_.cancel();
+    handle_.resume();
+  }
+
+ private:
+  Environment& environment_;
+  TimePoint deadline_;
+  Timer timer_{*this};
+  std::coroutine_handle<> handle_;
+};
+
+[[nodiscard]] inline SpareTimeWaiter wait_for_spare_time(Environment& environment, Duration timeout) {
+  return {environment, environment.get_time() + timeout};
+}
+
 // A condition variable: test the condition in a loop.
 class WaitQueue {
  public:

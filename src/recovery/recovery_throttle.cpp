@@ -35,8 +35,7 @@ Task<> RecoveryThrottle::acquire(int64_t cost_bytes, uint32_t priority) {
   auto position = requests_.end();
   while (position != requests_.begin() && std::prev(position)->priority > priority) --position;
   requests_.insert(position, request);
-  // Even a request that is due waits for the timer, so that the shard polls for foreground requests first.
-  if (!timer_.is_armed()) arm_timer(environment_.get_time());
+  if (!timer_.is_armed() && !is_linked() && !grant_callback_.is_linked()) arm_timer(environment_.get_time());
   co_await request.grant.wait();
 }
 
@@ -54,6 +53,13 @@ void RecoveryThrottle::run() {
   const TimePoint now = environment_.get_time();
   stall_time_ += std::max(now - timer_deadline_ - slow_latency_, Duration::zero());
   adapt_rate(now);
+  environment_.schedule_in_spare_time(grant_callback_);
+  environment_.arm_timer(deferral_timer_, now + kMaxDeferral);
+}
+
+void RecoveryThrottle::grant_request() {
+  deferral_timer_.cancel();
+  const TimePoint now = environment_.get_time();
   next_grant_time_ = std::max(next_grant_time_, now - kBurstDuration);
   if (!requests_.empty() && next_grant_time_ <= now) {
     Request& request = requests_.front();

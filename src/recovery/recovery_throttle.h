@@ -9,10 +9,13 @@ namespace twinblock {
 
 // R6: the budget of one drive for copy, scrub and verification traffic, as source and as destination. The
 // rate falls while over 1% of the drive's foreground requests are slow, and rises while it is the limit.
+// A request that is due also waits for spare time of the shard, so that recovery cannot overload it.
 class RecoveryThrottle final : private Runnable {
  public:
   static constexpr double kMinimumBytesPerSecond = 64 << 20;
   static constexpr double kMaximumBytesPerSecond = 4.0 * (1 << 30);
+  // The longest wait for spare time, which guarantees progress on a saturated shard.
+  static constexpr Duration kMaxDeferral = 8ms;
   // The price of a request, and of each run of metadata that it scans, in bytes of data.
   static constexpr int64_t kRequestCostBytes = 4096;
   static constexpr int64_t kRunCostBytes = 32;
@@ -40,8 +43,8 @@ class RecoveryThrottle final : private Runnable {
   };
 
   void arm_timer(TimePoint now);
-  // Grants the next request, if it is due.
   void run() override;
+  void grant_request();
   void adapt_rate(TimePoint now);
 
   Environment& environment_;
@@ -59,6 +62,8 @@ class RecoveryThrottle final : private Runnable {
   TimePoint timer_deadline_;
   IntrusiveList<Request> requests_;
   Timer timer_{*this};
+  Callback grant_callback_{[this] { grant_request(); }};
+  Timer deferral_timer_{grant_callback_};
 };
 
 }  // namespace twinblock

@@ -109,7 +109,10 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
   uint32_t continuous_since_epoch = group.epoch();
   for (int index = 0; index < group.replicas_size(); ++index) {
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
-    if (!runs[index].has_flag(kRunSuspect)) {
+    // A resent write may have replaced a suspect block that had a higher, acknowledged version.
+    const bool may_hide_version = runs[index].applied_epoch > source.complete_through_epoch() &&
+                                  may_be_superseded(runs[index], source.complete_through_epoch() + 1);
+    if (!runs[index].has_flag(kRunSuspect) && !may_hide_version) {
       complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
     }
     if (source.continuous_since_epoch() != 0) {
@@ -120,10 +123,12 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
 }
 
 // An unsettled version on a former replica may have been acknowledged, but the group may as well have dropped
-// it and fenced its author.
+// it and fenced its author. The same holds for one from before a rejoin, because the replica may have crashed before it
+// marked the block as suspect.
 bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
   const pb::SalvageSource& source = group.replicas(index).salvage_source();
-  return runs[index].has_flag(kRunUnsettled) && source.continuous_since_epoch() == 0 &&
+  const uint32_t since_epoch = source.continuous_since_epoch();
+  return runs[index].has_flag(kRunUnsettled) && (since_epoch == 0 || runs[index].applied_epoch < since_epoch) &&
          source.complete_through_epoch() + 1 < group.epoch();
 }
 

@@ -10,6 +10,9 @@ constexpr std::string_view kPositionKey = "scrub-position/1";
 constexpr Duration kPositionSaveInterval = 10min;
 // Bounds a pause, which is computed from the amount of data at its start.
 constexpr Duration kMaxPause = 10s;
+// One read occupies the shard for about 20 us. A pause follows several, so that an idle target rarely wakes.
+constexpr uint32_t kSliceBlockCount = 8;
+constexpr size_t kBytesPerPause = 256 << 10;
 constexpr uint32_t kLowestPriority = UINT32_MAX;
 
 // Returns the first stored segment after `position`.
@@ -46,12 +49,13 @@ Task<> scrub_drive(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& th
       co_await sleep_for(environment, std::clamp<Duration>(period / 10, 100ms, kMaxPause));
       continue;
     }
+    size_t unpaused_bytes = 0;
     for (BlockRange range{*segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
       co_await throttle.acquire(RecoveryThrottle::kRequestCostBytes, kLowestPriority);
       size_t size_bytes = 0;
       {
         RunBuffer content;
-        if (const Status status = co_await store.read(range, ReadMode::kData, content); !status.is_ok())
+        if (const Status status = co_await store.read_prefix(range, kSliceBlockCount, content); !status.is_ok())
           break;
         remove_prefix(range, content.covered_block_count);
         if (std::ranges::any_of(content.runs,
@@ -62,18 +66,21 @@ Task<> scrub_drive(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& th
       }
       throttle.charge(static_cast<int64_t>(size_bytes));
       agent.counters.scrubbed_bytes += size_bytes;
+      unpaused_bytes += size_bytes;
+      if (unpaused_bytes < kBytesPerPause && range.block_count > 0) continue;
       const double fraction =
-          static_cast<double>(size_bytes) /
-          static_cast<double>(std::max(store.get_statistics().used_bytes, size_bytes + 1));
+          static_cast<double>(unpaused_bytes) /
+          static_cast<double>(std::max(store.get_statistics().used_bytes, unpaused_bytes + 1));
+      unpaused_bytes = 0;
       co_await sleep_for(environment,
                          std::min(std::chrono::duration_cast<Duration>(period * fraction), kMaxPause));
     }
     position = *segment;
     if (environment.get_time() - save_time < kPositionSaveInterval) continue;
     save_time = environment.get_time();
-    const Status status = co_await store.put_record(std::string(kPositionKey),
+    // A full file system may refuse the record. The scrub continues, and a restart repeats more of it.
+    std::ignore = co_await store.put_record(std::string(kPositionKey),
                                                     std::string(to_text(get_object_bytes(position))));
-    if (!status.is_ok()) co_return;
   }
 }
 

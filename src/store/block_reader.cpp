@@ -22,13 +22,13 @@ void BlockReader::collect_unsettled_runs(const Segment& segment, const BlockRang
 }
 
 std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
-                                            RunBuffer& result, SectorList& sectors) {
+                                            uint32_t max_data_block_count, RunBuffer& result, SectorList& sectors) {
   const uint32_t first_block = range.first_block + result.covered_block_count;
   auto unsettled = segment.unsettled.find(first_block);
   std::optional<uint32_t> limit_block;
   const auto add_extent = [&](const Extent& extent) {
     const bool needs_data = mode == ReadMode::kData && extent.has_data();
-    if (needs_data && sectors.size() == kMaxDataBlockCount) return false;
+    if (needs_data && sectors.size() == max_data_block_count) return false;
     // An extent is split where its unsettled flag changes.
     for (uint32_t block = extent.get_first_block(); block < extent.get_end_block();) {
       if (result.runs.size() == kMaxRunCount) {
@@ -107,7 +107,7 @@ Task<> BlockReader::record_damage(SegmentId segment_id, Extent extent) {
   state_.map.apply_write(*segment, Extent::from_run(run), is_unsettled ? unsettled->write_time : TimePoint());
 }
 
-Task<Status> BlockReader::read(BlockRange range, ReadMode mode, RunBuffer& result) {
+Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_data_block_count, RunBuffer& result) {
   result.runs.clear();
   result.data.clear();
   result.covered_block_count = 0;
@@ -126,7 +126,7 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, RunBuffer& resul
     }
     if (mode == ReadMode::kUnsettled) collect_unsettled_runs(*segment, range, result);
     while (mode != ReadMode::kUnsettled) {
-      std::vector<Leaf> leaves = collect_runs(*segment, range, mode, result, sectors);
+      std::vector<Leaf> leaves = collect_runs(*segment, range, mode, max_data_block_count, result, sectors);
       if (leaves.empty()) break;
       co_await state_.pages.load_pages(range.segment, std::move(leaves));
     }

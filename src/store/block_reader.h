@@ -9,13 +9,13 @@ class BlockReader {
  public:
   explicit BlockReader(StoreState& state) : state_(state) {}
 
-  Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result);
+  Task<Status> read(BlockRange range, ReadMode mode, uint32_t max_data_block_count, RunBuffer& result);
 
  private:
   static void collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result);
   // Continues at result.covered_block_count. Returns the leaves to load if it must be called again.
   std::vector<Leaf> collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
-                                 RunBuffer& result, SectorList& sectors);
+                                 uint32_t max_data_block_count, RunBuffer& result, SectorList& sectors);
   // Returns the runs that it marked as damaged, as they are stored.
   std::vector<Extent> verify_data(const SectorList& sectors, RunBuffer& result);
   Task<> record_damage(SegmentId segment_id, Extent extent);

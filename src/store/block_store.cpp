@@ -99,7 +99,11 @@ class LogStructuredStore final : public BlockStore {
   }
 
   Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result) override {
-    return reader_.read(range, mode, result);
+    return reader_.read(range, mode, kMaxDataBlockCount, result);
+  }
+
+  Task<Status> read_prefix(BlockRange range, uint32_t max_data_block_count, RunBuffer& result) override {
+    return reader_.read(range, ReadMode::kData, max_data_block_count, result);
   }
 
   void settle(SegmentId segment_id, RunSpan runs) override {

@@ -38,23 +38,25 @@ class Pacer {
       void await_resume() const {}
 
       bool is_slice_complete;
-      Waiter waiter;
+      SpareTimeWaiter waiter;
     };
     completed_work_ += work;
     const bool is_slice_complete = completed_work_ >= slice_end_;
     return Awaiter{is_slice_complete,
-                   sleep_until(state_.environment, is_slice_complete ? plan_next_slice() : kNoDeadline)};
+                   {state_.environment, is_slice_complete ? plan_next_slice() : kNoDeadline}};
   }
 
  private:
   static constexpr Duration kSlice = 8us;
-  static constexpr Duration kPause = 40us;
+  static constexpr Duration kMaxDeferral = 1ms;
   static constexpr int kMaxSliceFactor = 5;
   // How far the log may be ahead of the checkpoint, as a fraction of the tail limit.
   static constexpr double kMaxLag = 0.4;
+  static constexpr double kMaxDeferredLag = 0.1;
 
-  // A checkpoint that is ahead of the log pauses, so that those of several drives do not add up in one loop
-  // iteration. One that is behind takes longer slices, and then admits writes only as fast as it advances.
+  // A checkpoint that keeps up with the log runs in the spare time of the shard. One that is behind runs in each
+  // loop iteration, takes longer slices, and then admits writes only as fast as it advances. Returns the deadline
+  // of the next slice.
   TimePoint plan_next_slice() {
     const double work_fraction = 1.0 * completed_work_ / expected_work_;
     if (can_throttle_)
@@ -63,9 +65,9 @@ class Pacer {
                            ? kMaxLag
                            : static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_ -
                                  std::min(work_fraction, 1.0);
-    slice_end_ = completed_work_ +
-                 kSlice * static_cast<int>(1 + std::clamp(lag / kMaxLag, 0.0, 1.0) * (kMaxSliceFactor - 1));
-    return state_.environment.get_time() + (lag < -0.1 && state_.drive.is_inline() ? kPause : 0us);
+    const double urgency = (lag - kMaxDeferredLag) / (kMaxLag - kMaxDeferredLag);
+    slice_end_ = completed_work_ + kSlice * static_cast<int>(1 + std::clamp(urgency, 0.0, 1.0) * (kMaxSliceFactor - 1));
+    return state_.environment.get_time() + std::chrono::duration_cast<Duration>(kMaxDeferral * std::clamp(-urgency, 0.0, 1.0));
   }
 
   void set_allowed_tail_bytes(uint64_t size_bytes) {

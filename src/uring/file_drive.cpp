@@ -22,6 +22,7 @@ constexpr uint64_t kMaxRequestsInFlight = 128;
 // Inline IO between two polls of the loop. It bounds the delay that background work adds to a request.
 constexpr size_t kInlineBudgetBytes = 256 << 10;
 constexpr size_t kMinAllocationStepBytes = 16 << 10;
+constexpr Duration kMaxAllocationDeferral = 100us;
 
 struct DriveProperties {
   uint64_t size_bytes = 0;
@@ -161,6 +162,7 @@ class FileDrive final : public Drive {
         }
         const size_t size_bytes = std::min(data.size(), kInlineBudgetBytes);
         context_.inline_io_bytes += size_bytes;
+        if (type != Transfer::kRead) inline_written_bytes_ += size_bytes;
         result = type == Transfer::kRead ? pread(file_.get(), address, size_bytes, offset_bytes)
                                          : pwrite(file_.get(), address, size_bytes, offset_bytes);
         if (result < 0) result = -errno;
@@ -193,9 +195,10 @@ class FileDrive final : public Drive {
       // A worker thread would hold the inode lock, and with it the loop's next write, for the whole range.
       for (uint64_t done_bytes = 0, step_bytes = 0; done_bytes < size_bytes && result == 0;
            done_bytes += step_bytes) {
-        co_await sleep_until(context_.environment, TimePoint::min());
+        const uint64_t initial_written_bytes = inline_written_bytes_;
+        co_await wait_for_spare_time(context_.environment, step_bytes > kMinAllocationStepBytes ? 0us : kMaxAllocationDeferral);
         // Keeps up with the writes, and otherwise delays them as little as possible.
-        step_bytes = std::clamp(std::bit_ceil(context_.previous_inline_io_bytes), kMinAllocationStepBytes,
+        step_bytes = std::clamp(std::bit_ceil(inline_written_bytes_ - initial_written_bytes), kMinAllocationStepBytes,
                                 kInlineBudgetBytes);
         step_bytes = std::min(step_bytes, size_bytes - done_bytes);
         do {
@@ -226,6 +229,7 @@ class FileDrive final : public Drive {
   std::string path_;
   FileDescriptor file_;
   DriveProperties properties_;
+  uint64_t inline_written_bytes_ = 0;
   Semaphore request_permits_{context_.environment, kMaxRequestsInFlight};
 };
 

@@ -51,7 +51,6 @@ struct LoopContext {
   Buffer receive_buffer;
   // Drive IO done on the loop's own thread since it last polled.
   size_t inline_io_bytes = 0;
-  size_t previous_inline_io_bytes = 0;
   size_t durable_write_count = 0;      // In flight in the kernel.
   size_t backlogged_stream_count = 0;  // Holding output behind a very deep pipeline.
 };

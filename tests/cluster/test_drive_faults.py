@@ -112,14 +112,42 @@ def test_corrupt_map_page_is_restored_or_reported(start_cluster, target_ids):
     cluster.verify_volume("filled")
 
 
-def test_corrupt_log_loses_nothing(start_cluster):
+def corrupt_first_log_record(drive_path):
+    """Damages the first record that a restart replays, and returns its sequence (docs/store-format.md).
+
+    Changes nothing and returns None if a recent checkpoint left it without two successors.
+    """
+    with open(drive_path, "r+b") as file:
+        superblocks = [file.read(BLOCK_SIZE), file.read(BLOCK_SIZE)]
+        superblock = max(superblocks, key=lambda content: struct.unpack_from("<Q", content, 48))
+        salt, zone_size_bytes = struct.unpack_from("<QI", superblock, 24)
+        sequence, _, zone, _, next_zone = struct.unpack_from("<QQIII", superblock, 64)
+        for index in (zone, next_zone):
+            content = os.pread(file.fileno(), zone_size_bytes, index * zone_size_bytes)
+            offsets = [content.find(struct.pack("<QQ", salt, sequence + count)) for count in range(3)]
+            if min(offsets) >= 0:
+                commit_sequence_offset = offsets[0] + 16
+                damaged_byte = bytes([content[commit_sequence_offset] ^ 1])
+                os.pwrite(file.fileno(), damaged_byte, index * zone_size_bytes + commit_sequence_offset)
+                return sequence
+    return None
+
+
+def test_corrupt_log_is_detected_and_loses_nothing(start_cluster):
     cluster, history, recorder = start_loaded_cluster(start_cluster)
-    with open_volume(cluster, "filled") as handle:
-        write_pattern(handle, "filled", MIB)
-        cluster.kill("target-1")
-    corrupt_metadata(cluster, "target-1", 0)
-    cluster.start()
-    cluster.wait_until_healthy()
+
+    def restart_with_corrupt_log():
+        with open_volume(cluster, "filled") as handle:
+            write_pattern(handle, "filled", MIB)
+            cluster.kill("target-1")
+        sequence = corrupt_first_log_record(cluster.get_drive_path("target-1"))
+        cluster.start()
+        cluster.wait_until_healthy()
+        return sequence
+
+    sequence = wait_until(restart_with_corrupt_log, "a log tail of three records")
+    message = f"log record {sequence} is damaged"
+    wait_until(lambda: message in str(cluster.get_target_status("target-1")["drives"]), "the report of the damage")
     recorder.stop_without_errors()
     check_cluster(cluster, history)
 

@@ -32,6 +32,11 @@ Task<> record_wait(WaitQueue& queue, TimePoint deadline, std::vector<bool>& resu
   results.push_back(co_await queue.wait(deadline));
 }
 
+Task<> count_spare_time(Environment& environment, int& resumed_count) {
+  co_await wait_for_spare_time(environment, 1s);
+  ++resumed_count;
+}
+
 Task<> hold_permit(Environment& environment, Semaphore& semaphore, int count, std::vector<int>& grants) {
   const Semaphore::Permit permit = co_await semaphore.acquire(count);
   grants.push_back(count);
@@ -58,6 +63,23 @@ TEST(WaitQueueTest, DistinguishesNotificationFromTimeout) {
   EXPECT_TRUE(results.empty());
   environment.advance_time(2s);
   EXPECT_EQ(results, (std::vector{true, false}));
+}
+
+TEST(SpareTimeTest, ResumesOneWaiterPerIdleIterationAndAllAtTheirDeadline) {
+  ManualEnvironment environment;
+  int resumed_count = 0;
+  TaskScope scope(environment);
+  for (int count = 0; count < 3; ++count) scope.spawn(count_spare_time(environment, resumed_count));
+  Callback foreground_work([] {});
+  environment.schedule(foreground_work);
+  environment.advance_time(1ms);
+  EXPECT_EQ(resumed_count, 0);
+  environment.advance_time(1ms);
+  EXPECT_EQ(resumed_count, 1);
+  environment.schedule(foreground_work);
+  environment.advance_time(1s);
+  EXPECT_EQ(resumed_count, 3);
+  EXPECT_FALSE(environment.has_ready_work());
 }
 
 TEST(TaskScopeTest, CancelledTaskIsNotResumed) {

@@ -7,11 +7,12 @@
 namespace twinblock {
 namespace {
 
+constexpr int64_t kTransferBytes = 128 << 10;
+
 class RecoveryThrottleTest : public testing::Test {
  protected:
   // Copies for `duration`, while foreground requests take `latency`. Returns bytes per second.
   Task<double> measure_rate(Duration duration, Duration latency) {
-    constexpr int64_t kTransferBytes = 128 << 10;
     double total_bytes = 0;
     for (const TimePoint end_time = process.get_time() + duration; process.get_time() < end_time;) {
       co_await throttle.acquire(kTransferBytes, 0);
@@ -19,6 +20,9 @@ class RecoveryThrottleTest : public testing::Test {
       total_bytes += kTransferBytes;
     }
     co_return total_bytes / std::chrono::duration<double>(duration).count();
+  }
+  Task<> saturate_shard() {
+    while (true) co_await sleep_for(process, 0s);
   }
   Task<> record_grant(uint32_t priority, std::vector<uint32_t>& order) {
     co_await throttle.acquire(1 << 20, priority);
@@ -49,6 +53,16 @@ TEST_F(RecoveryThrottleTest, FallsWhenTheEventLoopStallsRarelyButLong) {
 TEST_F(RecoveryThrottleTest, ToleratesAMediumThatIsSlowWithoutRecovery) {
   for (int count = 0; count < 10; ++count) throttle.update_baseline(3ms);
   EXPECT_GT(simulation.run_task(measure_rate(2s, 3ms)), 4 * RecoveryThrottle::kMinimumBytesPerSecond);
+}
+
+TEST_F(RecoveryThrottleTest, GrantsOneRequestPerDeferralOnASaturatedShard) {
+  TaskScope tasks(process);
+  process.set_iteration_cost(50us);
+  tasks.spawn(saturate_shard());
+  const double rate = simulation.run_task(measure_rate(2s, 100us));
+  EXPECT_NEAR(rate / kTransferBytes / (1s / RecoveryThrottle::kMaxDeferral), 1, 0.1);
+  tasks.cancel_all();
+  EXPECT_GT(simulation.run_task(measure_rate(1s, 100us)), RecoveryThrottle::kMinimumBytesPerSecond);
 }
 
 TEST_F(RecoveryThrottleTest, GrantsLowerPrioritiesFirst) {

@@ -75,6 +75,33 @@ TEST_F(RecoveryTest, SalvageDoesNotTrustAResentWriteOnABlankReplica) {
   EXPECT_EQ(read_block(2, 0), "lost");
 }
 
+TEST_F(RecoveryTest, SalvageDoesNotTrustAResentWriteThatReplacedASuspectBlock) {
+  const Version resent_version = take_version();
+  write({0, 1}, make_write(0, take_version(), 'n'), false);
+  activate_epoch({{1}, {0, 2}});
+  write({0, 1}, make_write(0, resent_version, 'o'), false);
+  crash_target(1);
+  activate_epoch({{.target_index = 0, .join_epoch = 2, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
+                 pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  EXPECT_EQ(read_block(0, 0), "lost");
+}
+
+TEST_F(RecoveryTest, SalvageDoesNotRestoreADroppedWriteOfAReplicaThatMissedItsRejoin) {
+  write({0, 1}, make_write(0, take_version(), 'a'));
+  write({0}, make_write(0, {make_token(Epoch{1}, 9), 0}, 'x'), false);
+  activate_epoch({{1}, {2, 2}});
+  copy_replica(2);
+  activate_epoch({{1}, {2, 2}});
+  // Epoch 4 replaces target 2 with target 0, which never receives the activation.
+  activate_epoch({{1}});
+  crash_target(1);
+  activate_epoch({{.target_index = 0, .continuous_since_epoch = 4}, {.target_index = 2, .complete_through_epoch = 3}},
+                 pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  EXPECT_EQ(read_block(0, 0), "lost");
+}
+
 TEST_F(SalvageTest, GapBetweenSourcesLosesTheOldBlocks) {
   start_target(0);
   activate_epoch({{.target_index = 2, .continuous_since_epoch = 3}, kFormerSource},
