@@ -78,7 +78,8 @@ class StoreBenchmark {
     for (int count = 0; count < 8; ++count) tasks.spawn(fill_blocks(next_block));
     co_await tasks.wait_for_all();
     const auto aging_count =
-        static_cast<uint64_t>(options_.aging_pass_count * static_cast<double>(block_count_)) / options_.write_block_count;
+        static_cast<uint64_t>(options_.aging_pass_count * static_cast<double>(block_count_)) /
+        options_.write_block_count;
     co_await run_closed_loop(128, aging_count, kNoDeadline);
 
     co_await measure_writes();
@@ -110,9 +111,11 @@ class StoreBenchmark {
   // Skewed: the rank is log-uniform, which approximates Zipf with exponent 1. Hot blocks are scattered.
   uint64_t draw_block() {
     const uint64_t position_count = block_count_ / options_.write_block_count;
-    uint64_t position = options_.is_sequential ? last_version_ % position_count : random_.draw_below(position_count);
+    uint64_t position =
+        options_.is_sequential ? last_version_ % position_count : random_.draw_below(position_count);
     if (options_.is_skewed) {
-      position = Random(static_cast<uint64_t>(std::pow(position_count, random_.draw_fraction()))).draw_below(position_count);
+      position = Random(static_cast<uint64_t>(std::pow(position_count, random_.draw_fraction())))
+                     .draw_below(position_count);
     }
     return position * options_.write_block_count;
   }
@@ -281,7 +284,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--segments", options.segment_count, "Per drive")->check(CLI::PositiveNumber);
   app.add_flag("--skewed", options.is_skewed);
   app.add_flag("--sequential", options.is_sequential);
-  app.add_option("--write-blocks", options.write_block_count, "4 KiB blocks per write")->check(CLI::IsMember({1, 2, 4, 8, 16, 32}));
+  app.add_option("--write-blocks", options.write_block_count, "4 KiB blocks per write")
+      ->check(CLI::IsMember({1, 2, 4, 8, 16, 32}));
   app.add_option("--queue-depth", options.queue_depth)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.rate, "Writes per second, open loop");
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);

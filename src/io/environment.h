@@ -79,8 +79,8 @@ class Environment {
   // Replaces the previous deadline of `timer`. kNoDeadline cancels it.
   void arm_timer(Timer& timer, TimePoint deadline);
 
-  // For the implementation's loop. Fires the due timers, then runs the run queue and the idle queue until they
-  // are empty. Returns whether anything ran.
+  // For the implementation's loop. Fires the due timers, then runs the run queue and the idle queue until
+  // they are empty. Returns whether anything ran.
   bool run_ready_work();
   bool has_ready_work() const { return has_foreground_work() || !spare_time_queue_.empty(); }
   TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->deadline_; }

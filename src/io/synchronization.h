@@ -52,7 +52,8 @@ class Waiter final : public Runnable {
 // Suspends background work until the shard has nothing else to do, but no longer than `deadline`.
 class SpareTimeWaiter final : public Runnable, public std::suspend_always {
  public:
-  SpareTimeWaiter(Environment& environment, TimePoint deadline) : environment_(environment), deadline_(deadline) {}
+  SpareTimeWaiter(Environment& environment, TimePoint deadline)
+      : environment_(environment), deadline_(deadline) {}
 
   void await_suspend(std::coroutine_handle<> handle) {
     handle_ = handle;

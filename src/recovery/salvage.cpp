@@ -123,12 +123,13 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
 }
 
 // An unsettled version on a former replica may have been acknowledged, but the group may as well have dropped
-// it and fenced its author. The same holds for one from before a rejoin, because the replica may have crashed before it
-// marked the block as suspect.
+// it and fenced its author. The same holds for one from before a rejoin, because the replica may have crashed
+// before it marked the block as suspect.
 bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
   const pb::SalvageSource& source = group.replicas(index).salvage_source();
   const uint32_t since_epoch = source.continuous_since_epoch();
-  return runs[index].has_flag(kRunUnsettled) && (since_epoch == 0 || runs[index].applied_epoch < since_epoch) &&
+  return runs[index].has_flag(kRunUnsettled) &&
+         (since_epoch == 0 || runs[index].applied_epoch < since_epoch) &&
          source.complete_through_epoch() + 1 < group.epoch();
 }
 

@@ -55,7 +55,8 @@ Task<> scrub_drive(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& th
       size_t size_bytes = 0;
       {
         RunBuffer content;
-        if (const Status status = co_await store.read_prefix(range, kSliceBlockCount, content); !status.is_ok())
+        if (const Status status = co_await store.read_prefix(range, kSliceBlockCount, content);
+            !status.is_ok())
           break;
         remove_prefix(range, content.covered_block_count);
         if (std::ranges::any_of(content.runs,
@@ -80,7 +81,7 @@ Task<> scrub_drive(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& th
     save_time = environment.get_time();
     // A full file system may refuse the record. The scrub continues, and a restart repeats more of it.
     std::ignore = co_await store.put_record(std::string(kPositionKey),
-                                                    std::string(to_text(get_object_bytes(position))));
+                                            std::string(to_text(get_object_bytes(position))));
   }
 }
 

@@ -22,7 +22,8 @@ void BlockReader::collect_unsettled_runs(const Segment& segment, const BlockRang
 }
 
 std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
-                                            uint32_t max_data_block_count, RunBuffer& result, SectorList& sectors) {
+                                            uint32_t max_data_block_count, RunBuffer& result,
+                                            SectorList& sectors) {
   const uint32_t first_block = range.first_block + result.covered_block_count;
   auto unsettled = segment.unsettled.find(first_block);
   std::optional<uint32_t> limit_block;
@@ -107,7 +108,8 @@ Task<> BlockReader::record_damage(SegmentId segment_id, Extent extent) {
   state_.map.apply_write(*segment, Extent::from_run(run), is_unsettled ? unsettled->write_time : TimePoint());
 }
 
-Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_data_block_count, RunBuffer& result) {
+Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_data_block_count,
+                               RunBuffer& result) {
   result.runs.clear();
   result.data.clear();
   result.covered_block_count = 0;

@@ -77,7 +77,8 @@ class BlockStore {
   // Fills `result`. Data that fails its checksum is reported as kRunDamaged, and stays so for T2 until it is
   // rewritten. A long range of zero or never-written blocks costs time in proportion to its runs.
   virtual Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result) = 0;
-  // The same in ReadMode::kData, for a prefix of the range with at most `max_data_block_count` blocks of data.
+  // The same in ReadMode::kData, for a prefix of the range with at most `max_data_block_count` blocks of
+  // data.
   virtual Task<Status> read_prefix(BlockRange range, uint32_t max_data_block_count, RunBuffer& result) = 0;
 
   // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Not durable at

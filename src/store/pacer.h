@@ -54,9 +54,9 @@ class Pacer {
   static constexpr double kMaxLag = 0.4;
   static constexpr double kMaxDeferredLag = 0.1;
 
-  // A checkpoint that keeps up with the log runs in the spare time of the shard. One that is behind runs in each
-  // loop iteration, takes longer slices, and then admits writes only as fast as it advances. Returns the deadline
-  // of the next slice.
+  // A checkpoint that keeps up with the log runs in the spare time of the shard. One that is behind runs in
+  // each loop iteration, takes longer slices, and then admits writes only as fast as it advances. Returns the
+  // deadline of the next slice.
   TimePoint plan_next_slice() {
     const double work_fraction = 1.0 * completed_work_ / expected_work_;
     if (can_throttle_)
@@ -66,8 +66,10 @@ class Pacer {
                            : static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_ -
                                  std::min(work_fraction, 1.0);
     const double urgency = (lag - kMaxDeferredLag) / (kMaxLag - kMaxDeferredLag);
-    slice_end_ = completed_work_ + kSlice * static_cast<int>(1 + std::clamp(urgency, 0.0, 1.0) * (kMaxSliceFactor - 1));
-    return state_.environment.get_time() + std::chrono::duration_cast<Duration>(kMaxDeferral * std::clamp(-urgency, 0.0, 1.0));
+    slice_end_ = completed_work_ +
+                 kSlice * static_cast<int>(1 + std::clamp(urgency, 0.0, 1.0) * (kMaxSliceFactor - 1));
+    return state_.environment.get_time() +
+           std::chrono::duration_cast<Duration>(kMaxDeferral * std::clamp(-urgency, 0.0, 1.0));
   }
 
   void set_allowed_tail_bytes(uint64_t size_bytes) {

@@ -196,10 +196,11 @@ class FileDrive final : public Drive {
       for (uint64_t done_bytes = 0, step_bytes = 0; done_bytes < size_bytes && result == 0;
            done_bytes += step_bytes) {
         const uint64_t initial_written_bytes = inline_written_bytes_;
-        co_await wait_for_spare_time(context_.environment, step_bytes > kMinAllocationStepBytes ? 0us : kMaxAllocationDeferral);
+        co_await wait_for_spare_time(context_.environment,
+                                     step_bytes > kMinAllocationStepBytes ? 0us : kMaxAllocationDeferral);
         // Keeps up with the writes, and otherwise delays them as little as possible.
-        step_bytes = std::clamp(std::bit_ceil(inline_written_bytes_ - initial_written_bytes), kMinAllocationStepBytes,
-                                kInlineBudgetBytes);
+        step_bytes = std::clamp(std::bit_ceil(inline_written_bytes_ - initial_written_bytes),
+                                kMinAllocationStepBytes, kInlineBudgetBytes);
         step_bytes = std::min(step_bytes, size_bytes - done_bytes);
         do {
           result = fallocate(file_.get(), mode, offset_bytes + done_bytes, step_bytes) == 0 ? 0 : -errno;

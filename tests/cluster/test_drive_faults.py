@@ -147,7 +147,9 @@ def test_corrupt_log_is_detected_and_loses_nothing(start_cluster):
 
     sequence = wait_until(restart_with_corrupt_log, "a log tail of three records")
     message = f"log record {sequence} is damaged"
-    wait_until(lambda: message in str(cluster.get_target_status("target-1")["drives"]), "the report of the damage")
+    wait_until(
+        lambda: message in str(cluster.get_target_status("target-1")["drives"]), "the report of the damage"
+    )
     recorder.stop_without_errors()
     check_cluster(cluster, history)
 

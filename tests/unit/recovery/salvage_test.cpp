@@ -81,8 +81,9 @@ TEST_F(RecoveryTest, SalvageDoesNotTrustAResentWriteThatReplacedASuspectBlock) {
   activate_epoch({{1}, {0, 2}});
   write({0, 1}, make_write(0, resent_version, 'o'), false);
   crash_target(1);
-  activate_epoch({{.target_index = 0, .join_epoch = 2, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
-                 pb::GROUP_PHASE_SALVAGING);
+  activate_epoch(
+      {{.target_index = 0, .join_epoch = 2, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
+      pb::GROUP_PHASE_SALVAGING);
   ASSERT_TRUE(wait_for_copy(0));
   EXPECT_EQ(read_block(0, 0), "lost");
 }
@@ -96,8 +97,9 @@ TEST_F(RecoveryTest, SalvageDoesNotRestoreADroppedWriteOfAReplicaThatMissedItsRe
   // Epoch 4 replaces target 2 with target 0, which never receives the activation.
   activate_epoch({{1}});
   crash_target(1);
-  activate_epoch({{.target_index = 0, .continuous_since_epoch = 4}, {.target_index = 2, .complete_through_epoch = 3}},
-                 pb::GROUP_PHASE_SALVAGING);
+  activate_epoch(
+      {{.target_index = 0, .continuous_since_epoch = 4}, {.target_index = 2, .complete_through_epoch = 3}},
+      pb::GROUP_PHASE_SALVAGING);
   ASSERT_TRUE(wait_for_copy(0));
   EXPECT_EQ(read_block(0, 0), "lost");
 }
