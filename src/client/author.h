@@ -18,7 +18,6 @@ struct Author {
   Duration io_timeout;
   Requester requester;
   bool is_exclusive = false;
-  uint64_t last_lock_id = 0;
   WrittenBlockCache written_blocks;
   TaskScope background_tasks;  // Token rounds and unlocks, which outlive a cancelled IO.
 };

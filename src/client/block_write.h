@@ -34,13 +34,10 @@ Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& bl
 
 // Whether an in_sync replica may hold a higher version than the one that a syncing replica has just applied.
 // Salvage would take the lower one for current (R5), so the write must first repair its range.
-inline bool needs_repair_before_acknowledgement(const EpochContext& context, const Step& step,
-                                                const BlockRange& range) {
-  const ReplicaMask superseded = step.get_superseded_mask();
-  const ReplicaMask syncing = context.members.all & ~context.members.in_sync;
-  // The flag of a longer write does not say which blocks were applied.
-  const ReplicaMask applied = range.block_count == 1 ? syncing & ~superseded : syncing;
-  return (superseded & context.members.in_sync) != 0 && applied != 0;
+// A syncing replica's "superseded" proves nothing: it may have applied an earlier transmission.
+inline bool needs_repair_before_acknowledgement(const EpochContext& context, const Step& step) {
+  return (step.get_superseded_mask() & context.members.in_sync) != 0 &&
+         context.members.all != context.members.in_sync;
 }
 
 Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range);

@@ -6,8 +6,8 @@
 namespace twinblock {
 namespace {
 
-// A lock token must exceed every sequence (L2), so a new token is taken before the sequence gets that high.
-constexpr uint64_t kMaxSequence = (uint64_t{1} << kTokenCounterBits) - 1;
+// Higher minors belong to range-locked writes (L7) and to lock tokens (L2), so a new token is taken first.
+constexpr uint64_t kMaxSequence = kRangeLockMinorBit - 1;
 
 Task<Status> read_in_any_epoch(const IoContext& io, MirrorGroup& group, BlockRange range, ReadKind kind,
                                RunBuffer& result) {
@@ -37,51 +37,38 @@ bool GroupChannel::has_exclusive_token() const {
 
 Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentId segment) {
   while (!has_exclusive_token()) {
-    const Result<uint64_t> token = co_await tokens_.acquire_token(io, {.segment = segment});
-    if (!token.is_ok()) co_return token.get_status();
-    if (has_exclusive_token() || *token <= last_exclusive_version_.major) continue;
-    last_exclusive_version_ = {*token,
+    const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, {.segment = segment});
+    if (!grant.is_ok()) co_return grant.get_status();
+    if (has_exclusive_token() || grant->token <= last_exclusive_version_.major) continue;
+    last_exclusive_version_ = {grant->token,
                                should_inject_fault("client_sequence_exhaustion") ? kMaxSequence - 3 : 0};
   }
   co_return Status();
 }
 
-Task<Status> GroupChannel::assign_version(const IoContext& io, VersionedWrite& write) {
-  if (author_.is_exclusive) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, write.range.segment));
-    write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
-  } else {
-    const Result<uint64_t> token = co_await tokens_.acquire_token(io, write.range);
-    if (!token.is_ok()) co_return token.get_status();
-    write.set_version({*token, 0});
-  }
-  co_return Status();
-}
-
 Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
-  return write_unlocked(io, range, data, author_.is_exclusive && is_rule_enabled("exclusive_local_lock"));
+  if (!author_.is_exclusive) return shared_writer_.write_blocks(io, range, data);
+  return write_exclusively(io, range, data, is_rule_enabled("exclusive_local_lock"));
 }
 
-Task<Status> GroupChannel::write_unlocked(const IoContext& io, BlockRange range, ByteSpan data,
-                                          bool needs_local_lock) {
+Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange range, ByteSpan data,
+                                             bool needs_local_lock) {
   std::optional<LocalBlockLocks::Lock> local_lock;
   if (needs_local_lock && !local_lock.emplace(local_locks_, io, range, false).is_granted()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
   }
   author_.written_blocks.invalidate_range(range);
   VersionedWrite write(range, data);
-  if (has_exclusive_token()) {
-    write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
-  } else {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await assign_version(io, write));
-  }
+  if (!has_exclusive_token())
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, range.segment));
+  write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
   for (;;) {
     const EpochContext context(io, *group_);
     Step step(context, range);
     step.set_payload(to_span(write.runs), data);
     step.send_write(Opcode::kWrite);
     Status status = co_await step;
-    if (status.is_ok() && needs_repair_before_acknowledgement(context, step, range)) {
+    if (status.is_ok() && needs_repair_before_acknowledgement(context, step)) {
       status = co_await repair_superseded_write(context, range);
     }
     if (status.is_ok()) settle_runs(context, range, to_span(write.runs));
@@ -89,7 +76,6 @@ Task<Status> GroupChannel::write_unlocked(const IoContext& io, BlockRange range,
     if (status.get_code() == ErrorCode::kDataLoss) last_exclusive_version_.minor = kMaxSequence;
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
     mark_coverage("client_write_crosses_epoch");
-    if (!is_rule_enabled("c2_keep_version")) TWINBLOCK_CO_RETURN_IF_ERROR(co_await assign_version(io, write));
   }
 }
 
@@ -109,7 +95,7 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   } else {
     mark_coverage("client_cached_base");
   }
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_unlocked(io, update.range, block, false));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false));
   author_.written_blocks.add_block(update.range, std::move(block));
   co_return Status();
 }

@@ -4,7 +4,7 @@
 
 #include "client/local_block_locks.h"
 #include "client/locked_writer.h"
-#include "client/token_source.h"
+#include "client/shared_writer.h"
 
 namespace twinblock {
 
@@ -15,7 +15,8 @@ class GroupChannel {
   GroupChannel(Author& author, std::shared_ptr<MirrorGroup> group)
       : author_(author),
         group_(std::move(group)),
-        tokens_(author, *group_),
+        tokens_(author, *group_, nullptr),
+        shared_writer_(author, *group_),
         locked_writer_(author, *group_) {}
 
   MirrorGroup& get_group() const { return *group_; }
@@ -31,14 +32,14 @@ class GroupChannel {
  private:
   bool has_exclusive_token() const;
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
-  Task<Status> assign_version(const IoContext& io, VersionedWrite& write);
-  Task<Status> write_unlocked(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock);
+  Task<Status> write_exclusively(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock);
 
   Author& author_;
   std::shared_ptr<MirrorGroup> group_;
   Version last_exclusive_version_;
   LocalBlockLocks local_locks_;
   TokenSource tokens_;
+  SharedWriter shared_writer_;
   LockedWriter locked_writer_;
 };
 

@@ -24,7 +24,7 @@ constexpr Duration kMaximumBackoff = 20ms;
 class LockedWriter::BlockLock {
  public:
   BlockLock(LockedWriter& writer, const BlockRange& blocks)
-      : range(blocks), id(LockId{++writer.author_.last_lock_id}), writer_(writer) {}
+      : range(blocks), id(LockId{++writer.last_lock_id_}), writer_(writer) {}
   BlockLock(const BlockLock&) = delete;
   BlockLock& operator=(const BlockLock&) = delete;
   ~BlockLock() { writer_.author_.background_tasks.spawn(writer_.unlock_block(range, id)); }
@@ -108,7 +108,7 @@ Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const B
     step.send(refused_mask, Opcode::kRepairWrite);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
   }
-  if (needs_repair_before_acknowledgement(context, step, write.range)) {
+  if (needs_repair_before_acknowledgement(context, step)) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_superseded_write(context, write.range));
   }
   settle_runs(context, write.range, to_span(write.runs));

@@ -23,6 +23,7 @@ class LockedWriter {
 
   Author& author_;
   MirrorGroup& group_;
+  uint64_t last_lock_id_ = 0;  // Consecutive, so that a replica can keep the released ids as intervals.
   TimePoint contended_until_;  // Until then, locks are taken on the owner first.
 };
 

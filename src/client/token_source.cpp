@@ -1,5 +1,7 @@
 #include "client/token_source.h"
 
+#include <ranges>
+
 #include "base/simulation_hooks.h"
 #include "client/step.h"
 
@@ -9,15 +11,9 @@ namespace {
 // Bounds the quadratic search for overlaps.
 constexpr size_t kMaxRoundSize = 32;
 
-Task<Result<uint64_t>> request_token(const EpochContext& context, SegmentId segment) {
-  const BlockRange range{.segment = segment};
-  if (!context.members.is_serving) co_return co_await wait_for_next_epoch(context, range);
-  const int owner = context.members.get_lock_owner();
-  Step step(context, range);
-  step.send(to_mask(owner), Opcode::kToken);
-  if (is_rule_enabled("token_probe")) step.send(context.members.all & ~to_mask(owner), Opcode::kProbe);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
-  co_return step.get_reply(owner).token;
+BlockRange merge_ranges(const BlockRange& left, const BlockRange& right) {
+  const uint32_t first_block = std::min(left.first_block, right.first_block);
+  return {left.segment, first_block, std::max(left.get_end_block(), right.get_end_block()) - first_block};
 }
 
 }  // namespace
@@ -27,10 +23,10 @@ struct TokenSource::Request : AutoUnlinkHook {
 
   BlockRange range;
   WaitQueue completion;
-  std::optional<Result<uint64_t>> result;
+  std::optional<Result<TokenGrant>> result;
 };
 
-Task<Result<uint64_t>> TokenSource::acquire_token(const IoContext& io, BlockRange range) {
+Task<Result<TokenGrant>> TokenSource::acquire_token(const IoContext& io, BlockRange range) {
   Request request(io.get_environment(), range);
   waiting_requests_.push_back(request);
   io.get_environment().schedule_when_idle(*this);
@@ -46,15 +42,50 @@ void TokenSource::run() {
   while (!waiting_requests_.empty()) author_.background_tasks.spawn(run_round());
 }
 
+Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context, BlockRange range) {
+  const Membership& members = context.members;
+  if (!members.is_serving) co_return co_await wait_for_next_epoch(context, range);
+  const int owner = members.get_lock_owner();
+  const ReplicaMask probe_mask = is_rule_enabled("token_probe") ? members.all & ~to_mask(owner) : 0;
+  Step step(context, range);
+  if (range_locks_ != nullptr) {
+    range_locks_->remove_locks(range);
+    step.get_header().flags |= kRequestRevokesRangeLocks;
+    if (members.all == members.in_sync && is_within_lock_unit(range) &&
+        can_hold_range_locks(author_.requester.attachment_id)) {
+      step.get_header().flags |= kRequestRangeLock;
+    }
+  }
+  step.send(to_mask(owner), Opcode::kToken);
+  step.send(probe_mask, Opcode::kProbe);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+
+  // L6: a lock that the owner has revoked may still be on its way to a replica that has answered the probe.
+  const ReplyHeader& reply = step.get_reply(owner);
+  const bool has_early_probe =
+      std::ranges::any_of(std::views::iota(0, members.get_replica_count()), [&](int index) {
+        return has_replica(probe_mask, index) &&
+               step.get_reply(index).range_lock_token < reply.range_lock_token;
+      });
+  if (has_early_probe && is_rule_enabled("l6_second_probe")) {
+    mark_coverage("l6_second_probe");
+    step.get_header().lock_id = LockId{reply.range_lock_token};
+    step.send(probe_mask, Opcode::kProbe);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  }
+  co_return TokenGrant{reply.token, (reply.flags & kReplyRangeLock) != 0};
+}
+
 Task<> TokenSource::run_round() {
   IntrusiveList<AutoUnlinkHook> requests;
-  const SegmentId segment = static_cast<Request&>(waiting_requests_.front()).range.segment;
+  BlockRange range = static_cast<Request&>(waiting_requests_.front()).range;  // Covers all requests.
   for (size_t size = 0; size < kMaxRoundSize && !waiting_requests_.empty(); ++size) {
     auto& candidate = static_cast<Request&>(waiting_requests_.front());
     const bool has_overlap = std::ranges::any_of(requests, [&](const AutoUnlinkHook& member) {
       return is_overlapping(static_cast<const Request&>(member).range, candidate.range);
     });
-    if (has_overlap) break;
+    if (has_overlap || candidate.range.segment != range.segment) break;
+    range = merge_ranges(range, candidate.range);
     candidate.unlink();
     requests.push_back(candidate);
   }
@@ -62,7 +93,7 @@ Task<> TokenSource::run_round() {
   const IoContext io(author_.requester, author_.clock, author_.clock.observe_time() + author_.io_timeout);
   while (!requests.empty()) {
     const EpochContext context(io, group_);
-    const Result<uint64_t> token = co_await request_token(context, segment);
+    const Result<TokenGrant> token = co_await request_token(context, range);
     if (token.get_code() == ErrorCode::kStaleEpoch) continue;
     for (; !requests.empty(); requests.pop_front()) {
       auto& request = static_cast<Request&>(requests.front());

@@ -2,26 +2,36 @@
 
 #include "client/author.h"
 #include "client/mirror_group.h"
+#include "client/range_lock_cache.h"
 
 namespace twinblock {
+
+struct TokenGrant {
+  uint64_t token = 0;
+  bool has_range_lock = false;  // L5: the write must install the lock on the other replicas.
+};
 
 // T5: obtains tokens of one group for one attachment. The writes that are waiting when the event loop becomes
 // idle share a round, except that overlapping ones get different tokens: a version names one content (C2).
 class TokenSource final : private Runnable {
  public:
-  TokenSource(Author& author, MirrorGroup& group) : author_(author), group_(group) {}
+  // `range_locks` is null for an exclusive attachment, whose rounds have no locks to revoke.
+  TokenSource(Author& author, MirrorGroup& group, RangeLockCache* range_locks)
+      : author_(author), group_(group), range_locks_(range_locks) {}
 
   // Returns a token that was issued after this call, and confirmed by every replica (C1).
-  Task<Result<uint64_t>> acquire_token(const IoContext& io, BlockRange range);
+  Task<Result<TokenGrant>> acquire_token(const IoContext& io, BlockRange range);
 
  private:
   struct Request;
 
   void run() override;
   Task<> run_round();
+  Task<Result<TokenGrant>> request_token(const EpochContext& context, BlockRange range);
 
   Author& author_;
   MirrorGroup& group_;
+  RangeLockCache* range_locks_;
   IntrusiveList<AutoUnlinkHook> waiting_requests_;
 };
 

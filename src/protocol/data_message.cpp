@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/checksum.h"
+#include "protocol/range_lock.h"
 
 namespace twinblock {
 namespace {
@@ -116,11 +117,16 @@ Status validate_request(const DataRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "unknown opcode {} or read_mode {}",
                       to_integer(header.opcode), to_integer(header.read_mode));
   }
-  const bool has_range = header.opcode != Opcode::kProbe && header.opcode != Opcode::kToken;
-  if (has_range &&
+  if (has_block_range(header) &&
       (range.block_count == 0 || uint64_t{range.first_block} + range.block_count > kMaxSegmentBlockCount)) {
     return make_error(ErrorCode::kOutOfRange, "first_block={} block_count={} is not a range within a segment",
                       range.first_block, range.block_count);
+  }
+  if ((header.flags & (kRequestRangeLock | kRequestUnderRangeLock)) != 0 && has_block_range(header) &&
+      !is_within_lock_unit(range)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "blocks [{}, {}) are not within one range lock of {} blocks", range.first_block,
+                      range.get_end_block(), kRangeLockBlockCount);
   }
   const bool uses_lock = header.opcode == Opcode::kLock || header.opcode == Opcode::kUnlock ||
                          header.opcode == Opcode::kLockedWrite;

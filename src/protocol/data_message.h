@@ -51,6 +51,13 @@ enum RequestFlag : uint8_t {
   kRequestCountsAsGrant = 1 << 0,  // kRead of one block before an exclusive partial write (T6).
   kRequestBackground = 1 << 1,     // Copy, scrub or verification traffic (R6).
   kRequestTryLock = 1 << 2,        // kLock: the lock owner also answers kLockBusy instead of queuing.
+  // L6, kToken and kProbe: revokes the range locks in `range`. A probe also refuses future ones up to
+  // `lock_id`.
+  kRequestRevokesRangeLocks = 1 << 3,
+  // L5. kToken: accepts a range lock on `range`. kWrite: installs the lock that came with the write's token.
+  kRequestRangeLock = 1 << 4,
+  // L7, kWrite: gets kLockNotHeld unless the range lock is held.
+  kRequestUnderRangeLock = 1 << 5,
 };
 
 struct RequestHeader {
@@ -64,7 +71,7 @@ struct RequestHeader {
   uint32_t request_id = 0;
   Epoch epoch{};
   AttachmentId attachment_id{};
-  BlockRange range;  // Contains all runs. kProbe and kToken use only its group and volume ids.
+  BlockRange range;  // Contains all runs. See has_block_range().
   LockId lock_id{};
   uint64_t grant_count = 0;
   uint32_t access_generation = 0;  // pb::AttachmentRecord::access_generation when the IO was submitted.
@@ -72,9 +79,19 @@ struct RequestHeader {
 };
 static_assert(sizeof(RequestHeader) == 80);
 
+// Otherwise the request uses only the group and volume ids of its range.
+inline bool has_block_range(const RequestHeader& header) {
+  return (header.opcode != Opcode::kProbe && header.opcode != Opcode::kToken) ||
+         (header.flags & kRequestRevokesRangeLocks) != 0;
+}
+
 enum ReplyFlag : uint8_t {
   kReplySuperseded = 1 << 0,  // T2: at least one block of the write was not applied. Counts as success.
   kReplyQueued = 1 << 1,      // kLock: the request waited in the lock owner's queue.
+  kReplyRangeLock = 1 << 2,   // To kRequestRangeLock: the lock is held.
+  // L8, with kLockNotHeld: the write has reached this replica before; or it cannot have been stored here.
+  kReplyVersionReceived = 1 << 3,
+  kReplyVersionNeverHeld = 1 << 4,
 };
 
 // With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another
@@ -91,8 +108,9 @@ struct ReplyHeader {
   uint32_t covered_block_count = 0;
   uint64_t grant_count = 0;
   uint64_t token = 0;
+  uint64_t range_lock_token = 0;  // L6, to kRequestRevokesRangeLocks.
 };
-static_assert(sizeof(ReplyHeader) == 40);
+static_assert(sizeof(ReplyHeader) == 48);
 
 template <typename Header>
 struct DataMessage {

@@ -57,6 +57,7 @@ Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> r
     // Without R1 a copy is a new write, which wins over the live write that it races with.
     if (!is_rule_enabled("r1")) run.version.major = make_token(get_epoch(), 1U << 30);
   }
+  copy_observer(segment, runs);
   // A full drive must not keep its group unavailable, so a merge may use the reserve.
   const WriteClass write_class = is_throttled() ? WriteClass::kBackground : WriteClass::kRepair;
   const auto outcome = co_await store.write(segment, runs, data, write_class);

@@ -58,6 +58,7 @@ struct ReplicaContext {
   pb::GroupRecord group;
   int replica_index = 0;
   uint32_t copy_priority = 0;
+  std::function<void(const SegmentId&, RunSpan)> copy_observer;  // Called before runs are stored.
 
   GroupId get_group_id() const { return GroupId{group.group_id()}; }
   Epoch get_epoch() const { return Epoch{group.epoch()}; }

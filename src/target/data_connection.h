@@ -46,6 +46,11 @@ class DataConnection final : private StreamHandler {
 
   void handle_request(DataRequest& request);
   void handle_write(DataRequest& request, Replica& replica);
+  void handle_probe(const RequestHeader& header, Replica& replica);
+  void handle_token_request(const RequestHeader& header, Replica& replica);
+  // Returns false if it refuses the write. Clears kRequestRangeLock if it cannot install the lock.
+  bool check_range_lock(DataRequest& request, Replica& replica);
+  Task<> refuse_range_locked_write(RequestHeader header, Replica& replica, Version version);
   Task<> run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data);
   Task<> answer_write_after_grant(RequestHeader header, Replica& replica, RunList runs);
   Task<Status> check_superseded_write(RequestHeader header, Replica& replica);

@@ -54,17 +54,9 @@ void DataConnection::handle_request(DataRequest& request) {
     case Opcode::kSettle:
       return replica->get_drive().get_store().settle(header.range.segment, to_span(request.runs));
     case Opcode::kProbe:
-      return send_reply(header, replica, {});
-    case Opcode::kToken: {
-      if (!replica->is_lock_owner()) {
-        return send_error(header, replica,
-                          {ErrorCode::kInvalidArgument, "only the lock owner issues tokens"});
-      }
-      const std::optional<uint64_t> token = locks.issue_token();
-      if (locks.is_token_counter_low()) replica->start_reporting();
-      if (!token) return send_error(header, replica, ErrorCode::kNotReady);
-      return send_reply(header, replica, {.token = *token});
-    }
+      return handle_probe(header, *replica);
+    case Opcode::kToken:
+      return handle_token_request(header, *replica);
     case Opcode::kRead:
       return tasks_.spawn(run_read(header, *replica, {}));
     case Opcode::kLock:
@@ -87,6 +79,7 @@ void DataConnection::handle_write(DataRequest& request, Replica& replica) {
       !locks.find_token(header.range, get_holder(header))) {
     return send_error(header, &replica, ErrorCode::kLockNotHeld);
   }
+  if (header.opcode == Opcode::kWrite && !check_range_lock(request, replica)) return;
   if (header.opcode == Opcode::kWrite && is_rule_enabled("t6") &&
       locks.has_grant_after(header.range, header.grant_count)) {
     return tasks_.spawn(answer_write_after_grant(header, replica, request.runs));
@@ -97,6 +90,7 @@ void DataConnection::handle_write(DataRequest& request, Replica& replica) {
     if (!run.has_data()) run.checksum = 0;
   }
   replica.note_write();
+  replica.record_versions(header.range.segment, to_span(request.runs));
   tasks_.spawn(run_write(header, replica, to_span(request.runs), request.data));
 }
 
@@ -124,7 +118,9 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   const bool is_superseded = status.is_ok() && *outcome == WriteOutcome::kSuperseded;
   if (is_superseded && has_old_token) status = co_await check_superseded_write(header, replica);
   if (!status.is_ok()) co_return send_error(header, &replica, status);
-  send_reply(header, &replica, {.flags = static_cast<uint8_t>(is_superseded ? kReplySuperseded : 0)});
+  const uint8_t flags = (is_superseded ? kReplySuperseded : 0) |
+                        ((header.flags & kRequestRangeLock) != 0 ? kReplyRangeLock : 0);
+  send_reply(header, &replica, {.flags = flags});
   if (write_class == WriteClass::kForeground) {
     drive.record_latency(RequestKind::kWrite, shard_.environment.get_time() - start_time);
   }

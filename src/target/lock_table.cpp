@@ -37,6 +37,7 @@ void LockTable::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
   token_counter_ = grant_count_ = 0;
   recent_grants_.clear();
+  range_locks_.begin_epoch();
   // A late lock request of an earlier epoch fails the epoch check, so its id need not be remembered.
   std::erase_if(attachments_, [](const auto& entry) { return entry.second.lock_count == 0; });
 }
@@ -45,9 +46,11 @@ void LockTable::release_all() {
   reject_queued_requests();
   locks_.clear();
   attachments_.clear();
+  range_locks_.release_all();
 }
 
 void LockTable::release_attachment(AttachmentId attachment_id) {
+  range_locks_.release_attachment(attachment_id);
   if (!attachments_.contains(attachment_id)) return;
   for (auto entry = locks_.begin(); entry != locks_.end();) {
     dequeue_requests(entry->second,
@@ -57,9 +60,9 @@ void LockTable::release_attachment(AttachmentId attachment_id) {
   attachments_.erase(attachment_id);
 }
 
-std::optional<uint64_t> LockTable::issue_token() {
+std::optional<uint64_t> LockTable::issue_tokens(uint64_t token_count) {
   if (token_counter_ >= kMaxTokenCounter) return std::nullopt;
-  return make_token(epoch_, ++token_counter_);
+  return make_token(epoch_, std::exchange(token_counter_, token_counter_ + token_count) + 1);
 }
 
 void LockTable::record_grant(const BlockRange& block) {
@@ -96,7 +99,7 @@ LockTable::Outcome LockTable::request_lock(const BlockRange& block, QueueEntry& 
 
   AttachmentLocks& attachment = attachments_[holder.attachment_id];
   if (is_rule_enabled("late_lock_request") &&
-      (holder.lock_id <= attachment.forgotten_id || attachment.released_ids.contains(holder.lock_id))) {
+      boost::icl::contains(attachment.released_ids, to_integer(holder.lock_id))) {
     mark_coverage("late_lock_request");
     return Outcome::kRefused;
   }
@@ -129,12 +132,10 @@ LockTable::LockMap::iterator LockTable::release_lock(LockMap::iterator entry) {
 }
 
 void LockTable::unlock(const BlockRange& block, const LockHolder& holder) {
-  AttachmentLocks& attachment = attachments_[holder.attachment_id];
-  if (holder.lock_id > attachment.forgotten_id) attachment.released_ids.insert(holder.lock_id);
-  if (attachment.released_ids.size() > kReleasedIdCount) {
-    attachment.forgotten_id = *attachment.released_ids.begin();
-    attachment.released_ids.erase(attachment.released_ids.begin());
-  }
+  auto& released_ids = attachments_[holder.attachment_id].released_ids;
+  released_ids.add(to_integer(holder.lock_id));
+  if (released_ids.iterative_size() > kReleasedIntervalCount)
+    released_ids.add({0, std::next(released_ids.begin())->lower()});
   const auto entry = locks_.find(block);
   if (entry == locks_.end()) return;
   if (entry->second.holder == holder) {

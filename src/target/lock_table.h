@@ -1,14 +1,16 @@
-// The in-memory ordering state of one replica: tokens (T5), grant counts (T6) and block locks (L1, L3).
+// The in-memory ordering state of one replica: tokens (T5), grant counts (T6), block locks (L1, L3) and
+// range locks (L5).
 #pragma once
 
 #include <boost/circular_buffer.hpp>
-#include <boost/container/flat_set.hpp>
+#include <boost/icl/interval_set.hpp>
 #include <map>
 #include <optional>
 
 #include "base/ids.h"
 #include "base/status.h"
 #include "io/synchronization.h"
+#include "target/range_lock_table.h"
 
 namespace twinblock {
 
@@ -20,9 +22,10 @@ struct LockHolder {
 
 class LockTable {
  public:
-  // For each attachment: its held and queued locks, and the released ids that are remembered exactly.
+  // For each attachment: its held and queued locks, and the intervals of released ids that are remembered
+  // exactly.
   static constexpr size_t kMaxLockCount = 4096;
-  static constexpr size_t kReleasedIdCount = 128;
+  static constexpr size_t kReleasedIntervalCount = 128;
   // For each volume. A write whose grant count is older than these gets kRetry.
   static constexpr size_t kRecordedGrantCount = 256;
 
@@ -56,8 +59,8 @@ class LockTable {
   // F1.
   void release_attachment(AttachmentId attachment_id);
 
-  // Empty if the counter is exhausted.
-  std::optional<uint64_t> issue_token();
+  // Returns the first of `token_count` consecutive tokens. Empty if the counter is exhausted.
+  std::optional<uint64_t> issue_tokens(uint64_t token_count);
   bool is_token_counter_low() const { return token_counter_ >> (kTokenCounterBits - 1) != 0; }
 
   uint64_t get_grant_count() const { return grant_count_; }
@@ -76,6 +79,7 @@ class LockTable {
   // F2: lowers the entry of each attachment to the grant time of its oldest lock.
   void collect_grant_times(std::map<AttachmentId, TimePoint>& grant_times) const;
   size_t get_lock_count() const { return locks_.size(); }
+  RangeLockTable& get_range_locks() { return range_locks_; }
 
  private:
   struct BlockLock {
@@ -86,8 +90,7 @@ class LockTable {
   };
   struct AttachmentLocks {
     size_t lock_count = 0;
-    LockId forgotten_id{};  // This id and all lower ones count as released.
-    boost::container::flat_set<LockId> released_ids;
+    boost::icl::interval_set<uint64_t, std::less, boost::icl::closed_interval<uint64_t>> released_ids;
   };
   struct Grant {
     uint64_t count;
@@ -111,6 +114,7 @@ class LockTable {
   LockMap locks_;
   std::map<AttachmentId, AttachmentLocks> attachments_;
   std::map<VolumeId, boost::circular_buffer<Grant>> recent_grants_;
+  RangeLockTable range_locks_;
 };
 
 }  // namespace twinblock

@@ -132,6 +132,7 @@ Task<> Replica::complete_activation(pb::GroupRecord record) {
         std::ranges::find(record.replicas(), store.get_identity().drive_uuid, &pb::Replica::drive_uuid);
     const int replica_index = static_cast<int>(replica - record.replicas().begin());
     ReplicaContext context{shard_.agent, store, drive_.get_budget(), std::move(record), replica_index};
+    context.copy_observer = std::bind_front(&Replica::record_versions, this);
     if (!co_await prepare_service(context) || !is_current(epoch) || drive_.is_failed()) co_return;
     if (is_damage_unhandled_) {
       shard_.reporter->request_heartbeat();
@@ -268,6 +269,17 @@ void Replica::inspect_runs(const SegmentId& segment, RunSpan runs) {
     report_damage();
   } else if ((flags & kRunDamaged) != 0) {
     service_->repair.restore_damaged_runs(segment, runs);
+  }
+}
+
+void Replica::record_versions(const SegmentId& segment, RunSpan runs) {
+  for (const BlockRun& run : runs) {
+    const std::optional<AttachmentId> holder = find_range_lock_holder(run.version);
+    // A former replica may have accepted the write under a lock of an epoch that had already ended.
+    if (!holder || active_record_.phase() == pb::GROUP_PHASE_SALVAGING) continue;
+    const AttachmentEntry* attachment = shard_.volumes.find_attachment(*holder);
+    if (attachment != nullptr && attachment->volume_id == segment.volume_id)
+      locks_.get_range_locks().record_version(*holder, run.version.major);
   }
 }
 

@@ -62,6 +62,8 @@ class Replica : public AutoUnlinkHook {
   bool admits_authors() const { return admits_authors_; }
   bool is_lock_owner() const { return is_lock_owner_; }
   void note_write() { service_->repair.note_write(); }
+  // L8: call before storing `runs`.
+  void record_versions(const SegmentId& segment, RunSpan runs);
 
   TargetDrive& get_drive() const { return drive_; }
   LockTable& get_locks() { return locks_; }

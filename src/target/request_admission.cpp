@@ -45,8 +45,7 @@ Status check_epoch(const RequestHeader& header, const Replica* replica) {
 
 Status check_range(const RequestHeader& header, VolumeTable& volumes) {
   // A settle changes only blocks that exist.
-  if (header.opcode == Opcode::kProbe || header.opcode == Opcode::kToken || header.opcode == Opcode::kSettle)
-    return {};
+  if (!has_block_range(header) || header.opcode == Opcode::kSettle) return {};
   const BlockRange& range = header.range;
   if (range.get_end_block() <= volumes.get_block_count(range.segment)) return {};
   return make_error(ErrorCode::kOutOfRange, "volume {} has no blocks [{}, {}) in segment {} of group {}",

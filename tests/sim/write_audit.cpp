@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/range_lock.h"
 #include "topology/group_record.h"
 
 namespace twinblock::sim {
@@ -47,6 +48,11 @@ void WriteAudit::observe_write(const DataRequest& request) {
                            .try_emplace(write_id, SentWrite{write_id, header.attachment_id, range,
                                                             run.version, header.epoch})
                            .first->second;
+    // L8: a range-locked write that every replica refuses gets a second version.
+    if (write.range == range && write.attachment_id == header.attachment_id &&
+        find_range_lock_holder(write.version) && run.version.minor == 0 && !write.is_acknowledged) {
+      write.version = run.version;
+    }
     if (write.range != range || write.version != run.version) continue;
     write.last_epoch = header.epoch;
     write.last_request_time = context_.get_elapsed_time();

@@ -66,7 +66,7 @@ TEST_F(LockTest, UnlockCancelsQueuedRequest) {
 }
 
 TEST_F(LockTest, NeverGrantsAnIdAfterItsUnlock) {
-  for (uint64_t lock_id = 2; lock_id < 3 * LockTable::kReleasedIdCount; ++lock_id) {
+  for (uint64_t lock_id = 2; lock_id < 6 * LockTable::kReleasedIntervalCount; lock_id += 2) {
     ASSERT_EQ(get_code(0, make_lock_request(Opcode::kUnlock, kWriter, lock_id)), ErrorCode::kOk);
     ASSERT_EQ(get_code(0, make_lock_request(Opcode::kLock, kWriter, lock_id)), ErrorCode::kLockBusy);
     ASSERT_EQ(get_code(0, make_lock_request(Opcode::kLock, kWriter, 2)), ErrorCode::kLockBusy);
@@ -74,7 +74,8 @@ TEST_F(LockTest, NeverGrantsAnIdAfterItsUnlock) {
 }
 
 TEST_F(LockTest, GrantsAnIdBelowAReleasedOne) {
-  EXPECT_EQ(get_code(0, make_lock_request(Opcode::kUnlock, kWriter, 9, 1)), ErrorCode::kOk);
+  for (uint64_t lock_id = 9; lock_id < 3 * LockTable::kReleasedIntervalCount; ++lock_id)
+    ASSERT_EQ(get_code(0, make_lock_request(Opcode::kUnlock, kWriter, lock_id, 1)), ErrorCode::kOk);
   EXPECT_EQ(get_code(0, make_lock_request(Opcode::kLock, kWriter, 8)), ErrorCode::kOk);
 }
 

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+
+#include "io/synchronization.h"
+#include "protocol/range_lock.h"
+
+namespace twinblock {
+
+// The range locks that a shared attachment was granted in one group, and the tokens reserved for them (L5). A
+// lock may have been revoked since: the replicas check it with each write.
+class RangeLockCache {
+ public:
+  // The token of a range-locked write, for as long as the write's outcome may have to be resolved (L8).
+  class TokenUse : public AutoUnlinkHook {
+   public:
+    // Precondition: cache.can_write().
+    explicit TokenUse(RangeLockCache& cache) : token(cache.next_token_++), index_(cache.use_count_++) {
+      cache.uses_.push_back(*this);
+    }
+    const uint64_t token;
+
+   private:
+    friend class RangeLockCache;
+    uint64_t index_;
+  };
+
+  bool can_write(const BlockRange& range, Epoch epoch) const {
+    return next_token_ < end_token_ && get_token_epoch(next_token_) == epoch && is_within_lock_unit(range) &&
+           units_.contains({range.segment.index, get_first_lock_unit(range)}) &&
+           (uses_.empty() || use_count_ - uses_.front().index_ < kRememberedVersionCount);
+  }
+
+  // Precondition: every replica has installed the lock.
+  void add_lock(const BlockRange& range, uint64_t lock_token) {
+    if (get_token_epoch(lock_token) < get_token_epoch(end_token_)) return;
+    if (get_token_epoch(lock_token) > get_token_epoch(end_token_)) units_.clear();
+    units_.emplace(range.segment.index, get_first_lock_unit(range));
+    // All locks use the newest tokens, so the tokens of one attachment only increase.
+    if (lock_token < end_token_) return;
+    next_token_ = lock_token + 1;
+    end_token_ = lock_token + kRangeLockTokenCount;
+  }
+
+  void remove_locks(const BlockRange& range) {
+    units_.erase(units_.lower_bound({range.segment.index, get_first_lock_unit(range)}),
+                 units_.upper_bound({range.segment.index, get_last_lock_unit(range)}));
+  }
+
+ private:
+  boost::container::flat_set<std::pair<uint32_t, uint32_t>> units_;  // Segment index and unit index.
+  uint64_t next_token_ = 0;
+  uint64_t end_token_ = 0;
+  uint64_t use_count_ = 0;
+  IntrusiveList<TokenUse> uses_;
+};
+
+}  // namespace twinblock

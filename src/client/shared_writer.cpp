@@ -1,0 +1,91 @@
+// A write needs a token above that of every write that was sent before it began. A token round provides one.
+// So does a range lock, without a round trip, if one replica confirms that the lock is still held: every
+// competing write revokes the lock on all replicas before it is sent (L6, L7).
+//
+// If no replica holds the lock any more, the write is repeated after a token round. That would apply it twice
+// if an earlier transmission had taken effect, so the replicas say whether they have received it (L8).
+#include "client/shared_writer.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+ReplicaMask select_replies(const Step& step, ReplicaMask mask, ReplyFlag flag) {
+  for (ReplicaMask rest = mask; rest != 0; rest &= rest - 1) {
+    const int index = std::countr_zero(rest);
+    if ((step.get_reply(index).flags & flag) == 0) mask &= ~to_mask(index);
+  }
+  return mask;
+}
+
+// L8, for a write that every replica has refused. Succeeds if the write must keep its version.
+Status resolve_refused_write(const Step& step, const Membership& members) {
+  if (select_replies(step, members.all, kReplyVersionReceived) != 0 && is_rule_enabled("l8_keep_version")) {
+    mark_coverage("l8_keep_version");
+    return {};
+  }
+  if (select_replies(step, members.in_sync, kReplyVersionNeverHeld) != 0 ||
+      !is_rule_enabled("l8_keep_version")) {
+    mark_coverage("l8_new_token");
+    return ErrorCode::kLockNotHeld;
+  }
+  mark_coverage("l8_error");
+  return {
+      ErrorCode::kIoError,
+      "the outcome of the write is unknown: every replica restarted or was replaced, and another write has "
+      "changed the block"};
+}
+
+}  // namespace
+
+// With kRequestUnderRangeLock, fails with kLockNotHeld if the write has not taken effect and never will.
+Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite& write, uint8_t flags) {
+  for (;;) {
+    const EpochContext context(io, group_);
+    const ReplicaMask all = context.members.all;
+    Step step(context, write.range);
+    step.get_header().flags |= flags;
+    step.set_payload(to_span(write.runs), write.data);
+    step.send_write(Opcode::kWrite);
+    Status status = co_await step;
+    if (status.is_ok() && step.get_refused_mask() != 0) {
+      mark_coverage("range_lock_revoked");
+      range_locks_.remove_locks(write.range);
+      if (step.get_refused_mask() == all)
+        TWINBLOCK_CO_RETURN_IF_ERROR(resolve_refused_write(step, context.members));
+      flags = 0;  // The token is as good as one from a round.
+      continue;
+    }
+    if (status.is_ok() && flags == kRequestRangeLock && select_replies(step, all, kReplyRangeLock) == all)
+      range_locks_.add_lock(write.range, write.runs.front().version.major);
+    if (status.is_ok() && needs_repair_before_acknowledgement(context, step)) {
+      status = co_await repair_superseded_write(context, write.range);
+    }
+    if (status.is_ok()) settle_runs(context, write.range, to_span(write.runs));
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+    mark_coverage("client_write_crosses_epoch");
+    if (!is_rule_enabled("c2_keep_version")) co_return ErrorCode::kLockNotHeld;
+    flags &= ~kRequestRangeLock;
+  }
+}
+
+Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
+  VersionedWrite write(range, data);
+  Status status = ErrorCode::kLockNotHeld;
+  if (range_locks_.can_write(range, group_.get_membership().epoch)) {
+    mark_coverage("range_locked_write");
+    const RangeLockCache::TokenUse use(range_locks_);
+    write.set_version(make_range_locked_version(use.token, io.get_requester().attachment_id));
+    status = co_await send_write(io, write, kRequestUnderRangeLock);
+  }
+  while (status.get_code() == ErrorCode::kLockNotHeld) {
+    const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, range);
+    if (!grant.is_ok()) co_return grant.get_status();
+    write.set_version({grant->token, 0});
+    status = co_await send_write(io, write, grant->has_range_lock ? kRequestRangeLock : 0);
+  }
+  co_return status;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "client/block_write.h"
+#include "client/token_source.h"
+
+namespace twinblock {
+
+// The full-block writes and discards of one shared attachment in one group.
+class SharedWriter {
+ public:
+  SharedWriter(Author& author, MirrorGroup& group) : group_(group), tokens_(author, group, &range_locks_) {}
+
+  // Empty data discards the range.
+  Task<Status> write_blocks(const IoContext& io, BlockRange range, ByteSpan data);
+
+ private:
+  Task<Status> send_write(const IoContext& io, const VersionedWrite& write, uint8_t flags);
+
+  MirrorGroup& group_;
+  RangeLockCache range_locks_;
+  TokenSource tokens_;
+};
+
+}  // namespace twinblock

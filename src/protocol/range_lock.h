@@ -1,0 +1,45 @@
+// What clients and targets must agree on for range locks (L5 to L8 in docs/protocol.md).
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+
+namespace twinblock {
+
+// A range lock covers one aligned unit of a segment.
+constexpr uint32_t kRangeLockBlockCount = 1024;
+// A grant reserves this many consecutive tokens. The first one identifies the lock.
+constexpr uint64_t kRangeLockTokenCount = 4096;
+// L8: a replica remembers this many versions per attachment, so the attachment does not start more
+// range-locked writes than that while an earlier one is unresolved.
+constexpr size_t kRememberedVersionCount = 128;
+
+// The minor of a range-locked write is this bit and its attachment id: above every exclusive sequence, and
+// below every lock token (L2).
+constexpr uint64_t kRangeLockMinorBit = uint64_t{1} << (kTokenCounterBits - 1);
+
+constexpr bool can_hold_range_locks(AttachmentId attachment_id) {
+  return to_integer(attachment_id) < kRangeLockMinorBit;
+}
+constexpr Version make_range_locked_version(uint64_t token, AttachmentId attachment_id) {
+  return {token, kRangeLockMinorBit | to_integer(attachment_id)};
+}
+// Empty unless `version` is that of a range-locked write.
+constexpr std::optional<AttachmentId> find_range_lock_holder(const Version& version) {
+  if (version.minor / kRangeLockMinorBit != 1) return std::nullopt;
+  return AttachmentId{version.minor - kRangeLockMinorBit};
+}
+
+// Precondition of these three: `range` is not empty.
+inline uint32_t get_first_lock_unit(const BlockRange& range) {
+  return range.first_block / kRangeLockBlockCount;
+}
+inline uint32_t get_last_lock_unit(const BlockRange& range) {
+  return (range.get_end_block() - 1) / kRangeLockBlockCount;
+}
+inline bool is_within_lock_unit(const BlockRange& range) {
+  return get_first_lock_unit(range) == get_last_lock_unit(range);
+}
+
+}  // namespace twinblock

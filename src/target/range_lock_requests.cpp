@@ -1,0 +1,84 @@
+// The requests that issue tokens and that grant, revoke and check range locks (T5, L5 to L8).
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+#include "target/data_connection.h"
+#include "target/replica.h"
+
+namespace twinblock {
+
+void DataConnection::handle_probe(const RequestHeader& header, Replica& replica) {
+  ReplyHeader reply;
+  if (has_block_range(header) && header.attachment_id != AttachmentId{}) {
+    reply.range_lock_token =
+        replica.get_locks().get_range_locks().revoke_for_probe(header.range, to_integer(header.lock_id));
+  }
+  send_reply(header, &replica, reply);
+}
+
+void DataConnection::handle_token_request(const RequestHeader& header, Replica& replica) {
+  if (!replica.is_lock_owner()) {
+    return send_error(header, &replica, {ErrorCode::kInvalidArgument, "only the lock owner issues tokens"});
+  }
+  LockTable& locks = replica.get_locks();
+  RangeLockTable& range_locks = locks.get_range_locks();
+  ReplyHeader reply;
+  bool grants_lock = false;
+  if (has_block_range(header)) {
+    reply.range_lock_token = range_locks.revoke_for_token(header.range, header.attachment_id);
+    grants_lock = (header.flags & kRequestRangeLock) != 0 && range_locks.should_grant_lock(header.range);
+  }
+  const std::optional<uint64_t> token = locks.issue_tokens(grants_lock ? kRangeLockTokenCount : 1);
+  if (locks.is_token_counter_low()) replica.start_reporting();
+  if (!token) return send_error(header, &replica, ErrorCode::kNotReady);
+  reply.token = *token;
+  if (grants_lock && range_locks.install_lock(header.range, header.attachment_id, *token))
+    reply.flags = kReplyRangeLock;
+  send_reply(header, &replica, reply);
+}
+
+bool DataConnection::check_range_lock(DataRequest& request, Replica& replica) {
+  RequestHeader& header = request.header;
+  RangeLockTable& range_locks = replica.get_locks().get_range_locks();
+  const Version version = request.runs.front().version;
+  if ((header.flags & kRequestRangeLock) != 0 &&
+      (get_token_epoch(version.major) != header.epoch ||
+       !range_locks.install_lock(header.range, header.attachment_id, version.major))) {
+    header.flags &= ~kRequestRangeLock;
+  }
+  if ((header.flags & kRequestUnderRangeLock) == 0 || !is_rule_enabled("l7") ||
+      range_locks.is_lock_held(header.range, header.attachment_id, version.major)) {
+    return true;
+  }
+  tasks_.spawn(refuse_range_locked_write(header, replica, version));
+  return false;
+}
+
+// L8. The stored versions stand in for the record that a restart has erased.
+Task<> DataConnection::refuse_range_locked_write(RequestHeader header, Replica& replica, Version version) {
+  const Charge charge(*this, replica, header.range.block_count * sizeof(BlockRun));
+  RunBuffer stored;
+  Status status = co_await replica.get_drive().get_store().read(header.range, ReadMode::kMetadata, stored);
+  status = check_store_result(header, replica, status);
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+
+  const RangeLockTable& range_locks = replica.get_locks().get_range_locks();
+  const auto is_same_write = [&](const BlockRun& run) {
+    return run.version.major == version.major && !run.has_flag(kRunSuspect);
+  };
+  const auto is_older = [&](const BlockRun& run) {
+    return run.version < version && !run.has_flag(kRunSuspect);
+  };
+  ReplyHeader reply{.code = ErrorCode::kLockNotHeld};
+  if (range_locks.has_received_version(header.attachment_id, version.major) ||
+      std::ranges::any_of(stored.runs, is_same_write)) {
+    reply.flags = kReplyVersionReceived;
+  } else if (range_locks.has_complete_record(header.attachment_id, version.major) ||
+             (stored.covered_block_count == header.range.block_count &&
+              std::ranges::all_of(stored.runs, is_older))) {
+    reply.flags = kReplyVersionNeverHeld;
+  }
+  send_reply(header, &replica, reply);
+}
+
+}  // namespace twinblock
