@@ -9,8 +9,7 @@ import sys
 
 REQUEST_KINDS = ("read", "write", "discard", "compare_and_write")
 BLOCK_SECTOR_COUNT = 8
-# The promised 10 s, and time for the recorder's thread to be scheduled after the reply.
-STALL_LIMIT_SECONDS = 10 + 0.25
+STALL_LIMIT_SECONDS = 10
 MAX_CONFIGURATION_COUNT = 300_000
 
 
@@ -98,20 +97,26 @@ def find_nonlinearizable_operation(operations):
     return None
 
 
+def is_fenced_by(attach, event):
+    """Whether `event` reports that no write of the attachment can take effect any more."""
+    if event["volume"] != attach["volume"] or event["start"] <= attach["end"]:
+        return False
+    if event["kind"] in ("fence", "detach"):
+        return event["node"] == attach["node"]
+    # The recorder never releases a reservation, and devices of one node share an attachment.
+    modes = {attach["mode"], event.get("mode")}
+    is_conflict = event["kind"] == "reservation" or ("exclusive" in modes and "read-only" not in modes)
+    return is_conflict and event["node"] != attach["node"]
+
+
 def get_fence_times(events):
-    """Maps each attachment to the time at which its first fence or detach was reported."""
-    fences = [event for event in events if event["kind"] in ("fence", "detach")]
+    """Maps each attachment to the time at which its first fence was reported."""
+    reports = [event for event in events if event["kind"] in ("fence", "detach", "attach", "reservation")]
     return {
         attach["attachment"]: min(
-            (
-                fence["end"]
-                for fence in fences
-                if (fence["volume"], fence["node"]) == (attach["volume"], attach["node"])
-                and fence["start"] > attach["end"]
-            ),
-            default=math.inf,
+            (report["end"] for report in reports if is_fenced_by(attach, report)), default=math.inf
         )
-        for attach in events
+        for attach in reports
         if attach["kind"] == "attach"
     }
 

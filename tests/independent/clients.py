@@ -1,7 +1,9 @@
-"""Blocking clients for the C API, NBD and NVMe/TCP. Each IO method returns (status, data)."""
+"""Attachments through each interface. Each IO method of their queues blocks and returns (status, data)."""
 
 import contextlib
 import ctypes
+import fcntl
+import mmap
 import os
 import re
 import socket
@@ -10,13 +12,14 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from queue import SimpleQueue
+
+from queues import HOST_NQN, NbdQueue, NvmeQueue
 
 BUILD_DIRECTORY = Path(os.environ.get("TWINBLOCK_BUILD_DIRECTORY", Path(__file__).parents[2] / "build"))
 TWINBLOCK = BUILD_DIRECTORY / "bin" / "twinblock"
-SECTOR_SIZE = 512
-HOST_NQN = "nqn.2027-01.test:independent"
 DISCOVERY_NQN = "nqn.2014-08.org.nvmexpress.discovery"
-SOCKET_TIMEOUT_SECONDS = 90
+THREADS_PER_CONNECTION = 2
 
 
 class AttachError(Exception):
@@ -30,26 +33,31 @@ class LibraryAttachment:
     STATUS_NAMES = {0: "ok", 7: "timeout", 12: "fenced", 14: "miscompare"}
     has_compare_and_write = True
 
-    def __init__(self, volume_name, node_name, mode):
+    def __init__(self, volume_name, node_name, mode, preempt):
         self.library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib" / "libtwinblock.so"))
         self.pid, self.node, self.volume = os.getpid(), ctypes.c_void_p(), ctypes.c_void_p()
+        self.queues = []
         name = ctypes.create_string_buffer(node_name.encode())
         node_options = struct.pack("PPi4x", 0, ctypes.addressof(name), 0)
         if status := self.library.twinblock_open_node(node_options, ctypes.byref(self.node)):
             raise AttachError(f"twinblock_open_node returned {status}")
-        options = struct.pack("i?II", self.MODES[mode], False, 0, 0)
+        options = struct.pack("i?II", self.MODES[mode], preempt, 0, 0)
         arguments = (self.node, volume_name.encode(), options, ctypes.byref(self.volume))
         if status := self.library.twinblock_attach(*arguments):
             self.library.twinblock_close_node(self.node)
             raise AttachError(f"twinblock_attach returned {status}")
 
     def open_queue(self):
-        return self
+        self.queues.append(SubmissionQueue(self) if len(self.queues) % 2 else self)
+        return self.queues[-1]
+
+    def get_status_name(self, status):
+        return self.STATUS_NAMES.get(status, f"error {status}")
 
     def call_function(self, name, offset, *arguments):
         arguments = [ctypes.c_uint64(value) if isinstance(value, int) else value for value in arguments]
         status = getattr(self.library, f"twinblock_{name}")(self.volume, ctypes.c_uint64(offset), *arguments)
-        return self.STATUS_NAMES.get(status, f"error {status}")
+        return self.get_status_name(status)
 
     def read(self, offset, size):
         output = ctypes.create_string_buffer(size)
@@ -64,6 +72,12 @@ class LibraryAttachment:
     def compare_and_write(self, offset, expected, data):
         return self.call_function("compare_and_write", offset, expected, data, len(data)), b""
 
+    def reserve_volume(self):
+        """Registers the key 1, and acquires a write-exclusive reservation."""
+        for change in [(1, 0, 0, 1), (4, 1, 1, 0)]:
+            status = self.library.twinblock_change_reservation(self.volume, struct.pack("iiQQ8x", *change))
+            assert status == 0, f"twinblock_change_reservation{change} returned {status}"
+
     def detach(self):
         """Returns True if the detach is confirmed, which has the effect of a fence."""
         status = self.library.twinblock_detach(self.volume)
@@ -71,130 +85,83 @@ class LibraryAttachment:
         return status == 0
 
 
-def receive_bytes(connection, size):
-    data = b""
-    while len(data) < size:
-        if not (chunk := connection.recv(size - len(data))):
-            raise ConnectionError(f"end of stream after {len(data)} of {size} bytes")
-        data += chunk
-    return data
+class SubmissionQueue:
+    """Uses twinblock_submit in place of the blocking functions. For one thread."""
 
+    def __init__(self, attachment):
+        self.attachment, self.statuses = attachment, SimpleQueue()
+        callback_type = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_void_p)
+        self.callback = callback_type(lambda status, _: self.statuses.put(status))
 
-class NbdQueue:
-    def __init__(self, socket_path, volume_name):
-        self.connection = socket.socket(socket.AF_UNIX)
-        self.connection.settimeout(SOCKET_TIMEOUT_SECONDS)
-        self.connection.connect(socket_path)
-        assert receive_bytes(self.connection, 18)[:16] == b"NBDMAGICIHAVEOPT"
-        name = volume_name.encode()
-        # FIXED_NEWSTYLE | NO_ZEROES, then NBD_OPT_EXPORT_NAME.
-        self.connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
-        receive_bytes(self.connection, 10)
-        self.cookie = 0
-
-    def execute_command(self, command, offset, size, data=b""):
-        self.cookie += 1
-        header = struct.pack(">IHHQQI", 0x25609513, 0, command, self.cookie, offset, size)
-        self.connection.sendall(header + data)
-        magic, error, cookie = struct.unpack(">IIQ", receive_bytes(self.connection, 16))
-        assert (magic, cookie) == (0x67446698, self.cookie), f"reply magic {magic:#x}, cookie {cookie}"
-        if error:
-            return f"error {error}", b""
-        return "ok", receive_bytes(self.connection, size if command == 0 else 0)
+    def execute_request(self, operation, offset, size, output=None, data=None, expected=None):
+        pointers = (output, data, expected, self.callback, None)
+        addresses = [ctypes.cast(pointer, ctypes.c_void_p).value or 0 for pointer in pointers]
+        request = struct.pack("iQQ5P", operation, offset, size, *addresses)
+        status = self.attachment.library.twinblock_submit(self.attachment.volume, request)
+        return self.attachment.get_status_name(status or self.statuses.get())
 
     def read(self, offset, size):
-        return self.execute_command(0, offset, size)
+        output = ctypes.create_string_buffer(size)
+        return self.execute_request(1, offset, size, output), output.raw
 
     def write(self, offset, data):
-        return self.execute_command(1, offset, len(data), data)
+        return self.execute_request(2, offset, len(data), data=data), b""
 
     def discard(self, offset, size):
-        """Alternates between NBD_CMD_TRIM and NBD_CMD_WRITE_ZEROES."""
-        return self.execute_command(4 if self.cookie % 2 else 6, offset, size)
-
-
-class NvmeQueue:
-    """One NVMe/TCP queue without digests. All write data is in the command capsule."""
-
-    def __init__(self, port, subsystem_nqn, queue_id, controller_id):
-        self.connection = socket.create_connection(("127.0.0.1", port), SOCKET_TIMEOUT_SECONDS)
-        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.connection.sendall(struct.pack("<BBBBI120x", 0, 0, 128, 0, 128))
-        receive_bytes(self.connection, 128)
-        self.command_id = 0
-        names = (subsystem_nqn.encode(), HOST_NQN.encode())
-        data = struct.pack("<16sH238x256s256s256x", b"\1", controller_id, *names)
-        self.send_command(0x7F, (queue_id << 16, 31, 0), data, namespace_id=1)  # Connect
-        status, _ = self.receive_response()
-        self.controller_id = self.result & 0xFFFF
-        if status == "ok" and queue_id == 0:
-            self.send_command(0x7F, (0, 0x14, 0x460001), namespace_id=0)  # Property Set: CC.EN
-            status, _ = self.receive_response()
-        if status != "ok":
-            raise ConnectionError(f"connecting queue {queue_id}: {status}")
-
-    def send_command(self, opcode, dwords, data=b"", read_size=0, fuse=0, namespace_id=1):
-        self.command_id = (self.command_id + 1) % 0xFFFF
-        header = struct.pack("<BBBBI", 4, 0, 72, 72 if data else 0, 72 + len(data))
-        command = struct.pack("<BBHI16x", opcode, 0x40 | fuse, self.command_id, namespace_id)
-        descriptor = struct.pack("<QI3xB", 0, len(data) or read_size, 0x01 if data else 0x5A)
-        self.connection.sendall(header + command + descriptor + struct.pack("<3I12x", *dwords) + data)
-
-    def receive_response(self):
-        data = b""
-        while True:
-            header = receive_bytes(self.connection, 8)
-            pdu_type, flags, _, data_offset, size = struct.unpack("<BBBBI", header)
-            pdu = header + receive_bytes(self.connection, size - 8)
-            if pdu_type == 5:
-                self.result, status = struct.unpack_from("<Q6xH", pdu, 8)
-                status = status >> 1 & 0x7FF
-                return {0: "ok", 0x285: "miscompare"}.get(status, f"error {status:#x}"), data
-            assert pdu_type == 7, f"unexpected PDU type {pdu_type}"
-            data += pdu[data_offset:]
-            if flags & 8:
-                return "ok", data
-
-    def send_sector_command(self, opcode, offset, size, **options):
-        self.send_command(opcode, (offset // SECTOR_SIZE, 0, size // SECTOR_SIZE - 1), **options)
-
-    def read(self, offset, size):
-        self.send_sector_command(2, offset, size, read_size=size)
-        return self.receive_response()
-
-    def write(self, offset, data):
-        self.send_sector_command(1, offset, len(data), data=data)
-        return self.receive_response()
-
-    def discard(self, offset, size):
-        """Alternates between Write Zeroes and Dataset Management."""
-        if self.command_id % 2:
-            self.send_sector_command(8, offset, size)
-        else:
-            self.send_command(
-                9, (0, 4, 0), struct.pack("<IIQ", 0, size // SECTOR_SIZE, offset // SECTOR_SIZE)
-            )
-        return self.receive_response()
+        return self.execute_request(3, offset, size), b""
 
     def compare_and_write(self, offset, expected, data):
-        self.send_sector_command(5, offset, len(data), data=expected, fuse=1)
-        self.send_sector_command(1, offset, len(data), data=data, fuse=2)
-        statuses = {self.receive_response()[0], self.receive_response()[0]}
-        return "miscompare" if "miscompare" in statuses else min(statuses), b""
+        return self.execute_request(4, offset, len(data), data=data, expected=expected), b""
+
+
+class DeviceAttachment:
+    """Direct IO to a kernel block device that the caller has attached. All threads share it."""
+
+    BLKZEROOUT = 0x127F
+    has_compare_and_write = False
+
+    def __init__(self, device_path):
+        self.pid, self.descriptor = os.getpid(), os.open(device_path, os.O_RDWR | os.O_DIRECT)
+
+    def open_queue(self):
+        return self
+
+    def call_function(self, function, *arguments):
+        try:
+            function(self.descriptor, *arguments)
+        except OSError as error:
+            return f"error {error.errno}"
+        return "ok"
+
+    def read(self, offset, size):
+        with mmap.mmap(-1, size) as aligned_buffer:
+            return self.call_function(os.preadv, [aligned_buffer], offset), aligned_buffer[:]
+
+    def write(self, offset, data):
+        with mmap.mmap(-1, len(data)) as aligned_buffer:
+            aligned_buffer.write(data)
+            return self.call_function(os.pwrite, aligned_buffer, offset), b""
+
+    def discard(self, offset, size):
+        return self.call_function(fcntl.ioctl, self.BLKZEROOUT, struct.pack("QQ", offset, size)), b""
+
+    def detach(self):
+        os.close(self.descriptor)
+        return False
 
 
 class ServedAttachment:
-    """A `twinblock serve` child process, with one connection per thread."""
+    """A `twinblock serve` child process, with a connection for each THREADS_PER_CONNECTION threads."""
 
-    def __init__(self, interface, volume_name, node_name, mode):
-        self.volume_name, self.queues = volume_name, []
+    def __init__(self, interface, volume_name, node_name, mode, preempt):
+        self.volume_name, self.queues, self.thread_count = volume_name, [], 0
         self.has_compare_and_write = self.is_nvme = interface == "nvme"
         self.directory = tempfile.TemporaryDirectory(prefix="twinblock-independent-")
         self.socket_path = f"{self.directory.name}/nbd.sock"
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.port = listener.getsockname()[1]
         command = ["setpriv", "--pdeathsig", "KILL", TWINBLOCK, "serve", volume_name]
-        command += ["--node", node_name, "--mode", mode]
+        command += ["--node", node_name, "--mode", mode] + ["--preempt"] * preempt
         if self.is_nvme:
             command += ["--nvme-tcp", f"127.0.0.1:{self.port}", "--nvme-host-nqn", HOST_NQN]
         else:
@@ -213,15 +180,18 @@ class ServedAttachment:
         if not self.is_nvme:
             return NbdQueue(self.socket_path, self.volume_name)
         discovery = NvmeQueue(self.port, DISCOVERY_NQN, 0, 0xFFFF)
-        discovery.send_command(2, (1023 << 16 | 0x70, 0, 0), read_size=4096, namespace_id=0)  # Get Log Page
-        match = re.search(rb"nqn[^\0]+twinblock:[^\0]+", discovery.receive_response()[1])
-        discovery.connection.close()
+        _, log_page = discovery.execute_command(2, (1023 << 16 | 0x70, 0, 0), read_size=4096, namespace_id=0)
+        match = re.search(rb"nqn[^\0]+twinblock:[^\0]+", log_page)
+        discovery.close()
         if not match:
             raise ConnectionError("the discovery log has no subsystem")
         self.subsystem_nqn = match[0].decode()
         return NvmeQueue(self.port, self.subsystem_nqn, 0, 0xFFFF)
 
     def open_queue(self):
+        self.thread_count += 1
+        if (self.thread_count - 1) % THREADS_PER_CONNECTION != 0:
+            return self.queues[-1]
         if self.is_nvme:
             queue = NvmeQueue(self.port, self.subsystem_nqn, len(self.queues), self.queues[0].controller_id)
         else:
@@ -232,17 +202,19 @@ class ServedAttachment:
     def detach(self):
         """Returns False: the exit of serve is not documented as a confirmed detach."""
         for queue in self.queues:
-            queue.connection.close()
+            queue.close()
         self.process.terminate()
         self.process.wait()
         self.directory.cleanup()
         return False
 
 
-def attach_volume(interface, volume_name, node_name, mode):
+def attach_volume(interface, volume_name, node_name, mode, preempt):
+    if interface.startswith("/dev/"):
+        return DeviceAttachment(interface)
     if interface == "library":
-        return LibraryAttachment(volume_name, node_name, mode)
-    return ServedAttachment(interface, volume_name, node_name, mode)
+        return LibraryAttachment(volume_name, node_name, mode, preempt)
+    return ServedAttachment(interface, volume_name, node_name, mode, preempt)
 
 
 def fence_node(record, volume_name, node_name):

@@ -23,7 +23,7 @@ def check_mutations(events, volume_name):
         return {"kind": kind, "status": status, **identity, **times, **request, **fields}
 
     def get_violations(suffix):
-        prefix = [make_event("attach", 1, interface="library"), make_event("write", 2, 1)]
+        prefix = [make_event("attach", 1, interface="library", mode="shared"), make_event("write", 2, 1)]
         violations, _ = check_events(history + prefix + suffix)
         # The other blocks of a multi-block request have incomplete histories here.
         block_rule = f"not linearizable: {(volume_name, sector // 8)}"
@@ -31,6 +31,7 @@ def check_mutations(events, volume_name):
 
     failed_write, fence = make_event("write", 3, 2, "timeout"), make_event("fence", 4)
     swap = make_event("compare_and_write", 3, 2, expected=1)
+    other_node = {"node": "other", "attachment": 2, "interface": "library"}
     # name: (common events, valid last event, invalid last event)
     cases = {
         "stale read": ([], make_event("read", 3, 1), make_event("read", 3, first_write["tags"][0])),
@@ -58,13 +59,23 @@ def check_mutations(events, volume_name):
             make_event("write", 5, 2, "fenced"),
             make_event("write", 5, 2),
         ),
+        "acknowledgement after a conflicting attach": (
+            [make_event("write", 5, 2)],
+            make_event("attach", 4, mode="shared", **other_node),
+            make_event("attach", 4, mode="exclusive", **other_node),
+        ),
+        "acknowledgement against a reservation": (
+            [make_event("write", 5, 2)],
+            make_event("reservation", 4),
+            make_event("reservation", 4, **other_node),
+        ),
         "two compare-and-write winners": (
             [swap],
             make_event("compare_and_write", 3, 3, "miscompare", 1),
             make_event("compare_and_write", 3, 3, "ok", 1),
         ),
         "false miscompare": ([], swap, {**swap, "status": "miscompare"}),
-        "stall": ([], make_event("read", 3, 1, duration=10), make_event("read", 3, 1, duration=10.5)),
+        "stall": ([], make_event("read", 3, 1, duration=9.99), make_event("read", 3, 1, duration=10.01)),
         "different copies": ([], make_event("verify", 3, status=0), make_event("verify", 3, status=1)),
     }
     for name, (common_events, valid_event, invalid_event) in cases.items():

@@ -16,13 +16,17 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from clients import SECTOR_SIZE, AttachError, attach_volume, fence_node
+from clients import AttachError, attach_volume, fence_node
+from queues import SECTOR_SIZE
 
 VOLUME_SIZE = "1G"
 EXTENT_SECTOR_COUNT = 32
 # Each extent of 4 blocks crosses a multiple of 2 MiB. Hot extents cause contention; cold ones keep old data.
 EXTENT_SECTORS = [index * 4096 - 16 for index in range(1, 512)]
 HOT_EXTENT_SECTORS = EXTENT_SECTORS[31::64]
+# A long request covers a hot extent and up to this many sectors on each side.
+MARGIN_SECTOR_COUNT = 320
+LONG_REQUEST_FRACTION = 0.003
 MAX_CONSECUTIVE_ERRORS = 4
 
 
@@ -86,7 +90,11 @@ class Recorder:
         kind = random.choices(kinds, weights)[0]
         extent_sector = random.choice(HOT_EXTENT_SECTORS if random.random() < 0.6 else EXTENT_SECTORS)
         block_offset, shape = random.randrange(4) * 8, random.random()
-        if shape < 0.5:
+        if shape < LONG_REQUEST_FRACTION and kind != "compare_and_write":
+            extent_sector = random.choice(HOT_EXTENT_SECTORS)
+            first = -random.randrange(MARGIN_SECTOR_COUNT)
+            last = EXTENT_SECTOR_COUNT + random.randrange(MARGIN_SECTOR_COUNT)
+        elif shape < 0.5:
             first, last = block_offset, block_offset + 8
         elif shape < 0.8 or kind == "compare_and_write":
             first, last = sorted(random.sample(range(block_offset, block_offset + 9), 2))
@@ -108,20 +116,30 @@ class Recorder:
                 return
             time.sleep(random.random() * 2 * self.options.interval_seconds)
 
+    def read_all_extents(self, queue):
+        for sector in EXTENT_SECTORS:
+            margin = MARGIN_SECTOR_COUNT if sector in HOT_EXTENT_SECTORS else 0
+            status, _ = self.execute_request(queue, "read", sector - margin, EXTENT_SECTOR_COUNT + 2 * margin)
+            if status != "ok":
+                return False
+        return True
+
     def run_attachment(self):
         """Returns False if a read of --read-back has failed."""
         options, start = self.options, time.time()
-        attachment = attach_volume(options.interface, options.volume, options.node, options.mode)
+        attachment = attach_volume(
+            options.interface, options.volume, options.node, options.mode, options.preempt
+        )
         self.identity = {"volume": options.volume, "node": options.node, "attachment": next(self.tags)}
         details = {"interface": options.interface, "mode": options.mode, "pid": attachment.pid}
         self.record.append_event("attach", start, **self.identity, **details)
         try:
             if options.read_back:
-                queue = attachment.open_queue()
-                return all(
-                    self.execute_request(queue, "read", sector, EXTENT_SECTOR_COUNT)[0] == "ok"
-                    for sector in EXTENT_SECTORS
-                )
+                return self.read_all_extents(attachment.open_queue())
+            if options.reserve:
+                start = time.time()
+                attachment.reserve_volume()
+                self.record.append_event("reservation", start, **self.identity)
             queues = [attachment.open_queue() for _ in range(options.threads)]
             with ThreadPoolExecutor(options.threads) as executor:
                 list(executor.map(self.run_worker, [attachment] * options.threads, queues))
@@ -150,11 +168,13 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("volume")
     parser.add_argument("node")
-    parser.add_argument("interface", choices=["library", "nbd", "nvme"])
+    parser.add_argument("interface", help="library, nbd, nvme, or the path of an attached block device")
     parser.add_argument("mode", choices=["exclusive", "shared", "read-only"])
     parser.add_argument("output")
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--interval-seconds", type=float, default=0.008, help="mean delay between requests")
+    parser.add_argument("--preempt", action="store_true", help="fence conflicting attachments")
+    parser.add_argument("--reserve", action="store_true", help="take a write-exclusive reservation (library)")
     parser.add_argument("--once", action="store_true", help="exit when the first attachment has failed")
     parser.add_argument("--read-back", action="store_true", help="read every extent once, and exit")
     return parser.parse_args()

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -17,18 +18,37 @@ from harness.network import enter_network_namespace
 from checker import load_events, report_violations
 from clients import fence_node
 from mutations import check_mutations
+from queues import SECTOR_SIZE
 from recorder import VOLUME_SIZE, Record
 
 INTERFACES = ("library", "nbd", "nvme")
 SHARED_VOLUMES = {"shared": 2, "triple": 3}  # name: number of copies
-VOLUME_NAMES = [*SHARED_VOLUMES, *(f"exclusive-{interface}" for interface in INTERFACES)]
+VOLUME_NAMES = [*SHARED_VOLUMES, "reserved", *(f"exclusive-{interface}" for interface in INTERFACES)]
 CLIENT_PAUSE_SECONDS = 30
+
+
+def corrupt_sectors(drive_path, tags):
+    """Changes one byte of each sector in the file that begins with one of `tags`. Returns their number."""
+    prefixes, sector_count, offset = {tag.to_bytes(8, "little") for tag in tags if tag > 0}, 0, 0
+    with open(drive_path, "r+b", buffering=0) as drive:
+        while True:
+            try:
+                offset = drive.seek(offset, os.SEEK_DATA)
+            except OSError:  # Only a hole remains.
+                return sector_count
+            data = drive.read(1 << 20)
+            for position in range(0, len(data), SECTOR_SIZE):
+                if data[position : position + 8] in prefixes:
+                    os.pwrite(drive.fileno(), bytes([data[position + 8] ^ 1]), offset + position + 8)
+                    sector_count += 1
+            offset += len(data)
 
 
 class Scenario:
     def __init__(self, cluster):
         self.cluster, self.recorders, self.hosts = cluster, {}, {}
         self.record = Record(self.get_record_path("faults"))
+        self.reader_interfaces = itertools.cycle(INTERFACES)
         self.start_time = time.time()
 
     def get_record_path(self, node_name):
@@ -53,7 +73,7 @@ class Scenario:
 
         def has_progress(node_name):
             with contextlib.suppress(FileNotFoundError), open(self.get_record_path(node_name)) as record_file:
-                record_file.seek(max(0, os.fstat(record_file.fileno()).st_size - 8192))
+                record_file.seek(max(0, os.fstat(record_file.fileno()).st_size - 32768))
                 events = map(json.loads, record_file.read().split("\n")[1:-1])
                 return any(event.get("status") == "ok" and event["start"] > start for event in events)
 
@@ -95,10 +115,10 @@ class Scenario:
         time.sleep(0.1)
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
-        for name in node_names:
-            self.fence_node("shared" if "shared" in name else name.removeprefix("paused-"), name)
         for interface in INTERFACES:
-            self.start_recorder(f"exclusive-{interface}", f"successor-{interface}", interface, "exclusive")
+            self.fence_node("shared", f"paused-shared-{interface}")
+            volume_name = f"exclusive-{interface}"
+            self.start_recorder(volume_name, f"successor-{interface}", interface, "exclusive", "--preempt")
         self.wait_for_progress()
         self.cluster.network.heal()
         yield
@@ -108,6 +128,24 @@ class Scenario:
             self.record.append_event("pause", start, node=name)
         for name in node_names:
             assert self.recorders.pop(name).wait(30) == 0, f"recorder {name} failed"
+
+    def reserve_volume(self):
+        """The writes of the other nodes are held in the network until the reservation has been reported."""
+        node_names = [f"unregistered-{interface}" for interface in INTERFACES]
+        for name, interface in zip(node_names, INTERFACES):
+            self.start_recorder("reserved", name, interface, "shared", "--once")
+        self.wait_for_progress()
+        recorders = [self.recorders.pop(name) for name in node_names]
+        with self.record_fault("reserve a volume against three writers"):
+            self.cluster.network.cut([self.hosts[name] for name in node_names])
+            self.start_recorder("reserved", "holder", "library", "shared", "--reserve", "--once")
+            wait_until(lambda: len(list(self.read_complete_events("holder"))) > 100, "IO of the holder")
+            self.cluster.network.heal()
+        # Each ends after consecutive errors.
+        for recorder in recorders:
+            assert recorder.wait(120) == 0, recorder.stderr_path.read_text()[-2000:]
+        holder = self.recorders.pop("holder")
+        assert holder.terminate() == 0, holder.stderr_path.read_text()[-2000:]
 
     def inject_target_faults(self):
         cluster, network = self.cluster, self.cluster.network
@@ -179,16 +217,36 @@ class Scenario:
             time.sleep(generator.random())
         self.wait_for_progress()
 
-    def inject_cluster_faults(self):
+    def inject_client_faults(self):
         cluster, node_names = self.cluster, [f"successor-{interface}" for interface in INTERFACES]
-        with self.record_fault("pause exclusive clients without a fence"):
+        shared_nodes = [f"triple-{interface}" for interface in INTERFACES]
+        with self.record_fault("pause exclusive and shared clients without a fence"):
             start = time.time()
-            self.pause_clients(node_names, 11)
+            self.pause_clients(node_names + shared_nodes, 11)
+            end = time.time()
+        for name in shared_nodes:
+            events = list(self.read_complete_events(name))
+            paused_ids = {event.get("attachment") for event in events if event["end"] < start}
+            assert not any(
+                event.get("status") == "ok" and event["start"] > end and event["attachment"] in paused_ids
+                for event in events
+            ), f"{name} was not fenced by its pause"
+        with self.record_fault("restart serve processes as planned, and resize a volume"):
+            for name in ("successor-nbd", "successor-nvme", "shared-nbd", "shared-nvme"):
+                os.kill(self.get_client_pid(name), signal.SIGUSR1)
+            cluster.run("volume", "resize", "shared", size="1280M")
         for name in node_names:
             statuses = {
                 event.get("status") for event in self.read_complete_events(name) if event["end"] > start
             }
             assert statuses <= {"ok", "miscompare"}, f"{name} did not resume unharmed: {statuses}"
+
+    def inject_cluster_faults(self):
+        cluster = self.cluster
+        with self.record_fault("kill all managers"):
+            cluster.kill(*cluster.list_process_ids("manager"))
+            self.wait_for_progress()
+            cluster.start()
         with self.record_fault("fence running clients, and kill a serve process"):
             for interface in INTERFACES:
                 self.fence_node("shared", f"shared-{interface}")
@@ -204,7 +262,9 @@ class Scenario:
 
     def read_all_volumes(self, label):
         for volume_name in VOLUME_NAMES:
-            self.start_recorder(volume_name, f"{label}-{volume_name}", "library", "read-only", "--read-back")
+            node_name, interface = f"{label}-{volume_name}", next(self.reader_interfaces)
+            self.start_recorder(volume_name, node_name, interface, "read-only", "--read-back")
+        next(self.reader_interfaces)  # The next call reads each volume through another interface.
         while self.recorders:
             node_name, recorder = self.recorders.popitem()
             assert recorder.wait(60) == 0, f"{node_name} could not read every block"
@@ -227,6 +287,16 @@ class Scenario:
                 self.read_all_volumes(f"without-{target_id}")
                 self.cluster.start()
 
+    def inject_bit_rot(self):
+        """Corrupts the current data of all volumes on one target, and reads it."""
+        target_id = self.cluster.get_replica_targets("shared")[0]
+        events = [self.read_complete_events(f"without-target-1-{name}") for name in VOLUME_NAMES]
+        tags = {tag for event in itertools.chain(*events) for tag in event.get("tags", ())}
+        sector_count = corrupt_sectors(self.cluster.get_drive_path(target_id), tags)
+        print(f"corrupted {sector_count} sectors on {target_id}", flush=True)
+        assert sector_count > 0
+        self.read_all_volumes("corrupted")
+
 
 def run_scenario(options):
     with create_work_directory() as work_directory, enter_network_namespace() as network:
@@ -237,9 +307,12 @@ def run_scenario(options):
             scenario.start_load()
             with scenario.pause_and_fence_clients():
                 scenario.inject_target_faults()
+            scenario.reserve_volume()
+            scenario.inject_client_faults()
             scenario.inject_cluster_faults()
             scenario.inject_random_faults(options.random_seconds, random.Random(options.seed))
             scenario.compare_copies()
+            scenario.inject_bit_rot()
         events = load_events(sorted(work_directory.glob("*.jsonl")))
         if report_violations(events):
             print("Set TWINBLOCK_KEEP_FILES=1 to keep the records and logs in", work_directory)
