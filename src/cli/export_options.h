@@ -12,6 +12,7 @@ struct ExportOptions {
   std::vector<std::string> frontend_names;
 };
 
+const std::string& get_mode_name(pb::AttachmentMode mode);
 void add_export_options(CLI::App& command, ExportOptions& options);
 pb::DaemonAttachRequest make_attach_request(const std::string& volume_name, const ExportOptions& options);
 

@@ -6,10 +6,12 @@
 #include <thread>
 
 #include "cli/export_options.h"
+#include "cli/export_output.h"
 #include "cli/process_support.h"
 #include "config/cluster_config.h"
 #include "frontend/daemon/daemon.h"
 #include "frontend/daemon/saved_state.h"
+#include "frontend/daemon/socket_state.h"
 #include "monitoring/metrics_server.h"
 #include "text/address.h"
 
@@ -38,8 +40,13 @@ std::string get_default_host_nqn(const std::string& node_name) {
 // Runs a Daemon until a signal ends it.
 class DaemonRunner {
  public:
-  DaemonRunner(UringEnvironment& environment, Daemon& daemon, const SignalReceiver& signals)
-      : environment_(environment), daemon_(daemon), signals_(signals), events_(environment) {}
+  DaemonRunner(UringEnvironment& environment, Daemon& daemon, const SignalReceiver& signals,
+               std::function<void()> report_ready)
+      : environment_(environment),
+        daemon_(daemon),
+        signals_(signals),
+        report_ready_(std::move(report_ready)),
+        events_(environment) {}
 
   Task<ServeOutcome> run(const pb::DaemonState& previous_state) {
     {
@@ -68,7 +75,7 @@ class DaemonRunner {
  private:
   Task<> start_daemon(const pb::DaemonState& previous_state) {
     start_status_ = co_await daemon_.start(previous_state);
-    if (start_status_->is_ok()) notify_service_manager("READY=1");
+    if (start_status_->is_ok()) report_ready_();
     events_.notify_all();
   }
 
@@ -83,14 +90,16 @@ class DaemonRunner {
   UringEnvironment& environment_;
   Daemon& daemon_;
   const SignalReceiver& signals_;
+  std::function<void()> report_ready_;
   WaitQueue events_;
   std::optional<Status> start_status_;
   bool is_stopping_ = false;
   bool is_restarting_ = false;
 };
 
-ServeOutcome run_event_loop(const ServeOptions& options, const ClusterConfig& cluster,
-                            const SignalReceiver& signals, const pb::DaemonState& previous_state) {
+ServeOutcome run_event_loop(const GlobalOptions& global, const ServeOptions& options,
+                            const ClusterConfig& cluster, const SignalReceiver& signals,
+                            const pb::DaemonState& previous_state) {
   // Memory reclaim must not make this thread wait for the devices that it serves. Only root may ask for that.
   prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);
   const auto environment = create_uring_environment();
@@ -106,7 +115,10 @@ ServeOutcome run_event_loop(const ServeOptions& options, const ClusterConfig& cl
     node->collect_metrics(sink);
   });
   Daemon daemon(**environment, *node, options.daemon);
-  DaemonRunner runner(**environment, daemon, signals);
+  DaemonRunner runner(**environment, daemon, signals, [&] {
+    if (!options.volume_names.empty()) print_endpoints(global, daemon.describe_exports());
+    notify_service_manager("READY=1");
+  });
   return run_task(**environment, runner.run(previous_state));
 }
 
@@ -133,6 +145,7 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
     daemon.state_directory = get_default_state_directory();
   }
   check_usage(options);
+  daemon.has_control_socket = !daemon.state_directory.empty();
   const SignalReceiver signals({SIGTERM, SIGINT, kRestartSignal});
   umask(S_IRWXG | S_IRWXO);  // Whoever can open a socket can read and write the volumes.
   const Result<NodeConfig> config = load_node_config(global.cluster_path, daemon.node_name);
@@ -152,11 +165,19 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
     return Status();
   };
 
+  // NVMe/TCP alone needs no state: each start has a new subsystem NQN, which an old host cannot reach.
+  const bool has_socket_state = !daemon.has_control_socket && !daemon.nbd_socket_path.empty();
+  if (has_socket_state) {
+    const Result<std::filesystem::path> directory = create_socket_state_directory(daemon.nbd_socket_path);
+    if (!directory.is_ok()) return directory.get_status();
+    daemon.state_directory = *directory;
+  }
   const Result<FileDescriptor> lock =
       daemon.state_directory.empty() ? FileDescriptor() : lock_state_directory(daemon.state_directory);
   if (!lock.is_ok()) return lock.get_status();
-  const Result<pb::DaemonState> previous_state = load_previous_state(daemon.state_directory);
+  Result<pb::DaemonState> previous_state = load_previous_state(daemon.state_directory);
   if (!previous_state.is_ok()) return previous_state.get_status();
+  if (has_socket_state) discard_replaced_exports(daemon, *previous_state);
   if (!previous_state->exports().empty() && previous_state->node_name() != daemon.node_name) {
     return make_error(ErrorCode::kInvalidArgument, "the state directory {} has exports of node {}, not of {}",
                       daemon.state_directory.string(), previous_state->node_name(), daemon.node_name);
@@ -164,9 +185,12 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
 
   // ublk recovers a device only once the thread that served it has exited, and exec keeps the main thread.
   ServeOutcome outcome = std::nullopt;
-  std::thread([&] { outcome = run_event_loop(options, config->cluster, signals, *previous_state); }).join();
-  return outcome.is_ok() && outcome->has_value() ? restart_process(executable, **outcome)
-                                                 : outcome.get_status();
+  std::thread([&] {
+    outcome = run_event_loop(global, options, config->cluster, signals, *previous_state);
+  }).join();
+  if (outcome.is_ok() && outcome->has_value()) return restart_process(executable, **outcome);
+  if (has_socket_state) remove_socket_state_directory(daemon.state_directory);
+  return outcome.get_status();
 }
 
 // A bare port means loopback.
@@ -194,7 +218,7 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   command.add_option("--nvme-host-nqn", daemon.allowed_host_nqn,
                      "The only NVMe host that may connect. Default: /etc/nvme/hostnqn");
   command.add_option("--state-directory", daemon.state_directory,
-                     "Keep a control socket and the list of exports here, and resume them after a crash. "
+                     "Keep a control socket and the list of exports here. "
                      "Default without volumes: " +
                          get_default_state_directory().string());
   add_metrics_option(command, options->metrics_address);

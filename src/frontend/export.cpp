@@ -28,6 +28,17 @@ void Export::fail(std::string_view cause) {
   spdlog::error("export {} fails all IO until it is attached again: {}", get_name(), cause);
 }
 
+void Export::close() {
+  if (status_.is_ok()) status_ = Status(ErrorCode::kFenced, "the volume was detached");
+}
+
+bool Export::has_write_conflict() const {
+  const auto& records = attachment_->get_volume_state().attachments();
+  const auto record =
+      std::ranges::find(records, to_integer(attachment_->get_id()), &pb::AttachmentRecord::attachment_id);
+  return record != records.end() && !record->can_write() && !is_read_only();
+}
+
 Status Export::check_range(uint64_t offset_bytes, uint64_t size_bytes) const {
   if ((offset_bytes | size_bytes) % kSectorSize != 0) return ErrorCode::kInvalidArgument;
   const uint64_t volume_size_bytes = get_size_bytes();
@@ -64,6 +75,18 @@ Task<Status> Export::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
   return attachment_->write_zeroes(offset_bytes, size_bytes);
 }
 
+Task<Status> Export::write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+  static const std::vector<std::byte> kZeros(kZeroChunkBytes);
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_write(offset_bytes, size_bytes));
+  for (const uint64_t end_offset = offset_bytes + size_bytes; offset_bytes < end_offset;) {
+    const size_t chunk_bytes =
+        std::min(end_offset - offset_bytes, kZeroChunkBytes - offset_bytes % kBlockSize);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await write(offset_bytes, std::span(kZeros).first(chunk_bytes)));
+    offset_bytes += chunk_bytes;
+  }
+  co_return {};
+}
+
 Task<Status> Export::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
   Status status = check_write(offset_bytes, data.size());
   if (!status.is_ok()) return complete_with(std::move(status));
@@ -78,7 +101,6 @@ Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest 
 }
 
 Task<Status> Export::detach() {
-  if (status_.is_ok()) status_ = Status(ErrorCode::kFenced, "the volume was detached");
   const Status status = co_await attachment_->detach();
   co_return status.get_code() == ErrorCode::kFenced ? Status() : status;
 }

@@ -8,10 +8,15 @@
 
 namespace twinblock {
 
+// What the front ends advertise for one discard, so that it completes within the timeouts of a kernel.
+constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
+
 // An attachment as the front ends see it. A connection or device stays bound to the Export that it was opened
 // on, and a failed Export never works again, so nothing that a kernel retries lands after a fence (F3).
 class Export {
  public:
+  static constexpr size_t kZeroChunkBytes = 1 << 20;
+
   Export(std::unique_ptr<Attachment> attachment, uint64_t instance_id);
 
   const std::string& get_name() const { return get_volume().name(); }
@@ -20,11 +25,15 @@ class Export {
   uint64_t get_instance_id() const { return instance_id_; }
   bool is_read_only() const { return attachment_->get_mode() == pb::ATTACHMENT_MODE_READ_ONLY; }
   bool is_shared() const { return attachment_->get_mode() == pb::ATTACHMENT_MODE_SHARED; }
+  // Whether a reservation of another node excludes writes, as far as this node knows.
+  bool has_write_conflict() const;
   // kFenced, with the cause, once the export has failed.
   const Status& get_status() const { return status_; }
 
   // Fails all future IO. Only the first `cause` is kept.
   void fail(std::string_view cause);
+  // The same for an export that is about to be detached, which is no error.
+  void close();
   void set_resize_callback(std::function<void()> callback) { resize_callback_ = std::move(callback); }
   // Fails with kInvalidArgument if the range is not sector-aligned, or with kOutOfRange.
   Status check_range(uint64_t offset_bytes, uint64_t size_bytes) const;
@@ -33,9 +42,12 @@ class Export {
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data);
   Task<Status> write(uint64_t offset_bytes, ByteSpan data);
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
+  // Writes zeros as data, kZeroChunkBytes at a time, so that the range is allocated.
+  Task<Status> write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
   Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
   Task<Status> flush();
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
+  // Precondition: close() was called.
   Task<Status> detach();
 
  private:

@@ -7,11 +7,6 @@
 #include <fstream>
 
 namespace twinblock {
-namespace {
-
-constexpr int kRequestTimeoutMs = 2000;
-
-}  // namespace
 
 Task<bool> KernelDevice::is_in_use() const {
   bool is_busy = false;
@@ -30,7 +25,7 @@ uint64_t KernelDevice::read_size_bytes() const {
 
 Task<> KernelDevice::shorten_request_timeout() const {
   co_await environment_.run_blocking([path = fmt::format("/sys/block/{}/queue/io_timeout", get_name())] {
-    if (!(std::ofstream(path) << kRequestTimeoutMs << std::flush)) {
+    if (!(std::ofstream(path) << kRequestTimeout / 1ms << std::flush)) {
       spdlog::warn("cannot write {}: IO may stall for 30 s when the daemon restarts", path);
     }
   });

@@ -25,22 +25,24 @@ class KernelDevice {
   virtual Task<Status> recover(std::shared_ptr<Export> exported, bool is_planned_restart) = 0;
   // Fails the IO that the kernel holds. Succeeds if the device no longer exists.
   virtual Task<Status> remove() = 0;
-  // Starts no further request, and completes the started ones.
-  virtual Task<> drain() = 0;
-  virtual Task<> update_size(uint64_t size_bytes) = 0;
+  // Starts no further request, and completes the started ones. A device on a Connection drains with that.
+  virtual Task<> drain() { co_return; }
+  virtual Task<> update_size(std::shared_ptr<Export> exported) = 0;
   // Whether a file system or another exclusive user has the device open.
   Task<bool> is_in_use() const;
   // The size that the kernel knows.
   uint64_t read_size_bytes() const;
 
  protected:
+  static constexpr Duration kRequestTimeout = 2s;
+
   KernelDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)
       : environment_(environment), instance_id_(instance_id), index_(index) {}
 
   // As under /dev and /sys/block.
   virtual std::string get_name() const = 0;
   // Both drivers requeue the requests of a dead process only when the block layer's timeout expires, and
-  // otherwise just restart that timer. This shortens it from 30 s.
+  // otherwise just restart that timer. This shortens it from 30 s to kRequestTimeout.
   Task<> shorten_request_timeout() const;
 
   UringEnvironment& environment_;

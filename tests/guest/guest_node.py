@@ -105,7 +105,7 @@ class GuestNode(VirtualMachine):
         """Starts a job that ends with the first IO error."""
         self.start_job(
             job_name,
-            f"fio --name=writer --filename={device} --direct=1 --ioengine=libaio --rw=randwrite {fio_options} "
-            f"--size={size_bytes} --time_based --runtime=1h",
+            f"fio --name=writer --filename={device} --direct=1 --ioengine=libaio --rw=randwrite "
+            f"--size={size_bytes} --time_based --runtime=1h {fio_options}",
         )
         self.wait_for_writes(device)

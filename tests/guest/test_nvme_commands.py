@@ -70,6 +70,7 @@ def test_commands_work_with_each_digest_combination(cluster, node, digest_option
         json.loads(node.run_script(f"nvme id-ns {device} --output-format json"))["nsze"] == (64 << 20) // 512
     )
     assert node.run_script(f"blockdev --getss --getpbsz {device}").split() == ["512", "4096"]
+    assert int(node.run_script(f"cat /sys/block/$(basename {device})/queue/discard_max_hw_bytes")) == 2 << 30
     check_data_commands(node, device)
     check_reservation_commands(node, device)
 
@@ -78,4 +79,6 @@ def test_commands_work_with_each_digest_combination(cluster, node, digest_option
         cluster.run("volume", "resize", "volume", size=size_bytes)
         node.wait_for_size(device, size_bytes)
     assert "reconnect" not in node.run_script("dmesg").lower()
-    node.run_script("nvme disconnect-all; twinblock detach volume")
+    node.run_script(f"nvme write {device} --data-size 512 --data data; nvme disconnect-all")
+    assert '"failed"' not in node.run_script("twinblock daemon status --json")
+    node.run_script("twinblock detach volume")

@@ -36,6 +36,9 @@ class Load {
     end_time_ = environment_.get_time() + Duration(static_cast<int64_t>(options_.seconds * 1e9));
     co_await run_workers(&Load::run_random_io);
     co_await run_workers(&Load::verify_range);
+    if (auto* admin_queue = dynamic_cast<NvmeInitiator*>(connections_.front().get())) {
+      co_await admin_queue->execute_command(make_shutdown_command());
+    }
     const auto to_microseconds = [](Duration duration) {
       return static_cast<double>(duration.count()) / 1e3;
     };

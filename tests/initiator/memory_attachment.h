@@ -24,6 +24,7 @@ class MemoryAttachment final : public Attachment {
     state_.mutable_volume()->set_size_bytes(size_bytes);
     if (change_callback_) change_callback_();
   }
+  void deny_writes() { state_.add_attachments()->set_attachment_id(to_integer(get_id())); }
   void fence() {
     is_fenced_ = true;
     change_callback_();

@@ -27,6 +27,12 @@ nvme::Command make_enable_command() {
           .dword12 = 1};
 }
 
+nvme::Command make_shutdown_command() {
+  nvme::Command command = make_enable_command();
+  command.dword12 |= 1U << 14;
+  return command;
+}
+
 nvme::Command make_sector_command(nvme::Opcode opcode, uint64_t offset_bytes, size_t size_bytes) {
   const uint64_t sector = offset_bytes / kSectorSize;
   return {.opcode = opcode,

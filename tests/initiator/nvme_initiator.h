@@ -25,6 +25,7 @@ struct NvmeResponse {
 nvme::Command make_connect_command(const NvmeConnectOptions& options);
 nvme::ConnectData make_connect_data(const NvmeConnectOptions& options);
 nvme::Command make_enable_command();
+nvme::Command make_shutdown_command();
 nvme::Command make_sector_command(nvme::Opcode opcode, uint64_t offset_bytes, size_t size_bytes);
 
 // The host's side of one NVMe/TCP queue.

@@ -15,10 +15,6 @@ namespace {
 // The kernel closes the sockets of a process that used io_uring some time after its end.
 constexpr Duration kListenTimeout = 2s;
 
-bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
-  return std::ranges::count(frontends, frontend) > 0;
-}
-
 pb::Frontend find_available_frontend() {
   if (geteuid() != 0) return pb::FRONTEND_NBD;
   if (is_existing_path(kUblkControlPath)) return pb::FRONTEND_UBLK;
@@ -41,6 +37,9 @@ Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
     registry_.get_nvme_server().set_address(previous_state.nvme_address());
   }
   co_await registry_.resume(previous_state);
+  if (!options_.has_control_socket && !previous_state.is_drained()) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_resumed_exports());
+  }
   Status first_error;
   TaskScope attachments(environment_);
   for (const pb::DaemonAttachRequest& request : options_.initial_exports) {
@@ -57,13 +56,25 @@ Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
     frontends.insert(frontends.end(), record.frontends().begin(), record.frontends().end());
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listeners(std::move(frontends)));
-  if (options_.state_directory.empty()) co_return {};
+  if (!options_.has_control_socket) co_return {};
   co_return co_await open_listener(
       control_listener_, "unix:" + get_control_socket_path(options_.state_directory).string(),
       [this](std::unique_ptr<Stream> stream) {
         control_connections_.add(make_control_connection(environment_, std::move(stream),
                                                          std::bind_front(&Daemon::handle_request, this)));
       });
+}
+
+Status Daemon::check_resumed_exports() const {
+  for (const pb::ExportRecord& record : registry_.get_records()) {
+    if (record.failure().empty()) continue;
+    return make_error(
+        ErrorCode::kFenced,
+        "cannot resume volume {} after a crash: {}. An NBD client that reconnects could replay old "
+        "writes over newer data. Stop such clients, remove {}, and start again",
+        record.volume_name(), record.failure(), options_.nbd_socket_path);
+  }
+  return {};
 }
 
 Task<> Daemon::attach_initial_export(pb::DaemonAttachRequest request, Status& first_error) {
@@ -171,9 +182,7 @@ Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::Daemon
     case pb::DaemonRequest::kDetach:
       co_return co_await registry_.detach(request.detach().volume_name(), request.detach().force());
     case pb::DaemonRequest::kList:
-      for (const pb::ExportRecord& record : registry_.get_records()) {
-        *reply.add_exports() = describe_export(record.volume_name());
-      }
+      reply = describe_exports();
       co_return {};
     case pb::DaemonRequest::kRestart:
       TWINBLOCK_CO_RETURN_IF_ERROR(options_.request_restart());
@@ -194,6 +203,15 @@ Task<Status> Daemon::handle_attach(pb::DaemonAttachRequest request) {
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listeners({frontends.begin(), frontends.end()}));
   co_return co_await registry_.attach(std::move(request));
+}
+
+pb::DaemonReply Daemon::describe_exports() const {
+  pb::DaemonReply reply;
+  reply.set_node_name(options_.node_name);
+  for (const pb::ExportRecord& record : registry_.get_records()) {
+    *reply.add_exports() = describe_export(record.volume_name());
+  }
+  return reply;
 }
 
 pb::ExportDescription Daemon::describe_export(const std::string& volume_name) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "frontend/daemon/export_registry.h"
 #include "frontend/nvme_tcp/peer_filter.h"
 
@@ -9,8 +11,9 @@ constexpr const char* kDefaultNvmeAddress = "127.0.0.1:4420";
 
 struct DaemonOptions {
   std::string node_name;
-  // Empty: no control socket, and nothing is resumed after a crash.
-  std::filesystem::path state_directory;
+  std::filesystem::path state_directory;  // Empty: nothing is resumed after a crash.
+  // Without it, nobody could replace an export that cannot resume, so start() fails instead.
+  bool has_control_socket = true;
   // If one of these two is empty, its listener opens on a default address when an export first needs it.
   std::string nbd_socket_path;
   std::string nvme_address;
@@ -33,10 +36,12 @@ class Daemon {
   Task<Status> stop();
   // Completes all started IO and keeps the attachments. Returns the state for the next process.
   Task<pb::DaemonState> suspend();
+  pb::DaemonReply describe_exports() const;
 
  private:
   pb::DaemonState get_state() const;
   Status save_state() const;
+  Status check_resumed_exports() const;
   Task<> attach_initial_export(pb::DaemonAttachRequest request, Status& first_error);
   void apply_default_frontends(pb::DaemonAttachRequest& request) const;
   Task<Status> open_listeners(std::vector<int> frontends);

@@ -18,10 +18,6 @@ constexpr Duration kResumeTimeout = 24h;
 constexpr Duration kDrainTimeout = 15s;
 constexpr uint64_t kMaxInstanceId = (1ULL << 48) - 1;
 
-bool has_frontend(const pb::ExportRecord& record, pb::Frontend frontend) {
-  return std::ranges::count(record.frontends(), frontend) > 0;
-}
-
 uint64_t draw_instance_id() {
   std::random_device source;
   return std::uniform_int_distribution<uint64_t>(1, kMaxInstanceId)(source);
@@ -128,24 +124,24 @@ Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt) {
 
 std::unique_ptr<KernelDevice> ExportRegistry::make_device(const pb::ExportRecord& record) {
   const auto index = record.has_device_index() ? std::optional(record.device_index()) : std::nullopt;
-  if (has_frontend(record, pb::FRONTEND_UBLK))
+  if (contains_frontend(record.frontends(), pb::FRONTEND_UBLK))
     return make_ublk_device(environment_, record.instance_id(), index);
-  if (!has_frontend(record, pb::FRONTEND_NBD_DEVICE)) return nullptr;
+  if (!contains_frontend(record.frontends(), pb::FRONTEND_NBD_DEVICE)) return nullptr;
   return make_nbd_device(environment_, nbd_connections_, record.instance_id(), index);
 }
 
 void ExportRegistry::publish_export(Entry& entry) {
   const std::string& name = entry.record.volume_name();
-  if (has_frontend(entry.record, pb::FRONTEND_NBD)) nbd_exports_[name] = entry.exported;
-  if (has_frontend(entry.record, pb::FRONTEND_NVME_TCP)) nvme_exports_[name] = entry.exported;
+  if (contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) nbd_exports_[name] = entry.exported;
+  if (contains_frontend(entry.record.frontends(), pb::FRONTEND_NVME_TCP))
+    nvme_exports_[name] = entry.exported;
   entry.exported->set_resize_callback([this, &entry] { handle_resize(entry); });
 }
 
 void ExportRegistry::handle_resize(Entry& entry) {
   nvme_server_.report_events();
-  const uint64_t size_bytes = entry.exported->get_size_bytes();
-  if (entry.device != nullptr && entry.device->read_size_bytes() != size_bytes) {
-    resizes_.spawn(entry.device->update_size(size_bytes));
+  if (entry.device != nullptr && entry.device->read_size_bytes() != entry.exported->get_size_bytes()) {
+    resizes_.spawn(entry.device->update_size(entry.exported));
   }
 }
 
@@ -160,6 +156,7 @@ Task<Status> ExportRegistry::close_export(Entry& entry) {
     entry.device.reset();
   }
   if (const std::shared_ptr<Export> exported = std::move(entry.exported)) {
+    exported->close();
     nbd_connections_.close_connections(*exported);
     nvme_server_.get_connections().close_connections(*exported);
     if (Status detach_status = co_await exported->detach(); status.is_ok()) status = std::move(detach_status);
@@ -243,8 +240,8 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
     spdlog::info("resumed volume {}", entry.record.volume_name());
   } else {
     if (entry.record.failure().empty()) entry.record.set_failure(std::string(status.get_message()));
-    spdlog::error("export {} stays failed until `twinblock attach {}`: {}", entry.record.volume_name(),
-                  entry.record.volume_name(), entry.record.failure());
+    spdlog::error("export {} fails all IO until it is attached again: {}", entry.record.volume_name(),
+                  entry.record.failure());
     std::ignore = co_await close_export(entry);
   }
   std::ignore = save_state_();

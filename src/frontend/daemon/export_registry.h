@@ -1,6 +1,6 @@
 #pragma once
 
-#include <filesystem>
+#include <algorithm>
 
 #include "client/client_node.h"
 #include "frontend/connection.h"
@@ -8,6 +8,10 @@
 #include "frontend/nvme_tcp/server.h"
 
 namespace twinblock {
+
+bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
+  return std::ranges::count(frontends, frontend) > 0;
+}
 
 // The exports of a node, with their attachments, devices and connections. Rule F3 is implemented here:
 //

@@ -43,6 +43,8 @@ bool is_valid_request(const nbd::Request& request) {
   }
 }
 
+bool requires_allocation(const nbd::Request& request) { return (request.flags & nbd::kFlagNoHole) != 0; }
+
 nbd::Error to_nbd_error(ErrorCode code, uint16_t command) {
   switch (code) {
     case ErrorCode::kOk:
@@ -217,10 +219,12 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
     return sizeof(request);
   }
   if (bytes.size() < sizeof(request) + payload_bytes) return 0;
-  if (is_valid_request(request)) {
-    start_request(execute_request(request, bytes.subspan(sizeof(request), payload_bytes)));
-  } else {
+  if (!is_valid_request(request)) {
     send_reply(request, nbd::kInvalid);
+  } else if (requires_allocation(request) && (request.flags & nbd::kFlagFastZero) != 0) {
+    send_reply(request, nbd::kNotSupported);  // It would be no faster than a write.
+  } else {
+    start_request(execute_request(request, bytes.subspan(sizeof(request), payload_bytes)));
   }
   return sizeof(request) + payload_bytes;
 }
@@ -228,7 +232,9 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
 // `payload` is valid only until the first suspension, by which time the attachment has copied it.
 Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
   Buffer read_data(request.command == nbd::kRead ? request.size_bytes.value() : 0);
-  const RequestGuard guard(*this, payload.size() + read_data.size());
+  const size_t zero_bytes =
+      requires_allocation(request) ? std::min<size_t>(request.size_bytes, Export::kZeroChunkBytes) : 0;
+  const RequestGuard guard(*this, payload.size() + read_data.size() + zero_bytes);
   Status status;
   switch (request.command) {
     case nbd::kRead:
@@ -240,8 +246,10 @@ Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
     case nbd::kFlush:
       status = co_await export_->flush();
       break;
-    default:  // kFlagNoHole is accepted and allocates nothing (docs/attaching.md).
-      status = co_await export_->write_zeroes(request.offset_bytes, request.size_bytes);
+    default:
+      status = co_await (requires_allocation(request)
+                             ? export_->write_allocated_zeroes(request.offset_bytes, request.size_bytes)
+                             : export_->write_zeroes(request.offset_bytes, request.size_bytes));
   }
   send_reply(request, to_nbd_error(status.get_code(), request.command));
   if (status.is_ok() && !read_data.empty()) send(read_data);

@@ -38,16 +38,23 @@ class NbdDevice final : public KernelDevice {
     co_return {};
   }
 
-  // A planned restart keeps the socket open, and the daemon continues it like any other connection.
   Task<Status> recover(std::shared_ptr<Export> exported, bool is_planned_restart) override {
     if (!has_own_identifier()) co_return make_error(ErrorCode::kNotFound, "{} is disconnected", get_path());
-    if (is_planned_restart) co_return {};
     const TimePoint deadline = environment_.get_time() + kReconnectTimeout;
     while (true) {
       const Status status = co_await connect_socket(NBD_CMD_RECONFIGURE, identify_device(), exported);
-      if (status.get_code() != ErrorCode::kBusy || environment_.get_time() > deadline) co_return status;
+      if (status.get_code() != ErrorCode::kBusy) {
+        TWINBLOCK_CO_RETURN_IF_ERROR(status);
+        break;
+      }
+      // A planned restart keeps the socket open, unless a request outlasted the drain timeout.
+      if (is_planned_restart) co_return {};
+      if (environment_.get_time() > deadline) co_return status;
       co_await sleep_for(environment_, 20ms);
     }
+    resend_end_time_ = environment_.get_time() + 2 * kRequestTimeout;
+    if (exported->is_shared()) exported->fail("the device lost its connection, and would resend writes");
+    co_return exported->get_status();
   }
 
   Task<Status> remove() override {
@@ -55,11 +62,12 @@ class NbdDevice final : public KernelDevice {
     co_return (co_await run_command(NBD_CMD_DISCONNECT, identify_device())).get_status();
   }
 
-  Task<> drain() override { co_return; }
-
-  Task<> update_size(uint64_t size_bytes) override {
+  Task<> update_size(std::shared_ptr<Export> exported) override {
+    // The kernel waits uninterruptibly for all requests in flight, so a kill meanwhile deadlocks the device.
+    // The requests of a dead connection would extend that wait from milliseconds to seconds.
+    co_await sleep_until(environment_, resend_end_time_);
     NetlinkAttributes attributes = identify_device();
-    attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, size_bytes);
+    attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, exported->get_size_bytes());
     const Result<NetlinkAttributes> reply = co_await run_command(NBD_CMD_RECONFIGURE, std::move(attributes));
     if (!reply.is_ok()) spdlog::warn("cannot resize {}: {}", get_path(), reply.get_status());
   }
@@ -117,6 +125,7 @@ class NbdDevice final : public KernelDevice {
   }
 
   ConnectionSet& connections_;
+  TimePoint resend_end_time_;  // By then the kernel has resent the requests of the previous connection.
 };
 
 }  // namespace

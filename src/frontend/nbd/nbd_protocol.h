@@ -52,7 +52,14 @@ enum Command : uint16_t { kRead = 0, kWrite = 1, kDisconnect = 2, kFlush = 3, kT
 
 enum CommandFlag : uint16_t { kFlagFua = 1 << 0, kFlagNoHole = 1 << 1, kFlagFastZero = 1 << 4 };
 
-enum Error : uint32_t { kSuccess = 0, kNotPermitted = 1, kIoError = 5, kInvalid = 22, kNoSpace = 28 };
+enum Error : uint32_t {
+  kSuccess = 0,
+  kNotPermitted = 1,
+  kIoError = 5,
+  kInvalid = 22,
+  kNoSpace = 28,
+  kNotSupported = 95
+};
 
 struct Greeting {
   big_uint64_t magic = kGreetingMagic;

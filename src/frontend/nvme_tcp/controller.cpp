@@ -17,6 +17,8 @@ constexpr uint32_t kConfigurationEnable = 1;
 constexpr uint32_t kConfigurationShutdown = 3U << 14;
 constexpr uint32_t kStatusShutdownComplete = 2U << 2;
 constexpr Duration kKeepAliveGranularity = 1s;
+// The first may have been sent before a response was. The second shows that the host has run since.
+constexpr uint32_t kConfirmingKeepAliveCount = 2;
 
 enum LogPage : uint8_t {
   kLogErrors = 0x01,
@@ -56,6 +58,31 @@ NvmeController::NvmeController(NvmeServer& server, std::shared_ptr<Export> expor
 
 bool NvmeController::is_enabled() const { return (state_.configuration() & kConfigurationEnable) != 0; }
 
+void NvmeController::add_queue(uint16_t queue_id, NvmeQueue& queue) {
+  prevent_write_replay();
+  queues_[queue_id] = &queue;
+}
+
+void NvmeController::record_write_response() {
+  state_.set_awaited_keep_alive_count(kConfirmingKeepAliveCount);
+}
+
+void NvmeController::handle_queue_close(uint16_t queue_id, bool has_executing_writes) {
+  if (queue_id == 0) {
+    close_queues();
+  } else if (has_executing_writes || state_.awaited_keep_alive_count() > 0) {
+    state_.set_may_have_lost_responses(true);
+  }
+  // Linux closes its IO queues before it sends the shutdown notification.
+  if (queue_id == 0 || has_executing_writes) prevent_write_replay();
+}
+
+void NvmeController::prevent_write_replay() {
+  if (state_.may_have_lost_responses() && export_->is_shared()) {
+    export_->fail("an NVMe connection to a shared volume was lost, and its host may resend writes");
+  }
+}
+
 void NvmeController::close_queues(uint16_t first_queue_id) {
   if (first_queue_id == 0) {
     keep_alive_timer_.cancel();
@@ -86,6 +113,7 @@ std::optional<CommandResult> NvmeController::execute_admin_command(const nvme::C
     case nvme::kSetFeatures:
       return set_feature(command);
     case nvme::kKeepAlive:
+      state_.set_awaited_keep_alive_count(std::max(state_.awaited_keep_alive_count(), 1U) - 1);
       restart_keep_alive_timer();
       return nvme::kSuccess;
     case nvme::kAbort:
@@ -106,11 +134,7 @@ CommandResult NvmeController::access_property(const nvme::Command& command) {
   const uint32_t property = command.dword11;
   if (command.get_fabrics_type() == nvme::kPropertySet) {
     if (property != nvme::kPropertyConfiguration) return nvme::kInvalidField;
-    state_.set_configuration(command.dword12);
-    if (!is_enabled()) {
-      close_queues(1);
-      state_.clear_event_request_ids();
-    }
+    set_configuration(command.dword12);
     return nvme::kSuccess;
   }
   if (command.get_fabrics_type() != nvme::kPropertyGet) return nvme::kInvalidOpcode;
@@ -127,6 +151,18 @@ CommandResult NvmeController::access_property(const nvme::Command& command) {
     default:
       return nvme::kInvalidField;
   }
+}
+
+void NvmeController::set_configuration(uint32_t configuration) {
+  state_.set_configuration(configuration);
+  if ((configuration & kConfigurationShutdown) != 0) {
+    state_.clear_awaited_keep_alive_count();
+    state_.clear_may_have_lost_responses();
+  }
+  if (is_enabled()) return;
+  close_queues(1);
+  state_.clear_event_request_ids();
+  prevent_write_replay();
 }
 
 CommandResult NvmeController::get_log_page(const nvme::Command& command) {

@@ -110,6 +110,10 @@ CommandResult identify(const Command& command, const Export* exported, uint16_t 
     case kSelectCommandSetController: {
       StructureBuilder structure(kIdentifySizeBytes);
       structure.set<uint8_t>(1, 13);  // WZSL: 2^13 pages, the most that a Write Zeroes command can name
+      // Without these, Linux deallocates up to 2 TiB with one command, which can exceed its 30 s timeout.
+      structure.set<uint8_t>(3, UINT8_MAX);                // DMRL
+      structure.set<uint32_t>(4, kMaxDiscardSectorCount);  // DMRSL
+      structure.set<uint64_t>(8, kMaxDiscardSectorCount);  // DMSL
       return structure.take_bytes();
     }
     default:

@@ -150,6 +150,7 @@ Task<CommandResult> execute_io_command(IoContext context, Command command, ByteS
     case kWrite:
       co_return to_status_code(co_await exported.write(get_offset_bytes(command), data));
     case kFlush:
+      if (exported.has_write_conflict()) co_return kReservationConflict;
       co_return to_status_code(co_await exported.flush());
     case kWriteZeroes:
       co_return to_status_code(

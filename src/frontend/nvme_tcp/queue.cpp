@@ -73,12 +73,7 @@ void NvmeQueue::bind_controller(std::shared_ptr<NvmeController> controller) {
 }
 
 void NvmeQueue::handle_close() {
-  if (controller_ == nullptr) return;
-  if (queue_id_ == 0) controller_->close_queues();
-  // F3: the host will send these writes again, and they could then land over another node's newer data.
-  if (executing_write_count_ > 0 && controller_->get_export()->is_shared()) {
-    controller_->get_export()->fail("an NVMe connection to a shared volume was lost with writes in progress");
-  }
+  if (controller_ != nullptr) controller_->handle_queue_close(queue_id_, executing_write_count_ > 0);
 }
 
 size_t NvmeQueue::handle_message(ByteSpan bytes) {
@@ -271,10 +266,17 @@ Task<> NvmeQueue::execute_connect(nvme::Command command, nvme::ConnectData data)
 
 Task<> NvmeQueue::execute_io(nvme::Command command, ByteSpan data) {
   const RequestGuard guard(*this, command.sgl_size_bytes);
-  const size_t write_count = nvme::is_data_modifying(command) ? 1 : 0;
-  executing_write_count_ += write_count;
-  complete_command(command, co_await nvme::execute_io_command(controller_->get_io_context(), command, data));
-  executing_write_count_ -= write_count;
+  const bool is_write = nvme::is_data_modifying(command);
+  if (is_write) ++executing_write_count_;
+  nvme::CommandResult result =
+      co_await nvme::execute_io_command(controller_->get_io_context(), command, data);
+  if (is_write) end_write();
+  complete_command(command, std::move(result));
+}
+
+void NvmeQueue::end_write() {
+  --executing_write_count_;
+  controller_->record_write_response();
 }
 
 Task<> NvmeQueue::execute_fused(Operation operation) {
@@ -285,7 +287,7 @@ Task<> NvmeQueue::execute_fused(Operation operation) {
     ++executing_write_count_;
     compare.status = co_await nvme::execute_compare_and_write(*controller_->get_export(), compare.command,
                                                               compare.data, write.command, write.data);
-    --executing_write_count_;
+    end_write();
     if (compare.status != nvme::kCompareFailure) write.status = compare.status;
   }
   const bool has_failed = compare.status != nvme::kSuccess || write.status != nvme::kSuccess;

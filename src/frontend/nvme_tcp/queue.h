@@ -49,6 +49,7 @@ class NvmeQueue final : public Connection {
   Task<> execute_connect(nvme::Command command, nvme::ConnectData data);
   Task<> execute_io(nvme::Command command, ByteSpan data);
   Task<> execute_fused(Operation operation);
+  void end_write();
   void bind_controller(std::shared_ptr<NvmeController> controller);
 
   void complete_command(const nvme::Command& command, nvme::CommandResult result);

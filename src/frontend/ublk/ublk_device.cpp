@@ -23,7 +23,6 @@ constexpr uint32_t kEndRecovery = _IOWR('u', UBLK_CMD_END_USER_RECOVERY, ublksrv
 constexpr uint32_t kDeleteDeviceAsynchronously = _IOR('u', 0x14, ublksrv_ctrl_cmd);
 
 constexpr uint32_t kAnyIndex = UINT32_MAX;
-constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
 // For the kernel to notice that the previous process has gone.
 constexpr Duration kQuiesceTimeout = 60s;
 constexpr Duration kQuiescePollInterval = 10ms;
@@ -99,7 +98,7 @@ class UblkDevice final : public KernelDevice {
     if (queue_ != nullptr) co_await queue_->drain();
   }
 
-  Task<> update_size(uint64_t /*size_bytes*/) override {
+  Task<> update_size(std::shared_ptr<Export> /*exported*/) override {
     spdlog::warn("{} keeps its size until the volume is detached and attached again", get_path());
     co_return;
   }

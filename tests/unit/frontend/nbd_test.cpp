@@ -50,6 +50,23 @@ TEST_F(NbdTest, InvalidRequestsChangeNothingAndKeepTheConnection) {
   EXPECT_EQ(run(client->execute_request({.command = nbd::kFlush})), nbd::kSuccess);
 }
 
+TEST_F(NbdTest, NoHoleWritesZerosAsDataAndIsNeverFast) {
+  const auto client = connect();
+  std::vector<std::byte> expected = volume->content = make_random_bytes(kVolumeSizeBytes);
+  nbd::Request request{.flags = nbd::kFlagNoHole | nbd::kFlagFastZero,
+                       .command = nbd::kWriteZeroes,
+                       .offset_bytes = kSectorSize,
+                       .size_bytes = 2 * Export::kZeroChunkBytes};
+  EXPECT_EQ(run(client->execute_request(request)), nbd::kNotSupported);
+  EXPECT_TRUE(contains_bytes(0, expected));
+
+  request.flags = nbd::kFlagNoHole;
+  EXPECT_EQ(run(client->execute_request(request)), nbd::kSuccess);
+  std::fill_n(expected.begin() + kSectorSize, request.size_bytes.value(), std::byte{0});
+  EXPECT_TRUE(contains_bytes(0, expected));
+  EXPECT_EQ(volume->started_write_count, 3);
+}
+
 TEST_F(NbdTest, WrongMagicClosesOnlyThatConnection) {
   const auto other = connect();
   EXPECT_EQ(run(connect()->execute_request({.magic = 0})), kConnectionLost);

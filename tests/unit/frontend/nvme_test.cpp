@@ -204,6 +204,71 @@ TEST_F(NvmeTest, WriteOfALostConnectionCannotOvertakeTheReconnectedHost) {
   }
 }
 
+class NvmeSharedWriteTest : public NvmeTest {
+ protected:
+  NvmeSharedWriteTest() {
+    replace_export(pb::ATTACHMENT_MODE_SHARED);
+    host = connect();
+    EXPECT_EQ(run(host.io->write(0, block)), nvme::kSuccess);
+  }
+
+  void execute_admin_command(const nvme::Command& command) {
+    EXPECT_EQ(run(host.admin->execute_command(command)).status, nvme::kSuccess);
+  }
+  void close_queue(std::unique_ptr<NvmeInitiator>& queue) {
+    queue.reset();
+    simulation.run_for(100ms);
+  }
+  bool has_export_failed() { return !exports["volume"]->get_status().is_ok(); }
+
+  Host host;
+};
+
+TEST_F(NvmeSharedWriteTest, FailsIfTheResponseMayHaveBeenLost) {
+  execute_admin_command({.opcode = nvme::kKeepAlive});
+  close_queue(host.io);
+  execute_admin_command({.opcode = nvme::kKeepAlive});
+  close_queue(host.admin);
+  EXPECT_EQ(get_connect_status(make_options()), nvme::kConnectInvalidParameters);
+}
+
+TEST_F(NvmeSharedWriteTest, FailsAtAControllerReset) {
+  nvme::Command disable = make_enable_command();
+  disable.dword12 = 0;
+  execute_admin_command(disable);
+  EXPECT_TRUE(has_export_failed());
+}
+
+TEST_F(NvmeSharedWriteTest, FailsIfOnlyTheIoQueueReconnects) {
+  close_queue(host.io);
+  NvmeConnectOptions options = make_options();
+  options.controller_id = 1;
+  options.queue_id = 1;
+  EXPECT_EQ(get_connect_status(options), nvme::kSuccess);
+  EXPECT_TRUE(has_export_failed());
+}
+
+TEST_F(NvmeSharedWriteTest, ContinuesAfterTwoKeepAlives) {
+  for (int count = 0; count < 2; ++count) execute_admin_command({.opcode = nvme::kKeepAlive});
+  close_queue(host.admin);
+  EXPECT_FALSE(has_export_failed());
+}
+
+TEST_F(NvmeSharedWriteTest, ContinuesAfterAShutdown) {
+  close_queue(host.io);
+  execute_admin_command(make_shutdown_command());
+  close_queue(host.admin);
+  EXPECT_FALSE(has_export_failed());
+}
+
+TEST_F(NvmeTest, FlushConflictsWithAReservationThatExcludesWrites) {
+  const Host host = connect();
+  const nvme::Command flush{.opcode = nvme::kFlush, .namespace_id = nvme::kNamespaceId};
+  EXPECT_EQ(run(host.io->execute_command(flush)).status, nvme::kSuccess);
+  volume->deny_writes();
+  EXPECT_EQ(run(host.io->execute_command(flush)).status, nvme::kReservationConflict);
+}
+
 TEST_F(NvmeTest, KeepAliveExpiryClosesAllQueues) {
   NvmeConnectOptions options = make_options();
   options.keep_alive_timeout_ms = 5000;

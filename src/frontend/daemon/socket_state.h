@@ -1,0 +1,19 @@
+// The state of `twinblock serve VOLUME --nbd SOCKET`, which has no state directory of the user's choice.
+//
+// An NBD client that reconnects cannot tell a new attachment from its old one, and a command line does not
+// show whether a person or a supervisor ran it. So a start that finds the socket of a crashed process resumes
+// that process's attachments under rule F3. Removing the socket is how a user asks for a new attachment.
+#pragma once
+
+#include "frontend/daemon/daemon.h"
+
+namespace twinblock {
+
+// Returns SOCKET.state, which it creates if necessary. Fails if that belongs to another user.
+Result<std::filesystem::path> create_socket_state_directory(const std::string& socket_path);
+// Removes the exports from `state` that the user has asked to attach anew, or no longer asks for.
+void discard_replaced_exports(const DaemonOptions& options, pb::DaemonState& state);
+// Does nothing if the directory still lists an export.
+void remove_socket_state_directory(const std::filesystem::path& state_directory);
+
+}  // namespace twinblock

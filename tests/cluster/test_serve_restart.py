@@ -1,0 +1,68 @@
+"""`twinblock serve VOLUME --nbd SOCKET`, started again on the same socket as a supervisor would."""
+
+import os
+import signal
+
+import pytest
+
+from frontend_support import connect_nbd
+from harness.machine import TWINBLOCK, wait_until
+
+BLOCK = b"x" * 4096
+
+
+@pytest.fixture
+def socket_path(work_directory):
+    (work_directory / "sockets").mkdir()
+    return work_directory / "sockets" / "nbd.sock"
+
+
+def start_server(cluster, socket_path, *arguments):
+    """Returns the process and the endpoints that it printed."""
+    server = cluster.spawn("serve", [TWINBLOCK, "serve", "volume", "--nbd", socket_path, *arguments])
+    output = wait_until(lambda: server.assert_running() or server.stdout_path.read_text(), "the endpoints")
+    return server, output.splitlines()
+
+
+def test_exclusive_volume_resumes_after_a_crash(cluster, socket_path):
+    cluster.create_volume("volume")
+    server, endpoints = start_server(cluster, socket_path, "--nvme-tcp", "0")
+    uri, nvme_command = endpoints
+    assert "--nqn nqn.2027-01.io.twinblock:volume:" in nvme_command
+    connect_nbd(uri).pwrite(BLOCK, 0)
+    assert "another daemon" in cluster.run("serve", "volume", nbd=socket_path, check=False).stderr
+    server.kill()
+
+    server, resumed_endpoints = start_server(cluster, socket_path, "--nvme-tcp", "0")
+    assert resumed_endpoints == endpoints
+    handle = connect_nbd(uri)
+    os.kill(server.pid, signal.SIGUSR1)
+    wait_until(lambda: server.stdout_path.read_text().splitlines() == 2 * endpoints, "the planned restart")
+    assert handle.pread(len(BLOCK), 0) == BLOCK
+    assert server.terminate() == 0
+    assert list(socket_path.parent.iterdir()) == []
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+def test_restart_is_refused_if_a_client_could_replay_old_writes(cluster, socket_path, mode):
+    cluster.create_volume("volume")
+    server, (uri,) = start_server(cluster, socket_path, "--mode", mode)
+    server.kill()
+    other = cluster.serve("volume", node="other", mode=mode, preempt=True)
+    connect_nbd(other.get_uri()).pwrite(BLOCK, 0)
+    assert other.terminate() == 0
+
+    for _ in range(2):
+        result = cluster.run("serve", "volume", nbd=socket_path, mode=mode, preempt=True, check=False)
+        assert result.returncode == 1 and f"remove {socket_path}" in result.stderr
+    socket_path.unlink()
+    start_server(cluster, socket_path, "--mode", mode)
+    assert connect_nbd(uri).pread(len(BLOCK), 0) == BLOCK
+
+
+def test_state_directory_of_another_user_is_refused(cluster, socket_path):
+    state_directory = socket_path.with_name("nbd.sock.state")
+    state_directory.mkdir()
+    os.chown(state_directory, 65534, 65534)
+    result = cluster.run("serve", cluster.create_volume("volume"), nbd=socket_path, check=False)
+    assert result.returncode == 1 and "is not a directory of user id" in result.stderr
