@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +45,11 @@ def start_process(
             process.terminate()
 
 
+def allocate_file(path: str) -> None:
+    with open(path, "r+b") as file:
+        os.posix_fallocate(file.fileno(), 0, os.path.getsize(path))
+
+
 class LocalCluster:
     def __init__(self, variant: Variant, directory: Path):
         self.binary = variant.binary
@@ -66,6 +72,12 @@ class LocalCluster:
 
     def get_target_pids(self) -> list[int]:
         return [target["pid"] for target in self.get_status()["targets"]]
+
+    def allocate_drives(self) -> None:
+        """A real drive does not grow. Growing a sparse file on tmpfs takes a page fault per block."""
+        paths = [drive["path"] for target in self.get_status()["targets"] for drive in target["drives"]]
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(allocate_file, paths))
 
     def run_bench(self, flags: str, on_start: Callable[[], None] = lambda: None) -> Json:
         """Fails on any IO error, wrong block or difference between copies."""

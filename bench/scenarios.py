@@ -2,7 +2,9 @@
 
 import dataclasses
 import json
+import math
 import os
+import shlex
 import signal
 import subprocess
 import tempfile
@@ -23,13 +25,14 @@ from local_cluster import (
     wait_for_path,
 )
 
-# Each load warms up until the sparse drives have stopped growing.
+# Long enough for the log to wrap and space reclaim to start.
 STEADY = "--warmup 4"
 DEPTH_1 = "--clients 1 --queue-depth 1 --volume-size 4M --warmup 1.5"
-DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 1G"
+DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 512M"
 DEPLOYMENT_LOAD = "--clients 14 --nodes 1200 --volumes 1200 --volume-size 1M --shared-percent 2"
 DEPLOYMENT_RATE = 200_000  # Each write has two replicas, so each of the 4 targets gets 100,000 per second.
-DEPLOYMENT_WARMUP_WRITE_COUNT = 1_600_000
+PEAK_TARGET_COUNT = 10
+PEAK_CLIENT_COUNT = 8
 P99_LIMIT_US = 300
 
 
@@ -39,22 +42,31 @@ class Settings:
     seconds: float
     memory_directory: str
     disk_directory: str
-    mirror_floor: str
+    reference_directory: Path
 
 
 def select_figures(report: Json, prefix: str, names: str) -> Json:
     return {f"{prefix}.{name}": report[name] for name in names.split()}
 
 
-def run_mirror_floor(settings: Settings, directory: str, shape: str, mode: str = "") -> Json:
-    command = [settings.mirror_floor, directory, *shape.split(), str(settings.seconds), *mode.split()]
+def run_reference(settings: Settings, program: str, arguments: str) -> Json:
+    command = [str(settings.reference_directory / program), *shlex.split(arguments)]
     report: Json = json.loads(subprocess.check_output(command))
     return report
 
 
+def run_mirror_floor(settings: Settings, directory: str, shape: str, mode: str = "") -> Json:
+    return run_reference(
+        settings, "mirror_floor", f"{shlex.quote(directory)} {shape} {settings.seconds} {mode}"
+    )
+
+
 def run_loads(settings: Settings, cluster_flags: str, names: str, **loads: str) -> Json:
     figures = {}
-    with start_cluster(settings.variant, settings.memory_directory, cluster_flags) as cluster:
+    with start_cluster(
+        settings.variant, settings.memory_directory, f"--drive-size 2G {cluster_flags}"
+    ) as cluster:
+        cluster.allocate_drives()
         for label, flags in loads.items():
             figures.update(
                 select_figures(cluster.run_bench(f"--seconds {settings.seconds} {flags}"), label, names)
@@ -84,20 +96,22 @@ def measure_latency(settings: Settings) -> Json:
 
 
 def measure_peak(settings: Settings) -> Json:
-    """B3: p99 against offered load on 18 cores, up to the second rate above the limit of 300 us."""
+    """B3: p99 against offered load on 18 cores, until two successive rates exceed the limit of 300 us."""
     curve: list[Json] = []
+    cluster_flags = f"--targets {PEAK_TARGET_COUNT} --drive-size 512M"
+    load = f"--seconds {settings.seconds} --warmup 1 --clients {PEAK_CLIENT_COUNT} --volume-size 4M"
     with limit_cores(18), start_cluster(
-        settings.variant, settings.memory_directory, "--targets 8"
+        settings.variant, settings.memory_directory, cluster_flags
     ) as cluster:
-        rate = 100_000
-        load = f"--seconds {settings.seconds} --warmup 2 --clients 9 --volume-size 4M"
-        while sum(point["p99_us"] > P99_LIMIT_US for point in curve) < 2:
+        cluster.allocate_drives()
+        rate = 150_000
+        while sum(point["p99_us"] > P99_LIMIT_US for point in curve[-2:]) < 2:
             report = cluster.run_bench(f"{load} --rate {rate}")
             curve.append(
                 {"rate": rate}
                 | {name: report[name] for name in ("iops", "p50_us", "p99_us", "p999_us", "cpu_cores")}
             )
-            rate += 100_000
+            rate += 50_000
     best_iops = max((point["iops"] for point in curve if point["p99_us"] <= P99_LIMIT_US), default=0)
     return {"best_iops": best_iops, "curve": curve}
 
@@ -105,10 +119,18 @@ def measure_peak(settings: Settings) -> Json:
 def measure_deployment(settings: Settings) -> Json:
     """B4: 1,200 nodes in an open loop, at the deployment's load per target and at half of that."""
     figures = {}
+    rates = {"nominal": DEPLOYMENT_RATE, "half": DEPLOYMENT_RATE // 2}
+    for label, rate in rates.items():
+        floor = run_reference(
+            settings, "open_loop_floor", f"14 1200 4 4 {rate} {math.ceil(settings.seconds)}"
+        )
+        figures.update(select_figures(floor, f"{label}.floor", "p50_us p99_us"))
     with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
-        for label, rate in (("nominal", DEPLOYMENT_RATE), ("half", DEPLOYMENT_RATE // 2)):
-            timing = f"--seconds {settings.seconds} --warmup {DEPLOYMENT_WARMUP_WRITE_COUNT / rate}"
-            report = cluster.run_bench(f"{timing} {DEPLOYMENT_LOAD} --rate {rate}")
+        cluster.allocate_drives()
+        for label, rate in rates.items():
+            report = cluster.run_bench(
+                f"--seconds {settings.seconds} {STEADY} {DEPLOYMENT_LOAD} --rate {rate}"
+            )
             figures.update(select_figures(report, label, "iops p50_us p99_us p999_us"))
             figures[f"{label}.worst_volume_p99_us"] = report["worst_volume"]["p99_us"]
             figures[f"{label}.target_cores"] = max(report["process_cpu_cores"].values())
@@ -169,8 +191,10 @@ def measure_failover(settings: Settings) -> Json:
 
     load = f"--warmup 3 --interval 0.1 {DEPLOYMENT_LOAD} --rate {DEPLOYMENT_RATE}"
     with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
+        cluster.allocate_drives()
         killed = cluster.run_bench(f"{load} --seconds 10", lambda: kill_target(cluster, 2))
     with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
+        cluster.allocate_drives()
         frozen = cluster.run_bench(f"{load} --seconds 5", freeze_target)
     return {
         "killed.stall_ms": killed["longest_stall_ms"],
@@ -223,7 +247,9 @@ def measure_sequential(settings: Settings) -> Json:
     discard = (
         "--clients 1 --volumes 1 --volume-size 2TB --no-prefill --distribution uniform --rate 1000 --discard"
     )
-    return figures | run_loads(settings, "--drive-size 2T", "discard_seconds", volume_2tb=discard)
+    with start_cluster(settings.variant, settings.memory_directory, "--drive-size 2T") as cluster:
+        report = cluster.run_bench(f"--seconds {settings.seconds} {discard}")
+    return figures | select_figures(report, "volume_2tb", "discard_seconds")
 
 
 def measure_idle(settings: Settings) -> Json:

@@ -64,7 +64,8 @@ Status run_manager_process(const std::string& config_path, bool is_check_only) {
   const Result<ManagerConfig> config = load_manager_config(config_path);
   if (!config.is_ok() || is_check_only) return config.get_status();
   const SignalReceiver signals;
-  auto environment = create_uring_environment();
+  // No IO waits for a manager, and the heartbeats of a large cluster would keep it spinning.
+  auto environment = create_uring_environment(PollingMode::kNever);
   return environment.is_ok() ? run_manager(**environment, *config, signals) : environment.get_status();
 }
 

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kMinimumResendDelay = 1ms;
 constexpr Duration kMaximumResendDelay = 200ms;
 constexpr Duration kStallCheckInterval = 100ms;
+constexpr Duration kMaxStallCheckInterval = 800ms;
 // A full drive accepts some writes, so one success does not show that it has room again.
 constexpr Duration kNoSpaceMemory = 10s;
 
@@ -176,7 +177,12 @@ OutgoingRequest Step::EpochPoll::build_request() const {
 }
 
 void Step::poll_epoch(TimePoint now) {
-  poll_time_ = now + kStallCheckInterval;
+  // One polling step serves its whole group. Frequent checks by every step of a backlog would slow it
+  // further.
+  check_interval_ = last_polled_index_ >= 0
+                        ? kStallCheckInterval
+                        : std::clamp(2 * check_interval_, 2 * kStallCheckInterval, kMaxStallCheckInterval);
+  poll_time_ = now + check_interval_;
   bool is_stalled = false;
   ReplicaMask candidate_mask = 0;
   for (int index = 0; index < context_.members.get_replica_count(); ++index) {
@@ -189,6 +195,7 @@ void Step::poll_epoch(TimePoint now) {
   }
   if (!is_stalled || candidate_mask == 0 || !context_.group.claim_epoch_poll(now)) return;
   mark_coverage("client_epoch_poll");
+  poll_time_ = now + kStallCheckInterval;
   do {
     last_polled_index_ = (last_polled_index_ + 1) % context_.members.get_replica_count();
   } while (!has_replica(candidate_mask, last_polled_index_));

@@ -107,6 +107,7 @@ class Step final : private Runnable, private MirrorGroup::Observer {
   TimePoint resend_time_ = kNoDeadline;
 
   TimePoint poll_time_;
+  Duration check_interval_{};
   int last_polled_index_ = -1;
   std::optional<EpochPoll> epoch_poll_;
   Status status_;

@@ -12,14 +12,19 @@
 namespace twinblock {
 namespace {
 
-// Below kMaxSpinTime, so that the gap between two bursts does not put every loop on the path to sleep.
-constexpr Duration kMaxMeanIdleTime = 300us;
-// Each preemption incurs a debt of a multiple of its duration, which time repays. Above the limit, the loop
-// does not spin until it has repaid everything. So it tolerates 2 ms of preemption at a time on an overloaded
-// machine, and otherwise 25 ms, because the kernel moves only a thread that stays runnable to an idle core.
-constexpr int kOverloadedDebtFactor = 250;
-constexpr int kSpareCoreDebtFactor = 20;
-constexpr Duration kPreemptionDebtLimit = 500ms;
+// Below kMaxSpinTime, so that the gap between two bursts does not put every loop on the path to sleep. Above
+// the gap that a chain of sleeping loops produces at depth 1, so that they do not stay asleep.
+constexpr Duration kMaxMeanIdleTime = 800us;
+constexpr Duration kMaxMeanIdleTimeOnSharedCore = 300us;
+constexpr Duration kSharedCoreMemory = 10s;
+// Time repays preemption at this ratio, so housekeeping threads never stop the spinning. Sleeping costs a
+// busy loop and its peers 40% more CPU per request, which causes more preemption.
+constexpr int kPreemptionDebtFactor = 10;
+// With spare cores the limit is higher, because the kernel moves only a thread that stays runnable.
+constexpr Duration kOverloadedPreemptionLimit = 3ms;
+constexpr Duration kSpareCorePreemptionLimit = 25ms;
+constexpr Duration kMinBackoffTime = 16ms;
+constexpr Duration kMaxBackoffTime = 1s;
 
 }  // namespace
 
@@ -46,8 +51,10 @@ bool check_machine_overload() {
 
 Duration PollingPolicy::get_spin_time(TimePoint now, bool is_event_expected) const {
   if (mode_ != PollingMode::kAdaptive) return mode_ == PollingMode::kAlways ? 1h : 0ns;
-  const bool is_core_shared = now < backoff_end_;
-  return (is_event_expected || mean_idle_time_ < kMaxMeanIdleTime) && !is_core_shared ? kMaxSpinTime : 0ns;
+  if (now < backoff_end_) return 0ns;
+  const Duration limit =
+      now < backoff_end_ + kSharedCoreMemory ? kMaxMeanIdleTimeOnSharedCore : kMaxMeanIdleTime;
+  return is_event_expected || mean_idle_time_ < limit ? kMaxSpinTime : 0ns;
 }
 
 void PollingPolicy::record_idle_period(TimePoint start, TimePoint end) {
@@ -63,10 +70,14 @@ bool PollingPolicy::should_coalesce_events() const {
 }
 
 void PollingPolicy::record_preemption(TimePoint now, Duration duration, bool is_machine_overloaded) {
-  const int factor = is_machine_overloaded ? kOverloadedDebtFactor : kSpareCoreDebtFactor;
-  preemption_debt_end_ =
-      std::max(preemption_debt_end_, now) + std::min(factor * duration, kPreemptionDebtLimit);
-  if (preemption_debt_end_ >= now + kPreemptionDebtLimit) backoff_end_ = preemption_debt_end_;
+  const Duration limit = is_machine_overloaded ? kOverloadedPreemptionLimit : kSpareCorePreemptionLimit;
+  preemption_debt_end_ = std::max(preemption_debt_end_, now) + kPreemptionDebtFactor * duration;
+  if (preemption_debt_end_ < now + kPreemptionDebtFactor * limit) return;
+  // A competitor that is still there soon after the last backoff is probably permanent.
+  const bool is_repeated = now < backoff_end_ + std::max(backoff_time_, kPreemptionDebtFactor * limit);
+  backoff_time_ = is_repeated ? std::min(4 * backoff_time_, kMaxBackoffTime) : kMinBackoffTime;
+  backoff_end_ = now + backoff_time_;
+  preemption_debt_end_ = now;
 }
 
 }  // namespace twinblock

@@ -36,7 +36,8 @@ class PollingPolicy {
   Duration mean_busy_time_{};
   TimePoint last_idle_end_;
   TimePoint preemption_debt_end_;
-  TimePoint backoff_end_;
+  TimePoint backoff_end_ = TimePoint::min();
+  Duration backoff_time_{};
 };
 
 }  // namespace twinblock

@@ -13,7 +13,6 @@
 #include "io/task_scope.h"
 #include "uring/file_drive.h"
 #include "uring/loop_context.h"
-#include "uring/polling_policy.h"
 #include "uring/socket_network.h"
 #include "uring/socket_stream.h"
 
@@ -146,17 +145,19 @@ class EventLoop final : public UringEnvironment {
 
 }  // namespace
 
-Result<std::unique_ptr<UringEnvironment>> create_uring_environment() {
-  const char* const polling_text = std::getenv("TWINBLOCK_POLLING");
-  const auto polling_mode = parse_polling_mode(polling_text != nullptr ? polling_text : "adaptive");
-  if (!polling_mode.is_ok()) return polling_mode.get_status();
+Result<std::unique_ptr<UringEnvironment>> create_uring_environment(PollingMode polling_mode) {
+  if (const char* const text = std::getenv("TWINBLOCK_POLLING")) {
+    const Result<PollingMode> mode = parse_polling_mode(text);
+    if (!mode.is_ok()) return mode.get_status();
+    polling_mode = *mode;
+  }
   auto ring = Ring::create();
   if (!ring.is_ok()) return ring.get_status();
   FileDescriptor post_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!post_event.is_valid()) return make_system_error(errno, "eventfd");
   uint64_t seed = 0;
   if (getrandom(&seed, sizeof(seed), 0) != sizeof(seed)) return make_system_error(errno, "getrandom");
-  return std::make_unique<EventLoop>(seed, std::move(*ring), std::move(post_event), *polling_mode);
+  return std::make_unique<EventLoop>(seed, std::move(*ring), std::move(post_event), polling_mode);
 }
 
 uint64_t raise_open_file_limit() {

@@ -8,6 +8,7 @@
 #include "io/environment.h"
 #include "io/network.h"
 #include "uring/file_descriptor.h"
+#include "uring/polling_policy.h"
 
 namespace twinblock {
 
@@ -52,8 +53,9 @@ class UringEnvironment : public Environment {
   virtual Task<Result<ReleasedSocket>> release_socket(std::unique_ptr<Stream> stream, TimePoint deadline) = 0;
 };
 
-// The environment variable TWINBLOCK_POLLING selects "adaptive" (the default), "always" or "never".
-Result<std::unique_ptr<UringEnvironment>> create_uring_environment();
+// The environment variable TWINBLOCK_POLLING overrides `polling_mode` with "adaptive", "always" or "never".
+Result<std::unique_ptr<UringEnvironment>> create_uring_environment(
+    PollingMode polling_mode = PollingMode::kAdaptive);
 
 // Raises the soft limit of open files to the hard limit, and returns it.
 uint64_t raise_open_file_limit();

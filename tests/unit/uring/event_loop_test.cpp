@@ -75,8 +75,30 @@ TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
   policy.record_preemption(now, 10ms, true);
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
   EXPECT_GT(policy.get_spin_time(now + 2s), 0ns);
-  record_idle_periods(10ms);
+  record_idle_periods(600us);
   EXPECT_EQ(policy.get_spin_time(now + 2s), 0ns);
+  EXPECT_GT(policy.get_spin_time(now + 20s), 0ns);
+  record_idle_periods(10ms);
+  EXPECT_EQ(policy.get_spin_time(now + 20s), 0ns);
+}
+
+TEST(PollingPolicyTest, BacksOffOnlyFromACompetitorThatStays) {
+  PollingPolicy policy(PollingMode::kAdaptive);
+  TimePoint now(1h);
+  for (; now < TimePoint(1h + 1s); now += 10ms) {
+    policy.record_preemption(now, 500us, true);
+    ASSERT_GT(policy.get_spin_time(now, true), 0ns);
+  }
+  policy.record_preemption(now, 4ms, true);
+  EXPECT_EQ(policy.get_spin_time(now + 10ms, true), 0ns);
+  EXPECT_GT(policy.get_spin_time(now + 20ms, true), 0ns);
+  int spinning_count = 0;
+  for (; now < TimePoint(1h + 11s); now += 4ms) {
+    if (policy.get_spin_time(now, true) == 0ns) continue;
+    ++spinning_count;
+    policy.record_preemption(now, 4ms, true);
+  }
+  EXPECT_LT(spinning_count, 15);
   EXPECT_GT(policy.get_spin_time(now + 2s, true), 0ns);
 }
 
