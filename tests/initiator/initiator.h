@@ -63,6 +63,7 @@ class Initiator : public StreamHandler {
  private:
   size_t on_receive(ByteSpan bytes) override {
     size_t offset = 0;
+    // NOLINTNEXTLINE(bugprone-infinite-loop): the condition itself updates consumed_bytes.
     while (const size_t consumed_bytes = handle_message(bytes.subspan(offset))) offset += consumed_bytes;
     return offset;
   }
