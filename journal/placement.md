@@ -46,6 +46,12 @@ lost. Groups are therefore never deleted. An empty group is replanned with any d
 safe if the volume's erasure is committed before the group's record, and if no volume is placed in it while such an
 epoch is pending. `metadata_codec.h` and `accepts_volumes` enforce these.
 
+The soak showed the cost: the manager grew by 2 MiB in 510 faults. Most of the heap that heaptrack saw
+accumulate was groups and their holders. Each blank drive was the least provisioned one and had fewer than four groups, so the
+next volume created new groups for it, while those of deleted volumes stayed. Placement now creates no group while the
+candidate drives have 16 usable empty ones (`ReplacedDrivesDoNotAccumulateGroups`). The records of the replaced drives,
+the first suspect, were too small to appear in the profile.
+
 ## Known weakness
 
 A move needs a destination on another target, because source and destination are both replicas while it runs. A

@@ -11,6 +11,8 @@ constexpr uint64_t kStripeUnitBytes = uint64_t{kStripeUnitBlockCount} * kBlockSi
 constexpr uint64_t kGroupsPerDrive = 32;
 // Even a nearly empty drive gets this many groups, so that its load spreads out when it fails.
 constexpr uint32_t kMinGroupsPerDrive = 4;
+// Groups are never deleted, so without this limit each replaced drive would add kMinGroupsPerDrive for good.
+constexpr size_t kMaxEmptyGroupCount = 16;
 constexpr uint64_t kMaxColumnCount = 16384;
 // How many of the least provisioned drives compete for one replica.
 constexpr int kCandidateCount = 16;
@@ -159,21 +161,44 @@ class Placement::ExtentBuilder {
     return drive.load_key->first + kGroupScore * get_count(column_counts_, drive);
   }
 
+  bool can_hold_column(const Group& group) const {
+    return group.provisioned_bytes + column_bytes_ <= placement_.get_group_limit_bytes() &&
+           group.active.copy_count() == copy_count_ && !used_groups_.contains(group.get_id()) &&
+           std::ranges::all_of(group.charges,
+                               [&](const Group::Charge& charge) { return has_room(*charge.drive); }) &&
+           accepts_volumes(group);
+  }
+
+  double get_score(const Group& group) const {
+    double score = 0;
+    for (const Group::Charge& charge : group.charges) score = std::max(score, get_score(*charge.drive));
+    return score;
+  }
+
   std::pair<Group*, double> choose_existing_group(const Drive& first) const {
     std::pair<Group*, double> best{nullptr, 0};
-    const uint64_t limit_bytes = placement_.get_group_limit_bytes();
     for (const auto& [id, group] : first.groups) {
-      if (group->provisioned_bytes + column_bytes_ > limit_bytes ||
-          group->active.copy_count() != copy_count_ || used_groups_.contains(id)) {
-        continue;
-      }
-      const auto is_full = [&](const Group::Charge& charge) { return !has_room(*charge.drive); };
-      if (std::ranges::any_of(group->charges, is_full)) continue;
-      double score = 0;
-      for (const Group::Charge& charge : group->charges) score = std::max(score, get_score(*charge.drive));
-      if ((best.first == nullptr || score < best.second) && accepts_volumes(*group)) best = {group, score};
+      if (!can_hold_column(*group)) continue;
+      if (const double score = get_score(*group); best.first == nullptr || score < best.second)
+        best = {group, score};
     }
     return best;
+  }
+
+  // Returns null unless the least provisioned drives have at least kMaxEmptyGroupCount usable empty groups.
+  Group* choose_surplus_group() const {
+    boost::container::flat_map<GroupId, Group*> empty_groups;
+    int candidate_count = 0;
+    for (const auto& [key, drive] : state_.placeable_drives) {
+      for (const auto& [id, group] : drive->groups) {
+        if (group->provisioned_bytes == 0 && can_hold_column(*group)) empty_groups.emplace(id, group);
+      }
+      if (++candidate_count == kCandidateCount) break;
+    }
+    if (empty_groups.size() < kMaxEmptyGroupCount) return nullptr;
+    return std::ranges::min_element(empty_groups, {},
+                                    [&](const auto& entry) { return get_score(*entry.second); })
+        ->second;
   }
 
   // Prefers targets that share few groups with `first`, so that a rebuild has many sources.
@@ -211,6 +236,7 @@ class Placement::ExtentBuilder {
     if (members.empty() || (can_reuse && existing_score <= get_score(*members.back()) + kTolerance)) {
       return existing_group;
     }
+    if (Group* group = choose_surplus_group()) return group;
     Group& group = state_.add_group(GroupId{++last_group_id_}, copy_count_);
     std::vector<Group::Charge> charges;
     for (Drive* drive : members) {

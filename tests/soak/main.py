@@ -65,8 +65,20 @@ class Soak:
         self.cluster.run("volume", "delete", "round")
         for path in history.paths:
             path.unlink()
+        self.remove_blanked_drives()
+
+    def remove_blanked_drives(self):
+        for target in self.cluster.get_status()["targets"]:
+            for drive in target["drives"]:
+                if drive["state"] == "down" and target["state"] == "up" and drive["replica_count"] == 0:
+                    self.cluster.run("drive", "remove", target["id"], drive["uuid"], check=False)
 
     def take_samples(self, pids):
+        status = self.cluster.get_status()
+        self.samples.setdefault("groups", []).append(status["group_count"])
+        self.samples.setdefault("drives", []).append(
+            sum(len(target["drives"]) for target in status["targets"])
+        )
         for name, pid in pids.items():
             self.samples.setdefault(f"{name}_memory_mib", []).append(get_memory_mib(pid))
             self.samples.setdefault(f"{name}_open_files", []).append(len(os.listdir(f"/proc/{pid}/fd")))
@@ -74,7 +86,8 @@ class Soak:
     def run(self, seconds):
         cluster = self.cluster
         # The overcommit lets a round create its volume while the killed targets are still in quarantine.
-        cluster.start(targets=5, drives=2, drive_size="2G", shards=1, overcommit=2)
+        # A small cache is full within minutes, so that its growth cannot hide a leak.
+        cluster.start(targets=5, drives=2, drive_size="2G", shards=1, overcommit=2, cache_size="2M")
         ready_path = cluster.work_directory / "ready"
         flags = [
             "--clients",
@@ -113,7 +126,8 @@ class Soak:
         for name, values in self.samples.items():
             third = max(1, len(values) // 3)
             medians[name] = [
-                round(statistics.median(part)) for part in (values[third:][:third] or values, values[-third:])
+                round(statistics.median(part), 1)
+                for part in (values[third:][:third] or values, values[-third:])
             ]
         return medians
 

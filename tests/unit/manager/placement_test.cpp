@@ -112,5 +112,20 @@ TEST_P(PlacementTest, FullClusterIsBalancedAndCanRebuildAnyTarget) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PlacementTest, testing::Range(1, 41));
 
+TEST_F(ManagerFixture, ReplacedDrivesDoNotAccumulateGroups) {
+  start_cluster(4);
+  create_volume("permanent", 512 * kMiB);
+  for (size_t round = 0; round < 30; ++round) {
+    add_target().start();
+    targets[3 + round].crash();
+    simulation.run_for(1s);
+    ASSERT_TRUE(wait_for_health("ok"));
+    create_volume("temporary");
+    expect_admin("delete_volume { name: 'temporary' }");
+  }
+  // 8 for each volume, and fewer than 16 others.
+  EXPECT_LT(get_status().group_count(), 32);
+}
+
 }  // namespace
 }  // namespace twinblock::manager
