@@ -60,9 +60,9 @@ void print_volume_list(const pb::AdminReply& reply) {
   print_table(rows);
 }
 
-void print_lost_ranges(const pb::AdminReply& reply) {
-  if (reply.lost_ranges().empty()) return print_table({{"salvaged; no block was lost"}});
-  print_table({{"salvaged; reads of these ranges fail until they are overwritten"}});
+void print_salvage_result(const pb::AdminReply& reply) {
+  print_table({{reply.message()}});
+  if (reply.lost_ranges().empty()) return;
   std::vector<std::vector<std::string>> rows = {{"VOLUME ID", "OFFSET", "BYTES"}};
   for (const pb::LostRange& range : reply.lost_ranges())
     rows.push_back({std::to_string(range.volume_id()), std::to_string(range.offset_bytes()),
@@ -78,14 +78,13 @@ void print_reply(const VolumeOptions& options, const pb::AdminRequest& request, 
     case pb::AdminRequest::kShowVolume:
       return print_volume(reply);
     case pb::AdminRequest::kSalvageVolume:
-      return print_lost_ranges(reply);
+      return print_salvage_result(reply);
     case pb::AdminRequest::kCreateVolume:
       return print_table({{fmt::format("created volume {} of {}", options.name, size)}});
     case pb::AdminRequest::kDeleteVolume:
       return print_table({{fmt::format("deleted volume {}", options.name)}});
     case pb::AdminRequest::kFenceNode:
-      return print_table(
-          {{fmt::format("node {} is fenced from volume {}", options.node_name, options.name)}});
+      return print_table({{reply.message()}});
     default:
       return print_table({{fmt::format("updated volume {} of {}", options.name, size)}});
   }

@@ -27,6 +27,8 @@ HOT_EXTENT_SECTORS = EXTENT_SECTORS[31::64]
 # A long request covers a hot extent and up to this many sectors on each side.
 MARGIN_SECTOR_COUNT = 320
 LONG_REQUEST_FRACTION = 0.003
+# A node that keeps writing one range may take a faster path, which other writers must interrupt.
+BURST_FRACTION, BURST_WRITE_COUNT = 0.02, 24
 MAX_CONSECUTIVE_ERRORS = 4
 
 
@@ -84,11 +86,22 @@ class Recorder:
         self.record.append_event(kind, start, **self.identity, **fields)
         return status, tags
 
+    def execute_write_burst(self, queue, first_sector):
+        """Writes two adjacent blocks without a delay, and reads some of the writes back."""
+        for _ in range(BURST_WRITE_COUNT):
+            sector = first_sector + random.choice([0, 8])
+            for kind in ["write", "read"][: random.randint(1, 2)]:
+                if (status := self.execute_request(queue, kind, sector, 8)[0]) != "ok":
+                    return status
+        return "ok"
+
     def execute_random_request(self, queue, has_compare_and_write):
         kinds = ["read", "write", "discard", "compare_and_write"]
         weights = [1, 0, 0, 0] if self.options.mode == "read-only" else [8, 8, 1, 3 * has_compare_and_write]
         kind = random.choices(kinds, weights)[0]
         extent_sector = random.choice(HOT_EXTENT_SECTORS if random.random() < 0.6 else EXTENT_SECTORS)
+        if kind == "write" and random.random() < BURST_FRACTION:
+            return self.execute_write_burst(queue, extent_sector + random.choice([0, 16]))
         block_offset, shape = random.randrange(4) * 8, random.random()
         if shape < LONG_REQUEST_FRACTION and kind != "compare_and_write":
             extent_sector = random.choice(HOT_EXTENT_SECTORS)
