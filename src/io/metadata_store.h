@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,6 +23,9 @@ constexpr size_t kMaxMetadataValueBytes = 512 << 10;
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
+
+  // Optional. During acquire_leadership(), it receives the likely result of load_all() once the leader is late.
+  std::function<void(const std::map<std::string, std::string>&)> late_leader_callback;
 
   // Waits until this manager leads, and returns a term above all earlier terms and at least `minimum_term`.
   virtual Task<uint64_t> acquire_leadership(uint64_t minimum_term) = 0;

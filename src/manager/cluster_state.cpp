@@ -287,8 +287,8 @@ void ClusterState::publish_volume(Volume& volume) {
   wake_volume(volume);
 }
 
-void ClusterState::wake_group(const Group& group) {
-  woken_groups.insert(group.get_id());
+void ClusterState::wake_group(Group& group) {
+  if (!std::exchange(group.is_woken, true)) woken_groups.push_back(&group);
   request_round();
 }
 

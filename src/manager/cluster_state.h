@@ -6,6 +6,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_map.hpp>
 #include <list>
 #include <map>
@@ -167,6 +168,7 @@ struct Group {
   bool is_epoch_requested = false;  // The pending epoch, if any, is obsolete too.
   bool is_salvage_requested = false;
   bool is_missing = false;
+  bool is_woken = false;
   std::list<Holder> holders;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;
@@ -332,7 +334,7 @@ struct ClusterState {
   void publish_volume(Volume& volume);
 
   // Each of these schedules a reconciliation.
-  void wake_group(const Group& group);
+  void wake_group(Group& group);
   void wake_group_at(const Group& group, TimePoint time) { group_timers.emplace(time, group.get_id()); }
   void wake_volume(Volume& volume);
   void request_round() {
@@ -354,7 +356,7 @@ struct ClusterState {
   std::map<std::string, Target> targets;
   std::map<std::string, Drive> drives;
   boost::unordered_map<GroupId, Group> groups;
-  boost::unordered_map<VolumeId, std::shared_ptr<Volume>> volumes;
+  boost::unordered_flat_map<VolumeId, std::shared_ptr<Volume>> volumes;
   std::map<std::string, Volume*> volumes_by_name;
   boost::unordered_map<AttachmentId, Attachment> attachments;
   std::map<SessionId, Shard> shards;
@@ -369,7 +371,7 @@ struct ClusterState {
   TimePoint suspicious_until;
 
   ChangeSet changes;
-  std::set<GroupId> woken_groups;
+  std::vector<Group*> woken_groups;
   std::set<VolumeId> woken_volumes;
   std::set<std::pair<TimePoint, GroupId>> group_timers;
   bool should_wake_unsettled_groups = false;

@@ -186,13 +186,16 @@ void GroupReconciler::wake_due_groups() {
 
 void GroupReconciler::reconcile_woken_groups() {
   if (std::exchange(state_.should_wake_unsettled_groups, false)) {
-    state_.woken_groups.insert(state_.unsettled_groups.begin(), state_.unsettled_groups.end());
+    for (const GroupId id : state_.unsettled_groups) state_.wake_group(state_.groups.at(id));
   }
   if (std::exchange(state_.should_wake_short_groups, false)) {
-    state_.woken_groups.insert(state_.short_groups.begin(), state_.short_groups.end());
+    for (const GroupId id : state_.short_groups) state_.wake_group(state_.groups.at(id));
   }
   if (state_.woken_groups.empty()) return;
-  for (const GroupId id : std::exchange(state_.woken_groups, {})) reconcile(state_.groups.at(id));
+  for (Group* group : std::exchange(state_.woken_groups, {})) {
+    group->is_woken = false;
+    reconcile(*group);
+  }
   state_.group_changes.notify_all();
 }
 

@@ -21,10 +21,10 @@ constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
 constexpr int kMaxRevokedSerialCount = 50000;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
-constexpr Duration kRegistrationBatchTime = 1s;
+constexpr Duration kRegistrationBatchTime = 2s;
 
 enum class RequestKind : uint8_t {
-  kStatus,  // Answered at once.
+  kStatus,  // Waits for no other request.
   kQuery,   // Waits for admission.
   kChange,  // Its reply also waits for proof of leadership: even "nothing to fence" must be current (G6).
 };
@@ -42,7 +42,10 @@ class Leader final : public TermHandler {
     for (;;) {
       while (!std::exchange(state_.has_work, false)) co_await state_.work.wait();
       if (state_.cluster.is_stale()) co_return co_await save_staleness();
-      if (!is_collecting_registrations()) groups_.reconcile_woken_groups();
+      if (!is_collecting_registrations()) {
+        groups_.reconcile_woken_groups();
+        registration_end_.notify_all();
+      }
       volumes_.reconcile_woken_volumes();
       std::vector<Mutation> mutations = take_mutations(state_);
       MessageBatch batch = outbox_.take_batch();
@@ -201,6 +204,7 @@ class Leader final : public TermHandler {
   }
 
   Task<Result<pb::ControlMessage>> answer_admin_request(PeerIdentity peer, pb::AdminRequest request) {
+    while (is_collecting_registrations()) co_await registration_end_.wait(start_time_ + kRegistrationBatchTime);
     // The health of the groups must reflect every event so far.
     if (!request.has_create_volume()) groups_.reconcile_woken_groups();
     auto reply = co_await execute_admin_request(peer, request);
@@ -308,6 +312,7 @@ class Leader final : public TermHandler {
   VolumeService volume_service_{state_, placement_, attachments_, volumes_, outbox_};
   MaintenanceService maintenance_{state_, placement_, detector_};
 
+  WaitQueue registration_end_{context_.environment};
   WaitQueue admission_{context_.environment};
   int admitted_count_ = 0;
   size_t outstanding_request_count_ = 0;
@@ -319,10 +324,8 @@ class Leader final : public TermHandler {
 
 }  // namespace
 
-Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context,
-                                                   const MetadataSnapshot& snapshot) {
-  auto state = std::make_unique<ClusterState>(context.environment, context.options);
-  TWINBLOCK_RETURN_IF_ERROR(load_state(snapshot, *state));
+std::unique_ptr<TermHandler> create_leader(const TermContext& context, std::unique_ptr<ClusterState> state) {
+  state->clock.record_tick();  // The time since the state was created is not a pause of this leader.
   return std::make_unique<Leader>(context, std::move(state));
 }
 

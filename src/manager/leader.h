@@ -21,8 +21,7 @@ struct TermContext {
   Duration startup_timeout;  // How long targets need to register with a new leader.
 };
 
-// Fails if the snapshot cannot be decoded.
-Result<std::unique_ptr<TermHandler>> create_leader(const TermContext& context,
-                                                   const MetadataSnapshot& snapshot);
+// `state` is the result of load_state().
+std::unique_ptr<TermHandler> create_leader(const TermContext& context, std::unique_ptr<ClusterState> state);
 
 }  // namespace twinblock::manager

@@ -15,6 +15,7 @@ constexpr Duration kSweepInterval = 1s;
 // Counted in sweeps and not in time, so that a pause of this process closes no connection.
 constexpr int kMaxIdleSweepCount = 15;
 constexpr size_t kMaxSessionCount = 65536;
+constexpr Duration kPreparedStateLifetime = 10s;
 constexpr Duration kRetryDelay = 200ms;
 // Peers connect to a standby in advance, but need this long to notice that a manager has started.
 constexpr Duration kReconnectTime = 2500ms;
@@ -36,6 +37,7 @@ class ManagerServer final : public Manager, private SessionTable {
 
   ~ManagerServer() override {
     tasks_.cancel_all();
+    store_.late_leader_callback = nullptr;
     fail_local_calls();
   }
 
@@ -45,6 +47,9 @@ class ManagerServer final : public Manager, private SessionTable {
     });
     if (!listener.is_ok()) return listener.get_status();
     listener_ = std::move(*listener);
+    store_.late_leader_callback = [this](const MetadataSnapshot& snapshot) {
+      prepared_state_ = {snapshot, decode_state(snapshot), environment_.get_time() + kPreparedStateLifetime};
+    };
     tasks_.spawn(run_terms());
     tasks_.spawn(close_idle_sessions());
     return {};
@@ -105,6 +110,13 @@ class ManagerServer final : public Manager, private SessionTable {
 
     WaitQueue completion;
     std::optional<pb::ControlMessage> reply;
+  };
+
+  // Decoding a large cluster takes about a second, so a standby does it while it waits to take over.
+  struct PreparedState {
+    MetadataSnapshot snapshot;
+    Result<std::unique_ptr<ClusterState>> state;
+    TimePoint expiry_time;
   };
 
   // The certificate serial and the instance id.
@@ -182,6 +194,7 @@ class ManagerServer final : public Manager, private SessionTable {
   Task<> close_idle_sessions() {
     for (;;) {
       co_await sleep_for(environment_, kSweepInterval);
+      if (prepared_state_ && environment_.get_time() >= prepared_state_->expiry_time) prepared_state_.reset();
       for (auto next = sessions_.begin(); next != sessions_.end();) {
         Session& session = *(next++)->second;
         // No error message: the peer would take it for a refusal, and reconnect slowly.
@@ -350,7 +363,14 @@ class ManagerServer final : public Manager, private SessionTable {
     end_term(status.is_ok() ? "the metadata has been recovered" : status.get_message());
   }
 
+  Result<std::unique_ptr<ClusterState>> decode_state(const MetadataSnapshot& snapshot) {
+    auto state = std::make_unique<ClusterState>(environment_, options_);
+    TWINBLOCK_RETURN_IF_ERROR(load_state(snapshot, *state));
+    return state;
+  }
+
   Task<Status> create_handler() {
+    std::optional<PreparedState> prepared = std::exchange(prepared_state_, std::nullopt);
     const auto snapshot = co_await store_.load_all();
     if (!snapshot.is_ok()) co_return snapshot.get_status();
     if (decode_revoked_serials(*snapshot).contains(options_.certificate_serial)) {
@@ -368,12 +388,13 @@ class ManagerServer final : public Manager, private SessionTable {
     const auto cluster = decode_cluster(*snapshot);
     if (cluster.get_code() == ErrorCode::kUnsupportedVersion) co_return cluster.get_status();
     if (cluster.is_ok() && !cluster->is_stale()) {
-      auto leader = create_leader(context, *snapshot);
-      if (leader.is_ok()) {
-        handler_ = std::move(*leader);
+      const bool is_prepared = prepared && prepared->snapshot == *snapshot;
+      auto state = is_prepared ? std::move(prepared->state) : decode_state(*snapshot);
+      if (state.is_ok()) {
+        handler_ = create_leader(context, std::move(*state));
         co_return Status();
       }
-      spdlog::error("{}", leader.get_status());
+      spdlog::error("{}", state.get_status());
     }
     handler_ = create_metadata_recovery(context, *snapshot, cluster.is_ok() ? *cluster : pb::StoredCluster());
     co_return Status();
@@ -396,6 +417,7 @@ class ManagerServer final : public Manager, private SessionTable {
   bool is_term_over_ = false;
   bool has_term_failed_ = false;
   WaitQueue term_end_{environment_};
+  std::optional<PreparedState> prepared_state_;
   std::unique_ptr<TermHandler> handler_;
   TaskScope tasks_{environment_};
 };

@@ -20,6 +20,7 @@ class EtcdSnapshot {
   // On success the copy includes every commit that completed before the call. A failed or stopped call keeps
   // its progress. The copy starts over if etcd has compacted its revision, or no longer has the same history.
   Status update_entries(EtcdClient& client, const std::stop_token& stop);
+  const Entries& get_entries() const { return entries_; }
   // Leaves the copy empty.
   Entries take_entries();
 

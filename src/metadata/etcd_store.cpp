@@ -33,6 +33,8 @@ constexpr const char* kFormatVersion = "1";
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr Duration kHeartbeatTimeout = 500ms;
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kLateLeaderTime = 350ms;
+constexpr Duration kLateLeaderCallbackInterval = 5s;
 constexpr Duration kTakeoverDelay = 1s;
 // Short, because a member drops what it forwards to a dead etcd leader, and the next poll shows the outcome.
 constexpr Duration kTakeoverTimeout = 200ms;
@@ -56,6 +58,7 @@ struct Leadership {
   uint64_t transaction_count = 0;  // Used by the data worker only.
   // Set after a failed commit, whose outcome is unknown, and by the next acquire_leadership().
   std::atomic<bool> is_abandoned = false;
+  std::atomic<bool> is_predecessor_late = false;
   std::atomic<TimePoint> loop_activity_time = Clock::now();
 
   std::string format_sequence(uint64_t count) const { return fmt::format("{} {}", leader_value, count); }
@@ -109,6 +112,7 @@ class Election {
     // An earlier takeover succeeded although its reply was lost.
     if (!leader_value.empty() && leader_value == leadership.leader_value) return true;
     if (std::exchange(heartbeat_revision_, revision) != revision) heartbeat_time_ = Clock::now();
+    leadership.is_predecessor_late = poll_time - heartbeat_time_ >= kLateLeaderTime;
     if (revision != 0 && leader_value != held_leader_value_ && poll_time - heartbeat_time_ < kTakeoverDelay)
       return false;
 
@@ -237,8 +241,8 @@ class EtcdStore final : public MetadataStore {
     leadership_->is_abandoned = true;
     term_tasks_.cancel_all();
     TaskScope standby_tasks(environment_);
-    standby_tasks.spawn(follow_changes());
     const auto leadership = std::make_shared<Leadership>();
+    standby_tasks.spawn(follow_changes(leadership));
     const std::string candidate = fmt::format("{} {}", manager_name_, environment_.get_random()());
     const Status status =
         co_await election_worker_.run_job([=, prefix = prefix_](EtcdClient& client, std::stop_token stop) {
@@ -269,11 +273,25 @@ class EtcdStore final : public MetadataStore {
   }
 
  private:
-  Task<> follow_changes() {
+  Task<> follow_changes(std::shared_ptr<const Leadership> leadership) {
+    TimePoint next_callback_time;
+    const auto is_callback_due = [&] {
+      return late_leader_callback && leadership->is_predecessor_late && Clock::now() >= next_callback_time;
+    };
     for (;;) {
+      const bool needs_callback = is_callback_due();
       // The election reports an unreachable etcd.
-      (void)co_await data_worker_.run_job(std::bind_front(&EtcdSnapshot::update_entries, snapshot_));
-      co_await sleep_for(environment_, kSnapshotInterval);
+      const Status status =
+          co_await data_worker_.run_job(std::bind_front(&EtcdSnapshot::update_entries, snapshot_));
+      if (needs_callback) {
+        // The data worker has no job until this task gives it the next.
+        if (status.is_ok()) late_leader_callback(snapshot_->get_entries());
+        next_callback_time = Clock::now() + kLateLeaderCallbackInterval;
+      }
+      for (const TimePoint deadline = Clock::now() + kSnapshotInterval;
+           Clock::now() < deadline && !is_callback_due();) {
+        co_await sleep_for(environment_, kPollInterval);
+      }
     }
   }
 
@@ -297,7 +315,7 @@ class EtcdStore final : public MetadataStore {
   std::string manager_name_;
   std::shared_ptr<Leadership> leadership_ = std::make_shared<Leadership>();
   std::shared_ptr<EtcdSnapshot> snapshot_ =
-      std::make_shared<EtcdSnapshot>(prefix_);  // Used by the data worker only.
+      std::make_shared<EtcdSnapshot>(prefix_);  // Changed by the data worker only.
   EtcdWorker election_worker_;
   EtcdWorker data_worker_;
   WaitQueue deposition_{environment_};

@@ -8,8 +8,13 @@ class SimulatedMetadataStore final : public MetadataStore {
 
   Task<uint64_t> acquire_leadership(uint64_t minimum_term) override {
     lease_tasks_.cancel_all();
+    bool has_called_back = false;
     while (!co_await transfer_message(process_, service_.process_) ||
            (get_elapsed_time() < service_.lease_end_time_ && term_ != service_.term_)) {
+      if (late_leader_callback && get_elapsed_time() + service_.lease_duration / 2 > service_.lease_end_time_ &&
+          !std::exchange(has_called_back, true)) {
+        late_leader_callback(service_.content);
+      }
       co_await sleep_for(process_, process_.get_random().add_jitter(100ms));
     }
     term_ = service_.term_ = std::max(service_.term_ + 1, minimum_term);

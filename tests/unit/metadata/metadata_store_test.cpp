@@ -96,7 +96,11 @@ TEST_F(EtcdStoreTest, StandbyWaitsForTheLeaderAndThenSeesItsCommits) {
   run_for(2s);
   EXPECT_EQ(standby_term, 0);
   leader.reset();
+  Entries early_entries;
+  standby->late_leader_callback = [&](const Entries& entries) { early_entries = entries; };
   ASSERT_TRUE(run_until([&] { return standby_term != 0; }));
+  // On a slow machine the takeover can come first.
+  EXPECT_TRUE(early_entries.empty() || early_entries == expected);
   EXPECT_EQ(standby_term, 7);
   EXPECT_TRUE(load_entries(*standby) == expected);
 }
