@@ -24,7 +24,8 @@ class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
 
-  // Optional. During acquire_leadership(), it receives the likely result of load_all() once the leader is late.
+  // Optional. During acquire_leadership(), it receives the likely result of load_all() once the leader is
+  // late.
   std::function<void(const std::map<std::string, std::string>&)> late_leader_callback;
 
   // Waits until this manager leads, and returns a term above all earlier terms and at least `minimum_term`.

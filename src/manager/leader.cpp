@@ -131,7 +131,7 @@ class Leader final : public TermHandler {
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
       if (tick % 2 == 0) maintenance_.start_moves();
-      if (tick % 5 == 0) attachments_.fence_silent_attachments();
+      if (tick % 2 == 1) attachments_.fence_silent_attachments();
       if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
       if (tick % 20 == 0) targets_.save_progress();
     }
@@ -204,7 +204,8 @@ class Leader final : public TermHandler {
   }
 
   Task<Result<pb::ControlMessage>> answer_admin_request(PeerIdentity peer, pb::AdminRequest request) {
-    while (is_collecting_registrations()) co_await registration_end_.wait(start_time_ + kRegistrationBatchTime);
+    while (is_collecting_registrations())
+      co_await registration_end_.wait(start_time_ + kRegistrationBatchTime);
     // The health of the groups must reflect every event so far.
     if (!request.has_create_volume()) groups_.reconcile_woken_groups();
     auto reply = co_await execute_admin_request(peer, request);

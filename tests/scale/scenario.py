@@ -23,6 +23,8 @@ DRIVER = BINARY_DIRECTORY / "scale_driver"
 VICTIMS = ["target-1", "target-2", "target-3"]
 MANAGER_SUBNET = "127.1.0.0/16"
 RACK_COUNT = 10
+MIN_VICTIM_WRITE_RATE = 5  # Per attachment and second.
+MAX_LOAD_WINDOW_COUNT = 5
 # TCP retransmits 0.2, 0.6, 1.4 and 3 s after a loss, so this cut delays the manager's messages by 3 s.
 NEWS_CUT_SECONDS = 2.5
 NEWS_DELAY_SECONDS = 3.0
@@ -163,16 +165,22 @@ class Scenario:
     def fail_victim(self, phase, victim_index, inject_fault, stall_seconds):
         victim, size_fraction = VICTIMS[victim_index], self.volume_count / self.target_count / (30_000 / 160)
         self.take_reports()
-        start = time.monotonic()
-        time.sleep(3)
-        reports = self.record_io(f"{phase}_before", 2)
-        writer_count = sum(report["victim_writers"] for report in reports)
-        write_rate = sum(report["victim_writes"] for report in reports) / (time.monotonic() - start)
+        # The fault is injected only once the load has reached its rate, which the previous rebuild can delay.
+        for _ in range(MAX_LOAD_WINDOW_COUNT):
+            start = time.monotonic()
+            time.sleep(3)
+            reports = self.record_io(f"{phase}_before", 2)
+            writer_count = sum(report["victim_writers"] for report in reports)
+            write_rate = sum(report["victim_writes"] for report in reports) / (time.monotonic() - start)
+            if write_rate >= MIN_VICTIM_WRITE_RATE * writer_count or not IS_FAST_MACHINE:
+                break
         segment_count = json.loads(self.plan_path.read_text())["victim_segment_counts"][victim_index]
         is_full_size = self.node_count >= 1200 and size_fraction >= 1
         self.record(f"{phase}_writing_attachments", writer_count, at_least=4000 if is_full_size else 1)
         self.record(f"{phase}_segments", segment_count, at_least=20_000 if is_full_size else 1)
-        self.record_timing(f"{phase}_writes_per_attachment_second", write_rate / writer_count, at_least=5)
+        self.record_timing(
+            f"{phase}_writes_per_attachment_second", write_rate / writer_count, at_least=MIN_VICTIM_WRITE_RATE
+        )
 
         inject_fault(victim)
         time.sleep(6 if IS_FAST_MACHINE else 12)

@@ -11,7 +11,8 @@ class SimulatedMetadataStore final : public MetadataStore {
     bool has_called_back = false;
     while (!co_await transfer_message(process_, service_.process_) ||
            (get_elapsed_time() < service_.lease_end_time_ && term_ != service_.term_)) {
-      if (late_leader_callback && get_elapsed_time() + service_.lease_duration / 2 > service_.lease_end_time_ &&
+      if (late_leader_callback &&
+          get_elapsed_time() + service_.lease_duration / 2 > service_.lease_end_time_ &&
           !std::exchange(has_called_back, true)) {
         late_leader_callback(service_.content);
       }
