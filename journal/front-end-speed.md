@@ -41,3 +41,26 @@ Exploratory: three runs of 9e89a04 alone.
 
 The ranges overlap, but NVMe/TCP's median throughput is lower. A profile on a busy machine put 72% of the daemon's
 time in system calls with either protocol, mostly TCP sends, so the protocol code has little left to gain.
+
+### A paired comparison
+
+Single runs vary by 25% on this VM, so each figure below is the geometric mean of 22 to 24 ratios between runs of 80 ms
+that alternate, with its standard error. 4 KiB at depth 32 on tmpfs, relative to unchanged NBD, which had medians of
+136,000 to 144,000 writes and 154,000 reads per second. Emulated guests ran on other cores.
+
+| Replies | NVMe/TCP writes | NVMe/TCP reads | NBD writes | NBD reads |
+|---|---|---|---|---|
+| Sent when the loop is idle (kept); two sessions | 0.95 ± 0.03, 0.93 ± 0.02 | 0.93 ± 0.02, 0.97 ± 0.03 | 1 | 1 |
+| Held until the next request, with 6 or more in progress | 0.93 ± 0.03 | 0.96 ± 0.03 | 0.95 ± 0.05 | 1.02 ± 0.03 |
+| The same with 16 or more | 0.98 ± 0.04 | 0.90 ± 0.03 | 1.01 ± 0.03 | 0.99 ± 0.04 |
+| Held until half of the requests are answered | 0.90 ± 0.04 | 1.10 ± 0.05 | 1.02 ± 0.04 | 1.13 ± 0.04 |
+| Held until a third are | 1.05 ± 0.04 | 1.13 ± 0.03 | 1.01 ± 0.04 | 1.17 ± 0.04 |
+
+So NVMe/TCP is 3% to 7% slower, and the goal is missed by that much. The cause is the socket type: a loopback send
+also runs the receiver's TCP input. With NVMe/TCP, TCP sends take 53% of the daemon's time for reads and 58% for writes;
+with NBD, TCP and Unix sends together take 49% and 44%. Parsing and dispatch cost about one point more than NBD's.
+
+The last row gains on tmpfs, where the daemon's core is the limit, but it leaves the read gap as it is, since NBD gains as
+much. It also idles a sixth of the queue on average, which should cost as much on a drive whose latency is the limit.
+That was not measured, so it is not adopted. It would need a signal that the loop is saturated. Each variant was a change
+of a few lines to the `set_pipeline_depth` hint, on 7f5afe6.

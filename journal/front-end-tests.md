@@ -7,6 +7,10 @@ root over 9p and needs no image of its own. A guest boots in 9 s. The cluster pu
 the guest routes 127/8 to QEMU with `route_localnet`, so no proxy and no test-only address option is needed.
 The daemon is inside the guest, so pausing the guest pauses the whole node, as in a real deployment.
 
+A deadlocked guest used to fail after 600 s, with a console excerpt that held only the end of a stack. The kernel
+now panics on a task that is blocked for 90 s, or on the NMI that a failed test sends, and prints all blocked tasks. That
+limit concerns one wait in the kernel, so a slow host does not reach it as it would a short script timeout.
+
 ## Lost lines on OCFS2: not a Twinblock bug
 
 Two guests appended 20 lines each to one file, and 37 arrived. That looks like a lost write.

@@ -1,19 +1,23 @@
 # Review of the first release
 
 A model that had written none of the code read it against the interfaces that it relies on. This was a reading, with
-tests only for the fixes. No power was cut, so the tests do not show the effect of the added `fsync` calls.
+tests only for the fixes. A second model, which maintained the front ends, then repeated the comparison with the
+documents and sources below open. No power was cut, so the tests do not show the effect of the added `fsync` calls.
 
 ## What was compared with what
 
 | Code | Reference | Checked |
 |---|---|---|
-| `src/frontend/nbd` | NBD's `doc/proto.md` at 014ba1a, sections on request types and error values. That revision predates write-zeroes; it and the handshake were checked from memory. | Replies, error codes, disconnect, flush, oversized payloads |
-| `src/frontend/nvme_tcp` | NVMe 1.4 and its TCP transport, from memory | PDU bounds, digests, R2T, fused commands, Connect, Identify offsets, reservations, order after a reconnect |
-| `src/frontend/ublk`, `nbd_device.cpp` | The Linux drivers, from memory | Commit results, recovery, request timeouts, required kernel version |
-| `src/uring` | Excerpts of Linux's `block/fops.c` and of the io_uring short-read fix; the manual pages from memory | Short transfers, `EINTR`, `EAGAIN`, the end of a multishot poll, cancellation, `RWF_DSYNC`, features of Linux 6.1. No provided buffers are used, so `ENOBUFS` cannot end a receive. |
+| `src/frontend/nbd` | NBD's `doc/proto.md` at 89ba7b5: newstyle negotiation, termination, ordering, size constraints, flags, the options and commands that the server implements, error values, the baseline. Not TLS, structured replies or metadata contexts. | Handshake, replies, error codes, disconnect, flush, write-zeroes flags, oversized payloads |
+| `nbd_device.cpp` | Linux 6.12.124, `drivers/block/nbd.c`: timeouts, dead sockets, reconfiguration, resize, disconnect, reply handling | When the kernel resends, fails or waits |
+| `src/frontend/nvme_tcp` | **Not the specifications**, of which only the title pages were available. Linux 6.12.124: the host's connection set-up, R2T and data PDUs, timeout, error recovery, retry, limits and `pr.c`; the target's ICReq, H2CData, data mapping, queue installation and Identify Namespace; the status codes in `linux/nvme.h`. libnvme 1.3's `types.h`, compiled to print field offsets. | PDU bounds, digests, R2T, Connect, Identify, discovery and report offsets, status codes, what the host retries. Fused commands, which Linux does not implement, remain from memory. |
+| `src/manager/reservation.cpp` | SPDK at 3230130: register, acquire, release and the access check in `lib/nvmf` | Conflicts, `IEKEY`, preemption, the commands that each type excludes |
+| `src/frontend/ublk` | Linux 6.12.124: `ublk_drv.c` (IO path, cancellation, quiesce, start, delete, recovery), the exit and cancellation paths of `io_uring/`, requeue and timeouts in `blk-mq.c` | Commit results, partial mappings, a kill at each step |
+| `src/uring`, `src/files` | liburing 2.3's `io_uring_enter(2)` (poll, fsync, errors) and `io_uring_setup(2)` (the flags in use, `NODROP`); man-pages 6.03 on `fsync`, `RWF_DSYNC`, `O_DSYNC` and `fallocate`; `blkdev_fallocate` in Linux 6.12.124 | Short transfers, `EINTR`, `EAGAIN`, `EBUSY`, `EBADR` (which aborts), the end of a multishot poll, order of a write and a sync, directory syncs. No mismatch. |
 | `src/security`: handshake and streams | OpenSSL, from memory | Partial records, handshake limits, peer verification |
 | `src/store`: log, superblock and recovery | The contract in `src/io/drive.h` | A failed write or sync fails the drive; recovery makes the last record durable before it serves it |
-| `src/metadata` | Excerpts of etcd's API guarantees; SQLite from memory | Unknown outcomes, serializable reads, request limits, watch and compaction; WAL with `synchronous = FULL`, file locks |
+| `src/metadata`: etcd | etcd's v3.4 documentation at 8245979: API guarantees, system limits, maintenance, and the API's sections on transactions and watches | Unknown outcomes, serializable reads, distinct keys in a transaction, request size, watch atomicity, compaction, the space quota |
+| `src/metadata`: SQLite | From memory | WAL with `synchronous = FULL`, file locks |
 
 The client's protocol logic, the target, the recovery agent and most of the manager were not read.
 
@@ -26,7 +30,14 @@ The client's protocol logic, the target, the recovery agent and most of the mana
 | The write unit of a block device was its logical sector size. | With 4 KiB physical sectors and 512-byte logical ones, a torn append could damage the previous, acknowledged record. | The write unit follows the physical sector size, or is 4 KiB if that is unknown. Not tested on such a device. An image with a 512-byte write unit does not open on one. |
 | Targets and nodes accept a revoked manager certificate. | A revocation does not lock out a manager. | Not changed: a revoked leader would also have to step down, and peers would have to store the list. `docs/security.md` states the limit, and `credential revoke manager:NAME` warns. |
 | `docs/security.md` said that a credential is valid for 30 years. | Control and data connections do not check the dates. | The page says so. |
-| `NBD_CMD_FLAG_NO_HOLE` allocates nothing. | With `overcommit` above 1, or sparse drive files, a later write to the range can fail with `ENOSPC`. | `docs/attaching.md` states the limit. |
+| `NBD_CMD_FLAG_NO_HOLE` allocated nothing, although the protocol requires it to. | With `overcommit` above 1, or sparse drive files, a later write to the range could fail with `ENOSPC`. | The zeros are written as data, and `FAST_ZERO` with it fails with `ENOTSUP` (`NoHoleWritesZerosAsDataAndIsNeverFast`). |
+| ublk cancels a queue safely only once its thread is exiting. | A crash or a planned restart could deadlock the device. | Fixed (`test_ublk_recovery.py`). [front-end-restarts.md](front-end-restarts.md) has this and four smaller windows, of which three remain. |
+| The NVMe host resends a write whose response was sent but not processed. | On a shared volume it could land twice. | The export fails (`NvmeSharedWriteTest`). |
+| Without `DMRSL`, Linux deallocates up to 2 TiB with one command. | The command could outlast the host's timeout, or a planned restart's. | The limit is 2 GiB (`test_nvme_commands.py`). |
+| Flush ignored reservations. | It succeeded where SPDK reports a conflict. | It conflicts (`FlushConflictsWithAReservationThatExcludesWrites`). |
+| nbd never reconnects by itself, and a planned restart closes a connection that is still busy after 15 s. | The device would have stalled for 10 minutes, and then failed. | The next process reconnects it, or fails a shared export. See `test_nbd_device_with_a_request_that_outlasts_a_planned_restart`. |
+| etcd accepts no writes once it exceeds its space quota, until an operator clears the alarm. | No manager can lead. Its log has etcd's message. | `docs/deployment.md` says so. |
+| SPDK refuses to register the key 0, and reports success for a preempt that matches no key when there is no holder. | Twinblock accepts the first, and reports a conflict for the second. | Not changed: the specification was not available to decide. |
 
 ## The OCFS2 test under `flock`
 

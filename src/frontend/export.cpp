@@ -75,18 +75,6 @@ Task<Status> Export::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
   return attachment_->write_zeroes(offset_bytes, size_bytes);
 }
 
-Task<Status> Export::write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
-  static const std::vector<std::byte> kZeros(kZeroChunkBytes);
-  TWINBLOCK_CO_RETURN_IF_ERROR(check_write(offset_bytes, size_bytes));
-  for (const uint64_t end_offset = offset_bytes + size_bytes; offset_bytes < end_offset;) {
-    const size_t chunk_bytes =
-        std::min(end_offset - offset_bytes, kZeroChunkBytes - offset_bytes % kBlockSize);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await write(offset_bytes, std::span(kZeros).first(chunk_bytes)));
-    offset_bytes += chunk_bytes;
-  }
-  co_return {};
-}
-
 Task<Status> Export::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
   Status status = check_write(offset_bytes, data.size());
   if (!status.is_ok()) return complete_with(std::move(status));

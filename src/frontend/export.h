@@ -15,8 +15,6 @@ constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
 // on, and a failed Export never works again, so nothing that a kernel retries lands after a fence (F3).
 class Export {
  public:
-  static constexpr size_t kZeroChunkBytes = 1 << 20;
-
   Export(std::unique_ptr<Attachment> attachment, uint64_t instance_id);
 
   const std::string& get_name() const { return get_volume().name(); }
@@ -42,8 +40,6 @@ class Export {
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data);
   Task<Status> write(uint64_t offset_bytes, ByteSpan data);
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
-  // Writes zeros as data, kZeroChunkBytes at a time, so that the range is allocated.
-  Task<Status> write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
   Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
   Task<Status> flush();
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);

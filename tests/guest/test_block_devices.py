@@ -100,3 +100,19 @@ def test_shared_devices_survive_a_planned_restart_but_not_a_crash(cluster, node)
     for name in FRONTENDS:
         assert node.wait_for_job(name)[0] != 0
         assert cluster.show_volume(name)["attachments"] == []
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+def test_nbd_device_with_a_request_that_outlasts_a_planned_restart(cluster, node, mode):
+    """The restart closes the connection after its drain timeout, so the kernel must resend the request."""
+    device = node.attach_device(cluster.create_volume("volume"), "nbd-device", mode)
+    cluster.run("volume", "update", "volume", bandwidth_limit="256K")
+    node.start_job("zero", f"blkdiscard --zeroout --length 32M {device}")
+    inflight_path = f"/sys/block/$(basename {device})/inflight"  # Reads, then writes.
+    wait_until(lambda: node.run_script(f"cat {inflight_path}").split()[1] != "0", "the request")
+    node.run_script("twinblock daemon restart")
+    cluster.run("volume", "update", "volume", bandwidth_limit="0")
+    status, log = node.wait_for_job("zero")
+    assert (status == 0) == (mode == "exclusive"), log
+    assert ("would resend writes" in node.read_daemon_log()) == (mode == "shared")
+    assert "reconnected socket" in node.run_script("dmesg")

@@ -13,7 +13,7 @@ namespace twinblock {
 namespace {
 
 // The kernel closes the sockets of a process that used io_uring some time after its end.
-constexpr Duration kListenTimeout = 2s;
+constexpr Duration kListenTimeout = 10s;
 
 pb::Frontend find_available_frontend() {
   if (geteuid() != 0) return pb::FRONTEND_NBD;

@@ -16,7 +16,7 @@ namespace {
 constexpr const char* kStateDescriptorVariable = "TWINBLOCK_RESTART_STATE_FD";
 constexpr const char* kStateFileName = "exports.state";
 // For a process that has just been killed to release the lock.
-constexpr Duration kLockTimeout = 5s;
+constexpr Duration kLockTimeout = 10s;
 
 void set_close_on_exec(const pb::DaemonState& state, bool closes_on_exec) {
   for (const pb::ConnectionState& connection : state.connections()) {

@@ -233,7 +233,7 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
 Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
   Buffer read_data(request.command == nbd::kRead ? request.size_bytes.value() : 0);
   const size_t zero_bytes =
-      requires_allocation(request) ? std::min<size_t>(request.size_bytes, Export::kZeroChunkBytes) : 0;
+      requires_allocation(request) ? std::min<size_t>(request.size_bytes, kZeroChunkBytes) : 0;
   const RequestGuard guard(*this, payload.size() + read_data.size() + zero_bytes);
   Status status;
   switch (request.command) {
@@ -248,11 +248,25 @@ Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
       break;
     default:
       status = co_await (requires_allocation(request)
-                             ? export_->write_allocated_zeroes(request.offset_bytes, request.size_bytes)
+                             ? write_allocated_zeroes(request.offset_bytes, request.size_bytes)
                              : export_->write_zeroes(request.offset_bytes, request.size_bytes));
   }
   send_reply(request, to_nbd_error(status.get_code(), request.command));
   if (status.is_ok() && !read_data.empty()) send(read_data);
+}
+
+// Writes zeros as data. A planned restart waits for this, so it ends when the connection closes.
+Task<Status> NbdConnection::write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+  static const std::vector<std::byte> kZeros(kZeroChunkBytes);
+  TWINBLOCK_CO_RETURN_IF_ERROR(export_->check_range(offset_bytes, size_bytes));
+  for (const uint64_t end_offset = offset_bytes + size_bytes; offset_bytes < end_offset;) {
+    if (is_closed()) co_return ErrorCode::kUnavailable;
+    const size_t chunk_bytes =
+        std::min(end_offset - offset_bytes, kZeroChunkBytes - offset_bytes % kBlockSize);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await export_->write(offset_bytes, std::span(kZeros).first(chunk_bytes)));
+    offset_bytes += chunk_bytes;
+  }
+  co_return {};
 }
 
 void NbdConnection::send_reply(const nbd::Request& request, nbd::Error error) {

@@ -11,6 +11,8 @@ uint16_t get_nbd_transmission_flags(const Export& exported);
 // that FUA, flush and multi-connection require.
 class NbdConnection final : public Connection {
  public:
+  static constexpr size_t kZeroChunkBytes = 1 << 20;
+
   // Starts with the handshake. `exports` must outlive the connection.
   NbdConnection(Environment& environment, std::unique_ptr<Stream> stream, const ExportTable& exports);
   // Starts in the transmission phase.
@@ -34,6 +36,7 @@ class NbdConnection final : public Connection {
 
   size_t handle_request(ByteSpan bytes);
   Task<> execute_request(nbd::Request request, ByteSpan payload);
+  Task<Status> write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
   void send_reply(const nbd::Request& request, nbd::Error error);
 
   const ExportTable* exports_ = nullptr;

@@ -28,7 +28,7 @@ class NbdDevice final : public KernelDevice {
   // NBD_ATTR_TIMEOUT stays unset. With it, the kernel would resend a slow request while it is in progress.
   Task<Status> create(std::shared_ptr<Export> exported) override {
     index_.reset();
-    NetlinkAttributes attributes = identify_device();
+    NetlinkAttributes attributes = make_device_attributes();
     attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, exported->get_size_bytes());
     attributes.add_integer<uint64_t>(NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize);
     attributes.add_integer<uint64_t>(NBD_ATTR_SERVER_FLAGS, get_nbd_transmission_flags(*exported));
@@ -42,7 +42,7 @@ class NbdDevice final : public KernelDevice {
     if (!has_own_identifier()) co_return make_error(ErrorCode::kNotFound, "{} is disconnected", get_path());
     const TimePoint deadline = environment_.get_time() + kReconnectTimeout;
     while (true) {
-      const Status status = co_await connect_socket(NBD_CMD_RECONFIGURE, identify_device(), exported);
+      const Status status = co_await connect_socket(NBD_CMD_RECONFIGURE, make_device_attributes(), exported);
       if (status.get_code() != ErrorCode::kBusy) {
         TWINBLOCK_CO_RETURN_IF_ERROR(status);
         break;
@@ -59,14 +59,14 @@ class NbdDevice final : public KernelDevice {
 
   Task<Status> remove() override {
     if (!has_own_identifier()) co_return {};
-    co_return (co_await run_command(NBD_CMD_DISCONNECT, identify_device())).get_status();
+    co_return (co_await run_command(NBD_CMD_DISCONNECT, make_device_attributes())).get_status();
   }
 
   Task<> update_size(std::shared_ptr<Export> exported) override {
     // The kernel waits uninterruptibly for all requests in flight, so a kill meanwhile deadlocks the device.
     // The requests of a dead connection would extend that wait from milliseconds to seconds.
     co_await sleep_until(environment_, resend_end_time_);
-    NetlinkAttributes attributes = identify_device();
+    NetlinkAttributes attributes = make_device_attributes();
     attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, exported->get_size_bytes());
     const Result<NetlinkAttributes> reply = co_await run_command(NBD_CMD_RECONFIGURE, std::move(attributes));
     if (!reply.is_ok()) spdlog::warn("cannot resize {}: {}", get_path(), reply.get_status());
@@ -82,7 +82,7 @@ class NbdDevice final : public KernelDevice {
     return index_ && identifier == get_identifier();
   }
 
-  NetlinkAttributes identify_device() const {
+  NetlinkAttributes make_device_attributes() const {
     NetlinkAttributes attributes;
     if (index_) attributes.add_integer<uint32_t>(NBD_ATTR_INDEX, *index_);
     attributes.add_text(NBD_ATTR_BACKEND_IDENTIFIER, get_identifier());

@@ -105,7 +105,7 @@ std::optional<CommandResult> NvmeController::execute_admin_command(const nvme::C
   if (!is_enabled()) return nvme::kCommandSequenceError;
   switch (command.opcode) {
     case nvme::kIdentify:
-      return nvme::identify(command, export_.get(), get_id());
+      return nvme::execute_identify(command, export_.get(), get_id());
     case nvme::kGetLogPage:
       return get_log_page(command);
     case nvme::kGetFeatures:

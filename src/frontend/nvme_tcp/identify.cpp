@@ -90,7 +90,7 @@ std::string get_subsystem_nqn(const Export& exported) {
   return fmt::format("nqn.2027-01.io.twinblock:{}:{:012x}", exported.get_name(), exported.get_instance_id());
 }
 
-CommandResult identify(const Command& command, const Export* exported, uint16_t controller_id) {
+CommandResult execute_identify(const Command& command, const Export* exported, uint16_t controller_id) {
   const uint8_t selector = command.dword10 & 0xff;
   if (selector == kSelectController) return build_controller_structure(exported, controller_id);
   if (exported == nullptr) return kInvalidField;

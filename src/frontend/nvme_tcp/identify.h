@@ -14,7 +14,7 @@ constexpr uint32_t kNamespaceChangeEvents = 1U << 8;
 std::string get_subsystem_nqn(const Export& exported);
 
 // `exported` is null for a discovery controller.
-CommandResult identify(const Command& command, const Export* exported, uint16_t controller_id);
+CommandResult execute_identify(const Command& command, const Export* exported, uint16_t controller_id);
 
 // `address` is "HOST:PORT".
 Buffer build_discovery_log(const ExportTable& exports, std::string_view address);

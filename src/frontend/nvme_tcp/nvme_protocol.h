@@ -17,7 +17,6 @@ constexpr std::string_view kDiscoveryNqn = "nqn.2014-08.org.nvmexpress.discovery
 constexpr uint32_t kVersion = 0x00010400;
 constexpr uint32_t kAllNamespaces = 0xffffffff;
 constexpr uint16_t kDynamicControllerId = 0xffff;
-constexpr size_t kMaxNqnLength = 223;
 
 // The limits of this controller. Each volume is a subsystem with one namespace.
 constexpr uint32_t kNamespaceId = 1;

@@ -56,7 +56,7 @@ TEST_F(NbdTest, NoHoleWritesZerosAsDataAndIsNeverFast) {
   nbd::Request request{.flags = nbd::kFlagNoHole | nbd::kFlagFastZero,
                        .command = nbd::kWriteZeroes,
                        .offset_bytes = kSectorSize,
-                       .size_bytes = 2 * Export::kZeroChunkBytes};
+                       .size_bytes = 2 * NbdConnection::kZeroChunkBytes};
   EXPECT_EQ(run(client->execute_request(request)), nbd::kNotSupported);
   EXPECT_TRUE(contains_bytes(0, expected));
 
