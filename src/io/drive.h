@@ -29,6 +29,8 @@ class Drive {
   virtual uint32_t get_alignment_bytes() const = 0;
   // Whether IO is a copy on the calling thread, so that a large operation delays every other task.
   virtual bool is_inline() const { return false; }
+  // Whether the first write to a range may also change file system metadata, which makes it slower.
+  virtual bool has_unwritten_extents() const { return true; }
 
   virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
   // These bytes, and no others, are durable on completion.

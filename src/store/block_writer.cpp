@@ -263,6 +263,7 @@ Task<Result<WriteOutcome>> BlockWriter::write(SegmentId segment, RunSpan runs, B
 
   // T3: a superseded write relies on the version that superseded it.
   const uint64_t sequence = state_.log.get_appended_sequence();
+  state_.log.commit_large_batch();
   if (!state_.log.is_durable(sequence) && state_.drive.get_failure().is_ok()) {
     co_await state_.log.wait_for_record(sequence);
   }

@@ -9,6 +9,8 @@ namespace {
 // Recovery reads this many zones quickly enough without summaries.
 constexpr uint64_t kUnsummarizedZoneCount = 32;
 constexpr uint64_t kMinAlignedRecordSize = 24 << 10;
+constexpr uint64_t kLargeBatchBytes = 512 << 10;
+constexpr uint64_t kLargeInlineBatchBytes = 128 << 10;  // Still in the CPU's cache when it is copied.
 
 }  // namespace
 
@@ -20,6 +22,7 @@ LogWriter::LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator&
       pins_(pins),
       geometry_(superblock.geometry),
       salt_(superblock.salt),
+      large_batch_bytes_(drive.is_inline() ? kLargeInlineBatchBytes : kLargeBatchBytes),
       zone_limit_bytes_(geometry_.zone_size_bytes),
       summary_writes_(environment),
       commits_(environment) {}
@@ -175,6 +178,7 @@ void LogWriter::notify_failure() {
 }
 
 void LogWriter::start_commits() {
+  commit_callback_.unlink();
   if (commits_.is_empty() && drive_.get_failure().is_ok()) commits_.spawn(write_records());
 }
 

@@ -1,5 +1,6 @@
 // Group commit. Entries collect in the open record, which is written with one durable write when the shard
-// becomes idle. One record is in flight at a time, so only the last record of the log can be torn.
+// becomes idle or the batch is large. One record is in flight at a time, so only the last record of the log
+// can be torn.
 #pragma once
 
 #include <deque>
@@ -31,6 +32,11 @@ class LogWriter {
   void append_block(LogEntry& entry, ByteSpan data);
   // Waits for the next commit instead of causing one. Dropped if it needs a new zone.
   void append_lazily(const LogEntry& entry);
+  // Starts the commit of a large batch at once, because a shard with a backlog does not become idle. On an
+  // inline drive the commit also completes within this call.
+  void commit_large_batch() {
+    if (get_queued_bytes() >= large_batch_bytes_) start_commits();
+  }
   // Commits the lazy entries, in a record whose existence also proves that its predecessor is not torn.
   void commit_lazy_entries();
   // Ends the open record and starts to count a new tail, whose start it returns.
@@ -88,6 +94,7 @@ class LogWriter {
   AddressPins& pins_;
   const Geometry geometry_;
   const uint64_t salt_;
+  const uint64_t large_batch_bytes_;
   LogPosition position_;                         // Of the open record, or else of the next one.
   uint32_t zone_limit_bytes_;                    // Where the records of the current zone must end.
   std::deque<std::unique_ptr<Record>> records_;  // Not yet durable. Only the last can be open.

@@ -6,7 +6,7 @@ IntrusiveList<OperationOrder::Member>& OperationOrder::get_bucket(const std::opt
   if (!range) return wide_operations_;
   const uint32_t unit = range->first_block / kStripeUnitBlockCount;
   if (range->get_end_block() > (unit + 1) * kStripeUnitBlockCount) return wide_operations_;
-  return buckets_[(hash_value(range->segment) * 31 + unit) % buckets_.size()];
+  return buckets_[(Random(hash_value(range->segment))() + unit) % buckets_.size()];
 }
 
 std::vector<Operation*> OperationOrder::list_operations() const {

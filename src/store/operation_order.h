@@ -33,7 +33,7 @@ class OperationOrder {
   uint64_t next_sequence_ = 0;
   IntrusiveList<Member> operations_;
   IntrusiveList<Member> wide_operations_;  // Not within one stripe unit.
-  std::array<IntrusiveList<Member>, 128> buckets_;
+  std::array<IntrusiveList<Member>, 2048> buckets_;
 };
 
 class Operation {

@@ -17,10 +17,12 @@ class Pacer {
   // The checkpoint should finish this much work before the new log tail reaches `tail_limit_bytes`.
   void start(Duration expected_work, uint64_t tail_limit_bytes) {
     can_throttle_ = true;
+    slack_bytes_ = state_.budget.get_tail_slack_bytes();
     expected_work_ = std::max(expected_work, kSlice);
     tail_limit_bytes_ = std::max<uint64_t>(tail_limit_bytes, 1);
     completed_work_ = {};
     slice_end_ = {};
+    previous_tail_bytes_ = state_.log.get_tail_bytes();
   }
   // For the last steps of a checkpoint, which mostly wait for the drive.
   void stop_throttling() {
@@ -49,27 +51,34 @@ class Pacer {
  private:
   static constexpr Duration kSlice = 8us;
   static constexpr Duration kMaxDeferral = 1ms;
-  static constexpr int kMaxSliceFactor = 5;
+  static constexpr Duration kMaxExtraWork = 24us;
+  static constexpr double kCatchUpFactor = 4;
   // How far the log may be ahead of the checkpoint, as a fraction of the tail limit.
   static constexpr double kMaxLag = 0.4;
   static constexpr double kMaxDeferredLag = 0.1;
 
   // A checkpoint that keeps up with the log runs in the spare time of the shard. One that is behind runs in
-  // each loop iteration, takes longer slices, and then admits writes only as fast as it advances. Returns the
-  // deadline of the next slice.
+  // each loop iteration, for a time in proportion to the writes of that iteration. If it still falls behind,
+  // it admits writes only as fast as it advances. Returns the deadline of the next slice.
   TimePoint plan_next_slice() {
     const double work_fraction = 1.0 * completed_work_ / expected_work_;
     if (can_throttle_)
-      set_allowed_tail_bytes(static_cast<uint64_t>((work_fraction + kMaxLag) * tail_limit_bytes_));
-    const double lag = state_.space_changes.has_waiters()
-                           ? kMaxLag
-                           : static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_ -
-                                 std::min(work_fraction, 1.0);
-    const double urgency = (lag - kMaxDeferredLag) / (kMaxLag - kMaxDeferredLag);
-    slice_end_ = completed_work_ +
-                 kSlice * static_cast<int>(1 + std::clamp(urgency, 0.0, 1.0) * (kMaxSliceFactor - 1));
+      set_allowed_tail_bytes(static_cast<uint64_t>((work_fraction + kMaxLag) * tail_limit_bytes_) +
+                             slack_bytes_);
+    const uint64_t tail_bytes = state_.log.get_tail_bytes();
+    const uint64_t added_bytes =
+        tail_bytes - std::min(tail_bytes, std::exchange(previous_tail_bytes_, tail_bytes));
+    const double lag =
+        state_.space_changes.has_waiters()
+            ? kMaxLag
+            : static_cast<double>(tail_bytes) / tail_limit_bytes_ - std::min(work_fraction, 1.0);
+    const double urgency = std::clamp((lag - kMaxDeferredLag) / (kMaxLag - kMaxDeferredLag), -1.0, 1.0);
+    const auto matching_work =
+        expected_work_ * std::min(static_cast<double>(added_bytes) / tail_limit_bytes_, 1.0);
+    const auto extra_work = std::max(urgency, 0.0) * (kMaxExtraWork + kCatchUpFactor * matching_work);
+    slice_end_ = completed_work_ + kSlice + std::chrono::duration_cast<Duration>(extra_work);
     return state_.environment.get_time() +
-           std::chrono::duration_cast<Duration>(kMaxDeferral * std::clamp(-urgency, 0.0, 1.0));
+           std::chrono::duration_cast<Duration>(kMaxDeferral * std::max(-urgency, 0.0));
   }
 
   void set_allowed_tail_bytes(uint64_t size_bytes) {
@@ -80,6 +89,8 @@ class Pacer {
   StoreState& state_;
   Duration expected_work_ = kSlice;
   uint64_t tail_limit_bytes_ = 1;
+  uint64_t slack_bytes_ = 0;
+  uint64_t previous_tail_bytes_ = 0;  // At the end of the previous slice.
   uint64_t allowed_tail_bytes_ = UINT64_MAX;
   bool can_throttle_ = false;
   Duration completed_work_{};

@@ -6,6 +6,7 @@ namespace {
 // Holds the largest write, the zones that the log keeps open, and the margins of the space classes.
 constexpr uint64_t kMinLogZoneCount = 20;
 constexpr uint64_t kMinTailBytes = 4 << 20;
+constexpr uint64_t kMaxTailSlackBytes = 64 << 20;
 // A checkpoint rewrites up to all map pages, so the tail holds this many blocks for each of them.
 constexpr uint64_t kTailBlocksPerPage = 32;
 
@@ -123,6 +124,10 @@ uint64_t SpaceBudget::get_tail_limit_bytes() const {
   limit = std::min(limit, get_write_count_limit() * kBlockSize);
   if (options_.log_size_bytes != 0) limit = std::min(limit, options_.log_size_bytes / 2);
   return std::max<uint64_t>(limit, geometry_.zone_size_bytes);
+}
+
+uint64_t SpaceBudget::get_tail_slack_bytes() const {
+  return options_.log_size_bytes != 0 ? 0 : std::min(kMaxTailSlackBytes, get_log_room_bytes() / 8);
 }
 
 uint64_t SpaceBudget::get_write_count_limit() const {

@@ -49,7 +49,10 @@ class SpaceBudget {
   uint64_t get_garbage_limit(uint64_t live_log_block_count) const;
   // The size of the log tail at which a checkpoint starts. At twice that, writes wait for it.
   uint64_t get_tail_limit_bytes() const;
-  // The same for the number of writes in the tail, which bounds the memory of the overlays.
+  // By how much the tail may exceed the limits at which writes wait. A short tail would otherwise reach them
+  // within a few loop iterations of a burst, although the drive has room.
+  uint64_t get_tail_slack_bytes() const;
+  // The same as the tail limit for the number of writes in the tail, which bounds the memory of the overlays.
   uint64_t get_write_count_limit() const;
 
   // Slots that the running checkpoint still needs for evacuated blocks.

@@ -34,6 +34,7 @@ void SpaceManager::start() {
 
 void SpaceManager::update_limits() {
   tail_limit_bytes_ = state_.budget.get_tail_limit_bytes();
+  tail_slack_bytes_ = state_.budget.get_tail_slack_bytes();
   write_count_limit_ = state_.budget.get_write_count_limit();
 }
 
@@ -42,16 +43,16 @@ bool SpaceManager::has_room(const SpaceRequest& request) const {
       request, state_.log.count_required_zones(request.entry_count, request.data_block_count));
 }
 
-bool SpaceManager::is_tail_above(uint64_t limit_factor) const {
-  return state_.log.get_tail_bytes() > limit_factor * tail_limit_bytes_ ||
+bool SpaceManager::is_tail_above(uint64_t limit_factor, uint64_t slack_bytes) const {
+  return state_.log.get_tail_bytes() > limit_factor * tail_limit_bytes_ + slack_bytes ||
          state_.map.get_active_changes().write_count > limit_factor * write_count_limit_;
 }
 
 bool SpaceManager::can_append(const SpaceRequest& request) const {
   // An epoch change does not wait for a checkpoint.
-  const bool is_throttled =
-      request.space_class != SpaceClass::kControl &&
-      (state_.log.get_queued_bytes() >= kMaxQueuedBytes || is_tail_above(2) || checkpointer_.is_throttling());
+  const bool is_throttled = request.space_class != SpaceClass::kControl &&
+                            (state_.log.get_queued_bytes() >= kMaxQueuedBytes ||
+                             is_tail_above(2, tail_slack_bytes_) || checkpointer_.is_throttling());
   return !is_throttled && has_room(request);
 }
 
@@ -187,7 +188,7 @@ bool SpaceManager::is_backing_due(bool is_growing) const {
 // The first durable write to an unwritten extent also commits the journal of the file system, which takes 2.5
 // times as long. Zeros avoid that, but cost bandwidth, which sequential writes need more.
 bool SpaceManager::should_zero_new_zones() const {
-  return !state_.drive.is_inline() && state_.geometry.zone_size_bytes == kMaxZoneSize &&
+  return state_.drive.has_unwritten_extents() && state_.geometry.zone_size_bytes == kMaxZoneSize &&
          blocked_requests_.empty() && state_.log.get_mean_record_size() < kMaxZeroingRecordSize;
 }
 

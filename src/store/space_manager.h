@@ -24,7 +24,7 @@ class SpaceManager {
 
  private:
   bool has_room(const SpaceRequest& request) const;
-  bool is_tail_above(uint64_t limit_factor) const;
+  bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
   int64_t get_spare_zone_target() const;
   void update_limits();
@@ -39,6 +39,7 @@ class SpaceManager {
   StoreState& state_;
   Checkpointer checkpointer_;
   uint64_t tail_limit_bytes_ = 0;
+  uint64_t tail_slack_bytes_ = 0;
   uint64_t write_count_limit_ = 0;
   uint32_t known_free_zone_count_ = UINT32_MAX;
   uint64_t started_checkpoint_count_ = 0;

@@ -32,6 +32,7 @@ class StoreDrive {
   // Background work uses small batches on an inline drive to bound the delay, and large ones elsewhere to
   // hide it.
   bool is_inline() const { return drive_.is_inline(); }
+  bool has_unwritten_extents() const { return drive_.has_unwritten_extents(); }
 
   // Reads 4 KiB at each sector, in parallel. A block that stays unreadable is returned as zeros, for the
   // caller's checksum to reject. Cancellation does not wait for the drive.

@@ -19,9 +19,12 @@ namespace twinblock {
 namespace {
 
 constexpr uint64_t kMaxRequestsInFlight = 128;
-// Inline IO between two polls of the loop. It bounds the delay that background work adds to a request.
+// By how much inline reads may exceed inline writes between two polls of the loop. It bounds the delay that a
+// scan adds to other requests, and lets reclaim keep up with the log. Writes have no limit: deferring one
+// would only let the loop receive more, and checkpoints pace themselves.
 constexpr size_t kInlineBudgetBytes = 256 << 10;
 constexpr size_t kMinAllocationStepBytes = 16 << 10;
+constexpr size_t kMaxAllocationStepBytes = 1 << 20;
 constexpr Duration kMaxAllocationDeferral = 100us;
 
 struct DriveProperties {
@@ -31,6 +34,7 @@ struct DriveProperties {
   // io_uring hands all tmpfs IO to a worker thread, and that wake-up costs far more than the copy. Such a
   // file cannot hang, so the loop's thread does the IO (journal/io-submission.md).
   bool is_in_memory = false;
+  bool has_unwritten_extents = false;
 };
 
 // Awaits one request that refers to the caller's memory.
@@ -60,7 +64,7 @@ class FileOperation final : private Ring::Operation, private Runnable {
   int result_ = 0;
 };
 
-// Resumes through the run queue, so that inline IO never re-enters its caller's caller.
+// Lets the other ready tasks run between two inline operations.
 class RunQueueYield final : private Runnable, public std::suspend_always {
  public:
   explicit RunQueueYield(Environment& environment) : environment_(environment) {}
@@ -85,6 +89,7 @@ class FileDrive final : public Drive {
   uint64_t get_size_bytes() const override { return properties_.size_bytes; }
   uint32_t get_alignment_bytes() const override { return properties_.alignment_bytes; }
   bool is_inline() const override { return properties_.is_in_memory; }
+  bool has_unwritten_extents() const override { return properties_.has_unwritten_extents; }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     return transfer(Transfer::kRead, offset_bytes, data);
@@ -121,6 +126,7 @@ class FileDrive final : public Drive {
     co_return co_await change_allocation("allocate", FALLOC_FL_KEEP_SIZE, offset_bytes, size_bytes);
   }
   Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes) override {
+    properties_.has_unwritten_extents = !properties_.is_block_device && !properties_.is_in_memory;
     return change_allocation("deallocate", FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offset_bytes,
                              size_bytes);
   }
@@ -155,16 +161,17 @@ class FileDrive final : public Drive {
       auto* const address = const_cast<std::byte*>(data.data());
       ssize_t result = 0;
       if (properties_.is_in_memory) {
-        if (context_.inline_io_bytes >= kInlineBudgetBytes) {
+        const bool is_read = type == Transfer::kRead;
+        if (is_read && context_.inline_read_excess_bytes >= static_cast<int64_t>(kInlineBudgetBytes)) {
           co_await sleep_until(context_.environment, TimePoint::min());
-        } else {
+        } else if (type != Transfer::kDurableWrite) {
           co_await RunQueueYield(context_.environment);
         }
-        const size_t size_bytes = std::min(data.size(), kInlineBudgetBytes);
-        context_.inline_io_bytes += size_bytes;
-        if (type != Transfer::kRead) inline_written_bytes_ += size_bytes;
-        result = type == Transfer::kRead ? pread(file_.get(), address, size_bytes, offset_bytes)
-                                         : pwrite(file_.get(), address, size_bytes, offset_bytes);
+        const size_t size_bytes = is_read ? std::min(data.size(), kInlineBudgetBytes) : data.size();
+        context_.inline_read_excess_bytes += (is_read ? 1 : -1) * static_cast<int64_t>(size_bytes);
+        if (!is_read) inline_written_bytes_ += size_bytes;
+        result = is_read ? pread(file_.get(), address, size_bytes, offset_bytes)
+                         : pwrite(file_.get(), address, size_bytes, offset_bytes);
         if (result < 0) result = -errno;
       } else {
         io_uring_sqe request{};
@@ -200,7 +207,7 @@ class FileDrive final : public Drive {
                                      step_bytes > kMinAllocationStepBytes ? 0us : kMaxAllocationDeferral);
         // Keeps up with the writes, and otherwise delays them as little as possible.
         step_bytes = std::clamp(std::bit_ceil(inline_written_bytes_ - initial_written_bytes),
-                                kMinAllocationStepBytes, kInlineBudgetBytes);
+                                kMinAllocationStepBytes, kMaxAllocationStepBytes);
         step_bytes = std::min(step_bytes, size_bytes - done_bytes);
         do {
           result = fallocate(file_.get(), mode, offset_bytes + done_bytes, step_bytes) == 0 ? 0 : -errno;
@@ -259,6 +266,7 @@ Result<DriveProperties> get_properties(int file, const std::string& path) {
     struct statfs file_system{};
     properties.is_in_memory = fstatfs(file, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
     if (!properties.is_in_memory) {
+      properties.has_unwritten_extents = lseek(file, 0, SEEK_HOLE) != static_cast<off_t>(status.stx_size);
       const bool is_alignment_known =
           (status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0;
       properties.alignment_bytes = is_alignment_known ? status.stx_dio_offset_align : kBlockSize;

@@ -49,8 +49,8 @@ struct LoopContext {
   std::shared_ptr<PostQueue> post_queue;
   // Serves every stream that has no partial message, so idle connections hold no memory.
   Buffer receive_buffer;
-  // Drive IO done on the loop's own thread since it last polled.
-  size_t inline_io_bytes = 0;
+  // Drive reads minus drive writes on the loop's own thread since it last polled.
+  int64_t inline_read_excess_bytes = 0;
   size_t durable_write_count = 0;      // In flight in the kernel.
   size_t backlogged_stream_count = 0;  // Holding output behind a very deep pipeline.
 };

@@ -68,7 +68,7 @@ class EventLoop final : public UringEnvironment {
   void run_once(TimePoint deadline) override {
     if (ring_->has_unsubmitted_requests() || ring_->has_events()) ring_->enter(0ns);
     if (!has_ready_work()) wait_for_work(std::min(deadline, get_next_deadline()));
-    context_.inline_io_bytes = 0;
+    context_.inline_read_excess_bytes = 0;
     run_ready_work();
   }
 
