@@ -25,6 +25,7 @@ INTERFACES = ("library", "nbd", "nvme")
 SHARED_VOLUMES = {"shared": 2, "triple": 3}  # name: number of copies
 VOLUME_NAMES = [*SHARED_VOLUMES, "reserved", *(f"exclusive-{interface}" for interface in INTERFACES)]
 CLIENT_PAUSE_SECONDS = 30
+DRIVE_SIZE = "12G"
 
 
 def corrupt_sectors(drive_path, tags):
@@ -126,8 +127,23 @@ class Scenario:
         for name, pid in zip(node_names, pids):
             os.kill(pid, signal.SIGCONT)
             self.record.append_event("pause", start, node=name)
-        for name in node_names:
-            assert self.recorders.pop(name).wait(30) == 0, f"recorder {name} failed"
+        self.wait_for_recorders(node_names)
+
+    def release_writes_after_fence(self):
+        """Nobody else writes these volumes, so a write that lands after its fence stays visible."""
+        names = [self.cluster.create_volume(f"stale-{interface}", VOLUME_SIZE) for interface in INTERFACES]
+        for name, interface in zip(names, INTERFACES):
+            flags = ["--once", "--threads=16", "--interval-seconds=0.03"]
+            self.start_recorder(name, name, interface, "exclusive", *flags)
+        self.wait_for_progress()
+        with self.record_fault("hold writes in the network until after their fence"):
+            self.cluster.network.cut([self.hosts[name] for name in names])
+            for name in names:
+                self.fence_node(name, name)
+            self.read_volumes("fenced", names)
+            self.cluster.network.heal()
+            self.wait_for_recorders(names)
+        self.read_volumes("released", names)
 
     def reserve_volume(self):
         """The writes of the other nodes are held in the network until the reservation has been reported."""
@@ -135,17 +151,14 @@ class Scenario:
         for name, interface in zip(node_names, INTERFACES):
             self.start_recorder("reserved", name, interface, "shared", "--once")
         self.wait_for_progress()
-        recorders = [self.recorders.pop(name) for name in node_names]
         with self.record_fault("reserve a volume against three writers"):
             self.cluster.network.cut([self.hosts[name] for name in node_names])
             self.start_recorder("reserved", "holder", "library", "shared", "--reserve", "--once")
             wait_until(lambda: len(list(self.read_complete_events("holder"))) > 100, "IO of the holder")
             self.cluster.network.heal()
-        # Each ends after consecutive errors.
-        for recorder in recorders:
-            assert recorder.wait(120) == 0, recorder.stderr_path.read_text()[-2000:]
-        holder = self.recorders.pop("holder")
-        assert holder.terminate() == 0, holder.stderr_path.read_text()[-2000:]
+            self.wait_for_recorders(node_names)  # Each exits after consecutive errors.
+            self.recorders["holder"].popen.terminate()
+            self.wait_for_recorders(["holder"])
 
     def inject_target_faults(self):
         cluster, network = self.cluster, self.cluster.network
@@ -171,7 +184,7 @@ class Scenario:
             drive_path = cluster.get_drive_path("target-4")
             drive_path.unlink()
             (config_path,) = drive_path.parent.glob("*.toml")
-            cluster.run("drive", "format", drive_path, config=config_path, size="8G")
+            cluster.run("drive", "format", drive_path, config=config_path, size=DRIVE_SIZE)
             cluster.start()
 
     def pause_clients(self, node_names, seconds):
@@ -260,22 +273,23 @@ class Scenario:
             time.sleep(11)
             cluster.start()
 
-    def read_all_volumes(self, label):
-        for volume_name in VOLUME_NAMES:
+    def wait_for_recorders(self, node_names):
+        for node_name in list(node_names):
+            recorder = self.recorders.pop(node_name)
+            assert recorder.wait(120) == 0, f"{node_name}: {recorder.stderr_path.read_text()[-2000:]}"
+
+    def read_volumes(self, label, volume_names=VOLUME_NAMES):
+        for volume_name in volume_names:
             node_name, interface = f"{label}-{volume_name}", next(self.reader_interfaces)
             self.start_recorder(volume_name, node_name, interface, "read-only", "--read-back")
         next(self.reader_interfaces)  # The next call reads each volume through another interface.
-        while self.recorders:
-            node_name, recorder = self.recorders.popitem()
-            assert recorder.wait(60) == 0, f"{node_name} could not read every block"
+        self.wait_for_recorders(f"{label}-{volume_name}" for volume_name in volume_names)
 
     def compare_copies(self):
         """Uses `volume verify`, and then reads every block without each target in turn."""
         for recorder in self.recorders.values():
             recorder.popen.terminate()
-        while self.recorders:
-            node_name, recorder = self.recorders.popitem()
-            assert recorder.wait(60) == 0, f"recorder {node_name}: {recorder.stderr_path.read_text()[-2000:]}"
+        self.wait_for_recorders(self.recorders)
         self.cluster.wait_until_healthy()
         for volume_name in VOLUME_NAMES:
             start, result = time.time(), self.cluster.run("volume", "verify", volume_name, check=False)
@@ -284,7 +298,7 @@ class Scenario:
         for target_id in self.cluster.list_process_ids("target"):
             with self.record_fault(f"read every block without {target_id}"):
                 self.cluster.kill(target_id)
-                self.read_all_volumes(f"without-{target_id}")
+                self.read_volumes(f"without-{target_id}")
                 self.cluster.start()
 
     def inject_bit_rot(self):
@@ -295,18 +309,19 @@ class Scenario:
         sector_count = corrupt_sectors(self.cluster.get_drive_path(target_id), tags)
         print(f"corrupted {sector_count} sectors on {target_id}", flush=True)
         assert sector_count > 0
-        self.read_all_volumes("corrupted")
+        self.read_volumes("corrupted")
 
 
 def run_scenario(options):
     with create_work_directory() as work_directory, enter_network_namespace() as network:
         with contextlib.closing(Cluster(work_directory, network)) as cluster:
             os.environ.update(cluster.get_environment())
-            cluster.start(managers=3, targets=4, drive_size="8G")
+            cluster.start(managers=3, targets=4, drive_size=DRIVE_SIZE)
             scenario = Scenario(cluster)
             scenario.start_load()
             with scenario.pause_and_fence_clients():
                 scenario.inject_target_faults()
+            scenario.release_writes_after_fence()
             scenario.reserve_volume()
             scenario.inject_client_faults()
             scenario.inject_cluster_faults()
