@@ -19,8 +19,6 @@ documents and sources below open. No power was cut, so the tests do not show the
 | `src/metadata`: etcd | etcd's v3.4 documentation at 8245979: API guarantees, system limits, maintenance, and the API's sections on transactions and watches | Unknown outcomes, serializable reads, distinct keys in a transaction, request size, watch atomicity, compaction, the space quota |
 | `src/metadata`: SQLite | From memory | WAL with `synchronous = FULL`, file locks |
 
-The client's protocol logic, the target, the recovery agent and most of the manager were not read.
-
 ## Findings
 
 | Finding | Consequence | Result |
@@ -28,7 +26,7 @@ The client's protocol logic, the target, the recovery agent and most of the mana
 | `drive format --force` checked only that no process had the drive open. | It erased a stopped target's drive that held a group's last `in_sync` copy. | It asks the manager, and prints what it destroys (`test_forced_format_refuses_the_last_in_sync_copy`). The check uses the cluster's health, so it also refuses an unrelated drive while any group is unavailable. |
 | No directory `fsync` followed the creation of a drive file, or the renaming of a configuration file. The lists of issued and revoked credentials had no `fsync` at all. | A power loss could remove a drive file, restore an old drive list, or drop a revocation that metadata recovery needs. | Synced (`FilesTest`). |
 | The write unit of a block device was its logical sector size. | With 4 KiB physical sectors and 512-byte logical ones, a torn append could damage the previous, acknowledged record. | The write unit follows the physical sector size, or is 4 KiB if that is unknown. Not tested on such a device. An image with a 512-byte write unit does not open on one. |
-| Targets and nodes accept a revoked manager certificate. | A revocation does not lock out a manager. | Not changed: a revoked leader would also have to step down, and peers would have to store the list. `docs/security.md` states the limit, and `credential revoke manager:NAME` warns. |
+| Targets and nodes accept a revoked manager certificate. | A revocation does not lock out a manager. | A revoked manager exits instead of leading, and peers refuse it (`test_security.py`). |
 | `docs/security.md` said that a credential is valid for 30 years. | Control and data connections do not check the dates. | The page says so. |
 | `NBD_CMD_FLAG_NO_HOLE` allocated nothing, although the protocol requires it to. | With `overcommit` above 1, or sparse drive files, a later write to the range could fail with `ENOSPC`. | The zeros are written as data, and `FAST_ZERO` with it fails with `ENOTSUP` (`NoHoleWritesZerosAsDataAndIsNeverFast`). |
 | ublk cancels a queue safely only once its thread is exiting. | A crash or a planned restart could deadlock the device. | Fixed (`test_ublk_recovery.py`). [front-end-restarts.md](front-end-restarts.md) has this and four smaller windows, of which three remain. |
@@ -47,13 +45,52 @@ nodes can write at one offset on any disk. The test still requires 40 lines, 40 
 clean `fsck`, and both nodes still rewrite the same blocks in turn. The original workload was never seen to fail on the
 plain disk, so the cause of that one failure is inferred.
 
+## Protocol code
+
+A second model, which had written none of it, read `src/client`, `src/target`, `src/recovery` and `src/manager` against
+docs/protocol.md. All findings came from reading; the simulator had run 5 million seeds without reaching them. It found no
+use of freed memory across a suspension, and no violation in the data path outside salvage.
+
+| Finding | Consequence | Result |
+|---|---|---|
+| A replica answers "superseded" for an equal version too. A write that was resent twice to a blank `syncing` replica therefore looked unapplied, and was settled without repair. | **Wrong data**: salvage took it for current over a higher, acknowledged version. | Any write that an `in_sync` replica supersedes is repaired while a replica is `syncing`. |
+| A resent old write can replace a suspect block on a rejoined replica, which salvage still counted as complete. | **Wrong data** | `has_complete_history` excludes such a block. |
+| Salvage assumed that a `syncing` replica had marked its suspect blocks, although it may have missed its activation. | **A fenced write returned** | `is_possibly_dropped` compares the block's epoch with the join epoch. |
+| "The node has no attachment" was answered without a commit. | A deposed leader could **report a fence** that had not happened. | Every reply to a change waits for proof of leadership. |
+| A node's second registration on a session unbound an attachment whose reply was in flight. | An idle attachment was fenced, or taken without `--preempt`. | A repeated registration only adds bindings. |
+| `volume fence` printed "is fenced" for a mistyped node, and `volume salvage` "no block was lost" when it had not run. | The operator was misled. | Both print the manager's answer. |
+| The scrub ended for good if it could not store its position. | No scrub after a full file system. | It continues. |
+| A replica forgot lock ids below the last 128 released ones. | A writer that queued for long could starve. | Released ids are intervals. |
+| The manager kept an entry per volume for each closed target session. | Slow growth of its memory. | They are dropped. |
+| The lost ranges of a salvage are only in the leader's memory. | After a leader change the command cannot list them. | Not changed. Reads of them still fail, and `volume verify` counts them. |
+
+Wrong guess: the second salvage fix, `has_continuous_copy`, was the suspect. Its rule is sound. It relied on the author's
+repair, which the first finding skipped, and a block that it refused was accepted by the other rule.
+
+The range locks (L5 to L8) were read when they were added. One race needed a probe to be overtaken by a later token round
+while an earlier write waited for a slow drive.
+
+## Changes to tests
+
+| Change | Verdict |
+|---|---|
+| The simulator's audit lets an unacknowledged range-locked write take a second version | As narrow as L8 |
+| `test_dashboard`, `test_rebuild` and `test_manager_failover` wait for a lagging value before they assert it; `Cluster.close` accepts a process that is exiting | As strict: the assertions and their upper bounds remain |
+| The scale test waits up to five windows for its load before a fault | As strict: the fault still needs the full load, and a missed goal in any window fails the test |
+
+## The simulator's exemptions
+
+| Exemption, as first written | Verdict |
+|---|---|
+| Rot in a crashed drive's newest commit; a rollback without an intact mirror; a manager on a backup | The arguments hold, and the injector avoids only those cases |
+| Reads before a salvage | Too wide: it dropped all reads of all volumes from the first one-replica epoch of any group |
+| A cluster that stays unavailable after salvage | Undocumented, and it would hide a salvage that hangs |
+| Errors of the final reads in runs that may lose data | Too wide: any error, and the first ended the reading |
+| Rot in a half-written block | Too wide: it did not check that the write was unacknowledged |
+| A full repair reserve | Too wide: any error |
+
 ## Maintenance
 
-Includes follow the order in `docs/architecture.md`, no file exceeds 500 lines, and a search of the headers found no
-unused function. A search for repeated lines found only similar lists of constants and fields, and two short runs in
-tests. These remain:
-
-- `save_credential` in `src/security` has its own atomic file replacement, because `src/config/files.h` is in a later
-  module. The file functions belong below both.
-- `src/config` also holds file and text functions, such as base64, that are not configuration.
-- `src/metadata` depends on `src/manager` only for the interface `MetadataStore`.
+Includes follow the order in `docs/architecture.md`. A search for repeated lines gave 81 pairs. All are lists of constants
+or fields of the same shape, except three short runs of set-up in unit tests, which stay. Reading found what the search
+cannot: two UUID generators, and "unsettled" as the name of both a block state and a group state.

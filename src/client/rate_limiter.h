@@ -12,16 +12,16 @@ class RateLimiter {
  public:
   // A rate of 0 is unlimited.
   void set_rate(double units_per_second) {
-    if (units_per_second != units_per_second_) paid_until_ = {};
+    if (units_per_second != units_per_second_) next_start_time_ = {};
     units_per_second_ = units_per_second;
   }
 
   // Accounts for `unit_count` units, and returns when the operation may start.
   TimePoint reserve_units(TimePoint now, uint64_t unit_count) {
     if (units_per_second_ == 0) return now;
-    paid_until_ = std::max(paid_until_, now);
-    const TimePoint start_time = paid_until_ - kBurstDuration;
-    paid_until_ += std::chrono::duration_cast<Duration>(
+    next_start_time_ = std::max(next_start_time_, now);
+    const TimePoint start_time = next_start_time_ - kBurstDuration;
+    next_start_time_ += std::chrono::duration_cast<Duration>(
         std::chrono::duration<double>(static_cast<double>(unit_count) / units_per_second_));
     return start_time;
   }
@@ -30,7 +30,7 @@ class RateLimiter {
   static constexpr Duration kBurstDuration = 100ms;
 
   double units_per_second_ = 0;
-  TimePoint paid_until_;
+  TimePoint next_start_time_;
 };
 
 }  // namespace twinblock

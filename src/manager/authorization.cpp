@@ -5,7 +5,7 @@
 namespace twinblock::manager {
 namespace {
 
-Status require(bool is_allowed, const PeerIdentity& peer, std::string_view operation) {
+Status check_permission(bool is_allowed, const PeerIdentity& peer, std::string_view operation) {
   if (is_allowed) return {};
   return make_error(ErrorCode::kPermissionDenied, "permission denied: credential {} may not {}",
                     format_principal(peer), operation);
@@ -21,7 +21,7 @@ Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest&
   const pb::ChangeTarget& change = request.change_target();
   const bool is_own_stop = peer.role == Role::kTarget && change.target_name() == peer.name &&
                            change.action() == pb::TARGET_ACTION_PREPARE_STOP;
-  return require(
+  return check_permission(
       peer.role == Role::kAdministrator || is_own_stop || (peer.role == Role::kManager && is_query(request)),
       peer, "administer the cluster");
 }
@@ -32,24 +32,24 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
     case pb::ControlMessage::kHello:
     case pb::ControlMessage::kPing:
     case pb::ControlMessage::kAdminRequest:
-      return require(peer.role != Role::kAnonymous, peer, "connect to a manager");
+      return check_permission(peer.role != Role::kAnonymous, peer, "connect to a manager");
     case pb::ControlMessage::kRegisterShard:
     case pb::ControlMessage::kShardHeartbeat:
     case pb::ControlMessage::kTargetUpdateResult:
-      return require(peer.role == Role::kTarget, peer, "act as a target");
+      return check_permission(peer.role == Role::kTarget, peer, "act as a target");
     case pb::ControlMessage::kRegisterNode: {
       const std::string& name = message.register_node().node_name();
-      return require(is_node && (peer.role == Role::kAdministrator || name == peer.name), peer,
-                     fmt::format("act as node {:?}", name.substr(0, 256)));
+      return check_permission(is_node && (peer.role == Role::kAdministrator || name == peer.name), peer,
+                              fmt::format("act as node {:?}", name.substr(0, 256)));
     }
     case pb::ControlMessage::kNodeReport:
     case pb::ControlMessage::kAttachRequest:
     case pb::ControlMessage::kDetachRequest:
     case pb::ControlMessage::kReservationRequest:
-      return require(is_node, peer, "act as a client node");
+      return check_permission(is_node, peer, "act as a client node");
     default:
-      return require(false, peer,
-                     fmt::format("send control message {}", static_cast<int>(message.body_case())));
+      return check_permission(false, peer,
+                              fmt::format("send control message {}", static_cast<int>(message.body_case())));
   }
 }
 

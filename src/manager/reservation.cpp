@@ -39,7 +39,7 @@ class ReservationCommand {
 
   Status execute() {
     const pb::ReservationAction action = request_.action();
-    if (action == pb::RESERVATION_ACTION_REGISTER) return count_change(register_node());
+    if (action == pb::RESERVATION_ACTION_REGISTER) return advance_generation(register_node());
     const bool can_ignore_key =
         action == pb::RESERVATION_ACTION_UNREGISTER || action == pb::RESERVATION_ACTION_REPLACE;
     if (request_.ignore_current_key() && !can_ignore_key) {
@@ -49,7 +49,7 @@ class ReservationCommand {
     // As in Linux's target, this is the "register and ignore existing key" of SCSI.
     if (sender == registrants_.end() && action == pb::RESERVATION_ACTION_REPLACE &&
         request_.ignore_current_key() && request_.other_key() != 0) {
-      return count_change(register_node());
+      return advance_generation(register_node());
     }
     if (sender == registrants_.end()) return make_conflict("is not registered");
     if (!request_.ignore_current_key() && sender->key() != request_.current_key()) {
@@ -59,20 +59,20 @@ class ReservationCommand {
       case pb::RESERVATION_ACTION_UNREGISTER:
         remove_registrants(
             [&](const pb::Registrant& registrant) { return registrant.node_name() == node_name_; });
-        return count_change({});
+        return advance_generation({});
       case pb::RESERVATION_ACTION_REPLACE:
         sender->set_key(request_.other_key());
-        return count_change({});
+        return advance_generation({});
       case pb::RESERVATION_ACTION_ACQUIRE:
         return acquire(*sender);
       case pb::RESERVATION_ACTION_PREEMPT:
       case pb::RESERVATION_ACTION_PREEMPT_AND_ABORT:
-        return count_change(preempt());
+        return advance_generation(preempt());
       case pb::RESERVATION_ACTION_RELEASE:
         return release(*sender);
       case pb::RESERVATION_ACTION_CLEAR:
         remove_registrants([](const pb::Registrant& /*registrant*/) { return true; });
-        return count_change({});
+        return advance_generation({});
       default:
         return make_error(ErrorCode::kInvalidArgument, "reservation action {} is unknown",
                           static_cast<int>(action));
@@ -90,7 +90,7 @@ class ReservationCommand {
                       reason);
   }
 
-  Status count_change(Status status) {
+  Status advance_generation(Status status) {
     if (status.is_ok()) reservation_.set_generation(reservation_.generation() + 1);
     return status;
   }
