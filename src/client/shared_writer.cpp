@@ -82,8 +82,13 @@ Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, B
   while (status.get_code() == ErrorCode::kLockNotHeld) {
     const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, range);
     if (!grant.is_ok()) co_return grant.get_status();
+    if ((grant->reply_flags & kReplySuperseded) != 0) co_return Status();  // T7
     write.set_version({grant->token, 0});
-    status = co_await send_write(io, write, grant->has_range_lock ? kRequestRangeLock : 0);
+    status =
+        co_await send_write(io, write, (grant->reply_flags & kReplyRangeLock) != 0 ? kRequestRangeLock : 0);
+    const Membership& members = group_.get_membership();
+    if ((grant->reply_flags & kReplyLeader) != 0 && members.is_serving)
+      group_.get_replica(members.get_lock_owner()).connection->flush_settles();
   }
   co_return status;
 }

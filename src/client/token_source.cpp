@@ -73,7 +73,7 @@ Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context,
     step.send(probe_mask, Opcode::kProbe);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
   }
-  co_return TokenGrant{reply.token, (reply.flags & kReplyRangeLock) != 0};
+  co_return TokenGrant{reply.token, reply.flags};
 }
 
 Task<> TokenSource::run_round() {

@@ -8,7 +8,7 @@ namespace twinblock {
 
 struct TokenGrant {
   uint64_t token = 0;
-  bool has_range_lock = false;  // L5: the write must install the lock on the other replicas.
+  uint8_t reply_flags = 0;  // The lock owner's kReplyRangeLock, kReplyLeader or kReplySuperseded.
 };
 
 // T5: obtains tokens of one group for one attachment. The writes that are waiting when the event loop becomes

@@ -86,12 +86,16 @@ inline bool has_block_range(const RequestHeader& header) {
 }
 
 enum ReplyFlag : uint8_t {
-  kReplySuperseded = 1 << 0,  // T2: at least one block of the write was not applied. Counts as success.
-  kReplyQueued = 1 << 1,      // kLock: the request waited in the lock owner's queue.
-  kReplyRangeLock = 1 << 2,   // To kRequestRangeLock: the lock is held.
+  // T2: at least one block of the write was not applied, which counts as success. T7, kToken: every replica
+  // has
+  // a version above the token, so the write is complete.
+  kReplySuperseded = 1 << 0,
+  kReplyQueued = 1 << 1,     // kLock: the request waited in the lock owner's queue.
+  kReplyRangeLock = 1 << 2,  // To kRequestRangeLock: the lock is held.
   // L8, with kLockNotHeld: the write has reached this replica before; or it cannot have been stored here.
   kReplyVersionReceived = 1 << 3,
   kReplyVersionNeverHeld = 1 << 4,
+  kReplyLeader = 1 << 5,  // T7, kToken: other writes wait until this one is settled.
 };
 
 // With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another

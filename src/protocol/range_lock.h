@@ -19,16 +19,25 @@ constexpr size_t kRememberedVersionCount = 128;
 // below every lock token (L2).
 constexpr uint64_t kRangeLockMinorBit = uint64_t{1} << (kTokenCounterBits - 1);
 
+// An attachment id has the generation of the manager's metadata from bit 40 on. A minor has it from bit 30
+// on.
+constexpr uint64_t kIdGenerationUnit = uint64_t{1} << 40;
+constexpr uint64_t kMinorGenerationUnit = uint64_t{1} << 30;
+
 constexpr bool can_hold_range_locks(AttachmentId attachment_id) {
-  return to_integer(attachment_id) < kRangeLockMinorBit;
+  const uint64_t id = to_integer(attachment_id);
+  return id % kIdGenerationUnit < kMinorGenerationUnit &&
+         id / kIdGenerationUnit < kRangeLockMinorBit / kMinorGenerationUnit;
 }
 constexpr Version make_range_locked_version(uint64_t token, AttachmentId attachment_id) {
-  return {token, kRangeLockMinorBit | to_integer(attachment_id)};
+  const uint64_t id = to_integer(attachment_id);
+  return {token, kRangeLockMinorBit + id / kIdGenerationUnit * kMinorGenerationUnit + id % kIdGenerationUnit};
 }
 // Empty unless `version` is that of a range-locked write.
 constexpr std::optional<AttachmentId> find_range_lock_holder(const Version& version) {
   if (version.minor / kRangeLockMinorBit != 1) return std::nullopt;
-  return AttachmentId{version.minor - kRangeLockMinorBit};
+  const uint64_t bits = version.minor - kRangeLockMinorBit;
+  return AttachmentId{bits / kMinorGenerationUnit * kIdGenerationUnit + bits % kMinorGenerationUnit};
 }
 
 // Precondition of these three: `range` is not empty.

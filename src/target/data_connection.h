@@ -48,6 +48,7 @@ class DataConnection final : private StreamHandler {
   void handle_write(DataRequest& request, Replica& replica);
   void handle_probe(const RequestHeader& header, Replica& replica);
   void handle_token_request(const RequestHeader& header, Replica& replica);
+  Task<> run_combined_write(RequestHeader header, Replica& replica, ReplyHeader reply);
   // Returns false if it refuses the write. Clears kRequestRangeLock if it cannot install the lock.
   bool check_range_lock(DataRequest& request, Replica& replica);
   Task<> refuse_range_locked_write(RequestHeader header, Replica& replica, Version version);

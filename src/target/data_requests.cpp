@@ -52,6 +52,7 @@ void DataConnection::handle_request(DataRequest& request) {
     case Opcode::kRepairWrite:
       return handle_write(request, *replica);
     case Opcode::kSettle:
+      locks.get_combiner().note_settled_runs(header.range.segment, to_span(request.runs));
       return replica->get_drive().get_store().settle(header.range.segment, to_span(request.runs));
     case Opcode::kProbe:
       return handle_probe(header, *replica);
@@ -90,6 +91,7 @@ void DataConnection::handle_write(DataRequest& request, Replica& replica) {
     if (!run.has_data()) run.checksum = 0;
   }
   replica.note_write();
+  locks.get_combiner().note_write(header.range);
   replica.record_versions(header.range.segment, to_span(request.runs));
   tasks_.spawn(run_write(header, replica, to_span(request.runs), request.data));
 }

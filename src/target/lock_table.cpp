@@ -28,6 +28,7 @@ void LockTable::dequeue_requests(BlockLock& lock, Predicate is_selected) {
 }
 
 void LockTable::reject_queued_requests() {
+  combiner_.release_all();
   for (auto& [block, lock] : locks_)
     dequeue_requests(lock, [](const LockHolder& /*holder*/) { return true; });
 }

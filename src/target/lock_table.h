@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "io/synchronization.h"
 #include "target/range_lock_table.h"
+#include "target/write_combiner.h"
 
 namespace twinblock {
 
@@ -49,7 +50,7 @@ class LockTable {
 
   enum class Outcome : uint8_t { kGranted, kQueued, kRefused };
 
-  explicit LockTable(Environment& environment) : environment_(environment) {}
+  explicit LockTable(Environment& environment) : environment_(environment), combiner_(environment) {}
   ~LockTable() { reject_queued_requests(); }
 
   // Rejects the queued requests and restarts the counters. Held locks survive (L3).
@@ -80,6 +81,7 @@ class LockTable {
   void collect_grant_times(std::map<AttachmentId, TimePoint>& grant_times) const;
   size_t get_lock_count() const { return locks_.size(); }
   RangeLockTable& get_range_locks() { return range_locks_; }
+  WriteCombiner& get_combiner() { return combiner_; }
 
  private:
   struct BlockLock {
@@ -111,6 +113,7 @@ class LockTable {
   Epoch epoch_{};
   uint64_t token_counter_ = 0;
   uint64_t grant_count_ = 0;
+  WriteCombiner combiner_;
   LockMap locks_;
   std::map<AttachmentId, AttachmentLocks> attachments_;
   std::map<VolumeId, boost::circular_buffer<Grant>> recent_grants_;

@@ -1,4 +1,4 @@
-// The requests that issue tokens and that grant, revoke and check range locks (T5, L5 to L8).
+// The requests that issue tokens and that grant, revoke and check range locks (T5, T7, L5 to L8).
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
@@ -6,6 +6,14 @@
 #include "target/replica.h"
 
 namespace twinblock {
+namespace {
+
+uint8_t to_reply_flags(WriteCombiner::Role role) {
+  if (role == WriteCombiner::Role::kSuperseded) return kReplySuperseded;
+  return role == WriteCombiner::Role::kLeader ? kReplyLeader : 0;
+}
+
+}  // namespace
 
 void DataConnection::handle_probe(const RequestHeader& header, Replica& replica) {
   ReplyHeader reply;
@@ -32,8 +40,24 @@ void DataConnection::handle_token_request(const RequestHeader& header, Replica& 
   if (locks.is_token_counter_low()) replica.start_reporting();
   if (!token) return send_error(header, &replica, ErrorCode::kNotReady);
   reply.token = *token;
-  if (grants_lock && range_locks.install_lock(header.range, header.attachment_id, *token))
+  if (grants_lock) {
+    range_locks.grant_lock(header.range, *token);
     reply.flags = kReplyRangeLock;
+  } else if (has_block_range(header) && header.range.block_count == 1) {
+    const WriteCombiner::Role role = locks.get_combiner().add_token(header.range, *token);
+    if (role == WriteCombiner::Role::kWaiting)
+      return lock_tasks_.spawn(run_combined_write(header, replica, reply));
+    reply.flags = to_reply_flags(role);
+  }
+  send_reply(header, &replica, reply);
+}
+
+// Not charged, like a queued lock request: it must not block the messages that it waits for.
+Task<> DataConnection::run_combined_write(RequestHeader header, Replica& replica, ReplyHeader reply) {
+  WriteCombiner::Request request(replica.get_locks().get_combiner(), header.range, reply.token);
+  reply.flags = to_reply_flags(co_await request.wait_for_role());
+  const Status status = admit_request(shard_, peer_, header, &replica);
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
   send_reply(header, &replica, reply);
 }
 

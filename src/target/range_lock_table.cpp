@@ -5,10 +5,16 @@
 #include "base/simulation_hooks.h"
 
 namespace twinblock {
+namespace {
+
+// After this many, the node that got the last grant is presumed to have failed before it installed the lock.
+constexpr int kMaxDeferredGrantCount = 64;
+
+}  // namespace
 
 void RangeLockTable::begin_epoch() {
   segments_.clear();
-  last_lock_token_ = erased_lock_token_ = 0;
+  last_lock_token_ = granted_lock_token_ = erased_lock_token_ = 0;
 }
 
 void RangeLockTable::release_all() {
@@ -22,7 +28,8 @@ void RangeLockTable::release_attachment(AttachmentId attachment_id) {
   const size_t erased_count = erase_if(segments_, [&](const auto& entry) {
     return std::ranges::find(entry.second, attachment_id, &Unit::attachment_id) != entry.second.end();
   });
-  if (erased_count > 0) erased_lock_token_ = last_lock_token_;
+  if (erased_count > 0)
+    erased_lock_token_ = last_lock_token_ = std::max(last_lock_token_, granted_lock_token_);
 }
 
 std::vector<RangeLockTable::Unit>& RangeLockTable::get_units(const BlockRange& range) {
@@ -41,6 +48,7 @@ uint64_t RangeLockTable::revoke_for_token(const BlockRange& range, AttachmentId 
     if (std::exchange(unit.attachment_id, attachment_id) != attachment_id) unit.round_count = 0;
     if (unit.round_count < kMinimumRoundCount) ++unit.round_count;
   }
+  last_lock_token_ = std::max(last_lock_token_, lock_token);
   return lock_token;
 }
 
@@ -54,9 +62,17 @@ uint64_t RangeLockTable::revoke_for_probe(const BlockRange& range, uint64_t lock
   return last_lock_token_ = std::max(last_lock_token_, lock_token);
 }
 
-bool RangeLockTable::should_grant_lock(const BlockRange& range) const {
-  return segments_.at(range.segment)[get_first_lock_unit(range)].round_count == kMinimumRoundCount ||
-         should_inject_fault("range_lock_early_grant");
+bool RangeLockTable::should_grant_lock(const BlockRange& range) {
+  if (should_inject_fault("range_lock_early_grant")) return true;
+  if (get_units(range)[get_first_lock_unit(range)].round_count < kMinimumRoundCount) return false;
+  // A grant cancels the previous one unless that is installed, so concurrent writers must take turns.
+  return granted_lock_token_ <= last_lock_token_ || ++deferred_grant_count_ > kMaxDeferredGrantCount;
+}
+
+void RangeLockTable::grant_lock(const BlockRange& range, uint64_t lock_token) {
+  get_units(range)[get_first_lock_unit(range)].lock_token = granted_lock_token_ = lock_token;
+  last_lock_token_ = lock_token - 1;
+  deferred_grant_count_ = 0;
 }
 
 bool RangeLockTable::install_lock(const BlockRange& range, AttachmentId attachment_id, uint64_t lock_token) {

@@ -29,8 +29,10 @@ class RangeLockTable {
   // token up to which it refuses.
   uint64_t revoke_for_probe(const BlockRange& range, uint64_t lock_token);
 
-  // Precondition: revoke_for_token(range) was the last call.
-  bool should_grant_lock(const BlockRange& range) const;
+  // L5, on the lock owner. Precondition of these two: they follow revoke_for_token(range).
+  bool should_grant_lock(const BlockRange& range);
+  // The lock is not held until it is installed, when its token round has revoked its predecessor everywhere.
+  void grant_lock(const BlockRange& range, uint64_t lock_token);
   // L5. Returns whether the lock is held now. Precondition of these two: is_within_lock_unit(range).
   bool install_lock(const BlockRange& range, AttachmentId attachment_id, uint64_t lock_token);
   // L7: whether the attachment has held the lock since before it used `token`.
@@ -57,7 +59,9 @@ class RangeLockTable {
   // Extends the segment's units to cover `range`.
   std::vector<Unit>& get_units(const BlockRange& range);
 
-  uint64_t last_lock_token_ = 0;
+  uint64_t last_lock_token_ = 0;  // Locks up to this token can no longer be installed.
+  uint64_t granted_lock_token_ = 0;
+  int deferred_grant_count_ = 0;
   uint64_t erased_lock_token_ = 0;  // At least the lock_token of every erased unit.
   boost::unordered_flat_map<SegmentId, std::vector<Unit>> segments_;
   boost::unordered_flat_map<AttachmentId, VersionRecord> records_;

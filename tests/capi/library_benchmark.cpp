@@ -1,9 +1,10 @@
-// Times each operation of the C API on an existing volume of at least 512 MiB, which it overwrites.
+// Times each operation of the C API on two existing volumes of at least 512 MiB, which it overwrites.
 //
-//   TWINBLOCK_CLUSTER=DIR library_benchmark VOLUME [SECONDS_PER_PATTERN]
+//   TWINBLOCK_CLUSTER=DIR library_benchmark VOLUME BUSY_VOLUME [SECONDS_PER_PATTERN]
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <random>
@@ -21,6 +22,61 @@ constexpr size_t kBlock = TWINBLOCK_BLOCK_SIZE;
 constexpr size_t kSector = TWINBLOCK_SECTOR_SIZE;
 constexpr size_t kMebibyte = 1 << 20;
 
+// Keeps sequential 1 MiB requests in flight for as long as it exists.
+class BusyLoad {
+ public:
+  // `polled_node` is the node of `volume` if this thread runs its event loop, and otherwise null.
+  BusyLoad(Volume& volume, Node* polled_node, twinblock_operation operation, size_t depth)
+      : volume_(volume), polled_node_(polled_node), operation_(operation), pending_count_(depth) {
+    for (size_t index = 0; index < depth; ++index) submit_request();
+  }
+  BusyLoad(const BusyLoad&) = delete;
+  BusyLoad& operator=(const BusyLoad&) = delete;
+  ~BusyLoad() {
+    is_stopping_ = true;
+    while (pending_count_ > 0) {
+      if (polled_node_ != nullptr) twinblock_poll(polled_node_->get_handle(), -1, nullptr);
+    }
+  }
+
+  double get_megabytes_per_second() const {
+    throw_if_error(failure_);
+    return static_cast<double>(request_count_ * kMebibyte) / Seconds(Clock::now() - start_time_).count() /
+           1e6;
+  }
+
+ private:
+  void submit_request() {
+    twinblock_request request{operation_, request_count_++ * kMebibyte % kRegionSize, kMebibyte, data_.data(),
+                              data_.data()};
+    request.user_data = this;
+    request.callback = [](twinblock_status status, void* user_data) {
+      static_cast<BusyLoad*>(user_data)->complete_request(status);
+    };
+    if (const twinblock_status status = twinblock_submit(volume_.get_handle(), &request);
+        status != TWINBLOCK_OK) {
+      failure_ = status;
+      --pending_count_;
+    }
+  }
+
+  void complete_request(twinblock_status status) {
+    if (status != TWINBLOCK_OK) failure_ = status;
+    if (status == TWINBLOCK_OK && !is_stopping_) return submit_request();
+    --pending_count_;
+  }
+
+  Volume& volume_;
+  Node* polled_node_;
+  twinblock_operation operation_;
+  std::vector<std::byte> data_ = std::vector<std::byte>(kMebibyte, std::byte{1});
+  Clock::time_point start_time_ = Clock::now();
+  std::atomic<size_t> pending_count_;
+  std::atomic<uint64_t> request_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<twinblock_status> failure_ = TWINBLOCK_OK;
+};
+
 class PatternTimer {
  public:
   PatternTimer(Node& node, Volume& volume, Seconds duration)
@@ -28,12 +84,14 @@ class PatternTimer {
     for (std::byte& value : data_) value = static_cast<std::byte>(random_());
   }
 
-  // Fills the region that the other patterns use.
   void time_first_writes() {
     throw_if_error(volume_.write_zeroes(0, 2 * kRegionSize));
     time_pattern("write 4 KiB, first", kBlock, [this](uint64_t index) {
       return write(kRegionSize + index * 7919 % (kRegionSize / kBlock) * kBlock, kBlock);
     });
+  }
+
+  void fill_region() {
     for (uint64_t offset = 0; offset < kRegionSize; offset += kMebibyte)
       throw_if_error(write(offset, kMebibyte));
   }
@@ -66,16 +124,23 @@ class PatternTimer {
     time_pattern("256 writes of 4 KiB at once", 256 * kBlock, [this](uint64_t) {
       return write_burst(256, kBlock, [this](uint64_t) { return draw_offset(kBlock); });
     });
-    is_scanning_ = true;
-    submit_scan();
-    time_pattern("write 4 KiB beside a 1 MiB scan", kBlock,
-                 [this](uint64_t) { return write(draw_offset(kBlock), kBlock); });
-    is_scanning_ = false;
-    while (pending_count_ > 0) node_.poll(-1);
     time_pattern("discard 4 KiB", 0,
                  [this](uint64_t) { return volume_.write_zeroes(draw_offset(kBlock), kBlock); });
     time_pattern("discard 1 MiB", 0,
                  [this](uint64_t) { return volume_.write_zeroes(draw_offset(kMebibyte), kMebibyte); });
+  }
+
+  void time_writes_beside(Volume& busy_volume, Node* polled_node) {
+    for (const auto& [operation, depth] : {std::pair{TWINBLOCK_OPERATION_WRITE, 16},
+                                           {TWINBLOCK_OPERATION_READ, 16},
+                                           {TWINBLOCK_OPERATION_READ, 1}}) {
+      const BusyLoad load(busy_volume, polled_node, operation, depth);
+      time_pattern(fmt::format("write 4 KiB beside 1 MiB {} at depth {} on {} node",
+                               operation == TWINBLOCK_OPERATION_READ ? "reads" : "writes", depth,
+                               polled_node != nullptr ? "this" : "another"),
+                   kBlock, [this](uint64_t) { return write(draw_offset(kBlock), kBlock); });
+      fmt::print("  the busy volume: {:.0f} MB/s\n", load.get_megabytes_per_second());
+    }
   }
 
  private:
@@ -96,18 +161,12 @@ class PatternTimer {
     return TWINBLOCK_OK;
   }
 
-  void submit_scan() {
-    scan_offset_ = (scan_offset_ + kMebibyte) % kRegionSize;
-    submit_request({TWINBLOCK_OPERATION_READ, scan_offset_, kMebibyte, output_.data()});
-  }
-
   void submit_request(twinblock_request request) {
     request.user_data = this;
     request.callback = [](twinblock_status status, void* user_data) {
       auto& timer = *static_cast<PatternTimer*>(user_data);
       --timer.pending_count_;
       if (status != TWINBLOCK_OK) timer.failure_ = status;
-      if (timer.is_scanning_) timer.submit_scan();
     };
     ++pending_count_;
     throw_if_error(twinblock_submit(volume_.get_handle(), &request));
@@ -137,8 +196,6 @@ class PatternTimer {
   std::vector<std::byte> data_ = std::vector<std::byte>(kMebibyte);
   std::vector<std::byte> output_ = std::vector<std::byte>(kMebibyte);
   size_t pending_count_ = 0;
-  uint64_t scan_offset_ = 0;
-  bool is_scanning_ = false;
   twinblock_status failure_ = TWINBLOCK_OK;
 };
 
@@ -152,22 +209,40 @@ void time_attachment(const std::string& volume_name, twinblock_mode mode, twinbl
   Volume volume(node, volume_name, {.mode = mode});
   PatternTimer timer(node, volume, duration);
   timer.time_first_writes();
+  timer.fill_region();
   timer.time_small_io();
   if (uses_caller_thread) timer.time_other_operations();
+}
+
+void time_interference(const std::string& volume_name, const std::string& busy_volume_name,
+                       Seconds duration) {
+  fmt::print("# beside a busy volume: p50 us, p99 us, MB/s\n");
+  Node node({.threading = TWINBLOCK_THREADING_CALLER});
+  Volume volume(node, volume_name, {});
+  PatternTimer timer(node, volume, duration);
+  {
+    Volume busy_volume(node, busy_volume_name, {});
+    PatternTimer(node, busy_volume, duration).fill_region();
+    timer.time_writes_beside(busy_volume, &node);
+  }
+  Node other_node({.threading = TWINBLOCK_THREADING_LIBRARY});
+  Volume busy_volume(other_node, busy_volume_name, {});
+  timer.time_writes_beside(busy_volume, nullptr);
 }
 
 }  // namespace
 }  // namespace twinblock
 
 int main(int argc, char** argv) try {
-  if (argc < 2 || argc > 3) {
-    fmt::print(stderr, "usage: library_benchmark VOLUME [SECONDS_PER_PATTERN]\n");
+  if (argc < 3 || argc > 4) {
+    fmt::print(stderr, "usage: library_benchmark VOLUME BUSY_VOLUME [SECONDS_PER_PATTERN]\n");
     return 2;
   }
-  const twinblock::Seconds duration(std::max(0.001, argc > 2 ? std::stod(argv[2]) : 0.5));
+  const twinblock::Seconds duration(std::max(0.001, argc > 3 ? std::stod(argv[3]) : 0.5));
   twinblock::time_attachment(argv[1], TWINBLOCK_MODE_EXCLUSIVE, TWINBLOCK_THREADING_CALLER, duration);
   twinblock::time_attachment(argv[1], TWINBLOCK_MODE_SHARED, TWINBLOCK_THREADING_CALLER, duration);
   twinblock::time_attachment(argv[1], TWINBLOCK_MODE_EXCLUSIVE, TWINBLOCK_THREADING_LIBRARY, duration);
+  twinblock::time_interference(argv[1], argv[2], duration);
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "library_benchmark: {}\n", error.what());

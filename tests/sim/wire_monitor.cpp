@@ -119,6 +119,7 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
 
 void WireMonitor::observe_request(const Process& destination, const DataRequest& request) {
   const Opcode opcode = request.header.opcode;
+  if (opcode == Opcode::kToken) audit_.observe_token_request(request.header);
   if (opcode == Opcode::kLock) {
     context_.fire_trigger(Trigger::kLock, &destination);
     audit_.observe_lock(request.header);

@@ -69,6 +69,14 @@ void WriteAudit::observe_lock(const RequestHeader& header) {
   write.last_request_time = context_.get_elapsed_time();
 }
 
+// T7: the second version of a refused range-locked write may be superseded before it is sent.
+void WriteAudit::observe_token_request(const RequestHeader& header) {
+  for (auto& [write_id, write] : sent_writes_) {
+    if (write.attachment_id == header.attachment_id && write.range == header.range)
+      write.may_have_unsent_version = true;
+  }
+}
+
 void WriteAudit::observe_completion(const history::Operation& operation) {
   const auto entry = sent_writes_.find(operation.write_id);
   if (entry == sent_writes_.end() || operation.outcome != history::Outcome::kOk ||
@@ -76,6 +84,7 @@ void WriteAudit::observe_completion(const history::Operation& operation) {
     return;
   }
   const SentWrite& write = entry->second;
+  if (write.may_have_unsent_version && find_range_lock_holder(write.version)) return;
   auto& acknowledgements = acknowledgements_[write.range];
   for (const auto& [response_ns, version] : acknowledgements) {
     if (response_ns < operation.invoke_ns && version >= write.version &&

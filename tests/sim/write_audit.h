@@ -20,6 +20,7 @@ class WriteAudit {
   void observe_active_record(const pb::GroupRecord& record);
   void observe_write(const DataRequest& request);
   void observe_lock(const RequestHeader& header);
+  void observe_token_request(const RequestHeader& header);
   void check_samples();
   // When a group first had an active record with one replica.
   Duration get_first_single_replica_time() const { return first_single_replica_time_; }
@@ -35,6 +36,7 @@ class WriteAudit {
     Epoch last_epoch{};
     Duration last_request_time{};
     bool is_acknowledged = false;
+    bool may_have_unsent_version = false;
   };
   struct Sample {
     SentWrite write;

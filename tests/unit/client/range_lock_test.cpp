@@ -74,6 +74,28 @@ TEST_F(RangeLockTest, PartialWriteOfAnotherNodeKeepsTheLockAndTheOrder) {
   EXPECT_EQ(count_requests(Opcode::kToken), 0);
 }
 
+TEST(RangeLockTableTest, GrantedLockIsHeldOnlyFromItsInstallation) {
+  constexpr AttachmentId kHolder{1};
+  constexpr BlockRange kFirstUnit{.block_count = 1};
+  constexpr BlockRange kSecondUnit{.first_block = kRangeLockBlockCount, .block_count = 1};
+  RangeLockTable table;
+  table.revoke_for_token(kFirstUnit, kHolder);
+  table.grant_lock(kFirstUnit, 10);
+  EXPECT_FALSE(table.is_lock_held(kFirstUnit, kHolder, 11));
+  table.revoke_for_token(kSecondUnit, kHolder);
+  table.grant_lock(kSecondUnit, 20);
+  EXPECT_FALSE(table.install_lock(kFirstUnit, kHolder, 10));
+  EXPECT_EQ(table.revoke_for_token(kSecondUnit, AttachmentId{2}), 20);
+  EXPECT_FALSE(table.install_lock(kSecondUnit, kHolder, 20));
+}
+
+TEST(RangeLockVersionTest, NamesAnAttachmentOfALaterMetadataGeneration) {
+  constexpr AttachmentId kHolder{3 * kIdGenerationUnit + 7};
+  ASSERT_TRUE(can_hold_range_locks(kHolder));
+  EXPECT_EQ(find_range_lock_holder(make_range_locked_version(5, kHolder)), kHolder);
+  EXPECT_FALSE(can_hold_range_locks(AttachmentId{kMinorGenerationUnit}));
+}
+
 class RangeLockFailoverTest : public RangeLockTest, public testing::WithParamInterface<int> {};
 
 TEST_P(RangeLockFailoverTest, WriteThatWasReadAndOverwrittenIsNotRepeated) {
