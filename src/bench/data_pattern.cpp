@@ -7,6 +7,10 @@ namespace {
 
 constexpr uint32_t kPeriodMask = (1U << BlockHistory::kPeriodBits) - 1;
 
+uint64_t compute_key(uint64_t sector_index, uint64_t stamp) {
+  return Random(Random(sector_index)() ^ stamp)();
+}
+
 }  // namespace
 
 template <typename Function>
@@ -47,13 +51,10 @@ DataPattern::DataPattern(uint64_t seed) {
 
 void DataPattern::fill(MutableByteSpan data, uint64_t position_bytes, uint32_t period,
                        uint64_t sequence) const {
-  fill_sectors(data, position_bytes, sequence << BlockHistory::kPeriodBits | period);
-}
-
-void DataPattern::fill_sectors(MutableByteSpan data, uint64_t position_bytes, uint64_t stamp) const {
+  const uint64_t stamp = sequence << BlockHistory::kPeriodBits | period;
   for (size_t offset = 0; offset < data.size(); offset += kSectorSize) {
     const uint64_t sector_index = (position_bytes + offset) / kSectorSize;
-    const uint64_t key = Random(Random(sector_index)() ^ stamp)();
+    const uint64_t key = compute_key(sector_index, stamp);
     const uint64_t* __restrict source = table_[sector_index % table_.size()].data();
     std::byte* __restrict destination = data.data() + offset;
     for (size_t index = 0; index < std::tuple_size_v<Sector>; ++index) {
@@ -66,9 +67,16 @@ void DataPattern::fill_sectors(MutableByteSpan data, uint64_t position_bytes, ui
 
 std::optional<uint32_t> DataPattern::decode_period(ByteSpan sector, uint64_t position_bytes) const {
   const auto stamp = load_object<uint64_t>(sector);
-  alignas(64) std::array<std::byte, kSectorSize> expected;
-  fill_sectors(expected, position_bytes, stamp);
-  if (std::memcmp(expected.data(), sector.data(), kSectorSize) != 0) return std::nullopt;
+  const uint64_t sector_index = position_bytes / kSectorSize;
+  const uint64_t key = compute_key(sector_index, stamp);
+  const Sector& source = table_[sector_index % table_.size()];
+  uint64_t difference = 0;
+  for (size_t index = 1; index < source.size(); ++index) {
+    uint64_t word = 0;
+    std::memcpy(&word, sector.data() + index * sizeof(word), sizeof(word));
+    difference |= word ^ source[index] ^ key;
+  }
+  if (difference != 0) return std::nullopt;
   return stamp & kPeriodMask;
 }
 

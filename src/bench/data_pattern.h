@@ -55,8 +55,6 @@ class DataPattern {
  private:
   using Sector = std::array<uint64_t, kSectorSize / sizeof(uint64_t)>;
 
-  void fill_sectors(MutableByteSpan data, uint64_t position_bytes, uint64_t stamp) const;
-
   alignas(64) std::array<Sector, kBlockSize / kSectorSize> table_{};
 };
 

@@ -50,6 +50,9 @@ class TargetProcess {
         retry_while_busy([&] { return start_shard(*environment, transport->get_networks(), shard_index); }));
     const auto registration = metrics_->add_collector(*environment, [&](MetricsSink& sink) {
       shard->collect_metrics(sink);
+      sink.add_counter("twinblock_target_idle_seconds_total", "Time that the shard has waited for work.",
+                       {{"shard", std::to_string(shard_index)}},
+                       std::chrono::duration<double>(environment->get_total_idle_time()).count());
       if (shard_index == 0) collect_credential_metrics(config_.cluster.credential, sink);
     });
     if (++listening_shard_count_ == config_.shard_count) {

@@ -72,6 +72,8 @@ class EventLoop final : public UringEnvironment {
     run_ready_work();
   }
 
+  Duration get_total_idle_time() const override { return total_idle_time_; }
+
   void post(std::function<void()> function) override { context_.post_queue->post(std::move(function)); }
   Task<> run_blocking(std::function<void()> function) override {
     co_await run_on_thread(context_, std::move(function), OnCancel::kJoin, kNoDeadline);
@@ -95,7 +97,7 @@ class EventLoop final : public UringEnvironment {
     if (context_.backlogged_stream_count > 0 && spin_time > 0ns && polling_policy_.should_coalesce_events()) {
       // The peer has a backlog, so replies are not urgent, and collecting several costs less than spinning.
       std::this_thread::sleep_for(kCoalescingTime);
-      polling_policy_.record_idle_period(start, get_time());
+      record_idle_period(start, get_time());
       return ring_->enter(0ns);
     }
     TimePoint now = spin(start, std::min(deadline, start + spin_time));
@@ -105,7 +107,12 @@ class EventLoop final : public UringEnvironment {
       ring_->enter(std::min<Duration>(deadline - now, 1h));
       now = get_time();
     }
-    polling_policy_.record_idle_period(start, now);
+    record_idle_period(start, now);
+  }
+
+  void record_idle_period(TimePoint start, TimePoint end) {
+    total_idle_time_ += end - start;
+    polling_policy_.record_idle_period(start, end);
   }
 
   // Returns the current time once the ring has events or `end` has passed.
@@ -138,6 +145,7 @@ class EventLoop final : public UringEnvironment {
   LoopContext context_;
   PollingPolicy polling_policy_;
   long context_switch_count_ = 0;
+  Duration total_idle_time_{};
   std::unique_ptr<Network> network_ = create_socket_network(context_, "");
   Callback post_handler_{[this] { run_posted_functions(); }};
   PollOperation post_poll_{context_, post_handler_};
