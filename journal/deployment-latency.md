@@ -1,0 +1,48 @@
+# Latency at the deployment's shape
+
+**Problem.** B4 (1,200 nodes, 19,200 connections, 100,000 replica writes/s per target on 4 cores) needs a p99 under
+300 µs, and gave about 2 ms. [write-path-profile.md](write-path-profile.md) blamed cache misses. Nobody knew what the
+machine itself allows.
+
+## The floor
+
+`bench/open_loop_floor.cpp` has the same threads, connections and system calls, and no protocol, checksum or index. A first
+version had switches for the variants below. These are single exploratory runs on a busy VM, with 3 targets, 11 clients and
+pinned threads, so only the counts are reliable.
+
+| Variant | Segments per write | CPU per write, client and targets, µs | Pauses over 200 µs in 1.5 s | p50, p99, µs |
+|---|---|---|---|---|
+| A connection per node and shard | 5.4 | 28.5, 31.8 | 1,460 | 50, 518 |
+| A connection per node and target | 4.2 | 31.4, 33.4 | 130 | 58, 556 |
+| The same, with 44 nodes: everything is warm | 4.1 | 25.6, 29.9 | 76 | 43, 626 |
+| Per shard; the client acknowledges each reply at once (`TCP_QUICKACK`) | 6.1 | 36.1, 33.7 | 32 | 59, 1,140 |
+
+- Wrong guess: that cold connections make B4 expensive. With 132 connections the kernel's cost is only 10% lower. It is
+  the transfer of sockets and buffers between cores: a round trip costs 12 µs on one core and 28 µs on two.
+- So one connection per target, with a hand-off between shards, could gain 10% at best, less the hand-off. Not built.
+- The pauses are delayed-ACK timers, which expire together on each 4 ms tick, on the core that delivered the reply. On
+  loopback that is the target's core. On a network it is the client's, so moving them would only improve the benchmark.
+- A thread that only spins loses 1% of its time in gaps of over 50 µs. The p99 of a write crosses three such threads.
+- `TCP_QUICKACK=0`, Reno instead of CUBIC, and a network namespace changed nothing. `SO_RESERVE_MEM` needs cgroup v2
+  socket accounting, which the machine lacks.
+
+On an otherwise idle VM the floor's p99 at B4's shape was 311 to 393 µs in six runs. So B4's goal is beyond this machine,
+and what remains is the distance to the floor.
+
+## What Twinblock added to it
+
+| Finding | How it was found | Change | Gain by itself |
+|---|---|---|---|
+| 27% of all CPU was the first touch of drive pages, a hypervisor fault each | Profile | The benchmarks allocate the drive files first, as `mirror_floor` does. A real drive does not grow. | A change of method, not of the product |
+| Loops fell back to sleeping after 2 ms of preemption, for 500 ms. A sleeping loop and its peers need 40% more CPU per write (targets 78% busy against 56%), which caused more preemption. | Idle time per loop, with `TWINBLOCK_POLLING=always` as the control | Preemption up to 10% is tolerated. The backoff starts at 16 ms and grows only if the competitor stays. The manager never polls. | p50 from 117 (82 to 13,894) to 94 (82 to 188) µs; p99 from 18 (0.9 to 105) to 2.8 (0.5 to 56) ms. The ranges overlap. |
+| An overloaded client spent half its time waking each waiting write every 100 ms to look for a stall, so 300,000 offered writes/s delivered 93,000 | Profile under overload | A step that is not the one polling checks after 200, 400 and 800 ms | Not measured alone; the store had a similar collapse ([store-write-path.md](store-write-path.md)) |
+| Shards with 3 of the 10 drives were 72 to 85% busy, and those with 2 were 47% busy. Any slowdown of the virtual core then saturated one for tens of milliseconds. | Idle time per loop | See [placement.md](placement.md#shards) | See there |
+
+- Wrong guess: that the store stalls writes. No write spent more than 1.8 ms inside a target while clients saw 170 ms. The
+  queue was in the sockets of a saturated shard.
+- `perf record` at 3 kHz costs about 10% on this VM, and its stacks lose their caller in glibc's `send` in threaded
+  processes. Two readings of the shards' load, 25% and 65%, came from that. The idle time is now a metric.
+- mimalloc with huge pages, and glibc's `hugetlb` tunable, changed the busy time by under 1% (56.0% against 55.7%).
+- Pinning each loop to a core took p99 from 15.7 to 2.8 ms in one pair of runs beside other processes. It was not adopted:
+  a default cannot know which cores are its own, and an operator can pin the threads, which are named `shard-N`.
+- Not done: prefetching the remaining cache misses of the client and the target, about 1.5 of 41 µs and 1 of 24 µs.
