@@ -81,9 +81,10 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
 
 Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update) {
   // On a shared attachment, this only keeps its own updates from competing for the lock on the targets.
-  LocalBlockLocks::Lock local_lock(local_locks_, io, update.range, true);
+  LocalBlockLocks::Lock local_lock(local_locks_, io, update.range, true, &update);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
   if (!author_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
+  if (local_lock.is_update_complete()) co_return Status();
 
   // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
   Buffer block = author_.written_blocks.take_block(update.range);
@@ -95,7 +96,9 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   } else {
     mark_coverage("client_cached_base");
   }
+  local_lock.merge_waiting_updates(block);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false));
+  local_lock.complete_merged_updates();
   author_.written_blocks.add_block(update.range, std::move(block));
   co_return Status();
 }

@@ -1,10 +1,24 @@
 #include "client/local_block_locks.h"
 
+#include "base/simulation_hooks.h"
+
 namespace twinblock {
+namespace {
+
+uint32_t get_sector_mask(const BlockUpdate& update) {
+  return ((1U << update.data.size() / kSectorSize) - 1) << update.offset_bytes / kSectorSize;
+}
+
+}  // namespace
 
 LocalBlockLocks::Lock::Lock(LocalBlockLocks& table, const IoContext& io, const BlockRange& range,
-                            bool is_exclusive)
-    : table_(table), io_(io), range_(range), is_exclusive_(is_exclusive), grant_(io.get_environment()) {
+                            bool is_exclusive, const BlockUpdate* update)
+    : table_(table),
+      io_(io),
+      range_(range),
+      is_exclusive_(is_exclusive),
+      update_(update),
+      grant_(io.get_environment()) {
   table.locks_.push_back(*this);
   table.exclusive_count_ += is_exclusive ? 1 : 0;
   is_granted_ = table.exclusive_count_ == 0 || !is_blocked();
@@ -30,6 +44,27 @@ bool LocalBlockLocks::Lock::is_blocked() const {
     if (has_conflict(*earlier)) return true;
   }
   return false;
+}
+
+void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
+  merge_id_ = ++table_.last_merge_id_;
+  uint32_t sector_mask = get_sector_mask(*update_);
+  for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
+    if (!has_conflict(*later)) continue;
+    const BlockUpdate* const update = later->update_;
+    if (update == nullptr || !update->expected.empty() || (get_sector_mask(*update) & sector_mask) != 0 ||
+        later->io_.get_access_generation() != io_.get_access_generation()) {
+      return;
+    }
+    mark_coverage("client_merged_update");
+    sector_mask |= get_sector_mask(*update);
+    apply_update(*update, block);
+    later->merge_id_ = merge_id_;
+  }
+}
+
+void LocalBlockLocks::Lock::complete_merged_updates() {
+  for (Lock& other : table_.locks_) other.is_update_complete_ |= other.merge_id_ == merge_id_;
 }
 
 Task<Status> LocalBlockLocks::Lock::wait_for_grant() {

@@ -55,6 +55,61 @@ TEST_F(ClientTest, ExclusiveAppendsReadTheirBlockOnceUnlessItIsOverwritten) {
   EXPECT_TRUE(read_bytes(client, kSectorSize) == make_bytes(0));
 }
 
+TEST_F(ClientTest, ExclusiveAppendsToOneBlockShareAWrite) {
+  Client& client = attach(kExclusive);
+  for (size_t sector = 0; sector < 8; ++sector)
+    start_io(client.volume->write(sector * kSectorSize, make_bytes(1, kSectorSize)));
+  start_io(client.volume->write(0, make_bytes(2, kSectorSize)));
+  for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_EQ(count_requests(Opcode::kWrite), 4);
+  EXPECT_TRUE(read_bytes(client, 0, kSectorSize) == make_bytes(2, kSectorSize));
+  EXPECT_TRUE(read_bytes(client, kSectorSize, 7 * kSectorSize) == make_bytes(1, 7 * kSectorSize));
+}
+
+Task<> ignore_status(Task<Status> operation) { static_cast<void>(co_await std::move(operation)); }
+
+TEST_F(ClientTest, MergedAppendSurvivesTheCancellationOfItsWrite) {
+  Client& client = attach(kExclusive);
+  const Bytes data = make_bytes(1, kSectorSize);
+  TaskScope first_append(client.process);
+  first_append.spawn(ignore_status(client.volume->write(0, data)));
+  const PendingStatus& status = start_io(client.volume->write(kSectorSize, make_bytes(2, kSectorSize)));
+  simulation_.run_until([this] { return count_requests(Opcode::kWrite) == 2; });
+  first_append.cancel_all();
+  EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_EQ(count_requests(Opcode::kWrite), 4);
+  EXPECT_TRUE(read_bytes(client, kSectorSize, kSectorSize) == make_bytes(2, kSectorSize));
+}
+
+// The parameters: whether the busy volume writes, and whether it is on the same node.
+class BusyVolumeTest : public ClientTest, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(BusyVolumeTest, SmallWritesOvertakeTheBacklogOfAnotherVolume) {
+  constexpr size_t kRequestSize = 1 << 20;
+  constexpr int kRequestCount = 64;
+  const auto [is_writing, is_same_node] = GetParam();
+  create_volume("busy", kRequestSize);
+  Client& busy = attach(kExclusive, 10s, "busy");
+  Bytes data = make_bytes(1, kRequestSize);
+  ASSERT_EQ(write_bytes(busy, 0, data), ErrorCode::kOk);
+  const std::unique_ptr<Attachment> volume =
+      is_same_node
+          ? std::move(*simulation_.run_task(busy.node->attach({.volume_name = "data", .mode = kExclusive})))
+          : std::move(attach(kExclusive).volume);
+  statuses_.clear();
+  for (int index = 0; index < kRequestCount; ++index)
+    start_io(is_writing ? busy.volume->write(0, data) : busy.volume->read(0, data));
+
+  const size_t initial_count = requests_.size();
+  for (uint64_t block = 0; block < 8; ++block)
+    ASSERT_EQ(wait_for(start_io(volume->write(block * kBlockSize, make_bytes(2)))), ErrorCode::kOk);
+  // Each busy request is 8 chunks to 2 replicas, and most of them have yet to be sent.
+  EXPECT_LT(requests_.size() - initial_count, kRequestCount * 16 / 2);
+  for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, BusyVolumeTest, testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(ClientTest, WriteCopiesItsBufferBeforeSuspending) {
   Client& client = attach(kShared);
   Bytes data = make_bytes(1, 4 << 20);

@@ -63,6 +63,30 @@ TEST_F(ClientTest, FailedWriteInTheNetworkDoesNotOverwriteALaterPartialWrite) {
   EXPECT_TRUE(read_bytes(fast, 0, kSectorSize) == make_bytes(2, kSectorSize));
 }
 
+// R5: salvage would take the lower version for current if it stayed on the syncing replica.
+TEST_F(ClientTest, ResentWriteThatIsSupersededEverywhereRepairsASyncingReplica) {
+  Target& survivor = get_replica_target(0);
+  Target& victim = get_replica_target(1);
+  Client& slow = attach(kShared);
+  Client& fast = attach(kShared);
+  const PendingStatus& status = start_io(slow.volume->write(0, make_bytes(1)));
+  simulation_.run_until([this] { return count_requests(Opcode::kWrite) == 2; });
+  fabric_.stall_connections(slow.process, victim.process, 1h);
+  ASSERT_EQ(write_bytes(fast, 0, make_bytes(2)), ErrorCode::kOk);
+  Target& replacement = *std::ranges::find_if(
+      targets_, [&](const Target& target) { return &target != &survivor && &target != &victim; });
+  victim.shard.reset();
+  requests_.clear();
+  // The replacement applies the write, but its reply is lost.
+  ASSERT_TRUE(simulation_.run_until([&] { return count_requests(Opcode::kWrite, &replacement) > 0; }));
+  fabric_.stall_connections(replacement.process, slow.process, 1h);
+  simulation_.run_for(200ms);
+  ASSERT_FALSE(status.has_value());
+  fabric_.reset_connections(slow.process, replacement.process);
+  ASSERT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_EQ(count_requests(Opcode::kRepairWrite, &replacement), 1);
+}
+
 TEST_F(ClientTest, FailoverDialsTheDeadTargetAtMostThreeTimesAndKeepsOtherConnections) {
   Target& victim = get_replica_target(0);
   Client& client = attach(kExclusive);
