@@ -27,6 +27,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
     if (is_in_sync(replica)) membership_.in_sync |= to_mask(index);
   }
   membership_.is_serving = record.phase() == pb::GROUP_PHASE_SERVING && membership_.in_sync != 0;
+  membership_.needs_exact_reads = !record.unrepaired_volume_ids().empty();
   membership_.is_writable = membership_.is_serving && is_writable(record);
   for (const Replica& replica : previous_replicas) replica.connection->remove_replica();
 }

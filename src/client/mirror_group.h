@@ -25,6 +25,7 @@ struct Membership {
   ReplicaMask in_sync = 0;
   bool is_serving = false;  // Admits attachments.
   bool is_writable = false;
+  bool needs_exact_reads = false;  // See GroupRecord.unrepaired_volume_ids.
 
   int get_replica_count() const { return std::popcount(all); }
   // Precondition: in_sync != 0.

@@ -189,9 +189,15 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
     step.send(primary, Opcode::kRead, ReadMode::kData);
     if (kind == ReadKind::kGrant || is_rule_enabled("read_probe")) {
       step.send(context.members.all & ~primary, Opcode::kRead,
-                kind == ReadKind::kGrant ? ReadMode::kMetadata : ReadMode::kUnsettled);
+                kind == ReadKind::kGrant || context.members.needs_exact_reads ? ReadMode::kMetadata
+                                                                              : ReadMode::kUnsettled);
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  }
+  if (kind != ReadKind::kGrant && context.members.needs_exact_reads) [[unlikely]] {
+    // They still count as probes: a syncing replica that lacks a settled version needs no repair.
+    for (ReplicaView& view : views)
+      view.mode = view.mode == ReadMode::kData ? view.mode : ReadMode::kUnsettled;
   }
   co_return co_await resolve_views(context, range, views, result);
 }

@@ -58,8 +58,15 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
   if (!node.attachments.empty() && node.last_contact_time - previous_contact_time >= kNodeSilenceThreshold)
     node.last_outage_time = node.last_contact_time;
   boost::unordered_flat_map<GroupId, uint32_t> known_epochs(registration.groups_size());
-  for (const pb::GroupEpoch& entry : registration.groups())
+  for (const pb::GroupEpoch& entry : registration.groups()) {
     known_epochs[GroupId{entry.group_id()}] = entry.epoch();
+    // The metadata may be a backup. A node's claim proves nothing, so it only makes the group await its
+    // replicas.
+    Group* group = state_.find_group(entry.group_id());
+    if (group == nullptr || entry.epoch() <= group->active.epoch()) continue;
+    group->is_epoch_disputed = true;
+    state_.wake_group(*group);
+  }
   for (const pb::HeldAttachment& held : registration.attachments()) {
     Attachment* attachment = state_.find_attachment(held.attachment_id());
     if (attachment == nullptr ||
@@ -70,6 +77,8 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
       // A higher id can only come from metadata that has been lost, and may be recovered.
       if (held.attachment_id() <= state_.cluster.last_attachment_id()) {
         node.fenced_attachments.push_back(AttachmentId{held.attachment_id()});
+      } else {
+        node.unknown_attachments.push_back(held);
       }
       continue;
     }
@@ -232,10 +241,22 @@ void AttachmentRegistry::handle_heartbeat(const Shard& shard, const pb::ShardHea
   }
 }
 
+// Once the volume serves, its replicas have shown no trace of the attachment, so no recovery can restore it.
+void AttachmentRegistry::reject_unknown_attachments(Node& node) {
+  std::erase_if(node.unknown_attachments, [&](const pb::HeldAttachment& held) {
+    const Volume* volume = state_.find_volume(held.volume_id());
+    if (volume == nullptr || !std::ranges::all_of(volume->groups, &Group::is_serving)) return false;
+    node.fenced_attachments.push_back(AttachmentId{held.attachment_id()});
+    outbox_.send_delta(node);
+    return true;
+  });
+}
+
 void AttachmentRegistry::fence_silent_attachments() {
   std::vector<AttachmentId> candidates(unbound_attachments_.begin(), unbound_attachments_.end());
   size_t silent_count = 0;
   for (auto& [id, node] : state_.nodes) {
+    reject_unknown_attachments(node);
     node.is_silent = state_.get_time() - node.last_contact_time >= kNodeSilenceThreshold;
     if (!node.is_silent) continue;
     ++silent_count;

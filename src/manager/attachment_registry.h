@@ -34,6 +34,7 @@ class AttachmentRegistry {
   void fence_silent_attachments();
 
  private:
+  void reject_unknown_attachments(Node& node);
   void unbind_attachment(Attachment& attachment);
   void notify_if_limited(Volume& volume);
   // Returns whether any of the queried shards has been heard from since the previous query.

@@ -1,6 +1,6 @@
 #include "manager/cluster_state.h"
 
-#include "topology/group_record.h"
+#include "base/simulation_hooks.h"
 #include "topology/names.h"
 
 namespace twinblock::manager {
@@ -42,6 +42,20 @@ bool Group::is_eligible(const Holder& holder) const {
     return holder.replica == &active.replicas(0) && holder.stored.is_copy_complete();
   }
   return is_in_sync(*holder.replica) || holder.stored.is_copy_complete();
+}
+
+bool Group::awaits_merge_source(const Holder& holder) const {
+  if (!holder.stored.may_lack_last_commit() || !is_rule_enabled("e4_last_commit")) return false;
+  bool has_absent_source = false;
+  for (const Holder& other : holders) {
+    if (other.replica == nullptr) continue;
+    if (!other.is_merge_source() || !other.drive->is_reachable()) {
+      has_absent_source = true;
+    } else if (!other.stored.may_lack_last_commit() && !other.stored.is_damaged()) {
+      return false;
+    }
+  }
+  return has_absent_source;
 }
 
 bool Group::has_slow_drive() const {

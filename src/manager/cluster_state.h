@@ -22,6 +22,7 @@
 #include "manager/metadata.pb.h"
 #include "manager/running_clock.h"
 #include "protocol/control.pb.h"
+#include "topology/group_record.h"
 
 namespace twinblock::manager {
 
@@ -146,6 +147,10 @@ struct Holder {
            drive->stored.incarnation() == replica->incarnation() && !stored.is_damaged() &&
            !stored.is_rolled_back();
   }
+  // It has received every write of the active epoch, and can supply them in a merge.
+  bool is_merge_source() const {
+    return replica != nullptr && !stored.is_rolled_back() && (is_in_sync(*replica) || !stored.is_damaged());
+  }
 };
 
 enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
@@ -169,6 +174,8 @@ struct Group {
   bool is_salvage_requested = false;
   bool is_missing = false;
   bool is_woken = false;
+  // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.
+  bool is_epoch_disputed = false;
   std::list<Holder> holders;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;
@@ -183,6 +190,8 @@ struct Group {
   TimePoint copy_start_time;  // For a replica that has to copy everything.
   TimePoint last_outage_time;
   std::vector<pb::LostRange> lost_ranges;  // Of the last salvage.
+  std::vector<pb::VersionedRange> unmirrored_writes;
+  boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
 
   GroupId get_id() const { return GroupId{active.group_id()}; }
   int get_copy_count() const { return static_cast<int>(active.copy_count()); }
@@ -193,6 +202,8 @@ struct Group {
   const Holder* find_holder(std::string_view drive_uuid) const;
   // E2: the holder may be in_sync in the next epoch.
   bool is_eligible(const Holder& holder) const;
+  // E4: the holder may lack an acknowledged write, so it must first merge with an absent replica.
+  bool awaits_merge_source(const Holder& holder) const;
   int count_running_copies() const;
   // A running replica is so slow that its queue can hold a request for seconds.
   bool has_slow_drive() const;
@@ -225,6 +236,7 @@ struct Node {
   bool is_silent = false;
   TimePoint last_outage_time;  // When it returned from a silence.
   std::set<AttachmentId> attachments;
+  std::vector<pb::HeldAttachment> unknown_attachments;  // Their ids have not been issued.
 
   // The unsent delta.
   boost::container::flat_set<GroupId> changed_groups;
@@ -238,6 +250,7 @@ struct Node {
 struct GroupFence {
   uint32_t epoch = 0;
   boost::container::flat_map<uint64_t, SessionId> repairs;  // Outstanding, by repair id.
+  bool is_out_of_space = false;
   bool is_complete = false;
 };
 

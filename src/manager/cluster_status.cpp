@@ -106,6 +106,7 @@ class StatusBuilder {
 
   void add_groups() {
     GroupList unavailable_groups;
+    GroupList unproven_groups;
     GroupList unwritable_groups;
     GroupList short_groups;
     GroupList copying_groups;
@@ -124,9 +125,16 @@ class StatusBuilder {
             cold_start_targets.insert(holder.drive->target->get_name());
         }
       } else if (group.health == Health::kUnavailable) {
-        unavailable_groups.push_back(&group);
+        const bool has_unproven_copy = std::ranges::any_of(group.holders, [&](const Holder& holder) {
+          return group.is_eligible(holder) && holder.drive->is_reachable() &&
+                 group.awaits_merge_source(holder);
+        });
+        (has_unproven_copy ? unproven_groups : unavailable_groups).push_back(&group);
         for (const Holder& holder : group.holders) {
-          if (group.is_eligible(holder)) awaited_targets.insert(holder.drive->target->get_name());
+          const bool is_awaited = has_unproven_copy
+                                      ? holder.is_merge_source() && !holder.drive->is_reachable()
+                                      : group.is_eligible(holder);
+          if (is_awaited) awaited_targets.insert(holder.drive->target->get_name());
         }
       } else if (record.phase() == pb::GROUP_PHASE_SERVING &&
                  record.replicas_size() < group.get_copy_count()) {
@@ -135,7 +143,8 @@ class StatusBuilder {
         copying_groups.push_back(&group);
       }
     }
-    status_.set_unavailable_group_count(unavailable_groups.size() + cold_start_groups.size());
+    status_.set_unavailable_group_count(unavailable_groups.size() + unproven_groups.size() +
+                                        cold_start_groups.size());
     status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + copying_groups.size());
     status_.set_health(get_health_name(status_.unavailable_group_count() > 0 ? Health::kUnavailable
                                        : status_.degraded_group_count() > 0  ? Health::kDegraded
@@ -148,13 +157,18 @@ class StatusBuilder {
       if (!groups.empty())
         add_problem(fmt::format("{} groups {}", groups.size(), description), std::move(action), groups);
     };
-    add_group_problem(
-        unavailable_groups, "have no reachable in_sync copy",
+    const std::string unavailable_action =
         awaited_targets.empty()
             ? "run `twinblock volume salvage` on the affected volumes"
-            : fmt::format("bring back {}; if the data is lost for good, run `twinblock volume salvage` "
-                          "on the affected volumes",
-                          fmt::join(awaited_targets, ", ")));
+            : fmt::format(
+                  "bring back {}; if the data is lost for good, run `twinblock volume salvage` "
+                  "on the affected volumes",
+                  fmt::join(awaited_targets, ", "));
+    add_group_problem(unavailable_groups, "have no reachable in_sync copy", unavailable_action);
+    add_group_problem(
+        unproven_groups,
+        "have only a copy whose last commit was torn or corrupted, and which may lack an acknowledged write",
+        unavailable_action);
     add_group_problem(cold_start_groups, "wait up to 60 s after a cold start for their absent replicas",
                       fmt::format("start {}, or end the wait with `twinblock target drain`",
                                   fmt::join(cold_start_targets, ", ")));

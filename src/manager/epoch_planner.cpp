@@ -1,5 +1,6 @@
 #include "manager/epoch_planner.h"
 
+#include "base/simulation_hooks.h"
 #include "topology/group_record.h"
 
 namespace twinblock::manager {
@@ -20,6 +21,9 @@ class EpochPlanner {
     record_.set_group_id(group.active.group_id());
     record_.set_epoch(group.last_epoch + 1);
     record_.set_copy_count(group.active.copy_count());
+    for (const uint64_t id : group.unrepaired_volume_ids) {
+      if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
+    }
     for (const pb::Replica& replica : group.active.replicas()) {
       current_holders_.push_back(group.find_holder(replica.drive_uuid()));
     }
@@ -67,8 +71,10 @@ class EpochPlanner {
     replica.set_state(replica_state);
     // E5: the join epoch is renewed when a replica is added, or restarts as syncing.
     const Holder* holder = group_.find_holder(drive.get_uuid());
-    const bool continues = holder != nullptr && holder->replica != nullptr &&
-                           (is_in_sync(replica) || (holder->is_running() && !is_in_sync(*holder->replica)));
+    const bool continues =
+        holder != nullptr && holder->replica != nullptr &&
+        (is_in_sync(replica) || record_.phase() == pb::GROUP_PHASE_MERGING ||
+         (holder->is_running() && !is_in_sync(*holder->replica) && !holder->stored.is_rejoin_due()));
     replica.set_join_epoch(continues ? holder->replica->join_epoch() : record_.epoch());
     return &replica;
   }
@@ -85,32 +91,60 @@ class EpochPlanner {
     std::vector<const Holder*> holders = current_holders_;
     std::erase_if(holders, [&](const Holder* holder) {
       return !group_.is_eligible(*holder) || get_availability(*holder->drive) < minimum ||
-             (must_be_running && !holder->is_running());
+             (must_be_running && !holder->is_running()) || group_.awaits_merge_source(*holder);
     });
     return holders;
   }
 
   // E2 and E4. Returns false if no eligible replica is reachable.
   bool add_in_sync_replicas() {
-    const bool is_merge_incomplete = group_.active.phase() == pb::GROUP_PHASE_MERGING &&
-                                     !std::ranges::all_of(current_holders_, [](const Holder* holder) {
-                                       return holder->stored.is_copy_complete();
-                                     });
+    const bool is_merge_incomplete =
+        group_.active.phase() == pb::GROUP_PHASE_MERGING &&
+        std::ranges::any_of(current_holders_, [](const Holder* holder) {
+          return is_in_sync(*holder->replica) && !holder->stored.is_copy_complete();
+        });
     for (const bool must_be_running : {true, false}) {
       if (must_be_running && is_merge_incomplete) continue;
       for (const Availability minimum : {Availability::kQuarantined, Availability::kExcluded}) {
         std::vector<const Holder*> holders = select_eligible_holders(must_be_running, minimum);
         if (holders.empty()) continue;
         if (would_lose_damaged_blocks(holders)) continue;
-        if (must_be_running) remove_surplus(holders);
-        for (const Holder* holder : holders) add_replica(*holder->drive, pb::REPLICA_STATE_IN_SYNC);
-        if (!must_be_running && members_.size() > 1) {
-          record_.set_phase(pb::GROUP_PHASE_MERGING);
+        if (must_be_running) {
+          remove_rejoining_holders(holders);
+          remove_surplus(holders);
         }
+        for (const Holder* holder : holders) add_replica(*holder->drive, pb::REPLICA_STATE_IN_SYNC);
+        if (!must_be_running) plan_merge(holders);
         return true;
       }
     }
     return false;
+  }
+
+  // A restarted replica may lack its last commits, which every other replica of the active epoch has.
+  void plan_merge(const std::vector<const Holder*>& in_sync_holders) {
+    record_.set_phase(pb::GROUP_PHASE_MERGING);
+    const bool needs_every_source = std::ranges::any_of(
+        in_sync_holders, [](const Holder* holder) { return holder->stored.may_lack_last_commit(); });
+    for (const Holder* holder : current_holders_) {
+      if (!holder->is_merge_source() || !holder->drive->is_reachable()) continue;
+      if (group_.is_eligible(*holder)) {
+        if (needs_every_source) add_replica(*holder->drive, pb::REPLICA_STATE_IN_SYNC);
+      } else if (needs_every_source ||
+                 (holder->drive->availability >= Availability::kQuarantined && can_add(*holder->drive))) {
+        if (is_rule_enabled("e4_merge_syncing")) add_replica(*holder->drive, pb::REPLICA_STATE_SYNCING);
+      }
+    }
+    if (members_.size() == 1) record_.set_phase(pb::GROUP_PHASE_SERVING);
+  }
+
+  static void remove_rejoining_holders(std::vector<const Holder*>& holders) {
+    const auto is_rejoining = [](const Holder* holder) { return holder->stored.is_rejoin_due(); };
+    if (std::ranges::all_of(holders, is_rejoining)) {
+      holders.resize(1);
+    } else {
+      std::erase_if(holders, is_rejoining);
+    }
   }
 
   // A damaged replica that serves alone loses the affected blocks for good, so it waits for a better one.
@@ -186,6 +220,8 @@ class EpochPlanner {
   // R5
   void plan_salvage() {
     record_.set_phase(pb::GROUP_PHASE_SALVAGING);
+    record_.mutable_unmirrored_writes()->Add(group_.unmirrored_writes.begin(),
+                                             group_.unmirrored_writes.end());
     for (const Holder* holder : current_holders_) add_salvage_source(*holder);
     if (group_.is_salvage_requested) {
       for (const Holder* holder : ranked_holders_) add_salvage_source(*holder);

@@ -41,7 +41,7 @@ bool is_promotion(const pb::GroupRecord& previous, const pb::GroupRecord& next) 
 }
 
 bool is_pending_epoch_valid(const Group& group) {
-  return group.pending && !group.is_epoch_requested &&
+  return group.pending && !group.is_epoch_requested && !group.is_epoch_disputed &&
          std::ranges::all_of(group.pending->replicas(), [&](const pb::Replica& replica) {
            const Drive& drive = *group.find_holder(replica.drive_uuid())->drive;
            return drive.is_reachable() && drive.stored.incarnation() == replica.incarnation();
@@ -104,9 +104,26 @@ void update_history(const Group& group, const pb::GroupRecord& next, Holder& hol
              stored.complete_through_epoch() + 1 == group.active.epoch()) {
     stored.set_complete_through_epoch(next.epoch() - 1);
   }
+  const bool is_merge = next.phase() == pb::GROUP_PHASE_MERGING;
+  if (!is_merge) stored.set_may_lack_last_commit(false);
+  // A syncing replica that has restarted keeps its join epoch only for the merge.
+  stored.set_is_rejoin_due(is_merge && !group.is_eligible(holder) &&
+                           (stored.is_rejoin_due() || !holder.is_running()));
   stored.set_is_copy_complete(false);
   stored.set_is_rolled_back(false);
   stored.set_is_damaged(false);
+}
+
+// R5: the former replicas miss no acknowledged write in an epoch with one replica, but they may lack these.
+void add_unmirrored_writes(Group& group, const pb::UnmirroredWrites& writes) {
+  std::set<std::string> known_ranges;
+  for (const pb::VersionedRange& range : group.unmirrored_writes)
+    known_ranges.insert(range.SerializeAsString());
+  for (const pb::VersionedRange& range : writes.ranges()) {
+    if (!known_ranges.contains(range.SerializeAsString())) group.unmirrored_writes.push_back(range);
+  }
+  if (!writes.is_truncated() && std::ssize(group.unmirrored_writes) <= kMaxUnmirroredWriteCount) return;
+  group.unmirrored_writes.assign(1, pb::VersionedRange());
 }
 
 std::string describe_record(const pb::GroupRecord& record) {
@@ -136,6 +153,13 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
       state_.wake_group(group);
     });
   };
+  for (const pb::UnmirroredWrites& writes : result.unmirrored_writes()) {
+    visit_holders(shard, writes.group_id(), [&](Group& group, Holder& /*holder*/) {
+      if (!group.pending || group.pending->epoch() != writes.epoch()) return;
+      add_unmirrored_writes(group, writes);
+      state_.save_group(group);
+    });
+  }
   for (const pb::GroupEpoch& entry : result.installs())
     confirm_epoch(entry, &HolderProgress::install_confirmed);
   for (const pb::GroupEpoch& entry : result.activations()) {
@@ -154,6 +178,7 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
         return;
       }
       holder.stored.set_is_copy_complete(true);
+      holder.stored.set_may_lack_last_commit(false);
       if (group.active.phase() == pb::GROUP_PHASE_SALVAGING) {
         group.lost_ranges.assign(completion.lost_ranges().begin(), completion.lost_ranges().end());
       }
@@ -170,6 +195,10 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
         holder.stored.set_is_damaged(true);
         if (!is_in_sync(*holder.replica)) holder.stored.set_is_copy_complete(false);
         state_.save_group(group);
+      } else if (request.is_rejoin_requested()) {
+        mark_coverage("manager_requested_rejoin");
+        holder.stored.set_is_rejoin_due(true);
+        if (!is_in_sync(*holder.replica)) holder.stored.set_is_copy_complete(false);
       }
       group.is_epoch_requested = true;
       state_.wake_group(group);
@@ -200,6 +229,11 @@ void GroupReconciler::reconcile_woken_groups() {
 }
 
 void GroupReconciler::reconcile(Group& group) {
+  // A replica that has registered with this leader without proving the metadata stale knows no newer epoch.
+  group.is_epoch_disputed = group.is_epoch_disputed && !group.is_salvage_requested &&
+                            std::ranges::any_of(group.holders, [](const Holder& holder) {
+                              return holder.replica != nullptr && !holder.drive->has_been_reachable;
+                            });
   check_confirmation_timeouts(group);
   if (is_pending_epoch_valid(group) && install_pending_epoch(group)) activate_pending_epoch(group);
   if (!is_pending_epoch_valid(group) && !is_steady(group)) update_plan(group);
@@ -269,7 +303,7 @@ void GroupReconciler::update_plan(Group& group) {
     ++state_.abandoned_epoch_count;
     group.pending.reset();
   }
-  if (should_wait_for_replicas(group)) return;
+  if (group.is_epoch_disputed || should_wait_for_replicas(group)) return;
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
   if (!record) return;
   if (group.move_source != nullptr && (find_replica(*record, group.move_source->get_uuid()) == nullptr ||
@@ -409,6 +443,10 @@ void GroupReconciler::permit_copies(Group& group) {
 // A drive that misses the deletion reports the replica when it registers again, and so becomes a holder
 // again.
 void GroupReconciler::delete_former_replicas(Group& group) {
+  if (!group.unmirrored_writes.empty()) {
+    group.unmirrored_writes.clear();
+    state_.save_group(group);
+  }
   for (auto next = group.holders.begin(); next != group.holders.end();) {
     const Holder& holder = *next++;
     if (holder.replica != nullptr) continue;
@@ -424,8 +462,8 @@ void GroupReconciler::delete_former_replicas(Group& group) {
 
 void GroupReconciler::update_health(Group& group) {
   const auto is_available = [&](const Holder& holder) {
-    return group.is_eligible(holder) && holder.drive->is_reachable() &&
-           (!holder.stored.is_damaged() || group.pending);
+    return group.is_eligible(holder) && holder.drive->is_reachable() && !group.awaits_merge_source(holder) &&
+           !group.is_epoch_disputed && (!holder.stored.is_damaged() || group.pending);
   };
   if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
     group.health = Health::kOk;

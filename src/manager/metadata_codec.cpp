@@ -50,6 +50,9 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   state.set_active_record(group, std::move(*record.mutable_active()));
   group.last_epoch = record.last_epoch();
   group.is_missing = record.is_missing();
+  group.unrepaired_volume_ids.insert(group.active.unrepaired_volume_ids().begin(),
+                                     group.active.unrepaired_volume_ids().end());
+  group.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
   const Holder* source = group.find_holder(record.move_source_uuid());
   const Holder* destination = group.find_holder(record.move_destination_uuid());
   if (source != nullptr && destination != nullptr) {
@@ -79,6 +82,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   *record.mutable_active() = group.active;
   record.set_last_epoch(group.last_epoch);
   record.set_is_missing(group.is_missing);
+  record.mutable_unmirrored_writes()->Add(group.unmirrored_writes.begin(), group.unmirrored_writes.end());
   for (const Holder& holder : group.holders) *record.add_holders() = holder.stored;
   if (group.move_source != nullptr) {
     record.set_move_source_uuid(group.move_source->get_uuid());

@@ -73,6 +73,7 @@ class MetadataBuilder {
     cluster_.set_revision(base);
     cluster_.set_last_volume_id(base);
     cluster_.set_last_attachment_id(base);
+    cluster_.set_recovery_base_id(base);
     cluster_.set_is_stale(false);
     cluster_.clear_awaited_targets();
   }

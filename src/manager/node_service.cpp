@@ -163,6 +163,14 @@ Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id
   if (!attachment.is_ok()) co_return attachment.get_status();
   Volume* volume = *attachment != nullptr ? (*attachment)->volume : state_.find_volume(request.volume_id());
   if (*attachment != nullptr) registry_.remove_attachment(**attachment);
+  if (volume == nullptr && request.volume_id() < state_.cluster.recovery_base_id()) {
+    mark_coverage("manager_unrecovered_volume");
+    co_return make_error(
+        ErrorCode::kNotFound,
+        "attachment {} cannot be fenced: volume {} has been deleted, or its targets were absent "
+        "during `twinblock cluster recover-metadata`",
+        request.attachment_id(), request.volume_id());
+  }
   if (volume != nullptr) {
     const Status status = co_await reconciler_.wait_for_fence(
         volume->shared_from_this(), state_.environment.get_time() + kRequestTimeout);

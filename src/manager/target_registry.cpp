@@ -241,6 +241,18 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
     state_.save_drive(drive);
     state_.update_placeability(drive);
   }
+  if (inventory.discarded_record_count() != drive.stored.discarded_record_count()) {
+    drive.stored.set_discarded_record_count(inventory.discarded_record_count());
+    state_.save_drive(drive);
+    // After a metadata recovery the stored count is missing, but a running replica has already merged.
+    for (const auto& [id, group] : drive.groups) {
+      Holder& holder = *group->find_holder(drive.get_uuid());
+      if (holder.replica == nullptr || holder.replica->incarnation() == shard.incarnation) continue;
+      mark_coverage("manager_discarded_commit");
+      holder.stored.set_may_lack_last_commit(true);
+      state_.save_group(*group);
+    }
+  }
   advance_commit_sequence(drive);
   register_replicas(drive, inventory, is_rolled_back);
 }

@@ -30,9 +30,28 @@ void VolumeReconciler::handle_update_result(const Shard& shard, const pb::Target
     }
     repairs_.erase(entry);
     fence.repairs.erase(repair.repair_id());
-    fence.is_complete = fence.repairs.empty();
-    if (fence.is_complete) state_.wake_volume(*volume);
+    fence.is_out_of_space |= repair.is_out_of_space();
+    if (fence.repairs.empty()) finish_repairs(*volume, group_index);
   }
+}
+
+// Blocks may stay half-written only in an epoch that lists their volume, so the fence starts over in one.
+void VolumeReconciler::finish_repairs(Volume& volume, size_t group_index) {
+  GroupFence& fence = volume.group_fences[group_index];
+  Group& group = *volume.groups[group_index];
+  const uint64_t volume_id = to_integer(volume.get_id());
+  const bool is_changed = fence.is_out_of_space ? group.unrepaired_volume_ids.insert(volume_id).second
+                                                : group.unrepaired_volume_ids.erase(volume_id) > 0;
+  if (is_changed) {
+    mark_coverage(fence.is_out_of_space ? "manager_unrepaired_volume" : "manager_repaired_volume");
+    group.is_epoch_requested = true;
+    state_.wake_group(group);
+  }
+  fence.is_complete =
+      !fence.is_out_of_space ||
+      (!group.needs_epoch() && std::ranges::count(group.active.unrepaired_volume_ids(), volume_id) > 0);
+  if (!fence.is_complete) reset_group_fence(fence);
+  state_.wake_volume(volume);
 }
 
 void VolumeReconciler::restart_repairs(SessionId id) {

@@ -38,6 +38,7 @@ class VolumeReconciler {
   // Returns the lowest version that the running replicas of the group have confirmed.
   uint64_t distribute_state(Volume& volume, const Group& group);
   void advance_fence(Volume& volume, size_t group_index, uint64_t confirmed_version);
+  void finish_repairs(Volume& volume, size_t group_index);
   void reset_group_fence(GroupFence& fence);
   Task<Status> wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::* field, uint64_t version,
                                 TimePoint deadline);

@@ -7,6 +7,7 @@
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 #include "recovery/run_cursor.h"
+#include "topology/group_record.h"
 
 namespace twinblock {
 namespace {
@@ -27,7 +28,10 @@ struct ListDifference {
   RunList settled_excess_runs;  // Settled here, yet newer than on the source.
 };
 
-ListDifference find_differences(const BlockRange& range, RunSpan local_runs, RunSpan source_runs) {
+// In a merge, a syncing source supplies only what it has received since `source_join_epoch`, which is 0 for
+// an in_sync one. Its older blocks may be stale or fenced, and it cannot replace a block of unknown version.
+ListDifference find_differences(const BlockRange& range, RunSpan local_runs, RunSpan source_runs,
+                                uint32_t source_join_epoch) {
   ListDifference difference;
   RunCursor local_cursor(local_runs);
   RunCursor source_cursor(source_runs);
@@ -37,6 +41,10 @@ ListDifference find_differences(const BlockRange& range, RunSpan local_runs, Run
     const BlockRun source = source_cursor.get_run(block, local.get_end_block());
     local.block_count = source.block_count;
     block = source.get_end_block();
+    if (source_join_epoch != 0 && (source.applied_epoch < source_join_epoch || local.has_flag(kRunSuspect))) {
+      is_transfer_open = false;
+      continue;
+    }
     if (!is_newer(source, local)) {
       is_transfer_open &= !source.has_data();
       if (local.has_flag(kRunUnsettled) || local.has_flag(kRunSuspect) || local.version <= source.version) {
@@ -77,6 +85,12 @@ Task<Status> restore_damaged_run(ReplicaContext& context, SegmentId segment, Blo
   context.agent.counters.unreadable_block_count += run.block_count;
   BlockRun lost_run = make_lost_run(run, run.version);
   co_return co_await context.store_runs(segment, {&lost_run, 1});
+}
+
+// A full drive must not keep its group unavailable. Reads and R3 still find a block that is unsettled.
+bool can_merge_omit(const ReplicaContext& context, const Status& error, const RunList& runs) {
+  return error.get_code() == ErrorCode::kNoSpace && context.group.phase() == pb::GROUP_PHASE_MERGING &&
+         std::ranges::all_of(runs, [](const BlockRun& run) { return run.has_flag(kRunUnsettled); });
 }
 
 Task<Status> pause_scan(ReplicaContext& context, size_t run_count) {
@@ -184,7 +198,9 @@ Task<Status> ReplicaCopy::compare_digests(ReplicaContext& context, int source_in
   for (uint32_t index = 0; index < local_digests->size(); ++index) {
     const RangeDigest& local = (*local_digests)[index];
     const RangeDigest& source = (*source_digests)[index];
-    if (local.hash == source.hash) continue;
+    if (local.hash == source.hash ||
+        (source.run_count == 0 && !is_in_sync(context.group.replicas(source_index))))
+      continue;
     const uint32_t offset = index * part_block_count;
     const BlockRange part{range.segment, range.first_block + offset,
                           std::min(part_block_count, range.block_count - offset)};
@@ -210,12 +226,15 @@ Task<Status> ReplicaCopy::compare_lists(ReplicaContext& context, int source_inde
   const auto source = co_await context.read_source(source_index, window, ReadMode::kMetadata);
   if (!source.is_ok()) co_return source.get_status();
   window.block_count = source->covered_block_count;
-  ListDifference difference = find_differences(window, to_span(local.runs), to_span(source->runs));
+  const pb::Replica& source_replica = context.group.replicas(source_index);
+  ListDifference difference = find_differences(window, to_span(local.runs), to_span(source->runs),
+                                               is_in_sync(source_replica) ? 0 : source_replica.join_epoch());
 
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, difference.dataless_runs));
   for (const RunList& runs : difference.transfers) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await context.copy_data(source_index, range.segment, to_span(runs), difference.damaged_runs));
+    const Status status =
+        co_await context.copy_data(source_index, range.segment, to_span(runs), difference.damaged_runs);
+    if (!status.is_ok() && !can_merge_omit(context, status, runs)) co_return status;
     copied_bytes_ += runs.size() * kBlockSize;
     estimated_bytes -= std::min(estimated_bytes, runs.size() * kBlockSize);
   }

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "recovery/run_cursor.h"
+#include "topology/group_record.h"
 
 namespace twinblock {
 namespace {
@@ -35,7 +37,8 @@ std::vector<BlockRange> join_ranges(std::vector<BlockRange> ranges) {
 
 }  // namespace
 
-ReplicaRepair::ReplicaRepair(ReplicaContext& context) : context_(context), tasks_(context.agent.environment) {
+ReplicaRepair::ReplicaRepair(ReplicaContext& context, std::function<void()> request_rejoin)
+    : context_(context), request_rejoin_(std::move(request_rejoin)), tasks_(context.agent.environment) {
   start_watching();
 }
 
@@ -56,7 +59,7 @@ Task<> ReplicaRepair::watch_unsettled_blocks() {
         co_await find_unsettled_ranges(environment.get_time() - kUnsettledTimeout, kMaxSearchedRangeCount);
     const bool is_truncated = ranges.size() >= kMaxSearchedRangeCount;
     if (!ranges.empty()) mark_coverage("r3_repair");
-    co_await repair_ranges(std::move(ranges));
+    std::ignore = co_await repair_ranges(std::move(ranges));  // The next search finds what did not fit.
     has_backlog = is_truncated && context_.agent.counters.repaired_block_count > repaired_block_count;
     // Each search visits every segment of the group, so a busy replica does not ask whether it may stop.
     if (std::exchange(has_new_write_, false)) continue;
@@ -83,29 +86,32 @@ Task<std::vector<BlockRange>> ReplicaRepair::find_unsettled_ranges(TimePoint wri
   }
 }
 
-Task<> ReplicaRepair::repair_volume(VolumeId volume_id) {
-  if (!is_rule_enabled("f1_repair")) co_return;
+Task<Status> ReplicaRepair::repair_volume(VolumeId volume_id) {
+  if (!is_rule_enabled("f1_repair")) co_return Status();
   std::vector<BlockRange> ranges =
       context_.store.list_unsettled({.group_id = context_.get_group_id(), .volume_id = volume_id});
   if (!ranges.empty()) mark_coverage("f1_repair");
-  co_await repair_ranges(std::move(ranges));
+  co_return co_await repair_ranges(std::move(ranges));
 }
 
-Task<> ReplicaRepair::repair_ranges(std::vector<BlockRange> ranges) {
+Task<Status> ReplicaRepair::repair_ranges(std::vector<BlockRange> ranges) {
   ranges = join_ranges(std::move(ranges));
+  Status space_error;
   TaskScope workers(context_.agent.environment);
   for (size_t index = 0; index < kWorkerCount && !ranges.empty(); ++index) {
-    workers.spawn(run_repair_worker(ranges));
+    workers.spawn(run_repair_worker(ranges, space_error));
   }
   co_await workers.wait_for_all();
+  co_return space_error;
 }
 
-Task<> ReplicaRepair::run_repair_worker(std::vector<BlockRange>& ranges) {
+Task<> ReplicaRepair::run_repair_worker(std::vector<BlockRange>& ranges, Status& space_error) {
   while (!ranges.empty()) {
     const BlockRange range = ranges.back();
     ranges.pop_back();
     const Status status = co_await repair_range(range, false);
     if (status.is_ok()) context_.agent.counters.repaired_block_count += range.block_count;
+    if (status.get_code() == ErrorCode::kNoSpace) space_error = status;
   }
 }
 
@@ -114,6 +120,11 @@ Task<Status> ReplicaRepair::repair_range(BlockRange range, bool verify_data) {
     const Status status = co_await context_.agent.repair_client->repair_range(
         range, context_.get_epoch(), verify_data, context_.get_deadline());
     if (status.is_ok() || status.get_code() == ErrorCode::kDataLoss) co_return status;
+    // A fence must not wait for space, because it takes an attachment to free some.
+    if (status.get_code() == ErrorCode::kNoSpace) {
+      mark_coverage("repair_without_space");
+      co_return status;
+    }
     co_await context_.wait_before_retry(status);
   }
   co_return ErrorCode::kNotFound;
@@ -129,11 +140,28 @@ void ReplicaRepair::restore_damaged_runs(const SegmentId& segment, RunSpan runs)
   if (!is_restoring && !damaged_ranges_.empty()) tasks_.spawn(restore_damaged_ranges());
 }
 
+Task<bool> ReplicaRepair::is_half_written(BlockRange range) {
+  RunBuffer local;
+  if (!(co_await context_.store.read(range, ReadMode::kUnsettled, local)).is_ok() || local.runs.empty())
+    co_return false;
+  const BlockRun run = local.runs.front();
+  for (int index = 0; index < context_.group.replicas_size(); ++index) {
+    if (index == context_.replica_index || !is_in_sync(context_.group.replicas(index))) continue;
+    const auto other =
+        co_await context_.read_source(index, {range.segment, run.first_block, 1}, ReadMode::kMetadata);
+    if (!other.is_ok()) continue;
+    const BlockRun other_run = RunCursor(to_span(other->runs)).get_run(run.first_block, run.first_block + 1);
+    if (!other_run.has_flag(kRunSuspect) && other_run.version < run.version) co_return true;
+  }
+  co_return false;
+}
+
 Task<> ReplicaRepair::restore_damaged_ranges() {
   while (!damaged_ranges_.empty()) {
     // The range stays in the set meanwhile, because the repair reads the damaged block again.
     const BlockRange range = *damaged_ranges_.begin();
     const Status status = co_await repair_range(range, true);
+    const bool should_rejoin = status.get_code() == ErrorCode::kDataLoss && co_await is_half_written(range);
     damaged_ranges_.erase(range);
     const std::string block =
         fmt::format("volume {} segment {} block {}", to_integer(range.segment.volume_id), range.segment.index,
@@ -142,6 +170,10 @@ Task<> ReplicaRepair::restore_damaged_ranges() {
       mark_coverage("damaged_block_restored");
       spdlog::warn("{} failed its checksum and was restored from another replica", block);
       context_.agent.counters.repaired_block_count += range.block_count;
+    } else if (should_rejoin) {
+      mark_coverage("damaged_half_write");
+      spdlog::warn("{} failed its checksum; its write was never acknowledged, and a rejoin drops it", block);
+      request_rejoin_();
     } else if (status.get_code() == ErrorCode::kDataLoss) {
       spdlog::error("{} failed its checksum and has no intact copy", block);
       context_.agent.counters.unreadable_block_count += range.block_count;

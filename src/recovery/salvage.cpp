@@ -8,6 +8,7 @@
 
 #include "base/simulation_hooks.h"
 #include "recovery/run_cursor.h"
+#include "topology/group_record.h"
 
 namespace twinblock {
 namespace {
@@ -133,8 +134,38 @@ bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) 
          source.complete_through_epoch() + 1 < group.epoch();
 }
 
+using UnmirroredRanges = std::vector<const pb::VersionedRange*>;
+
+UnmirroredRanges select_unmirrored_ranges(const pb::GroupRecord& group, const BlockRange& window) {
+  UnmirroredRanges ranges;
+  for (const pb::VersionedRange& range : group.unmirrored_writes()) {
+    const bool is_in_segment = VolumeId{range.volume_id()} == window.segment.volume_id &&
+                               range.segment_index() == window.segment.index;
+    if (range.volume_id() == 0 || (is_in_segment && range.first_block() < window.get_end_block() &&
+                                   range.first_block() + range.block_count() > window.first_block))
+      ranges.push_back(&range);
+  }
+  return ranges;
+}
+
+// Returns the highest version of `block` that a replica may have served alone, and lowers `end_block` to
+// where that changes.
+Version find_unmirrored_version(const UnmirroredRanges& ranges, uint32_t block, uint32_t& end_block) {
+  Version version;
+  for (const pb::VersionedRange* range : ranges) {
+    if (range->volume_id() == 0) return {UINT64_MAX, UINT64_MAX};
+    const uint32_t range_end_block = range->first_block() + range->block_count();
+    if (range_end_block <= block) continue;
+    end_block = std::min(end_block, range->first_block() > block ? range->first_block() : range_end_block);
+    if (range->first_block() <= block)
+      version = std::max(version, Version{range->major_version(), range->minor_version()});
+  }
+  return version;
+}
+
 // Returns the replica that provably has the current version, if there is one.
-std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan runs) {
+std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan runs,
+                                        Version unmirrored_version) {
   const pb::GroupRecord& group = context.group;
   std::optional<int> best_index;
   for (int index = 0; index < group.replicas_size(); ++index) {
@@ -153,6 +184,11 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
     mark_coverage("salvage_unconfirmed_write");
     return std::nullopt;
   }
+  // A read may have returned a write that only the lost replica had.
+  if (best.version < unmirrored_version && is_rule_enabled("r5_unmirrored_writes")) {
+    mark_coverage("salvage_unmirrored_write");
+    return std::nullopt;
+  }
   return has_complete_history(group, runs) ? best_index : std::nullopt;
 }
 
@@ -169,15 +205,17 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
   cursors.reserve(lists.size());
   for (const RunBuffer& list : lists) cursors.emplace_back(to_span(list.runs));
   std::vector<BlockRun> runs(lists.size());
+  const UnmirroredRanges unmirrored_ranges = select_unmirrored_ranges(context.group, window);
   for (uint32_t block = window.first_block; block < window.get_end_block();) {
     uint32_t end_block = window.get_end_block();
+    const Version unmirrored_version = find_unmirrored_version(unmirrored_ranges, block, end_block);
     for (size_t index = 0; index < runs.size(); ++index) {
       runs[index] = cursors[index].get_run(block, end_block);
       end_block = runs[index].get_end_block();
     }
     for (BlockRun& run : runs) run.block_count = end_block - block;
     block = end_block;
-    if (const std::optional<int> index = find_current_replica(context, runs)) {
+    if (const std::optional<int> index = find_current_replica(context, runs, unmirrored_version)) {
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
@@ -240,6 +278,32 @@ Task<std::vector<pb::LostRange>> salvage_group(ReplicaContext& context) {
     }
   }
   co_return lost_ranges.take_ranges();
+}
+
+Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId group_id) {
+  pb::UnmirroredWrites writes;
+  writes.set_group_id(to_integer(group_id));
+  writes.set_is_truncated(true);
+  for (BlockRange range :
+       store.list_unsettled({.group_id = group_id, .max_range_count = kMaxUnmirroredWriteCount + 1})) {
+    while (range.block_count > 0) {
+      RunBuffer unsettled;
+      if (!(co_await store.read(range, ReadMode::kUnsettled, unsettled)).is_ok()) co_return writes;
+      for (const BlockRun& run : unsettled.runs) {
+        if (writes.ranges_size() == kMaxUnmirroredWriteCount) co_return writes;
+        pb::VersionedRange& entry = *writes.add_ranges();
+        entry.set_volume_id(to_integer(range.segment.volume_id));
+        entry.set_segment_index(range.segment.index);
+        entry.set_first_block(run.first_block);
+        entry.set_block_count(run.block_count);
+        entry.set_major_version(run.version.major);
+        entry.set_minor_version(run.version.minor);
+      }
+      remove_prefix(range, unsettled.covered_block_count);
+    }
+  }
+  writes.set_is_truncated(false);
+  co_return writes;
 }
 
 Task<Status> mark_suspect_blocks_lost(ReplicaContext& context) {

@@ -55,6 +55,7 @@ class LogStructuredStore final : public BlockStore {
     return {.capacity_bytes = capacity_count * kBlockSize,
             .used_bytes = std::min(capacity_count, state_.budget.get_used_block_count()) * kBlockSize,
             .commit_sequence = state_.log.get_commit_sequence(),
+            .discarded_record_count = state_.superblock.log_start.discarded_record_count,
             .commit_count = latencies.get_count(),
             .total_commit_time = latencies.get_sum(),
             .oldest_drive_io_start = state_.drive.get_oldest_io_start(),

@@ -54,6 +54,9 @@ struct StoreStatistics {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t commit_sequence = 0;  // Of the last durable commit.
+  // How often opening has dropped a damaged last log record. Such a record was torn, or was complete and has
+  // been corrupted since; only a mirror can tell (E4).
+  uint64_t discarded_record_count = 0;
   uint64_t commit_count = 0;
   Duration total_commit_time{};
   std::optional<TimePoint> oldest_drive_io_start;  // Of the outstanding drive operations.

@@ -62,7 +62,7 @@ struct LogPosition {
   uint32_t zone = 0;
   uint32_t offset_bytes = 0;
   uint32_t next_zone = 0;
-  uint32_t padding = 0;
+  uint32_t discarded_record_count = 0;  // See StoreStatistics.
 };
 
 struct Superblock {

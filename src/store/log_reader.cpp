@@ -11,7 +11,7 @@ class LogReader {
   LogReader(Drive& drive, const Superblock& superblock)
       : drive_(drive), superblock_(superblock), geometry_(superblock.geometry) {}
 
-  Task<Result<LogPosition>> replay(std::function<Status(const LogRecord&)> apply) {
+  Task<Result<LogEnd>> replay(std::function<Status(const LogRecord&)> apply) {
     LogPosition end = superblock_.log_start;
     // A record is applied only once it has a successor, which proves that it was completely written.
     std::optional<LogRecord> last;
@@ -43,10 +43,10 @@ class LogReader {
         mark_coverage("store_torn_record");
       }
     }
-    // A later write must not complete the remains of a torn record.
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await erase_header(end.zone, end.offset_bytes));
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await erase_header(end.next_zone, 0));
-    co_return end;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(end.zone));
+    if (has_header(end.offset_bytes, end.record_sequence)) co_return LogEnd{end, true};
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(end.next_zone));
+    co_return LogEnd{end, has_header(0, end.record_sequence)};
   }
 
  private:
@@ -135,12 +135,17 @@ class LogReader {
     return true;
   }
 
-  Task<Status> erase_header(uint32_t zone, uint32_t offset_bytes) {
-    if (offset_bytes == geometry_.zone_size_bytes) co_return Status();
-    Buffer zeros(kBlockSize);
-    std::ranges::fill(zeros, std::byte{});
-    co_return co_await drive_.write_durably(geometry_.get_zone_offset(zone) + offset_bytes,
-                                            ByteSpan(zeros).first(geometry_.write_unit_bytes));
+  // Whether the loaded zone has that record at `offset_bytes`, intact or not. Either the salt and the
+  // sequence identify it, or its checksum does once they are corrected.
+  bool has_header(uint32_t offset_bytes, uint64_t record_sequence) const {
+    if (offset_bytes == geometry_.zone_size_bytes) return false;
+    Buffer bytes(ByteSpan(zone_bytes_).subspan(offset_bytes));
+    auto header = load_object<RecordHeader>(bytes);
+    if (header.salt == superblock_.salt && header.record_sequence == record_sequence) return true;
+    header.salt = superblock_.salt;
+    header.record_sequence = record_sequence;
+    std::ranges::copy(get_object_bytes(header), bytes.begin());
+    return decode_record(geometry_, superblock_.salt, bytes).has_value();
   }
 
   Drive& drive_;
@@ -172,10 +177,21 @@ std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, 
   return record;
 }
 
-Task<Result<LogPosition>> replay_log(Drive& drive, const Superblock& superblock,
-                                     std::function<Status(const LogRecord&)> apply) {
+Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
+                                std::function<Status(const LogRecord&)> apply) {
   LogReader reader(drive, superblock);
   co_return co_await reader.replay(std::move(apply));
+}
+
+Task<Status> truncate_log(Drive& drive, const Geometry& geometry, LogPosition end) {
+  Buffer zeros(kBlockSize);
+  std::ranges::fill(zeros, std::byte{});
+  const ByteSpan header = ByteSpan(zeros).first(geometry.write_unit_bytes);
+  if (end.offset_bytes < geometry.zone_size_bytes) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await drive.write_durably(geometry.get_zone_offset(end.zone) + end.offset_bytes, header));
+  }
+  co_return co_await drive.write_durably(geometry.get_zone_offset(end.next_zone), header);
 }
 
 }  // namespace twinblock::store

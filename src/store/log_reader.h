@@ -22,9 +22,17 @@ struct LogRecord {
 // Returns the record at the start of `bytes`, if its header and entries are intact.
 std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, ByteSpan bytes);
 
-// Calls `apply` for each record after the checkpoint except a torn last one, makes that result durable, and
-// returns the end of the log. Fails with kDataLoss if a record before the last is unreadable.
-Task<Result<LogPosition>> replay_log(Drive& drive, const Superblock& superblock,
-                                     std::function<Status(const LogRecord&)> apply);
+struct LogEnd {
+  LogPosition position;
+  bool has_damaged_record = false;  // At `position`.
+};
+
+// Calls `apply` for each record after the checkpoint except a damaged last one, and makes those records
+// durable. Fails with kDataLoss if a record before the last is unreadable.
+Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
+                                std::function<Status(const LogRecord&)> apply);
+
+// Erases what follows `end`, so that a later write cannot complete the remains of a torn record.
+Task<Status> truncate_log(Drive& drive, const Geometry& geometry, LogPosition end);
 
 }  // namespace twinblock::store

@@ -77,7 +77,8 @@ LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_
     tail_bytes_ += geometry_.zone_size_bytes - position_.offset_bytes;
     position_.zone = std::exchange(position_.next_zone, zones_.allocate_log_zone());
     position_.offset_bytes = 0;
-    const bool is_summarized = tail_bytes_ > geometry_.get_zone_offset(kUnsummarizedZoneCount);
+    const bool is_summarized = tail_bytes_ > geometry_.get_zone_offset(kUnsummarizedZoneCount) ||
+                               should_inject_fault("store_early_summary");
     zone_limit_bytes_ = geometry_.zone_size_bytes - (is_summarized ? geometry_.get_summary_size_bytes() : 0);
   }
   records_.push_back(spare_record_ ? std::move(spare_record_) : std::make_unique<Record>(environment_));

@@ -108,11 +108,14 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
   if (!replayer.start()) {
     co_return make_error(ErrorCode::kDataLoss, "drive {}: the log start is in use", drive.get_path());
   }
-  const Result<LogPosition> end = co_await replay_log(
+  Result<LogEnd> end = co_await replay_log(
       drive, state.superblock, [&](const LogRecord& record) { return replayer.apply_record(record); });
   if (!end.is_ok()) co_return end.get_status();
   state.zones.finish_restore();
-  state.log.start(*end, replayer.get_tail_bytes());
+  // The count is durable before the record is erased, so another crash cannot hide it.
+  if (end->has_damaged_record) ++state.superblock.log_start.discarded_record_count;
+  end->position.discarded_record_count = state.superblock.log_start.discarded_record_count;
+  state.log.start(end->position, replayer.get_tail_bytes());
 
   // The other copy may be older, and refer to space that is about to be reused. A superblock fits in one
   // sector, so rewriting the intact copy cannot tear it.
@@ -120,7 +123,7 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
   for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await state.drive.write_durably(copy * kBlockSize, bytes));
   }
-  co_return Status();
+  co_return co_await truncate_log(drive, state.geometry, end->position);
 }
 
 }  // namespace twinblock::store

@@ -101,13 +101,18 @@ void Replica::install(const pb::GroupRecord& record) {
     is_member_ = is_stored_ = true;
     start_reporting();
   }
-  tasks_.spawn(complete_install(epoch));
+  tasks_.spawn(complete_install(epoch, record.phase() == pb::GROUP_PHASE_SERVING && !is_writable(record)));
 }
 
-Task<> Replica::complete_install(Epoch epoch) {
+Task<> Replica::complete_install(Epoch epoch, bool will_serve_alone) {
   const Semaphore::Permit permit = co_await transition_lock_.acquire();
   if (!is_current(epoch) || !co_await store_record()) co_return;
   if (!drive_.check_result(co_await drive_.get_store().drain())) co_return;
+  if (will_serve_alone) {
+    pb::UnmirroredWrites writes = co_await list_unmirrored_writes(drive_.get_store(), group_id_);
+    writes.set_epoch(to_integer(epoch));
+    *shard_.reporter->get_pending_result().add_unmirrored_writes() = std::move(writes);
+  }
   set_group_epoch(*shard_.reporter->get_pending_result().add_installs(), group_id_, epoch);
 }
 
@@ -163,7 +168,7 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
       if (!drive_.check_result(status)) is_damage_unhandled_ = true;
       has_damage_ = is_damage_unhandled_;
     }
-  } else if (join_epoch != applied_join_epoch_) {
+  } else if (join_epoch != applied_join_epoch_ && phase == pb::GROUP_PHASE_SERVING) {
     mark_coverage("replica_joined");
     copy_.reset();
     is_damage_unhandled_ = false;
@@ -189,7 +194,10 @@ void Replica::start_service(ReplicaContext context) {
   admits_authors_ = is_writable(record);
   is_lock_owner_ = find_lock_owner(record) == context.replica_index;
   service_cleanup_.unlink();
-  service_ = std::make_unique<Service>(std::move(context));
+  service_ = std::make_unique<Service>(std::move(context), [this] {
+    service_->is_rejoin_requested = true;
+    start_reporting();
+  });
 
   const pb::GroupPhase phase = service_->context.group.phase();
   if (phase == pb::GROUP_PHASE_MERGING && is_own_replica_in_sync(service_->context))
@@ -315,8 +323,8 @@ Task<> Replica::run_copy() {
 
 Task<> Replica::run_merge() {
   ReplicaContext& context = service_->context;
-  for (const int source_index : list_other_in_sync_replicas(context)) {
-    if (!is_rule_enabled("e4_merge")) break;
+  for (int source_index = 0; source_index < context.group.replicas_size(); ++source_index) {
+    if (source_index == context.replica_index || !is_rule_enabled("e4_merge")) continue;
     mark_coverage("replicas_merged");
     copy_ = std::make_unique<ReplicaCopy>(shard_.volumes.list_segments(group_id_));
     co_await copy_->run(context, std::vector<int>(1, source_index));
@@ -353,32 +361,36 @@ void Replica::forget_repairs() {
 }
 
 Task<> Replica::run_repair(pb::RepairRequest request) {
-  co_await service_->repair.repair_volume(VolumeId{request.volume_id()});
+  const Status status = co_await service_->repair.repair_volume(VolumeId{request.volume_id()});
   if (!is_serving_) co_return;
   pending_repairs_.erase(request.repair_id());
-  report_repair(request.repair_id(), true);
+  report_repair(request.repair_id(), true, !status.is_ok());
 }
 
-void Replica::report_repair(uint64_t repair_id, bool is_complete) {
+void Replica::report_repair(uint64_t repair_id, bool is_complete, bool is_out_of_space) {
   pb::RepairResult& result = *shard_.reporter->get_pending_result().add_repairs();
   result.set_repair_id(repair_id);
   result.set_is_complete(is_complete);
+  result.set_is_out_of_space(is_out_of_space);
 }
 
 void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
                                std::map<AttachmentId, TimePoint>& grant_times) {
-  if (!is_member_ || (is_serving_ && copy_ == nullptr && !service_->completion &&
-                      locks_.get_lock_count() == 0 && !locks_.is_token_counter_low())) {
+  if (!is_member_ ||
+      (is_serving_ && copy_ == nullptr && !service_->completion && !service_->is_rejoin_requested &&
+       locks_.get_lock_count() == 0 && !locks_.is_token_counter_low())) {
     return unlink();
   }
   // Before the activation it is unknown whether the installed epoch handles the damage.
   const bool is_damaged = is_damage_unhandled_ && Epoch{active_record_.epoch()} == installed_epoch_ &&
                           transition_lock_.get_available_count() > 0;
-  if (is_damaged || locks_.is_token_counter_low()) {
+  const bool is_rejoin_requested = is_serving_ && service_->is_rejoin_requested;
+  if (is_damaged || is_rejoin_requested || locks_.is_token_counter_low()) {
     pb::EpochRequest& request = *heartbeat.add_epoch_requests();
     request.set_group_id(to_integer(group_id_));
     request.set_epoch(to_integer(installed_epoch_));
     request.set_is_damaged(is_damaged);
+    request.set_is_rejoin_requested(is_rejoin_requested);
   }
   if (!is_serving_) return;
   locks_.collect_grant_times(grant_times);

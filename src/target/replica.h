@@ -78,15 +78,16 @@ class Replica : public AutoUnlinkHook {
  private:
   // What exists only while one epoch is served.
   struct Service {
-    explicit Service(ReplicaContext replica_context)
+    Service(ReplicaContext replica_context, std::function<void()> request_rejoin)
         : context(std::move(replica_context)),
-          repair(context),
+          repair(context, std::move(request_rejoin)),
           tasks(context.agent.environment),
           repair_tasks(context.agent.environment) {}
 
     ReplicaContext context;
     ReplicaRepair repair;
     bool is_copying = false;
+    bool is_rejoin_requested = false;
     std::optional<pb::CopyComplete> completion;
     TaskScope tasks;
     TaskScope repair_tasks;
@@ -99,7 +100,7 @@ class Replica : public AutoUnlinkHook {
   Task<> record_damage();
   // Makes the store find all damaged metadata of the group now: each later find costs another epoch.
   Task<> scan_metadata();
-  Task<> complete_install(Epoch epoch);
+  Task<> complete_install(Epoch epoch, bool will_serve_alone);
   Task<> complete_activation(pb::GroupRecord record);
   // The durable steps between an activation and serving. Returns false if the drive has failed.
   Task<bool> prepare_service(ReplicaContext& context);
@@ -111,7 +112,7 @@ class Replica : public AutoUnlinkHook {
   Task<> run_salvage();
   void report_completion(std::vector<pb::LostRange> lost_ranges);
   Task<> run_repair(pb::RepairRequest request);
-  void report_repair(uint64_t repair_id, bool is_complete);
+  void report_repair(uint64_t repair_id, bool is_complete, bool is_out_of_space = false);
 
   // The fields that each request reads come first.
   TargetDrive& drive_;

@@ -291,6 +291,7 @@ pb::DriveInventory TargetDrive::make_inventory() const {
   pb::DriveInventory inventory;
   *inventory.mutable_report() = make_report();
   inventory.set_opened_commit_sequence(opened_commit_sequence_);
+  if (is_open()) inventory.set_discarded_record_count(store_->get_statistics().discarded_record_count);
   for (const auto& [group_id, replica] : replicas_) {
     if (replica->is_stored()) *inventory.add_replicas() = replica->make_report();
   }

@@ -9,6 +9,8 @@ namespace twinblock {
 
 // Three copies, and two more while replicas move or are salvaged.
 constexpr int kMaxReplicaCount = 5;
+// Keeps a group within one metadata value. Beyond it, salvage cannot prove a former replica current.
+constexpr int kMaxUnmirroredWriteCount = 4096;
 
 inline bool is_in_sync(const pb::Replica& replica) { return replica.state() == pb::REPLICA_STATE_IN_SYNC; }
 

@@ -68,7 +68,7 @@ void TargetNode::start_program() {
   const Scenario& scenario = context_.scenario;
   TargetShardOptions options{.target_name = get_name(),
                              .cluster_id = "simulated",
-                             .incarnation = context_.random(),
+                             .incarnation = incarnations_.emplace_back(context_.random()),
                              .shard_count = static_cast<uint32_t>(scenario.shards_per_target),
                              .manager_addresses = list_manager_addresses(scenario),
                              .store = scenario.store,
@@ -77,11 +77,12 @@ void TargetNode::start_program() {
     options.rack = fmt::format("rack-{}", process_.get_index() % scenario.rack_count);
   if (scenario.damage_scope != DamageScope::kNone) options.scrub_period = 20s;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
-    options.listen_address = fmt::format("{}:{}", get_name(), 7100 + options.shard_index);
+    options.listen_address = fmt::format("{}:{}", host_name, 7100 + options.shard_index);
     std::vector<std::unique_ptr<Drive>> drives;
     for (size_t index = options.shard_index; index < disks.size(); index += options.shard_count) {
       drives.push_back(disks[index]->open(process_));
     }
+    if (extra_disk && options.shard_index == 0) drives.push_back(extra_disk->open(process_));
     shards_.push_back(
         std::move(*start_target_shard(process_, process_.get_networks(), std::move(drives), options)));
   }
@@ -138,9 +139,7 @@ Task<> Cluster::recover_metadata() {
   pb::AdminRequest request;
   request.mutable_get_status();
   const Result<pb::AdminReply> reply = co_await call_admin(request);
-  if (!reply.is_ok() || !requests_metadata_recovery(reply->status()) ||
-      reply->status().targets_size() < std::ssize(targets))
-    co_return;
+  if (!reply.is_ok() || !requests_metadata_recovery(reply->status())) co_return;
   request.mutable_recover_metadata();
   const Status status = (co_await call_admin(request, 5s)).get_status();
   spdlog::info("ADMIN recover_metadata: {}", status);

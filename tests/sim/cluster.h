@@ -60,14 +60,22 @@ class TargetNode final : public Node {
   TargetNode(RunContext& context, const std::string& name);
 
   void lose_power() override;
+  // Whether `incarnation` belongs to a start of this target after its first `start_count` ones.
+  bool has_started_since(size_t start_count, uint64_t incarnation) const {
+    return std::ranges::count(std::span(incarnations_).subspan(start_count), incarnation) > 0;
+  }
 
+  // These take effect at the next start.
   std::vector<std::shared_ptr<Disk>> disks;
+  std::shared_ptr<Disk> extra_disk;
+  std::string host_name = get_name();
 
  private:
   void start_program() override;
   void destroy_program() override { shards_.clear(); }
 
   std::vector<std::unique_ptr<TargetShard>> shards_;
+  std::vector<uint64_t> incarnations_;
 };
 
 std::vector<std::string> list_manager_addresses(const Scenario& scenario);
@@ -89,7 +97,7 @@ class Cluster {
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout = 30s);
   Result<pb::AdminReply> run_admin(const pb::AdminRequest& request, Duration timeout = 30s);
   Result<pb::AdminReply> show_volume(const std::string& name);
-  // Follows the documented procedure: does nothing unless the manager asks for it and lists every target.
+  // Follows the documented procedure: does nothing unless the manager asks for it.
   Task<> recover_metadata();
   // Polls the status until `condition` holds. Returns the last status as an error after `timeout`.
   Status wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition, Duration timeout);

@@ -1,14 +1,17 @@
-// When faults happen, and to whom. The faults themselves are in faults.cpp.
+// When faults happen, and to whom. The faults themselves are in faults.cpp and drive_faults.cpp.
 #include "sim/fault_injector.h"
 
 namespace twinblock::sim {
 
-FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients)
+FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients,
+                             const WriteAudit& audit, LostCommits& lost_commits)
     : context_(context),
       random_(context.random),
       fabric_(context.simulation.get_fabric()),
       cluster_(cluster),
       clients_(clients),
+      audit_(audit),
+      lost_commits_(lost_commits),
       admin_tasks_(cluster.get_administrator()) {
   // A small subset repeats the same kinds, which reaches deeper states than a uniform mix does.
   const double selection_probability = choose_value(random_, {0.15, 0.3, 1.0});
@@ -109,11 +112,12 @@ void FaultInjector::run_faults() {
   run_for(200ms);
   for (size_t index = 0; index < scenario.fault_count && !context_.violation; ++index) {
     if (index == 0 || !draw_boolean(random_, 0.2)) wait_for_trigger();
-    if (scenario.damage_scope == DamageScope::kOneTarget)
-      snapshots_.push_back(cluster_.targets[0].disks[0]->clone());
+    if (scenario.damage_scope != DamageScope::kNone) take_snapshot();
+    if (draw_boolean(random_, 0.1)) metadata_backup_ = cluster_.metadata.content;
     if (selected_kinds_.empty()) continue;
     const FaultKind& kind = *choose_element(random_, selected_kinds_);
     context_.count_event(fmt::format("fault.{}", kind.name));
+    has_destroyed_data_ |= kind.effect == Effect::kDestroysData;
     (this->*kind.inject)();
   }
   context_.request_observer = nullptr;

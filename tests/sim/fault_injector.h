@@ -1,19 +1,23 @@
 #pragma once
 
 #include "sim/client_machine.h"
+#include "sim/write_audit.h"
 
 namespace twinblock::sim {
 
 // Injects the faults and administrative changes of one run. Each seed uses its own subset of the kinds.
 class FaultInjector {
  public:
-  FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients);
+  FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients,
+                const WriteAudit& audit, LostCommits& lost_commits);
 
   // Runs the simulation until all faults have been injected and have ended, and every server runs again.
   void run_faults();
   void start_bursts();
   // Clears the remaining drive faults, and ends drains and planned stops.
   void restore_targets();
+
+  bool has_destroyed_data() const { return has_destroyed_data_; }
 
   static std::vector<std::string> list_fault_names();
 
@@ -78,8 +82,8 @@ class FaultInjector {
   void interrupt_repair();
   void disturb_clock();
   void disturb_metadata();
-  void replace_metadata(const std::map<std::string, std::string>& content);
-  void erase_metadata() { replace_metadata({}); }
+  bool can_replace_metadata();
+  void erase_metadata();
   void roll_back_metadata();
   void wait_until_faults_end();
   void hang_drive();
@@ -88,9 +92,15 @@ class FaultInjector {
   void fail_drive_io();
   void flip_bits();
   void flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets);
+  void corrupt_last_commit();
+  void take_snapshot();
   void roll_back_drive();
+  void erase_only_copy();
+  void erase_disk(Disk& disk);
   void erase_drive();
   void swap_drives();
+  void clone_drive();
+  void swap_addresses();
   void fence_client();
   void drain_target();
   void stop_target_as_planned() { admin_tasks_.spawn(restart_target_as_planned(choose_target())); }
@@ -101,6 +111,8 @@ class FaultInjector {
   Fabric& fabric_;
   Cluster& cluster_;
   std::deque<ClientMachine>& clients_;
+  const WriteAudit& audit_;
+  LostCommits& lost_commits_;
   std::vector<const FaultKind*> selected_kinds_;  // Each is repeated by its weight.
   // Consecutive faults often hit the same nodes, as the deep counterexamples require.
   ClientMachine* focused_client_ = nullptr;
@@ -108,7 +120,8 @@ class FaultInjector {
   size_t active_fault_count_ = 0;
   uint64_t observed_activation_count_ = 0;
   Duration next_burst_time_{};
-  std::vector<std::shared_ptr<Disk>> snapshots_;  // Of the first drive of the first target.
+  std::map<std::string, std::vector<std::shared_ptr<Disk>>> snapshots_;  // By path, oldest first.
+  bool has_destroyed_data_ = false;
   std::map<std::string, std::string> metadata_backup_;
   bool is_metadata_replaced_ = false;
   std::set<std::string> drained_targets_;

@@ -47,12 +47,16 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"full_drive", &FaultInjector::fill_drive, 1},
       {"drive_error", &FaultInjector::fail_drive_io, 2},
       {"swapped_drives", &FaultInjector::swap_drives, 1},
+      {"cloned_drive", &FaultInjector::clone_drive, 1, Effect::kDestroysData},
+      {"swapped_addresses", &FaultInjector::swap_addresses, 1},
       {"fence", &FaultInjector::fence_client, 4},
       {"drain", &FaultInjector::drain_target, 1},
       {"planned_stop", &FaultInjector::stop_target_as_planned, 1},
       {"volume_change", &FaultInjector::change_volumes, 1},
       {"bit_rot", &FaultInjector::flip_bits, 3, Effect::kDestroysData},
       {"rollback", &FaultInjector::roll_back_drive, 3, Effect::kDestroysData},
+      {"last_commit_rot", &FaultInjector::corrupt_last_commit, 3, Effect::kDestroysData},
+      {"blank_only_copy", &FaultInjector::erase_only_copy, 2, Effect::kDestroysData},
       {"blank_drive", &FaultInjector::erase_drive, 3, Effect::kDestroysData},
   });
   return kKinds;
@@ -281,127 +285,44 @@ void FaultInjector::disturb_metadata() {
   }
 }
 
-// At most once per run. If this attempt to recover is refused, the healing phase repeats it.
-void FaultInjector::replace_metadata(const std::map<std::string, std::string>& content) {
-  if (context_.scenario.damage_scope != DamageScope::kNone || std::exchange(is_metadata_replaced_, true))
-    return;
+// At most once per run.
+bool FaultInjector::can_replace_metadata() {
+  return context_.scenario.damage_scope == DamageScope::kNone && !std::exchange(is_metadata_replaced_, true);
+}
+
+// If this attempt to recover is refused, the healing phase repeats it.
+void FaultInjector::erase_metadata() {
+  if (!can_replace_metadata()) return;
   for (Node& manager : cluster_.managers) stop_node(manager, false);
-  spdlog::info("FAULT the metadata is {}", content.empty() ? "lost" : "restored from a backup");
-  cluster_.metadata.content = content;
+  spdlog::info("FAULT the metadata is lost");
+  cluster_.metadata.content.clear();
   schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
 }
 
-// Starting a manager on a backup is not a supported procedure. The manager is certain to refuse only if the
-// cluster was healthy at the backup and at the restore, because it must hear of the change before it has
-// cause to act.
+// The backup and the restore happen in any state of the cluster, but the managers start when the other faults
+// have ended. If they reach only peers as old as the backup, it equals current metadata with a dead target.
 void FaultInjector::roll_back_metadata() {
-  if (context_.scenario.damage_scope != DamageScope::kNone || is_metadata_replaced_) return;
+  if (!can_replace_metadata()) return;
+  for (Node& manager : cluster_.managers) manager.crash();
   wait_until_faults_end();
-  if (!cluster_.wait_for_status(is_healthy, 40s).is_ok()) return;
-  run_for(1s);
-  replace_metadata(metadata_backup_);
-  wait_until_faults_end();
+  fabric_.release_stalls();
+  for (Node& manager : cluster_.managers) manager.crash();
+  spdlog::info("FAULT the metadata is restored from a backup");
+  cluster_.metadata.content = metadata_backup_;
+  for (Node& manager : cluster_.managers) manager.start();
   run_for(5s);
+  schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
 }
 
-void FaultInjector::hang_drive() {
-  Disk& disk = choose_disk(choose_target());
-  const Duration duration = draw_fault_duration();
-  spdlog::info("FAULT {} hangs for {:.3f} s", disk.get_path(), to_seconds(duration));
-  disk.faults.is_hung = true;
-  schedule_end(duration, [&disk] { disk.faults.is_hung = false; });
-}
-
-void FaultInjector::slow_drive() {
-  Disk& disk = choose_disk(choose_target());
-  const Duration duration = draw_fault_duration();
-  spdlog::info("FAULT {} is slow for {:.3f} s", disk.get_path(), to_seconds(duration));
-  disk.faults.latency = std::min<Duration>(100 * context_.scenario.disk_latency, 300ms);
-  schedule_end(duration, [this, &disk] { disk.faults.latency = context_.scenario.disk_latency; });
-}
-
-void FaultInjector::fill_drive() {
-  Disk& disk = choose_disk(choose_target());
-  const Duration duration = draw_fault_duration();
-  spdlog::info("FAULT the file system under {} is full for {:.3f} s", disk.get_path(), to_seconds(duration));
-  disk.faults.is_full = true;
-  schedule_end(duration, [&disk] { disk.faults.is_full = false; });
-}
-
-// A failed drive stays out of service until its target restarts.
-void FaultInjector::fail_drive_io() {
-  TargetNode& target = choose_target();
-  Disk& disk = choose_disk(target);
-  const uint64_t draw = random_.draw_below(context_.scenario.damage_scope == DamageScope::kNone ? 2 : 3);
-  spdlog::info("FAULT the next {} of {} fails", std::array{"sync", "write", "read"}.at(draw),
-               disk.get_path());
-  ++*std::array{&disk.faults.failing_sync_count, &disk.faults.failing_write_count,
-                &disk.faults.failing_read_count}
-         .at(draw);
-  schedule_end(draw_fault_duration(), [this, &target, &disk] {
-    disk.faults.failing_sync_count = disk.faults.failing_write_count = disk.faults.failing_read_count = 0;
-    stop_node(target, draw_boolean(random_));
-  });
-}
-
-void FaultInjector::flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets) {
-  for (uint64_t count = page_offsets.empty() ? 0 : 1 + random_.draw_below(4); count > 0; --count) {
-    const uint64_t offset_bytes =
-        choose_element(random_, page_offsets) + random_.draw_below(draw_boolean(random_) ? 128 : kBlockSize);
-    spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
-    disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
-  }
-}
-
-void FaultInjector::flip_bits() {
-  TargetNode& target = choose_target();
-  Disk& disk = choose_disk(target);
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget)
-    return flip_bits_in_pages(disk, disk.list_written_pages());
-  // Rot in the newest commit of a crashed drive equals a torn write, and only a mirror can tell them apart.
-  // When the mirror may be gone, rot spares what the store has not had a second to follow with another
-  // commit.
-  const std::shared_ptr<Disk> snapshot = disk.clone();
-  const uint64_t start_count = target.get_start_count();
-  const auto is_working = [this, &target, &disk, start_count] {
-    return target.is_running() && target.get_start_count() == start_count &&
-           !target.get_process().is_paused() && !disk.faults.is_hung && !disk.faults.is_full &&
-           !disk.has_failed_since_open() && disk.faults.latency == context_.scenario.disk_latency;
-  };
-  if (!is_working()) return;
-  schedule_end(1s, [this, &disk, snapshot, is_working] {
-    if (is_working()) flip_bits_in_pages(disk, disk.list_unchanged_pages(*snapshot));
-  });
-}
-
-// Only with an intact mirror: a rollback to after the last heartbeat cannot be detected (E4).
-void FaultInjector::roll_back_drive() {
-  if (snapshots_.empty()) return;
-  TargetNode& target = cluster_.targets[0];
-  stop_node(target, true, [&] {
-    spdlog::info("FAULT {} is rolled back", target.disks[0]->get_path());
-    target.disks[0]->restore(*choose_element(random_, snapshots_));
-    target.disks[0]->lose_power();
-  });
-}
-
-void FaultInjector::erase_drive() {
-  TargetNode& target = choose_target();
-  stop_node(target, draw_boolean(random_), [&] {
-    Disk& disk = choose_disk(target);
-    spdlog::info("FAULT {} is replaced with a blank drive", disk.get_path());
-    disk.erase_content();
-  });
-}
-
-void FaultInjector::swap_drives() {
-  // A snapshot must return to the disk that it was taken from, or it would be a clone.
+// Two targets restart at each other's address.
+void FaultInjector::swap_addresses() {
   if (context_.scenario.damage_scope == DamageScope::kOneTarget) return;
-  TargetNode& target = choose_target();
-  stop_node(target, false, [&] {
-    spdlog::info("FAULT the drives of {} are swapped", target.get_name());
-    std::swap(target.disks.front(), target.disks.back());
-  });
+  TargetNode& first = choose_target();
+  TargetNode& second = choose_element(random_, cluster_.targets);
+  stop_node(first, false);
+  stop_node(second, false);
+  spdlog::info("FAULT {} and {} exchange their addresses", first.get_name(), second.get_name());
+  std::swap(first.host_name, second.host_name);
 }
 
 Task<> FaultInjector::call_admin(pb::AdminRequest request) {

@@ -61,13 +61,8 @@ Task<Status> ReplicaComparison::compare_range(MirrorClient& client, const pb::Gr
         const bool is_damaged =
             ((expected[block].flags | actual[block].flags) & (kRunDamaged | kRunSuspect)) != 0;
         if (is_damaged ? may_be_damaged : expected[block] == actual[block]) continue;
-        const BlockState& newer =
-            expected[block].version > actual[block].version ? expected[block] : actual[block];
-        const bool is_only_copy_damaged =
-            expected[block].version != actual[block].version && (newer.flags & kRunDamaged) != 0;
-        co_return make_error(is_only_copy_damaged ? ErrorCode::kIoError : ErrorCode::kDataLoss,
-                             "group {} volume {} segment block {}: {}, and {}", group.group_id(),
-                             to_integer(range.segment.volume_id), range.first_block + block,
+        co_return make_error(ErrorCode::kDataLoss, "group {} volume {} segment block {}: {}, and {}",
+                             group.group_id(), to_integer(range.segment.volume_id), range.first_block + block,
                              format_block(group.replicas(0), expected[block]),
                              format_block(group.replicas(index), actual[block]));
       }

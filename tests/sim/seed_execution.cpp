@@ -4,6 +4,8 @@
 #include "sim/fault_injector.h"
 #include "sim/replica_comparison.h"
 #include "sim/wire_monitor.h"
+#include "topology/group_record.h"
+#include "topology/volume_layout.h"
 
 namespace twinblock::sim {
 namespace {
@@ -14,8 +16,6 @@ constexpr Duration kSalvageDelay = 80s;
 // R3 takes about a second; bit rot has to wait for the scrub.
 constexpr Duration kConvergenceTimeout = 15s;
 constexpr Duration kScrubTimeout = 90s;
-// The client notices a timeout, and the end of its own pause, at the next tick of a timer.
-constexpr Duration kTimeoutTolerance = 100ms;
 
 class SeedExecution {
  public:
@@ -30,7 +30,7 @@ class SeedExecution {
                                     &SeedExecution::check_convergence, &SeedExecution::check_service,
                                     &SeedExecution::read_volumes};
     for (const auto phase : kPhases) {
-      if (!context_.violation && !is_data_unavailable_) (this->*phase)();
+      if (!context_.violation) (this->*phase)();
     }
     // A safety violation is the more useful report.
     std::optional<Violation> earlier_violation = std::exchange(context_.violation, std::nullopt);
@@ -47,7 +47,9 @@ class SeedExecution {
   }
 
  private:
-  bool may_lose_data() const { return scenario_.damage_scope == DamageScope::kAnyTarget; }
+  bool may_lose_data() const {
+    return scenario_.damage_scope == DamageScope::kAnyTarget && injector_.has_destroyed_data();
+  }
 
   bool expect_ok(const char* check, std::string_view subject, const Status& status) {
     if (!status.is_ok()) context_.report_violation(check, fmt::format("{}: {}", subject, status));
@@ -119,20 +121,21 @@ class SeedExecution {
         timeout);
   }
 
+  void salvage_volumes() {
+    for (const VolumeScenario& volume : scenario_.volumes) {
+      pb::AdminRequest request;
+      request.mutable_salvage_volume()->set_name(volume.name);
+      const Status status = cluster_.run_admin(request).get_status();
+      spdlog::info("ADMIN salvage {}: {}", volume.name, status);
+      if (status.is_ok()) context_.count_event("check.salvage");
+    }
+  }
+
   void wait_for_healing() {
-    if (may_lose_data()) {
+    // A drive whose rot is found during the first salvage can make a second one necessary.
+    for (int attempt = 0; attempt < 2 && may_lose_data(); ++attempt) {
       if (wait_for_health(kSalvageDelay).is_ok()) return;
-      for (const VolumeScenario& volume : scenario_.volumes) {
-        salvage_time_ = context_.get_elapsed_time();
-        pb::AdminRequest request;
-        request.mutable_salvage_volume()->set_name(volume.name);
-        const Status status = cluster_.run_admin(request).get_status();
-        spdlog::info("ADMIN salvage {}: {}", volume.name, status);
-        if (status.is_ok()) context_.count_event("check.salvage");
-      }
-      is_data_unavailable_ = !wait_for_health(30s).is_ok();
-      if (is_data_unavailable_) context_.count_event("total.runs_with_lost_group");
-      return;
+      salvage_volumes();
     }
     expect_ok("healing", "the cluster is not healthy", wait_for_health(kHealingTimeout));
   }
@@ -163,12 +166,6 @@ class SeedExecution {
     Duration end_time = context_.get_elapsed_time() + (has_damage ? kScrubTimeout : kConvergenceTimeout);
     for (Status status = compare_all_replicas(); !status.is_ok(); status = compare_all_replicas()) {
       spdlog::info("the replicas have not converged: {}", status);
-      if (status.get_code() == ErrorCode::kIoError && has_damage && context_.get_elapsed_time() > end_time) {
-        // R4: the block stays unreadable until it is overwritten.
-        context_.count_event("total.runs_with_rot_in_half_written_block");
-        is_data_unavailable_ = true;
-        return;
-      }
       if (context_.get_elapsed_time() > end_time) {
         expect_ok("G4", "the replicas differ", status);
         return;
@@ -177,7 +174,7 @@ class SeedExecution {
       // The manager may have noticed the last fault only now.
       const Duration start_time = context_.get_elapsed_time();
       wait_for_healing();
-      if (context_.violation || is_data_unavailable_) return;
+      if (context_.violation) return;
       if (++extension_count_ < 4) end_time += context_.get_elapsed_time() - start_time;
     }
     context_.count_event("check.G4");
@@ -221,7 +218,6 @@ class SeedExecution {
 
   // The attachments that survived the faults must work again.
   void check_service() {
-    if (may_lose_data()) return;
     if (count_burst_errors() > 0) {
       wait_for_healing();
       expect_no_burst_errors("healing", "in a healthy cluster");
@@ -249,6 +245,40 @@ class SeedExecution {
     context_.count_event("check.G7");
   }
 
+  // A read must first repair a block that has an unacknowledged write, or that a syncing replica lacks.
+  bool may_need_repair(const pb::VolumeRecord& volume, uint64_t block_index) const {
+    const GroupId group_id = VolumeLayout(volume).locate_blocks(block_index, 1).segment.group_id;
+    if (!std::ranges::all_of(audit_.get_active_records().at(group_id).rbegin()->second.replicas(),
+                             is_in_sync))
+      return true;
+    return std::ranges::any_of(context_.get_operations(), [&](const history::Operation& operation) {
+      return operation.volume_id == volume.volume_id() && operation.block_index == block_index &&
+             operation.kind != history::OperationKind::kRead &&
+             (operation.outcome == history::Outcome::kFailed ||
+              operation.outcome == history::Outcome::kPending);
+    });
+  }
+
+  // A block may be unreadable only if a fault has destroyed data, or if a full drive refuses its repair.
+  Task<Status> read_working_set(history::RecordedAttachment& attachment, const VolumeScenario& volume,
+                                bool may_be_full) {
+    if ((co_await history::read_working_set(attachment, scenario_.workload)).is_ok()) co_return Status();
+    const uint64_t block_count = std::min(scenario_.workload.block_count, volume.size_bytes / kBlockSize);
+    for (uint64_t index = 0; index < block_count; ++index) {
+      const Status status = co_await attachment.execute_request(
+          history::OperationKind::kRead, {index * history::kSectorCount, history::kSectorCount});
+      if (status.get_code() == ErrorCode::kDataLoss && may_lose_data()) {
+        context_.count_event("total.lost_blocks");
+      } else if (status.get_code() == ErrorCode::kNoSpace && may_be_full &&
+                 may_need_repair(cluster_.volumes.at(volume.name), index)) {
+        context_.count_event("total.blocks_awaiting_repair_space");
+      } else if (!status.is_ok()) {
+        co_return status;
+      }
+    }
+    co_return Status();
+  }
+
   Task<Status> read_volume(ClientNode& node, const VolumeScenario& volume, bool should_discard) {
     const bool has_reservations = volume.use == VolumeUse::kReservations;
     const bool is_exclusive = has_reservations || should_discard || draw_boolean(context_.random);
@@ -261,7 +291,7 @@ class SeedExecution {
     if (!attachment.is_ok()) co_return attachment.get_status();
     if (has_reservations)
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await reservations_.clear_reservation((*attachment)->get_attachment()));
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await history::read_working_set(**attachment, scenario_.workload));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_working_set(**attachment, volume, should_discard));
     if (!should_discard) co_return Status();
     co_return co_await (*attachment)
         ->execute_request(history::OperationKind::kDiscard,
@@ -291,30 +321,25 @@ class SeedExecution {
     return first_error;
   }
 
-  // A copy may have no room until then. The repair reserve of these drives is smaller than one request, and
-  // if half-written blocks exceed it, no attach completes. Such a run is checked for safety only.
+  // A copy may have no room until then.
   void free_space() {
     if (!scenario_.has_small_drives) return;
     for (ClientMachine& client : clients_) client.crash();  // They would fill the drives again.
-    is_data_unavailable_ = !visit_volumes(true, 4).is_ok();
-    context_.count_event(is_data_unavailable_ ? "total.runs_stuck_on_full_drives" : "check.space_freed");
+    expect_ok("healing", "cannot free space", visit_volumes(true, 4));
+    context_.count_event("check.space_freed");
   }
 
-  void read_volumes() {
-    const Status status = visit_volumes(false, 3);
-    if (!may_lose_data()) expect_ok("healing", "cannot read", status);
-  }
+  void read_volumes() { expect_ok("healing", "cannot read", visit_volumes(false, 3)); }
 
   void check_history() {
     history::History history = context_.copy_history();
-    // R5 restores acknowledged writes. An unacknowledged one that only a destroyed replica held, and served
-    // to a read, is undone.
-    std::erase_if(history.operations, [this](const history::Operation& operation) {
-      return operation.response_ns < salvage_time_.count() &&
-             operation.response_ns >= audit_.get_first_single_replica_time().count() &&
-             (operation.kind == history::OperationKind::kRead ||
-              operation.outcome == history::Outcome::kMiscompare);
-    });
+    if (may_lose_data() && history::check_history(history).verdict != history::Verdict::kOk) {
+      const auto exempt_blocks = lost_commits_.list_exempt_blocks(audit_.get_active_records());
+      if (!exempt_blocks.empty()) context_.count_event("total.runs_with_exempt_blocks");
+      std::erase_if(history.operations, [&](const history::Operation& operation) {
+        return exempt_blocks.contains({operation.volume_id, operation.block_index});
+      });
+    }
     const history::CheckReport report = history::check_history(history);
     if (report.verdict != history::Verdict::kOk) {
       history.attaches.clear();
@@ -344,7 +369,7 @@ class SeedExecution {
       const Duration end_time(operation.response_ns);
       const Duration latency =
           end_time - start_time - owners[operation.attachment_id]->get_excluded_time(start_time, end_time);
-      if (latency > 10s + kTimeoutTolerance) context_.report_violation("G5", format_operation(operation));
+      if (latency > 10s) context_.report_violation("G5", format_operation(operation));
     }
   }
 
@@ -356,12 +381,11 @@ class SeedExecution {
   WireMonitor monitor_{context_, audit_};
   ReservationLog reservations_{context_};
   std::deque<ClientMachine> clients_;
-  FaultInjector injector_{context_, cluster_, clients_};
+  LostCommits lost_commits_{context_, cluster_};
+  FaultInjector injector_{context_, cluster_, clients_, audit_, lost_commits_};
   Process& reader_ = simulation_.add_process("reader", Role::kClient);
   std::set<std::string> replaced_paths_;
   int extension_count_ = 0;
-  Duration salvage_time_{};
-  bool is_data_unavailable_ = false;
 };
 
 }  // namespace

@@ -27,8 +27,6 @@ void WriteAudit::observe_active_record(const pb::GroupRecord& record) {
       active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
   if (is_new) {
     context_.count_event("total.epochs");
-    if (!is_writable(record))
-      first_single_replica_time_ = std::min(first_single_replica_time_, context_.get_elapsed_time());
   } else if (entry->second.SerializeAsString() != record.SerializeAsString()) {
     context_.report_violation("E1", fmt::format("one epoch has two active records: {} and {}",
                                                 entry->second.ShortDebugString(), record.ShortDebugString()));
@@ -177,6 +175,12 @@ void WriteAudit::check_durability(const Sample& sample) {
 }
 
 void WriteAudit::check_fenced_write(const Sample& sample) {
+  // F1 leaves the blocks that do not fit. The history check still applies to them.
+  if (std::ranges::count(sample.record.unrepaired_volume_ids(),
+                         to_integer(sample.write.range.segment.volume_id)) > 0 &&
+      context_.may_lack_space()) {
+    return;
+  }
   context_.count_event("check.G3_on_disk");
   const pb::Replica* holder = nullptr;
   const pb::Replica* lacking_replica = nullptr;

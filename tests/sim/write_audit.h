@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/data_message.h"
-#include "sim/cluster.h"
+#include "sim/lost_commits.h"
 
 namespace twinblock::sim {
 
@@ -22,8 +22,7 @@ class WriteAudit {
   void observe_lock(const RequestHeader& header);
   void observe_token_request(const RequestHeader& header);
   void check_samples();
-  // When a group first had an active record with one replica.
-  Duration get_first_single_replica_time() const { return first_single_replica_time_; }
+  const ActiveRecords& get_active_records() const { return active_records_; }
 
  private:
   // The first block of a write, with the version of its first attempt.
@@ -60,8 +59,7 @@ class WriteAudit {
 
   RunContext& context_;
   Cluster& cluster_;
-  std::map<GroupId, std::map<Epoch, pb::GroupRecord>> active_records_;
-  Duration first_single_replica_time_ = Duration::max();
+  ActiveRecords active_records_;
   std::map<uint64_t, SentWrite> sent_writes_;
   std::map<BlockRange, std::vector<std::pair<int64_t, Version>>>
       acknowledgements_;  // Response time and version.

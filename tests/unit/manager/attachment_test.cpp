@@ -81,6 +81,21 @@ TEST_F(AttachmentTest, FenceRepairsAgainInNewEpoch) {
   EXPECT_TRUE(wait_for_success(fence, 10ms));
 }
 
+TEST_F(AttachmentTest, FenceOnFullDriveCompletesInEpochWithExactReads) {
+  ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
+  get_replica_target(0).is_out_of_repair_space = true;
+  expect_admin(kFenceRequest);
+  EXPECT_EQ(get_group().epoch(), 2);
+  EXPECT_EQ(get_group().unrepaired_volume_ids_size(), 1);
+  crash_manager(0);
+  start_manager_process(0);
+  ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
+  get_replica_target(0).is_out_of_repair_space = false;
+  expect_admin(kFenceRequest);
+  simulation.run_for(100ms);
+  EXPECT_EQ(get_group().unrepaired_volume_ids_size(), 0);
+}
+
 TEST_F(AttachmentTest, FenceSurvivesManagerRestart) {
   ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
   StubTarget& target = get_replica_target(0);

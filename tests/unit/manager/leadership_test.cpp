@@ -171,6 +171,68 @@ TEST_F(LeadershipTest, OldBackupDoesNotRestoreFencedAttachment) {
   EXPECT_EQ(show_volume("v").volume().attachments_size(), 0);
 }
 
+TEST_F(LeadershipTest, BackupDoesNotChooseWrongSurvivorIfANodeKnowsANewerEpoch) {
+  start_with_one_group(2);
+  ASSERT_TRUE(attach(add_node("a"), "SHARED").is_ok());
+  StubTarget& first = get_replica_target(0);
+  StubTarget& second = get_replica_target(1);
+  const auto backup = metadata.content;
+  first.crash();
+  simulation.run_for(1s);
+  crash_manager(0);
+  second.crash();
+  first.start();
+  replace_metadata(backup);
+  simulation.run_for(120s);
+  EXPECT_EQ(get_group().epoch(), 1);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  second.start();
+  simulation.run_for(5s);
+  expect_refusal();
+}
+
+TEST_F(LeadershipTest, AttachmentThatNeitherBackupNorDrivesKnowIsFenced) {
+  start_with_one_group(2);
+  crash_manager(0);
+  for (StubTarget& target : targets) target.crash();
+  const auto backup = metadata.content;
+  start_manager_process(0);
+  StubNode& node = add_node("a");
+  const auto attachment_id = attach(node, "READ_ONLY");
+  ASSERT_TRUE(attachment_id.is_ok());
+  replace_metadata(backup);
+  simulation.run_for(10s);
+  EXPECT_TRUE(node.fenced_attachments.empty());
+  for (StubTarget& target : targets) target.start();
+  simulation.run_for(10s);
+  EXPECT_TRUE(node.fenced_attachments.contains(*attachment_id));
+}
+
+TEST_F(LeadershipTest, NodeThatClaimsANewerEpochDoesNotBlockFailover) {
+  start_with_one_group();
+  StubNode& node = add_node("a");
+  node.epochs[get_group().group_id()] = 99;
+  simulation.run_for(1s);
+  get_replica_target(0).crash();
+  simulation.run_for(20ms);
+  EXPECT_EQ(get_group().epoch(), 2);
+}
+
+TEST_F(LeadershipTest, DetachOfVolumeThatRecoveryMissedIsNotConfirmed) {
+  start_with_one_group();
+  StubNode& node = add_node("a");
+  const auto attachment_id = attach(node, "SHARED");
+  crash_manager(0);
+  get_process(node).pause();
+  for (StubTarget& target : targets) {
+    if (target.count_replicas() > 0) target.crash();
+  }
+  replace_metadata({});
+  expect_admin("recover_metadata {}");
+  get_process(node).resume();
+  EXPECT_EQ(simulation.run_task(node.detach(*attachment_id)).get_code(), ErrorCode::kNotFound);
+}
+
 TEST_F(LeadershipTest, RecoveryWaitsForTargetsThatRecordsName) {
   start_with_one_group();
   StubTarget& absent_target = get_replica_target(0);

@@ -57,6 +57,7 @@ void StubTarget::on_leader_connected() {
     pb::DriveInventory& inventory = *registration.add_drives();
     *inventory.mutable_report() = make_report(drives[index], index);
     inventory.set_opened_commit_sequence(opened_sequences_[drives[index].uuid]);
+    inventory.set_discarded_record_count(drives[index].discarded_record_count);
     for (const auto& [id, replica] : drives[index].replicas) *inventory.add_replicas() = replica;
   }
   for (const auto& [id, state] : volumes) {
@@ -66,6 +67,7 @@ void StubTarget::on_leader_connected() {
   }
   held_repairs.clear();
   connection_->send(message);
+  if (crashes_after_registration) environment.schedule_when_idle(crash_callback_);
 }
 
 void StubTarget::on_leader_message(pb::ControlMessage& message) {
@@ -110,8 +112,15 @@ void StubTarget::apply_record(const pb::GroupRecord& record, bool is_active, pb:
     pb::GroupEpoch& confirmation = is_active ? *result.add_activations() : *result.add_installs();
     confirmation.set_group_id(record.group_id());
     confirmation.set_epoch(record.epoch());
+    if (!is_active && !is_writable(record) && !unsettled_ranges.empty()) {
+      pb::UnmirroredWrites& writes = *result.add_unmirrored_writes();
+      writes.set_group_id(record.group_id());
+      writes.set_epoch(record.epoch());
+      writes.mutable_ranges()->Add(unsettled_ranges.begin(), unsettled_ranges.end());
+    }
     const bool is_salvaging = record.phase() == pb::GROUP_PHASE_SALVAGING && named == &record.replicas(0);
-    if (replica.is_serving() && (record.phase() == pb::GROUP_PHASE_MERGING || is_salvaging)) {
+    const bool is_merging = record.phase() == pb::GROUP_PHASE_MERGING && is_named && is_in_sync(*named);
+    if (replica.is_serving() && (is_merging || is_salvaging)) {
       copy_epochs[record.group_id()] = record.epoch();
     }
   }
@@ -155,6 +164,7 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
     pb::RepairResult& repair_result = *result.add_repairs();
     repair_result.set_repair_id(repair.repair_id());
     repair_result.set_is_complete(true);
+    repair_result.set_is_out_of_space(is_out_of_repair_space);
   }
   for (const uint64_t id : update.queried_attachment_ids()) {
     if (active_attachments.contains(id)) result.add_attachment_silences()->set_attachment_id(id);

@@ -15,6 +15,7 @@ struct StubDrive {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t commit_sequence = 1;
+  uint64_t discarded_record_count = 0;
   uint32_t latency_us = 100;
   pb::DriveHealth health = pb::DRIVE_HEALTH_OK;
   std::map<uint32_t, pb::ReplicaReport> replicas;
@@ -50,6 +51,9 @@ class StubTarget final : private ManagerConnection::Handler {
   bool is_holding_updates = false;
   bool is_holding_repairs = false;
   bool completes_copies = true;
+  bool crashes_after_registration = false;
+  bool is_out_of_repair_space = false;
+  std::vector<pb::VersionedRange> unsettled_ranges;
   std::set<uint64_t> active_attachments;  // Reported as just used.
   std::vector<std::string> unreachable_targets;
   std::function<void(const pb::TargetUpdate&)> update_observer;
@@ -74,6 +78,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::set<uint64_t> applied_volume_ids_;
   std::set<uint64_t> deleted_volume_ids_;
   std::vector<pb::TargetUpdate> held_updates_;
+  Callback crash_callback_{[this] { crash(); }};
   std::unique_ptr<ManagerConnection> connection_;
   TaskScope tasks_;
 };

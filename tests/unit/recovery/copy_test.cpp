@@ -151,6 +151,19 @@ TEST_F(RecoveryTest, CompletesWhenTheVolumeIsDeletedDuringTheCopy) {
   EXPECT_LT(targets[2]->heartbeat.drives(0).used_bytes(), 64 * kBlockSize);
 }
 
+TEST_F(RecoveryTest, MergeTakesFromSyncingReplicaOnlyWhatItReceivedSinceItJoined) {
+  write({1}, make_write(0, take_version(), 'o'));
+  simulation.run_for(2s);
+  activate_epoch({{0}, {1, 2}});
+  // As if target 0 had lost its last commit.
+  write({1}, make_write(1, take_version(), 'a'), false);
+  start_target(0);
+  start_target(1);
+  activate_epoch({{0}, {1, 2}}, pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  EXPECT_THAT(read_blocks(0, {0, 1}), ElementsAre("unwritten", "a"));
+}
+
 TEST_F(RecoveryTest, MergesRestartedReplicasBeforeAdmittingClients) {
   write({0}, make_write(0, take_version(), 'a', 2), false);
   write({1}, make_write(1, take_version(), 'b', 2), false);

@@ -66,6 +66,29 @@ TEST_F(RepairTest, RestoresDamagedBlockAfterARead) {
   EXPECT_EQ(read_block(0, 9000), "r");
 }
 
+TEST_F(RepairTest, RejoinDropsHalfWrittenBlockWhoseOnlyCopyIsDamaged) {
+  write({0, 1}, make_write(0, take_version(), 'o'));
+  write({0}, make_write(0, take_version(), 'r'), false);
+  simulation.run_for(300ms);
+  corrupt_blocks(0, 'r');
+  simulation.run_for(3s);
+  ASSERT_EQ(targets[0]->heartbeat.epoch_requests_size(), 1);
+  EXPECT_TRUE(targets[0]->heartbeat.epoch_requests(0).is_rejoin_requested());
+  activate_epoch({{1}, {0, 2}});
+  copy_replica(0);
+  EXPECT_EQ(read_block(0, 0), "o");
+}
+
+TEST_F(RepairTest, DamagedBlockThatOnlyASyncingReplicaLacksIsNotDropped) {
+  write({0}, make_write(0, take_version(), 'r'), false);
+  simulation.run_for(300ms);
+  corrupt_blocks(0, 'r');
+  activate_epoch({{0}, {2, 2}});
+  simulation.run_for(3s);
+  EXPECT_EQ(read_block(0, 0), "damaged");
+  EXPECT_EQ(targets[0]->heartbeat.epoch_requests_size(), 0);
+}
+
 TEST_F(RepairTest, ScrubRestoresBlockThatNobodyReads) {
   targets[0]->options.scrub_period = 10s;
   start_target(0);

@@ -104,6 +104,19 @@ TEST_F(RecoveryTest, SalvageDoesNotRestoreADroppedWriteOfAReplicaThatMissedItsRe
   EXPECT_EQ(read_block(0, 0), "lost");
 }
 
+TEST_F(RecoveryTest, SalvageDoesNotUndoAWriteThatOneReplicaServedAlone) {
+  write({0, 1}, make_write(0, take_version(), 'a', 3));
+  write({0, 1}, make_write(1, take_version(), 'b'), false);
+  write({1}, make_write(2, take_version(), 'c'), false);
+  activate_epoch({{1}});
+  EXPECT_EQ(read_block(1, 2), "c");
+  *record.mutable_unmirrored_writes() = targets[1]->results.unmirrored_writes(0).ranges();
+  crash_target(1);
+  activate_epoch({{.target_index = 0, .complete_through_epoch = 2}}, pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  EXPECT_THAT(read_blocks(0, {0, 1, 2}), ElementsAre("a", "b", "lost"));
+}
+
 TEST_F(SalvageTest, GapBetweenSourcesLosesTheOldBlocks) {
   start_target(0);
   activate_epoch({{.target_index = 2, .continuous_since_epoch = 3}, kFormerSource},

@@ -210,6 +210,25 @@ TEST_F(BlockStoreTest, DamagedDataOfTheLastWriteIsNotMistakenForATornWrite) {
   EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
 }
 
+TEST_F(BlockStoreTest, CountsEachDiscardedLastRecordDurably) {
+  const uint64_t record_offset_bytes = read_superblock().geometry.get_zone_offset(1);
+  uint64_t expected_count = 0;
+  for (const size_t offset_bytes :
+       {offsetof(store::RecordHeader, salt), offsetof(store::RecordHeader, record_sequence),
+        sizeof(store::RecordHeader), size_t{kBlockSize}}) {
+    write({0, 1, 1});
+    stop();
+    disk->flip_bit(record_offset_bytes + offset_bytes);
+    restart();
+    restart();
+    EXPECT_TRUE(read(0).runs.empty());
+    EXPECT_EQ(store->get_statistics().discarded_record_count, ++expected_count);
+  }
+  write_and_checkpoint();
+  restart();
+  EXPECT_EQ(store->get_statistics().discarded_record_count, expected_count);
+}
+
 TEST_F(BlockStoreTest, DamagedLogRecordRefusesToOpen) {
   write({0, 1, 1});
   write({1, 1, 2});

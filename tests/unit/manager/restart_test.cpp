@@ -1,0 +1,172 @@
+// E4 and R5: which replicas may serve after restarts that may have cost a drive its newest commits.
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// `first` and `second` hold the replicas of the only group.
+class RestartTest : public ManagerFixture {
+ protected:
+  void start(int target_count = 4) {
+    start_with_one_group(target_count);
+    set_copies_completing(false);
+    first = &get_replica_target(0);
+    second = &get_replica_target(1);
+  }
+  void crash_both_replicas() {
+    crash_manager(0);
+    first->crash();
+    second->crash();
+    start_manager_process(0);
+  }
+  bool complete_copies() {
+    set_copies_completing(true);
+    return wait_for_health("ok");
+  }
+  // Leaves `second` in_sync, and returns the target of the syncing replica.
+  StubTarget& replace_first_replica() {
+    first->crash();
+    simulation.run_for(20ms);
+    return get_replica_target(1);
+  }
+
+  StubTarget* first = nullptr;
+  StubTarget* second = nullptr;
+};
+
+TEST_F(RestartTest, ReplicaWithDiscardedCommitWaitsForItsMirror) {
+  start();
+  crash_both_replicas();
+  ++first->drives[0].discarded_record_count;
+  first->start();
+  simulation.run_for(10s);
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(300s);
+  EXPECT_EQ(get_group().epoch(), 1);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  EXPECT_THAT(get_status().problems(0).description(), HasSubstr("last commit"));
+  EXPECT_THAT(get_status().problems(0).action(), HasSubstr("bring back " + second->name));
+  second->start();
+  EXPECT_TRUE(complete_copies());
+  EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
+}
+
+TEST_F(RestartTest, SalvageEndsTheWaitForAMirror) {
+  start();
+  crash_both_replicas();
+  ++first->drives[0].discarded_record_count;
+  first->start();
+  simulation.run_for(5s);
+  set_copies_completing(true);
+  expect_admin("salvage_volume { name: 'v' }");
+  EXPECT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(&get_replica_target(0), first);
+}
+
+TEST_F(RestartTest, ReplicasThatAllDiscardedACommitMerge) {
+  start();
+  crash_both_replicas();
+  for (StubTarget* target : {first, second}) {
+    ++target->drives[0].discarded_record_count;
+    target->start();
+  }
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(RestartTest, OnlyInSyncReplicaMergesWithSyncingOne) {
+  start();
+  StubTarget& replacement = replace_first_replica();
+  second->crash();
+  second->start();
+  simulation.run_for(100ms);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, replacement.name + " syncing"));
+  second->completes_copies = true;
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
+  EXPECT_EQ(get_group().replicas(1).join_epoch(), 2);
+}
+
+TEST_F(RestartTest, RestartedSyncingReplicaRejoinsAfterTheMerge) {
+  start();
+  StubTarget& replacement = replace_first_replica();
+  second->crash();
+  replacement.crash();
+  ++second->drives[0].discarded_record_count;
+  second->start();
+  simulation.run_for(120s);
+  EXPECT_THAT(get_status().problems(0).action(), HasSubstr("bring back " + replacement.name));
+  replacement.start();
+  simulation.run_for(100ms);
+  EXPECT_EQ(get_group().replicas(1).join_epoch(), 2);
+  second->completes_copies = true;
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
+  EXPECT_EQ(get_group().replicas(1).join_epoch(), get_group().epoch());
+}
+
+TEST_F(RestartTest, RequestedRejoinNeverRemovesTheLastInSyncReplica) {
+  start();
+  const auto request_rejoin = [&](StubTarget& target) {
+    target.send_heartbeat(parse_message<pb::ShardHeartbeat>(fmt::format(
+        "epoch_requests {{ group_id: 1 epoch: {} is_rejoin_requested: true }}", get_group().epoch())));
+    simulation.run_for(20ms);
+  };
+  request_rejoin(*first);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
+  request_rejoin(*second);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
+}
+
+TEST_F(RestartTest, SalvageEpochListsWritesThatOneReplicaServedAlone) {
+  start(2);
+  second->unsettled_ranges = {
+      parse_message<pb::VersionedRange>("volume_id: 1 first_block: 7 block_count: 1")};
+  first->crash();
+  simulation.run_for(1s);
+  crash_both_replicas();
+  first->start();
+  simulation.run_for(5s);
+  start_task(call_admin("salvage_volume { name: 'v' }"));
+  simulation.run_for(1s);
+  ASSERT_EQ(get_group().unmirrored_writes_size(), 1);
+  EXPECT_EQ(get_group().unmirrored_writes(0).first_block(), 7);
+}
+
+// The registration of a dead process arrives after the manager has heard a higher commit sequence.
+TEST_F(RestartTest, DelayedRegistrationIsNotARollback) {
+  start();
+  const StubDrive snapshot = first->drives[0];
+  first->drives[0].commit_sequence += 100;
+  simulation.run_for(3s);
+  crash_both_replicas();
+  const StubDrive current = std::exchange(first->drives[0], snapshot);
+  first->crashes_after_registration = true;
+  first->start();
+  simulation.run_for(5s);
+  first->drives[0] = current;
+  first->crashes_after_registration = false;
+  first->start();
+  EXPECT_TRUE(wait_for_health("degraded", 120s));
+  EXPECT_EQ(&get_replica_target(0), first);
+}
+
+// A registration that waited behind a paused manager predates an epoch that the drive has confirmed since.
+TEST_F(RestartTest, RegistrationWithOldEpochIsNotARollbackUnlessRepeated) {
+  start();
+  const StubDrive snapshot = second->drives[0];
+  replace_first_replica();
+  const StubDrive current = std::exchange(second->drives[0], snapshot);
+  second->register_again();
+  second->drives[0] = current;
+  simulation.run_for(10s);
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(&get_replica_target(0), second);
+}
+
+}  // namespace
+}  // namespace twinblock::manager
