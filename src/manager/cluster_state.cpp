@@ -3,6 +3,8 @@
 #include "base/simulation_hooks.h"
 #include "topology/names.h"
 
+#include <cmath>
+
 namespace twinblock::manager {
 namespace {
 
@@ -12,12 +14,25 @@ auto* find_value(Map& map, const Key& key) {
   return entry == map.end() ? nullptr : &entry->second;
 }
 
+// How many more drives than its target's mean share this drive's shard, as a factor.
+double get_shard_weight(const Drive& drive) {
+  if (drive.shard == nullptr) return 1;
+  double drive_count = 0;
+  for (const auto& [index, shard] : drive.shard->target->shards) drive_count += shard->drives.size();
+  const double mean_count = drive_count / drive.shard->target->shards.size();
+  return std::clamp(drive.shard->drives.size() / mean_count, 0.75, 1.25);
+}
+
 void reindex_drive(ClusterState& state, Drive& drive) {
   if (drive.load_key) state.placeable_drives.erase(*drive.load_key);
   drive.load_key.reset();
   if (!drive.is_placeable() || drive.stored.capacity_bytes() == 0) return;
-  const double load = static_cast<double>(drive.provisioned_bytes) /
-                      (static_cast<double>(drive.stored.capacity_bytes()) * state.options.overcommit_ratio);
+  const double fraction =
+      static_cast<double>(drive.provisioned_bytes) /
+      (static_cast<double>(drive.stored.capacity_bytes()) * state.options.overcommit_ratio);
+  // A shard's core saturates before its drives do, so nearly empty drives are balanced by shard. The weight
+  // fades as they fill, so no capacity is lost (journal/placement.md).
+  const double load = fraction * std::pow(get_shard_weight(drive), std::max(1 - fraction, 0.0));
   // The random part breaks ties, so that equally loaded drives do not always pair up in the same way.
   drive.load_key = Drive::LoadKey(load, state.environment.get_random()());
   state.placeable_drives[*drive.load_key] = &drive;

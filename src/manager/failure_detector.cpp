@@ -110,6 +110,10 @@ void FailureDetector::handle_registration(Shard& shard) {
   startup_deadline_ =
       std::min(std::max(startup_deadline_, now + kRegistrationGap), start_time_ + kMaxStartupTime);
   handle_return(shard);
+  // The load of a drive depends on the other shards of its target.
+  if (shard.target->shards.size() > 1) {
+    for (const auto& [uuid, drive] : shard.target->drives) state_.update_placeability(*drive);
+  }
   check_startup();
 }
 
