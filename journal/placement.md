@@ -52,6 +52,26 @@ next volume created new groups for it, while those of deleted volumes stayed. Pl
 candidate drives have 16 usable empty ones (`ReplacedDrivesDoNotAccumulateGroups`). The records of the replaced drives,
 the first suspect, were too small to appear in the profile.
 
+## Shards
+
+Four shards divide ten drives as 3, 3, 2 and 2. With equally filled drives, the first two were 72 to 85% busy at the
+deployment's load and the others 47%, and 84% of the writes wait for one of the first two.
+
+| Option | Result |
+|---|---|
+| Five shards | Equal at any fill, but five polling cores. It is the right setting for full drives. |
+| Load of `1 - (1 - fraction) ^ drives_on_shard` | Not built: it is flat near 1 for a shard of ten drives, so the penalties would decide every choice. |
+| Load of `fraction * weight ^ (1 - fraction)`, where the weight is the shard's drive count over its target's mean (chosen) | Shards are within 7% of each other at 12% full. Drives still reach 100% together. |
+
+| Three alternating runs, drives 12% provisioned | Before | After |
+|---|---|---|
+| B4 p50, µs | 109 (94 to 23,593) | 80 (78 to 98) |
+| B4 p99, µs | 1,573 (541 to 155,189) | 451 (410 to 754) |
+| `open_loop_floor` p99 in the same runs, µs | 376 (335 to 688) | 278 (278 to 319) |
+
+The floor shows that the machine was also quieter in the later runs, so the gain is smaller than the medians suggest. It
+does nothing for a full cluster. The cost is that four drives of a half-full target hold about a fifth more data than the others.
+
 ## Known weakness
 
 A move needs a destination on another target, because source and destination are both replicas while it runs. A
