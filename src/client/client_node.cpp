@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kSelfFencingPause = 8s;  // F2
 constexpr Duration kManagerSilenceLimit = 1500ms;
 constexpr Duration kDetachTimeout = 30s;
-constexpr uint64_t kTicksPerProofOfLife = 2;
+// Every 1.5 s, against the 8 s of F2. More frequent probes outnumber the IO of a node with many attachments.
+constexpr uint64_t kTicksPerProofOfLife = 6;
 constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
 
 class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
@@ -194,11 +195,10 @@ void Node::apply_delta(const pb::TopologyDelta& delta) {
 void Node::run_tick() {
   connections_.run_tick();
   report_unreachable_targets();
-  if (++tick_count_ % kTicksPerProofOfLife != 0 ||
-      environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit)
-    return;
+  if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
+  uint64_t phase = ++tick_count_;  // Spreads the attachments over the ticks.
   for (const auto& [id, attachment] : attachments_) {
-    if (!attachment->is_fenced()) attachment->send_proof_of_life();
+    if (++phase % kTicksPerProofOfLife == 0 && !attachment->is_fenced()) attachment->send_proof_of_life();
   }
 }
 
