@@ -104,6 +104,8 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   auto attachment = std::make_unique<VolumeAttachment>(services, options, reply->attach_reply());
   attachments_[attachment->get_id()] = attachment.get();
   for (const pb::GroupRecord& group : reply->attach_reply().groups()) groups_.update_group(group);
+  for (const pb::Replica& shard : reply->attach_reply().standby_shards())
+    connections_.get_connection(shard.target_name(), shard.address()).open_standby();
   for (const auto& delta : log.deltas) apply_delta(*delta);
   // The reply may have come from an earlier leader than the one that has this node's subscriptions.
   if (session_count_ != first_session) register_node();

@@ -67,10 +67,21 @@ void TargetConnection::add_replica(uint64_t incarnation) {
 void TargetConnection::remove_replica() {
   if (--replica_count_ > 0) return;
   dial_task_.cancel_all();
+  if (!stream_ || silent_tick_count_ >= kProbeTickCount) end_standby();
   pool_.request_expiry_checks();
 }
 
+void TargetConnection::open_standby() {
+  is_standby_ = true;
+  start_dialing();
+}
+
+void TargetConnection::end_standby() {
+  if (std::exchange(is_standby_, false)) pool_.request_expiry_checks();
+}
+
 bool TargetConnection::needs_stream() const {
+  if (is_standby_) return true;
   return replica_count_ > 0 && (pool_.get_dial_policy() == DialPolicy::kEager || !unsent_calls_.empty());
 }
 
@@ -90,6 +101,7 @@ Task<> TargetConnection::dial() {
       co_await restart_notification_.wait(environment.get_time() + jittered_delay);
     last_error_ = co_await try_connect(timeout);
     if (last_error_.is_ok()) co_return;
+    end_standby();
     if (last_error_.get_code() == ErrorCode::kTimeout) {
       timeout = std::min(2 * timeout, kMaximumConnectTimeout);
       failure_count_ = 0;  // The attempt itself was the delay.
@@ -213,6 +225,7 @@ size_t TargetConnection::on_receive(ByteSpan bytes) {
 void TargetConnection::on_close(const Status& status) {
   last_error_ = status.is_ok() ? Status(ErrorCode::kUnavailable, "the connection was closed") : status;
   stream_.reset();
+  end_standby();
   for (Call& call : sent_calls_) call.indexed_by_ = nullptr;
   calls_by_request_id_.clear();
   unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);
@@ -254,7 +267,7 @@ bool TargetConnection::check_expiry() {
   if (stream_ && pool_.is_revoked(stream_->get_peer())) {
     on_close({ErrorCode::kPermissionDenied, "the credential of the target is revoked"});
   }
-  if (replica_count_ > 0) return false;
+  if (replica_count_ > 0 || is_standby_) return false;
   // A healthy connection stays open for a while, because the next group record may name the shard again.
   pool_.request_expiry_checks();
   return !stream_ || silent_tick_count_ >= kProbeTickCount || ++unused_tick_count_ >= kUnusedTickCount;

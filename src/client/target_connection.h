@@ -62,9 +62,11 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   const std::string& get_target_name() const { return target_name_; }
   std::string describe_state() const;
 
-  // Counts the replicas on this shard. A shard without any is never dialed.
+  // Counts the replicas on this shard. A shard without any is dialed only by open_standby().
   void add_replica(uint64_t incarnation);
   void remove_replica();
+  // Dials once, and keeps the connection until it fails, so that a failover to the shard needs no handshake.
+  void open_standby();
 
   void submit(Call& call);
   bool can_poll() const { return polls_.empty() && can_send(); }
@@ -106,6 +108,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   };
 
   bool needs_stream() const;
+  void end_standby();
   void start_dialing();
   Task<> dial();
   Task<Status> try_connect(Duration timeout);
@@ -132,6 +135,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   TaggedList<Poll, PollTag> polls_;
   int unused_tick_count_ = 0;
   int replica_count_ = 0;
+  bool is_standby_ = false;
   uint64_t incarnation_ = 0;
   TimePoint connect_time_;
   Status last_error_;

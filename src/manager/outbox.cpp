@@ -37,6 +37,22 @@ const std::string& get_encoded_state(Volume& volume) {
   return volume.encoded_state;
 }
 
+void add_standby_shards(const Volume& volume, pb::AttachReply& reply) {
+  boost::container::flat_set<const Target*> listed_targets;
+  for (const Group* group : volume.groups) {
+    for (const Group::Charge& charge : group->charges) {
+      const Target& target = *charge.drive->target;
+      if (target.shards.size() < 2 || !charge.drive->is_placeable() || !listed_targets.insert(&target).second)
+        continue;
+      for (const auto& [index, shard] : target.shards) {
+        pb::Replica& standby = *reply.add_standby_shards();
+        standby.set_target_name(target.get_name());
+        standby.set_address(shard->address);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 pb::ControlMessage make_attach_reply(AttachmentId id, Volume& volume) {
@@ -46,6 +62,7 @@ pb::ControlMessage make_attach_reply(AttachmentId id, Volume& volume) {
     append_field(fields, pb::AttachReply::kGroupsFieldNumber, group->encoded_active);
   pb::ControlMessage reply;
   reply.mutable_attach_reply()->set_attachment_id(to_integer(id));
+  add_standby_shards(volume, *reply.mutable_attach_reply());
   add_body_fields(reply, pb::ControlMessage::kAttachReplyFieldNumber, std::move(fields));
   return reply;
 }
