@@ -55,6 +55,8 @@ std::string TargetConnection::describe_state() const {
 void TargetConnection::add_replica(uint64_t incarnation) {
   const bool has_restarted = std::exchange(incarnation_, incarnation) != incarnation;
   if (replica_count_++ == 0) {
+    // After a partition, a new connection recovers sooner than TCP's retransmission backoff does.
+    if (std::exchange(is_abandoned_in_silence_, false)) stream_.reset();
     unused_tick_count_ = 0;
     failure_count_ = 0;
     start_dialing();
@@ -67,7 +69,8 @@ void TargetConnection::add_replica(uint64_t incarnation) {
 void TargetConnection::remove_replica() {
   if (--replica_count_ > 0) return;
   dial_task_.cancel_all();
-  if (!stream_ || silent_tick_count_ >= kProbeTickCount) end_standby();
+  is_abandoned_in_silence_ = stream_ && silent_tick_count_ >= kProbeTickCount;
+  if (!stream_) end_standby();
   pool_.request_expiry_checks();
 }
 
@@ -205,6 +208,7 @@ TargetConnection::Call* TargetConnection::find_sent_call(uint32_t request_id) {
 
 size_t TargetConnection::on_receive(ByteSpan bytes) {
   silent_tick_count_ = 0;
+  is_abandoned_in_silence_ = false;
   size_t consumed_bytes = 0;
   for (DataReply reply;;) {
     const Result<bool> is_complete = parse_message(bytes.subspan(consumed_bytes), reply);
@@ -225,6 +229,7 @@ size_t TargetConnection::on_receive(ByteSpan bytes) {
 void TargetConnection::on_close(const Status& status) {
   last_error_ = status.is_ok() ? Status(ErrorCode::kUnavailable, "the connection was closed") : status;
   stream_.reset();
+  is_abandoned_in_silence_ = false;
   end_standby();
   for (Call& call : sent_calls_) call.indexed_by_ = nullptr;
   calls_by_request_id_.clear();
@@ -267,10 +272,11 @@ bool TargetConnection::check_expiry() {
   if (stream_ && pool_.is_revoked(stream_->get_peer())) {
     on_close({ErrorCode::kPermissionDenied, "the credential of the target is revoked"});
   }
-  if (replica_count_ > 0 || is_standby_) return false;
-  // A healthy connection stays open for a while, because the next group record may name the shard again.
+  if (replica_count_ > 0 || (is_standby_ && !is_abandoned_in_silence_)) return false;
+  // It stays open for a while, because the next group record may name the shard again. A target that resumes
+  // after a freeze is then spared a handshake with every node.
   pool_.request_expiry_checks();
-  return !stream_ || silent_tick_count_ >= kProbeTickCount || ++unused_tick_count_ >= kUnusedTickCount;
+  return !stream_ || ++unused_tick_count_ >= kUnusedTickCount;
 }
 
 }  // namespace twinblock

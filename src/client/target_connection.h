@@ -128,6 +128,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   int silent_tick_count_ = 0;
   int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
   bool has_old_settles_ = false;
+  bool is_abandoned_in_silence_ = false;  // It lost its last replica while silent, and has been silent since.
   TimePoint no_space_time_ = TimePoint::min();
   boost::container::small_vector<Settle, 1> settles_;
   // Omits a call that was sent while no other was outstanding: that one is the first of sent_calls_.

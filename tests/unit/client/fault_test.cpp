@@ -102,6 +102,39 @@ TEST_F(ClientTest, FailoverDialsTheDeadTargetAtMostThreeTimesAndKeepsOtherConnec
   EXPECT_EQ(client.node->get_statistics().connection_attempt_counts, attempt_counts);
 }
 
+TEST_F(ClientTest, TargetThatResumesAfterAFreezeKeepsItsConnection) {
+  Target& victim = get_replica_target(0);
+  Client& client = attach(kExclusive);
+  victim.process.pause();
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  simulation_.run_for(500ms);
+  victim.process.resume();
+  wait_until_healthy();
+  ASSERT_EQ(&get_replica_target(1), &victim);
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(2)), ErrorCode::kOk);
+  EXPECT_EQ(client.node->get_statistics().connection_attempt_counts.at(victim.process.get_name()), 1);
+}
+
+TEST_F(ClientTest, ConnectsInAdvanceToOtherShardsOfItsTargetsButNeverRedialsThem) {
+  Target& target = get_replica_target(0);
+  const std::string& name = target.process.get_name();
+  auto second_shard = std::move(*start_target_shard(target.process, target.process.get_networks(), {},
+                                                    {.target_name = name,
+                                                     .cluster_id = "test",
+                                                     .incarnation = show_volume().groups(0).replicas(0).incarnation(),
+                                                     .shard_index = 1,
+                                                     .shard_count = 2,
+                                                     .listen_address = name + ":7101",
+                                                     .manager_addresses = {"manager-1:7000"}}));
+  simulation_.run_for(1s);
+  Client& client = attach(kExclusive);
+  simulation_.run_for(30s);
+  EXPECT_EQ(client.node->get_statistics().connection_attempt_counts.at(name), 2);
+  fabric_.reset_connections(client.process, target.process);
+  simulation_.run_for(30s);
+  EXPECT_EQ(client.node->get_statistics().connection_attempt_counts.at(name), 3);
+}
+
 TEST_F(ClientTest, FencedAttachmentDialsNoTarget) {
   Target& victim = get_replica_target(0);
   Client& client = attach(kShared);
