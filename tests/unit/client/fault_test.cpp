@@ -118,14 +118,15 @@ TEST_F(ClientTest, TargetThatResumesAfterAFreezeKeepsItsConnection) {
 TEST_F(ClientTest, ConnectsInAdvanceToOtherShardsOfItsTargetsButNeverRedialsThem) {
   Target& target = get_replica_target(0);
   const std::string& name = target.process.get_name();
-  auto second_shard = std::move(*start_target_shard(target.process, target.process.get_networks(), {},
-                                                    {.target_name = name,
-                                                     .cluster_id = "test",
-                                                     .incarnation = show_volume().groups(0).replicas(0).incarnation(),
-                                                     .shard_index = 1,
-                                                     .shard_count = 2,
-                                                     .listen_address = name + ":7101",
-                                                     .manager_addresses = {"manager-1:7000"}}));
+  auto second_shard =
+      std::move(*start_target_shard(target.process, target.process.get_networks(), {},
+                                    {.target_name = name,
+                                     .cluster_id = "test",
+                                     .incarnation = show_volume().groups(0).replicas(0).incarnation(),
+                                     .shard_index = 1,
+                                     .shard_count = 2,
+                                     .listen_address = name + ":7101",
+                                     .manager_addresses = {"manager-1:7000"}}));
   simulation_.run_for(1s);
   Client& client = attach(kExclusive);
   simulation_.run_for(30s);
