@@ -18,6 +18,7 @@ namespace {
 
 constexpr uint32_t kPatternCount = 61;
 constexpr uint32_t kUnitBlockCount = kStripeUnitBlockCount;  // Of the fill, and the largest write.
+constexpr uint32_t kCopyBlockCount = 16;
 constexpr uint32_t kMaxOutstandingCount = 1024;
 constexpr uint32_t kVerifiedBlockCount = 5000;
 
@@ -33,6 +34,7 @@ struct Options {
   uint32_t write_block_count = 1;
   uint32_t queue_depth = 32;
   double rate = 0;
+  uint64_t copy_bytes_per_second = 0;
   double seconds = 5;
   StoreOptions store;
 };
@@ -203,6 +205,24 @@ class StoreBenchmark {
     co_await tasks.wait_for_all();
   }
 
+  // Writes new segments of the first store as a rebuild does.
+  Task<> copy_blocks() {
+    const Duration period(uint64_t{kCopyBlockCount} * kBlockSize * 1'000'000'000 / options_.copy_bytes_per_second);
+    for (uint64_t index = 0;; index += kCopyBlockCount) {
+      const TimePoint start = loop_.get_time();
+      co_await stores_[0]->wait_for_background_room();
+      RunList runs;
+      for (uint32_t offset = 0; offset < kCopyBlockCount; ++offset) {
+        runs.push_back({static_cast<uint32_t>(index % blocks_per_segment_ + offset), 1, {1, 1}, checksums_[offset]});
+      }
+      const SegmentId segment{GroupId{2}, static_cast<uint32_t>(index / blocks_per_segment_), VolumeId{2}};
+      const ByteSpan data = ByteSpan(patterns_).first(kCopyBlockCount * kBlockSize);
+      check_status((co_await stores_[0]->write(segment, to_span(runs), data, WriteClass::kBackground)).get_status());
+      copied_bytes_ += data.size();
+      co_await sleep_until(loop_, start + period);
+    }
+  }
+
   Task<> measure_writes() {
     std::map<std::string, double> deltas;
     for (const char* name : {"device_written_bytes", "device_read_bytes", "evacuated_bytes", "metadata_bytes",
@@ -210,6 +230,8 @@ class StoreBenchmark {
       deltas[std::string(name) + "_total"] = sum_metric(std::string(name) + "_total");
     }
     latencies_ = {};
+    TaskScope copy(loop_);
+    if (options_.copy_bytes_per_second > 0) copy.spawn(copy_blocks());
     const std::clock_t start_cpu = std::clock();
     const TimePoint start = loop_.get_time();
     const TimePoint deadline = start + Duration(static_cast<int64_t>(options_.seconds * 1e9));
@@ -224,7 +246,8 @@ class StoreBenchmark {
       fmt::print("{}_us={:.1f} ", name, to_microseconds(latencies_.get_quantile(fraction)));
     }
     for (auto& [name, value] : deltas) value = sum_metric(name) - value;
-    const double user_bytes = count * options_.write_block_count * kBlockSize;
+    const double user_bytes = count * options_.write_block_count * kBlockSize + static_cast<double>(copied_bytes_);
+    if (copied_bytes_ > 0) fmt::print("copied_mib={} ", copied_bytes_ >> 20);
     fmt::print(
         "write_amplification={:.2f} moved={:.2f} metadata={:.2f} read={:.2f} checkpoints={} space_waits={} ",
         deltas["device_written_bytes_total"] / user_bytes, deltas["evacuated_bytes_total"] / user_bytes,
@@ -262,6 +285,7 @@ class StoreBenchmark {
   std::vector<uint32_t> checksums_;
   std::vector<uint32_t> versions_;  // Kept only for the blocks that can be verified.
   uint32_t last_version_ = 0;
+  uint64_t copied_bytes_ = 0;
   LatencyHistogram latencies_;
   std::vector<std::unique_ptr<Drive>> drives_;
   std::vector<std::unique_ptr<BlockStore>> stores_;
@@ -288,6 +312,7 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember({1, 2, 4, 8, 16, 32}));
   app.add_option("--queue-depth", options.queue_depth)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.rate, "Writes per second, open loop");
+  app.add_option("--copy-rate", options.copy_bytes_per_second, "Bytes per second of new data in the background")->transform(size_parser);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--log-size", options.store.log_size_bytes)->transform(size_parser);
   app.add_option("--cache-size", options.store.cache_size_bytes)->transform(size_parser);

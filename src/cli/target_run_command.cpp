@@ -83,7 +83,8 @@ class TargetProcess {
         .manager_addresses = config_.cluster.manager_addresses,
         .store = {.log_size_bytes = config_.log_size_bytes, .cache_size_bytes = config_.cache_size_bytes},
         .format_blank_drives = config_.format_blank_drives,
-        .scrub_period = std::chrono::seconds(config_.scrub_period_seconds)};
+        .scrub_period = std::chrono::seconds(config_.scrub_period_seconds),
+        .max_recovery_mib_per_second = config_.max_recovery_mib_per_second};
     std::vector<std::unique_ptr<Drive>> drives;
     const TimePoint deadline = environment.get_time() + kResourceReleaseTimeout;
     for (size_t index = shard_index; index < config_.drive_paths.size(); index += config_.shard_count) {

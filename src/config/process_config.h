@@ -49,6 +49,7 @@ struct TargetConfig {
   uint64_t log_size_bytes = 0;
   uint64_t cache_size_bytes = 0;
   uint32_t scrub_period_seconds = 7 * 24 * 3600;
+  uint32_t max_recovery_mib_per_second = 4096;  // Per drive.
 };
 
 // Both load the credential and check its role.

@@ -17,9 +17,10 @@ constexpr double kIdleIncreaseFactor = 2;
 
 }  // namespace
 
-RecoveryThrottle::RecoveryThrottle(Environment& environment)
+RecoveryThrottle::RecoveryThrottle(Environment& environment, uint32_t max_mib_per_second)
     : environment_(environment),
-      bytes_per_second_(kInitialBytesPerSecond),
+      max_bytes_per_second_(max_mib_per_second * 0x1p20),
+      bytes_per_second_(std::min(kInitialBytesPerSecond, max_bytes_per_second_)),
       slow_latency_(kLatencyGoal),
       window_start_time_(environment.get_time() - 2 * kIdleDuration),
       next_grant_time_(window_start_time_) {}
@@ -81,7 +82,7 @@ void RecoveryThrottle::adapt_rate(TimePoint now) {
   } else if (was_limiting_) {
     bytes_per_second_ *= sample_count_ == 0 ? kIdleIncreaseFactor : kIncreaseFactor;
   }
-  bytes_per_second_ = std::clamp(bytes_per_second_, kMinimumBytesPerSecond, kMaximumBytesPerSecond);
+  bytes_per_second_ = std::min(std::max(bytes_per_second_, kMinimumBytesPerSecond), max_bytes_per_second_);
   window_start_time_ = now;
   sample_count_ = slow_sample_count_ = 0;
   stall_time_ = {};

@@ -13,14 +13,14 @@ namespace twinblock {
 class RecoveryThrottle final : private Runnable {
  public:
   static constexpr double kMinimumBytesPerSecond = 64 << 20;
-  static constexpr double kMaximumBytesPerSecond = 4.0 * (1 << 30);
   // The longest wait for spare time, which guarantees progress on a saturated shard.
   static constexpr Duration kMaxDeferral = 8ms;
   // The price of a request, and of each run of metadata that it scans, in bytes of data.
   static constexpr int64_t kRequestCostBytes = 4096;
   static constexpr int64_t kRunCostBytes = 32;
 
-  explicit RecoveryThrottle(Environment& environment);
+  // The ceiling also applies if it is below kMinimumBytesPerSecond.
+  explicit RecoveryThrottle(Environment& environment, uint32_t max_mib_per_second = 4096);
 
   void record_foreground_latency(Duration latency) {
     ++sample_count_;
@@ -48,6 +48,7 @@ class RecoveryThrottle final : private Runnable {
   void adapt_rate(TimePoint now);
 
   Environment& environment_;
+  const double max_bytes_per_second_;
   double bytes_per_second_;
   Duration slow_latency_;
   Duration baseline_latency_{};

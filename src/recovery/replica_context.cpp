@@ -79,6 +79,7 @@ Task<Status> ReplicaContext::copy_data(int source_index, SegmentId segment, RunS
                                        RunList& damaged_runs) {
   co_await pace_copy(RecoveryThrottle::kRequestCostBytes + static_cast<int64_t>(runs.size()) * kBlockSize);
   const Semaphore::Permit slot = co_await budget.transfer_slots.acquire();
+  if (is_throttled()) co_await store.wait_for_background_room();
   BlockRange range{segment, runs.front().first_block, runs.back().get_end_block() - runs.front().first_block};
   while (range.block_count > 0) {
     auto content = co_await read_source(source_index, range, ReadMode::kData);

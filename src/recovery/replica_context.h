@@ -44,8 +44,8 @@ struct RecoveryAgent {
 struct DriveBudget {
   static constexpr uint64_t kMaxTransferCount = 8;
 
-  explicit DriveBudget(Environment& environment)
-      : throttle(environment), transfer_slots(environment, kMaxTransferCount) {}
+  explicit DriveBudget(Environment& environment, uint32_t max_mib_per_second = 4096)
+      : throttle(environment, max_mib_per_second), transfer_slots(environment, kMaxTransferCount) {}
 
   RecoveryThrottle throttle;
   Semaphore transfer_slots;  // Bounds the copy data in flight to this drive.

@@ -99,6 +99,8 @@ class LogStructuredStore final : public BlockStore {
     return writer_.write(segment, runs, data, write_class);
   }
 
+  Task<> wait_for_background_room() override { return space_.wait_for_background_room(); }
+
   Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result) override {
     return reader_.read(range, mode, kMaxDataBlockCount, result);
   }

@@ -14,6 +14,7 @@ class Checkpointer {
   Task<bool> write_next_checkpoint(bool is_space_short);
 
   bool is_throttling() const { return pacer_.is_throttling(); }
+  bool is_behind() const { return pacer_.is_behind(); }
 
  private:
   struct Candidate {

@@ -31,6 +31,8 @@ class Pacer {
   }
   // Whether writes have to wait for StoreState::checkpoint_progress.
   bool is_throttling() const { return state_.log.get_tail_bytes() > allowed_tail_bytes_; }
+  // Whether the merge has fallen behind the log, and therefore competes with requests.
+  bool is_behind() const { return can_throttle_ && get_lag() > kMaxDeferredLag; }
 
   // Counts `work`, and suspends if it completes a slice.
   auto add_work(Duration work) {
@@ -68,10 +70,7 @@ class Pacer {
     const uint64_t tail_bytes = state_.log.get_tail_bytes();
     const uint64_t added_bytes =
         tail_bytes - std::min(tail_bytes, std::exchange(previous_tail_bytes_, tail_bytes));
-    const double lag =
-        state_.space_changes.has_waiters()
-            ? kMaxLag
-            : static_cast<double>(tail_bytes) / tail_limit_bytes_ - std::min(work_fraction, 1.0);
+    const double lag = state_.space_changes.has_waiters() ? kMaxLag : get_lag();
     const double urgency = std::clamp((lag - kMaxDeferredLag) / (kMaxLag - kMaxDeferredLag), -1.0, 1.0);
     const auto matching_work =
         expected_work_ * std::min(static_cast<double>(added_bytes) / tail_limit_bytes_, 1.0);
@@ -79,6 +78,10 @@ class Pacer {
     slice_end_ = completed_work_ + kSlice + std::chrono::duration_cast<Duration>(extra_work);
     return state_.environment.get_time() +
            std::chrono::duration_cast<Duration>(kMaxDeferral * std::max(-urgency, 0.0));
+  }
+
+  double get_lag() const {
+    return static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_ - std::min(1.0 * completed_work_ / expected_work_, 1.0);
   }
 
   void set_allowed_tail_bytes(uint64_t size_bytes) {

@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kMaxQueuedBytes = 4 << 20;
 constexpr uint64_t kMaxZeroingRecordSize = 256 << 10;
 constexpr Duration kPeriod = 100ms;
+constexpr Duration kMaxBackgroundWait = 100ms;
+constexpr Duration kBackgroundPollInterval = 1ms;
 constexpr int kIdlePeriodCount = 10;
 // The first checkpoint after a write can free nothing and still show what the next one can evacuate.
 constexpr uint64_t kMaxFutileCheckpointCount = 2;
@@ -73,6 +75,7 @@ Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
       if (started_checkpoint_count_ == finished_checkpoint_count_) request_checkpoint();
     } else {
       if (state_.zones.has_unbacked_zone()) {
+        ++state_.counters.space_wait_count;
         blocked_requests_.push_back(request);
         backing_requests_.notify_all();
         co_await backing_results_.wait();
@@ -93,6 +96,14 @@ Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
     if (state_.drive.get_failure().is_ok()) co_await state_.space_changes.wait();
   }
   co_return state_.drive.get_failure();
+}
+
+Task<> SpaceManager::wait_for_background_room() {
+  const TimePoint deadline = state_.environment.get_time() + kMaxBackgroundWait;
+  while ((checkpointer_.is_behind() || state_.budget.is_growth_behind()) && state_.environment.get_time() < deadline) {
+    backing_requests_.notify_all();
+    co_await sleep_for(state_.environment, kBackgroundPollInterval);
+  }
 }
 
 Task<Status> SpaceManager::wait_for_checkpoint() {
@@ -171,15 +182,10 @@ Task<> SpaceManager::write_checkpoints() {
   }
 }
 
-// Enough that the log and the next evacuation do not wait for the file to grow.
-int64_t SpaceManager::get_spare_zone_target() const {
-  return 1 + std::min<int64_t>(state_.zones.get_backed_zone_count() / 16, 32);
-}
-
 // Once started, growth continues to twice the target: each change of the file's extents makes the next commit
 // wait for the journal of the file system.
 bool SpaceManager::is_backing_due(bool is_growing) const {
-  const int64_t target = get_spare_zone_target();
+  const int64_t target = state_.budget.get_spare_zone_target();
   return state_.zones.has_unbacked_zone() && !state_.zones.is_backing_exhausted() &&
          state_.budget.get_spare_zone_count() <
              (is_growing && !state_.drive.is_inline() ? 2 * target - 1 : target);
@@ -196,7 +202,7 @@ bool SpaceManager::should_zero_new_zones() const {
 bool SpaceManager::is_shrinking_due() const {
   const uint64_t kept_bytes = 4 * tail_limit_bytes_ + state_.map.get_block_count_bound() * kBlockSize / 2;
   return state_.budget.get_spare_zone_count() >
-         2 * get_spare_zone_target() + static_cast<int64_t>(kept_bytes / state_.geometry.zone_size_bytes);
+         2 * state_.budget.get_spare_zone_target() + static_cast<int64_t>(kept_bytes / state_.geometry.zone_size_bytes);
 }
 
 Task<> SpaceManager::back_zones() {

@@ -17,6 +17,7 @@ class SpaceManager {
   bool can_append(const SpaceRequest& request) const;
   // Returns once can_append(request) holds. Fails with kNoSpace if reclaiming cannot make room.
   Task<Status> wait_for_room(SpaceRequest request);
+  Task<> wait_for_background_room();
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   // Call after appending to the log.
@@ -26,7 +27,6 @@ class SpaceManager {
   bool has_room(const SpaceRequest& request) const;
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
-  int64_t get_spare_zone_target() const;
   void update_limits();
   void request_checkpoint();
   void run_periodic_work();

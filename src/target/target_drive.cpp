@@ -29,7 +29,7 @@ TargetDrive::TargetDrive(ShardContext& shard, std::unique_ptr<Drive> drive, size
     : shard_(shard),
       drive_(std::move(drive)),
       index_(index),
-      budget_(shard.environment),
+      budget_(shard.environment, shard.options.max_recovery_mib_per_second),
       tasks_(shard.environment) {}
 
 TargetDrive::~TargetDrive() = default;

@@ -26,6 +26,7 @@ struct TargetShardOptions {
   // Formats a blank drive, under a new UUID, instead of reporting it as failed. For local clusters.
   bool format_blank_drives = false;
   Duration scrub_period = 168h;
+  uint32_t max_recovery_mib_per_second = 4096;  // Per drive.
   // Drives that could not be opened, so that the cluster status names them: path and error message.
   std::vector<std::pair<std::string, std::string>> missing_drives;
 };

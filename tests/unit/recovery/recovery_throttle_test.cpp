@@ -65,6 +65,13 @@ TEST_F(RecoveryThrottleTest, GrantsOneRequestPerDeferralOnASaturatedShard) {
   EXPECT_GT(simulation.run_task(measure_rate(1s, 100us)), RecoveryThrottle::kMinimumBytesPerSecond);
 }
 
+TEST_F(RecoveryThrottleTest, StaysAtAConfiguredCeilingBelowTheFloor) {
+  RecoveryThrottle limited_throttle(process, 16);
+  const TimePoint start_time = process.get_time();
+  for (int count = 0; count < 33; ++count) simulation.run_task(limited_throttle.acquire(1 << 20, 0));
+  EXPECT_NEAR((process.get_time() - start_time) / 1ms, 2000, 10);
+}
+
 TEST_F(RecoveryThrottleTest, GrantsLowerPrioritiesFirst) {
   std::vector<uint32_t> order;
   TaskScope tasks(process);

@@ -109,6 +109,30 @@ TEST(StoreSpace, WriteAmplificationIsBelowThreeAtEightyPercent) {
   EXPECT_LT((harness.disk->statistics.written_bytes - initial_bytes) / block_count / kBlockSize, 3);
 }
 
+Task<> copy_blocks(StoreHarness& harness, uint32_t block_count) {
+  for (uint32_t block = 0; block < block_count; block += 16) {
+    co_await harness.store->wait_for_background_room();
+    const WriteRequest request(block, 16, 1);
+    const auto result = co_await harness.store->write(make_segment(1), to_span(request.runs), request.data, WriteClass::kBackground);
+    EXPECT_TRUE(result.is_ok());
+    // Small records keep the zones unaligned, so that reclaim has to move their blocks.
+    for (uint32_t offset = 0; offset < 4; ++offset) {
+      const WriteRequest overwrite(offset, 1, block + 1);
+      EXPECT_TRUE((co_await harness.store->write(kSegment, to_span(overwrite.runs), overwrite.data, {})).is_ok());
+    }
+  }
+}
+
+TEST(StoreSpace, CopyThatFillsTheDriveLeavesLogSpaceForOtherWrites) {
+  StoreHarness harness(128 * kMiB);
+  for (uint32_t block = 0; block < 8192; block += 64) harness.write({block, 64, 1}, make_segment(2));
+  harness.simulation.run_for(1s);
+  const double initial_wait_count = harness.get_metric("space_waits_total");
+  harness.simulation.run_task(copy_blocks(harness, 76 * kMiB / kBlockSize));
+  EXPECT_GT(harness.get_metric("evacuated_bytes_total"), 0);
+  EXPECT_EQ(harness.get_metric("space_waits_total"), initial_wait_count);
+}
+
 TEST(StoreSpace, SparseFileFollowsTheLiveData) {
   StoreHarness harness(4000'000'000'000);
   EXPECT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
