@@ -207,17 +207,20 @@ class StoreBenchmark {
 
   // Writes new segments of the first store as a rebuild does.
   Task<> copy_blocks() {
-    const Duration period(uint64_t{kCopyBlockCount} * kBlockSize * 1'000'000'000 / options_.copy_bytes_per_second);
+    const Duration period(uint64_t{kCopyBlockCount} * kBlockSize * 1'000'000'000 /
+                          options_.copy_bytes_per_second);
     for (uint64_t index = 0;; index += kCopyBlockCount) {
       const TimePoint start = loop_.get_time();
       co_await stores_[0]->wait_for_background_room();
       RunList runs;
       for (uint32_t offset = 0; offset < kCopyBlockCount; ++offset) {
-        runs.push_back({static_cast<uint32_t>(index % blocks_per_segment_ + offset), 1, {1, 1}, checksums_[offset]});
+        runs.push_back(
+            {static_cast<uint32_t>(index % blocks_per_segment_ + offset), 1, {1, 1}, checksums_[offset]});
       }
       const SegmentId segment{GroupId{2}, static_cast<uint32_t>(index / blocks_per_segment_), VolumeId{2}};
       const ByteSpan data = ByteSpan(patterns_).first(kCopyBlockCount * kBlockSize);
-      check_status((co_await stores_[0]->write(segment, to_span(runs), data, WriteClass::kBackground)).get_status());
+      check_status(
+          (co_await stores_[0]->write(segment, to_span(runs), data, WriteClass::kBackground)).get_status());
       copied_bytes_ += data.size();
       co_await sleep_until(loop_, start + period);
     }
@@ -246,7 +249,8 @@ class StoreBenchmark {
       fmt::print("{}_us={:.1f} ", name, to_microseconds(latencies_.get_quantile(fraction)));
     }
     for (auto& [name, value] : deltas) value = sum_metric(name) - value;
-    const double user_bytes = count * options_.write_block_count * kBlockSize + static_cast<double>(copied_bytes_);
+    const double user_bytes =
+        count * options_.write_block_count * kBlockSize + static_cast<double>(copied_bytes_);
     if (copied_bytes_ > 0) fmt::print("copied_mib={} ", copied_bytes_ >> 20);
     fmt::print(
         "write_amplification={:.2f} moved={:.2f} metadata={:.2f} read={:.2f} checkpoints={} space_waits={} ",
@@ -312,7 +316,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember({1, 2, 4, 8, 16, 32}));
   app.add_option("--queue-depth", options.queue_depth)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.rate, "Writes per second, open loop");
-  app.add_option("--copy-rate", options.copy_bytes_per_second, "Bytes per second of new data in the background")->transform(size_parser);
+  app.add_option("--copy-rate", options.copy_bytes_per_second,
+                 "Bytes per second of new data in the background")
+      ->transform(size_parser);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--log-size", options.store.log_size_bytes)->transform(size_parser);
   app.add_option("--cache-size", options.store.cache_size_bytes)->transform(size_parser);

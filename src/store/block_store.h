@@ -77,8 +77,8 @@ class BlockStore {
   virtual Task<Result<WriteOutcome>> write(SegmentId segment, RunSpan runs, ByteSpan data,
                                            WriteClass write_class) = 0;
 
-  // R6: call before a background write. Waits, for at most 100 ms, while reclaim or file growth is so far behind that the write
-  // could make foreground writes wait for log space.
+  // R6: call before a background write. Waits, for at most 100 ms, while reclaim or file growth is so far
+  // behind that the write could make foreground writes wait for log space.
   virtual Task<> wait_for_background_room() = 0;
 
   // Fills `result`. Data that fails its checksum is reported as kRunDamaged, and stays so for T2 until it is

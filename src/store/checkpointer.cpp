@@ -109,7 +109,8 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
             ? 0
             : budget.get_tail_limit_bytes() / kBlockSize;
     if (budget.get_log_room_bytes() < kept_count * kBlockSize) break;
-    while ((budget.get_evacuation_limit() < candidate->live_count + slots_per_zone || budget.is_growth_behind()) &&
+    while ((budget.get_evacuation_limit() < candidate->live_count + slots_per_zone ||
+            budget.is_growth_behind()) &&
            budget.get_growth_zone_count() > 0 && co_await zones.back_zone()) {
     }
     if (budget.get_evacuation_limit() < candidate->live_count) break;

@@ -81,7 +81,8 @@ class Pacer {
   }
 
   double get_lag() const {
-    return static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_ - std::min(1.0 * completed_work_ / expected_work_, 1.0);
+    return static_cast<double>(state_.log.get_tail_bytes()) / tail_limit_bytes_ -
+           std::min(1.0 * completed_work_ / expected_work_, 1.0);
   }
 
   void set_allowed_tail_bytes(uint64_t size_bytes) {

@@ -40,9 +40,13 @@ class SpaceBudget {
   // How many more zones are free than a data write needs. Negative if it would have to wait.
   int64_t get_spare_zone_count() const;
   // Enough of them that the log and the next evacuation do not wait for a sparse file to grow.
-  int64_t get_spare_zone_target() const { return 1 + std::min<int64_t>(zones_.get_backed_zone_count() / 16, 32); }
+  int64_t get_spare_zone_target() const {
+    return 1 + std::min<int64_t>(zones_.get_backed_zone_count() / 16, 32);
+  }
   // Whether background work should let the file grow before it takes more space.
-  bool is_growth_behind() const { return get_growth_zone_count() > 0 && get_spare_zone_count() < get_spare_zone_target() / 2; }
+  bool is_growth_behind() const {
+    return get_growth_zone_count() > 0 && get_spare_zone_count() < get_spare_zone_target() / 2;
+  }
   // How many zones a sparse file can still grow by.
   uint32_t get_growth_zone_count() const;
   // How much more the log can take, if the file grows to its full size.

@@ -100,7 +100,8 @@ Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
 
 Task<> SpaceManager::wait_for_background_room() {
   const TimePoint deadline = state_.environment.get_time() + kMaxBackgroundWait;
-  while ((checkpointer_.is_behind() || state_.budget.is_growth_behind()) && state_.environment.get_time() < deadline) {
+  while ((checkpointer_.is_behind() || state_.budget.is_growth_behind()) &&
+         state_.environment.get_time() < deadline) {
     backing_requests_.notify_all();
     co_await sleep_for(state_.environment, kBackgroundPollInterval);
   }
@@ -202,7 +203,8 @@ bool SpaceManager::should_zero_new_zones() const {
 bool SpaceManager::is_shrinking_due() const {
   const uint64_t kept_bytes = 4 * tail_limit_bytes_ + state_.map.get_block_count_bound() * kBlockSize / 2;
   return state_.budget.get_spare_zone_count() >
-         2 * state_.budget.get_spare_zone_target() + static_cast<int64_t>(kept_bytes / state_.geometry.zone_size_bytes);
+         2 * state_.budget.get_spare_zone_target() +
+             static_cast<int64_t>(kept_bytes / state_.geometry.zone_size_bytes);
 }
 
 Task<> SpaceManager::back_zones() {

@@ -113,12 +113,14 @@ Task<> copy_blocks(StoreHarness& harness, uint32_t block_count) {
   for (uint32_t block = 0; block < block_count; block += 16) {
     co_await harness.store->wait_for_background_room();
     const WriteRequest request(block, 16, 1);
-    const auto result = co_await harness.store->write(make_segment(1), to_span(request.runs), request.data, WriteClass::kBackground);
+    const auto result = co_await harness.store->write(make_segment(1), to_span(request.runs), request.data,
+                                                      WriteClass::kBackground);
     EXPECT_TRUE(result.is_ok());
     // Small records keep the zones unaligned, so that reclaim has to move their blocks.
     for (uint32_t offset = 0; offset < 4; ++offset) {
       const WriteRequest overwrite(offset, 1, block + 1);
-      EXPECT_TRUE((co_await harness.store->write(kSegment, to_span(overwrite.runs), overwrite.data, {})).is_ok());
+      EXPECT_TRUE(
+          (co_await harness.store->write(kSegment, to_span(overwrite.runs), overwrite.data, {})).is_ok());
     }
   }
 }
