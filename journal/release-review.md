@@ -67,8 +67,9 @@ use of freed memory across a suspension, and no violation in the data path outsi
 Wrong guess: the second salvage fix, `has_continuous_copy`, was the suspect. Its rule is sound. It relied on the author's
 repair, which the first finding skipped, and a block that it refused was accepted by the other rule.
 
-The range locks (L5 to L8) were read when they were added. One race needed a probe to be overtaken by a later token round
-while an earlier write waited for a slow drive.
+The range locks (L5 to L8), write combining (T7) and the merging of partial writes were read when they were added. A range lock
+was at first valid on its owner before its token round had revoked the previous holder elsewhere, which a delayed probe could turn
+into a lost write. It is now valid only once a write has installed it.
 
 ## Changes to tests
 
@@ -77,6 +78,9 @@ while an earlier write waited for a slow drive.
 | The simulator's audit lets an unacknowledged range-locked write take a second version | As narrow as L8 |
 | `test_dashboard`, `test_rebuild` and `test_manager_failover` wait for a lagging value before they assert it; `Cluster.close` accepts a process that is exiting | As strict: the assertions and their upper bounds remain |
 | The scale test waits up to five windows for its load before a fault | As strict: the fault still needs the full load, and a missed goal in any window fails the test |
+| `test_corrupt_log` damages a record that a restart must replay, and expects the report | Stricter |
+| The cold-start tests expect a wait of a minute; the lock tests use intervals of released ids | They follow changes of the product, and assert as much |
+| The soak uses a 2 MiB cache | Stricter: the cache no longer hides growth |
 
 ## The simulator's exemptions
 
@@ -89,8 +93,14 @@ while an earlier write waited for a slow drive.
 | Rot in a half-written block | Too wide: it did not check that the write was unacknowledged |
 | A full repair reserve | Too wide: any error |
 
+The five that were too wide have since been removed or narrowed to single blocks ([simulator.md](simulator.md)). The new
+exemption in `tests/sim/lost_commits.h` is as narrow as its argument: it applies only to a block whose version a drive image
+really lost, when neither the commit sequence nor a mirror could reveal that. The simulator still does not check that salvage
+marks no more blocks as lost than it must.
+
 ## Maintenance
 
 Includes follow the order in `docs/architecture.md`. A search for repeated lines gave 81 pairs. All are lists of constants
 or fields of the same shape, except three short runs of set-up in unit tests, which stay. Reading found what the search
-cannot: two UUID generators, and "unsettled" as the name of both a block state and a group state.
+cannot: "unsettled" named both a block state and a group state, and the second is now "incomplete". The manager and the target
+still have a UUID generator each, one for bytes and one for text.

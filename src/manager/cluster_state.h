@@ -378,7 +378,7 @@ struct ClusterState {
   std::map<Drive::LoadKey, Drive*> placeable_drives;  // Least provisioned first.
   uint64_t incoming_copy_count = 0;                   // The sum over all drives.
   uint64_t capacity_version = 1;                      // Raised by update_placeability().
-  std::set<GroupId> unsettled_groups;                 // Those that are not whole, or are changing.
+  std::set<GroupId> incomplete_groups;                // Those that are not whole, or are changing.
   std::set<GroupId> short_groups;                     // Those of them that wait for any further target.
   bool is_starting = true;                            // Targets may not have had time to register.
   TimePoint suspicious_until;
@@ -387,7 +387,7 @@ struct ClusterState {
   std::vector<Group*> woken_groups;
   std::set<VolumeId> woken_volumes;
   std::set<std::pair<TimePoint, GroupId>> group_timers;
-  bool should_wake_unsettled_groups = false;
+  bool should_wake_incomplete_groups = false;
   bool should_wake_short_groups = false;
 
   uint64_t activated_epoch_count = 0;

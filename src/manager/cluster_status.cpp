@@ -113,7 +113,7 @@ class StatusBuilder {
     GroupList cold_start_groups;
     std::set<std::string_view> awaited_targets;
     std::set<std::string_view> cold_start_targets;
-    for (const GroupId id : state_.unsettled_groups) {
+    for (const GroupId id : state_.incomplete_groups) {
       const Group& group = state_.groups.at(id);
       add_copy_progress(group);
       const pb::GroupRecord& record = group.pending ? *group.pending : group.active;

@@ -243,7 +243,7 @@ void FailureDetector::handle_agent_report(
     mark_coverage("manager_blocked_target_pair");
     spdlog::warn("target {} cannot reach target {}", shard.target->get_name(), name);
     blocked_until = now + kBlockedPeerTime;
-    state_.should_wake_unsettled_groups = true;
+    state_.should_wake_incomplete_groups = true;
     state_.request_round();
   }
 }
@@ -265,7 +265,7 @@ void FailureDetector::check_startup() {
   };
   if (state_.get_time() < startup_deadline_ && !std::ranges::all_of(state_.drives, has_registered)) return;
   state_.is_starting = false;
-  state_.should_wake_unsettled_groups = true;
+  state_.should_wake_incomplete_groups = true;
   check_isolation();
   for (auto& [uuid, drive] : state_.drives) update_availability(drive);
   state_.request_round();
@@ -351,7 +351,7 @@ void FailureDetector::check_drives(Duration interval) {
     if (drive.stored.is_stopping() && now >= drive.stop_deadline) {
       drive.stored.set_is_stopping(false);
       state_.save_drive(drive);
-      state_.should_wake_unsettled_groups = true;
+      state_.should_wake_incomplete_groups = true;
     }
     update_availability(drive);
   }
@@ -362,7 +362,7 @@ void FailureDetector::check_drives(Duration interval) {
       return peer.second != TimePoint() && now >= peer.second;
     };
     if (std::erase_if(target.blocked_peers_until, is_expired) == 0) continue;
-    state_.should_wake_unsettled_groups = true;
+    state_.should_wake_incomplete_groups = true;
     state_.request_round();
   }
 }

@@ -214,8 +214,8 @@ void GroupReconciler::wake_due_groups() {
 }
 
 void GroupReconciler::reconcile_woken_groups() {
-  if (std::exchange(state_.should_wake_unsettled_groups, false)) {
-    for (const GroupId id : state_.unsettled_groups) state_.wake_group(state_.groups.at(id));
+  if (std::exchange(state_.should_wake_incomplete_groups, false)) {
+    for (const GroupId id : state_.incomplete_groups) state_.wake_group(state_.groups.at(id));
   }
   if (std::exchange(state_.should_wake_short_groups, false)) {
     for (const GroupId id : state_.short_groups) state_.wake_group(state_.groups.at(id));
@@ -483,7 +483,7 @@ void GroupReconciler::update_health(Group& group) {
   } else if (state_.get_time() >= *group.change_start_time + kChangeGraceTime) {
     group.health = std::max(group.health, Health::kDegraded);
   }
-  set_membership(state_.unsettled_groups, group, !is_whole(group) || group.health != Health::kOk);
+  set_membership(state_.incomplete_groups, group, !is_whole(group) || group.health != Health::kOk);
   const bool has_full_record =
       (group.pending ? *group.pending : group.active).replicas_size() >= group.get_copy_count();
   set_membership(state_.short_groups, group,

@@ -184,7 +184,7 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
   for (Drive* drive : drives) {
     drive->stored.set_is_draining(true);
     update_drive(*drive);
-    state_.should_wake_unsettled_groups = true;  // They may be waiting for this drive (R6).
+    state_.should_wake_incomplete_groups = true;  // They may be waiting for this drive (R6).
   }
   return fmt::format("draining {} replicas from {} drives", replica_count, drives.size());
 }
@@ -198,7 +198,7 @@ void MaintenanceService::resume_drives(const DriveList& drives) {
     drive->quarantined_until = drive->excluded_until = drive->target->excluded_until = {};
     update_drive(*drive);
   }
-  state_.should_wake_unsettled_groups = true;
+  state_.should_wake_incomplete_groups = true;
 }
 
 Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& request,
@@ -233,7 +233,7 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
     }
     state_.remove_drive(*drive);
   }
-  state_.should_wake_unsettled_groups = true;
+  state_.should_wake_incomplete_groups = true;
   if (is_whole_target) {
     state_.save_target(target);
     state_.targets.erase(request.target_name());
@@ -271,7 +271,7 @@ bool MaintenanceService::move_groups(
   bool is_waiting = false;
   for (const auto& [id, group] : source.groups) {
     if (move_count >= kMaxMovesPerDrive) break;
-    if (!group->has_data() || group->move_source != nullptr || state_.unsettled_groups.contains(id) ||
+    if (!group->has_data() || group->move_source != nullptr || state_.incomplete_groups.contains(id) ||
         !is_named(*group, source) || !group->is_serving()) {
       continue;
     }

@@ -90,17 +90,17 @@ void VolumeReconciler::reconcile(Volume& volume) {
     volume.group_fences.resize(volume.groups.size());
   }
   uint64_t distributed_version = volume.get_version();
-  bool is_settled = true;
+  bool are_groups_serving = true;
   for (size_t index = 0; index < volume.groups.size(); ++index) {
     const Group& group = *volume.groups[index];
     const uint64_t confirmed_version = distribute_state(volume, group);
     distributed_version = std::min(distributed_version, confirmed_version);
-    is_settled = is_settled && group.is_serving();
+    are_groups_serving = are_groups_serving && group.is_serving();
     if (index < volume.group_fences.size()) advance_fence(volume, index, confirmed_version);
   }
   volume.distributed_version = std::max(volume.distributed_version, distributed_version);
   volume.needs_reconciliation =
-      !is_settled || distributed_version < volume.get_version() || volume.running_fence_version != 0;
+      !are_groups_serving || distributed_version < volume.get_version() || volume.running_fence_version != 0;
   if (volume.running_fence_version != 0 &&
       std::ranges::all_of(volume.group_fences, &GroupFence::is_complete)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);

@@ -142,17 +142,19 @@ def split_request(event, fence_time, margin_seconds):
 
 
 def get_stall_seconds(event, pauses):
-    return (event["end"] - event["start"]) - sum(
-        max(0, min(event["end"], pause["end"]) - max(event["start"], pause["start"]))
-        for pause in pauses
-        if pause["node"] == event["node"]
-    )
+    """`pauses` are sorted by their start, and may overlap."""
+    stall_seconds, position = event["end"] - event["start"], event["start"]
+    for pause in pauses:
+        start, end = max(position, pause["start"]), min(event["end"], pause["end"])
+        if pause["node"] == event["node"] and start < end:
+            stall_seconds, position = stall_seconds - (end - start), end
+    return stall_seconds
 
 
 def check_events(events, clock_error_seconds=0.0):
     """Returns (violations, totals). A violation is (rule, list of events)."""
     fence_times, violations = get_fence_times(events), []
-    pauses = [event for event in events if event["kind"] == "pause"]
+    pauses = sorted((event for event in events if event["kind"] == "pause"), key=lambda event: event["start"])
     attaches = {event["attachment"]: event for event in events if event["kind"] == "attach"}
     hosts, blocks, totals = collections.defaultdict(set), collections.defaultdict(list), collections.Counter()
     for event in events:

@@ -30,6 +30,7 @@ LONG_REQUEST_FRACTION = 0.003
 # A node that keeps writing one range may take a faster path, which other writers must interrupt.
 BURST_FRACTION, BURST_WRITE_COUNT = 0.02, 24
 MAX_CONSECUTIVE_ERRORS = 4
+TICK_SECONDS, MIN_PAUSE_SECONDS = 0.05, 0.25
 
 
 class Record:
@@ -162,7 +163,16 @@ class Recorder:
             if attachment.detach():
                 self.record.append_event("detach", start, **self.identity)
 
+    def record_pauses(self):
+        """The host of a virtual machine can pause a client too, and the promised 10 s exclude that time."""
+        while True:
+            wake_time = time.time() + TICK_SECONDS
+            time.sleep(TICK_SECONDS)
+            if time.time() - wake_time > MIN_PAUSE_SECONDS:
+                self.record.append_event("pause", wake_time, node=self.options.node)
+
     def run_until_stopped(self):
+        threading.Thread(target=self.record_pauses, daemon=True).start()
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_stopping", True))
         while not self.is_stopping:
             try:
