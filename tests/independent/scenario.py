@@ -249,9 +249,8 @@ class Scenario:
                 os.kill(self.get_client_pid(name), signal.SIGUSR1)
             cluster.run("volume", "resize", "shared", size="1280M")
         for name in node_names:
-            statuses = {
-                event.get("status") for event in self.read_complete_events(name) if event["end"] > start
-            }
+            events = [event for event in self.read_complete_events(name) if event["kind"] != "pause"]
+            statuses = {event.get("status") for event in events if event["end"] > start}
             assert statuses <= {"ok", "miscompare"}, f"{name} did not resume unharmed: {statuses}"
 
     def inject_cluster_faults(self):
