@@ -1,5 +1,6 @@
 """The measurements of docs/performance.md. Each returns its figures by name."""
 
+import contextlib
 import dataclasses
 import json
 import math
@@ -9,7 +10,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from frontends import compare_frontends
@@ -28,6 +29,7 @@ from local_cluster import (
 # Long enough for the log to wrap and space reclaim to start.
 STEADY = "--warmup 4"
 DEPTH_1 = "--clients 1 --queue-depth 1 --volume-size 4M --warmup 1.5"
+SMALL_CLUSTER = "--targets 4 --drive-size 2G"
 DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 512M"
 DEPLOYMENT_LOAD = "--clients 14 --nodes 1200 --volumes 1200 --volume-size 1M --shared-percent 2"
 DEPLOYMENT_RATE = 200_000  # Each write has two replicas, so each of the 4 targets gets 100,000 per second.
@@ -61,12 +63,16 @@ def run_mirror_floor(settings: Settings, directory: str, shape: str, mode: str =
     )
 
 
+@contextlib.contextmanager
+def start_allocated_cluster(settings: Settings, cluster_flags: str) -> Iterator[LocalCluster]:
+    with start_cluster(settings.variant, settings.memory_directory, cluster_flags) as cluster:
+        cluster.allocate_drives()
+        yield cluster
+
+
 def run_loads(settings: Settings, cluster_flags: str, names: str, **loads: str) -> Json:
     figures = {}
-    with start_cluster(
-        settings.variant, settings.memory_directory, f"--drive-size 2G {cluster_flags}"
-    ) as cluster:
-        cluster.allocate_drives()
+    with start_allocated_cluster(settings, cluster_flags) as cluster:
         for label, flags in loads.items():
             figures.update(
                 select_figures(cluster.run_bench(f"--seconds {settings.seconds} {flags}"), label, names)
@@ -78,7 +84,9 @@ def measure_efficiency(settings: Settings) -> Json:
     """B1: write IOPS per core, 4 clients at depth 32 on 4 targets."""
     names = "iops iops_per_core"
     floor = select_figures(run_mirror_floor(settings, settings.memory_directory, "4 4 32"), "floor", names)
-    return floor | run_loads(settings, "", names, zipf=STEADY, uniform=f"{STEADY} --distribution uniform")
+    return floor | run_loads(
+        settings, SMALL_CLUSTER, names, zipf=STEADY, uniform=f"{STEADY} --distribution uniform"
+    )
 
 
 def measure_latency(settings: Settings) -> Json:
@@ -90,30 +98,40 @@ def measure_latency(settings: Settings) -> Json:
     loads = {
         "exclusive": DEPTH_1,
         "shared": f"{DEPTH_1} --mode shared",
+        # Two writers of one 4 MiB range get no range lock, so each write needs a token round.
+        "contended": "--mode shared --clients 2 --volumes 1 --queue-depth 1 --volume-size 4M --warmup 1",
         "read": f"{DEPTH_1} --read-percent 100",
     }
-    return floor | run_loads(settings, "", names, **loads)
+    return floor | run_loads(settings, SMALL_CLUSTER, names, **loads)
+
+
+def sweep_rates(cluster: LocalCluster, load: str) -> list[Json]:
+    """Raises the offered rate until the p99 of two successive rates exceeds P99_LIMIT_US."""
+    curve: list[Json] = []
+    rate = 150_000
+    while sum(point["p99_us"] > P99_LIMIT_US for point in curve[-2:]) < 2:
+        report = cluster.run_bench(f"{load} --rate {rate}")
+        curve.append(
+            {"rate": rate}
+            | {name: report[name] for name in ("iops", "p50_us", "p99_us", "p999_us", "cpu_cores")}
+        )
+        rate += 50_000
+    return curve
 
 
 def measure_peak(settings: Settings) -> Json:
-    """B3: p99 against offered load on 18 cores, until two successive rates exceed the limit of 300 us."""
-    curve: list[Json] = []
+    """B3: p99 against offered load on 18 cores, with skewed and with uniform traffic."""
+    figures: Json = {}
     cluster_flags = f"--targets {PEAK_TARGET_COUNT} --drive-size 512M"
     load = f"--seconds {settings.seconds} --warmup 1 --clients {PEAK_CLIENT_COUNT} --volume-size 4M"
-    with limit_cores(18), start_cluster(
-        settings.variant, settings.memory_directory, cluster_flags
-    ) as cluster:
-        cluster.allocate_drives()
-        rate = 150_000
-        while sum(point["p99_us"] > P99_LIMIT_US for point in curve[-2:]) < 2:
-            report = cluster.run_bench(f"{load} --rate {rate}")
-            curve.append(
-                {"rate": rate}
-                | {name: report[name] for name in ("iops", "p50_us", "p99_us", "p999_us", "cpu_cores")}
+    with limit_cores(18), start_allocated_cluster(settings, cluster_flags) as cluster:
+        for distribution in ("zipf", "uniform"):
+            curve = sweep_rates(cluster, f"{load} --distribution {distribution}")
+            figures[f"{distribution}.best_iops"] = max(
+                (point["iops"] for point in curve if point["p99_us"] <= P99_LIMIT_US), default=0
             )
-            rate += 50_000
-    best_iops = max((point["iops"] for point in curve if point["p99_us"] <= P99_LIMIT_US), default=0)
-    return {"best_iops": best_iops, "curve": curve}
+            figures[f"{distribution}.curve"] = curve
+    return figures
 
 
 def measure_deployment(settings: Settings) -> Json:
@@ -125,8 +143,7 @@ def measure_deployment(settings: Settings) -> Json:
             settings, "open_loop_floor", f"14 1200 4 4 {rate} {math.ceil(settings.seconds)}"
         )
         figures.update(select_figures(floor, f"{label}.floor", "p50_us p99_us"))
-    with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
-        cluster.allocate_drives()
+    with start_allocated_cluster(settings, DEPLOYMENT_CLUSTER) as cluster:
         for label, rate in rates.items():
             report = cluster.run_bench(
                 f"--seconds {settings.seconds} {STEADY} {DEPLOYMENT_LOAD} --rate {rate}"
@@ -156,8 +173,15 @@ def measure_disk(settings: Settings) -> Json:
 
 def measure_mixes(settings: Settings) -> Json:
     """B6: reads, and one volume shared by 8 nodes."""
-    shared = "--mode shared --nodes 8 --volumes 1 --queue-depth 16"
-    return run_loads(settings, "", "iops iops_per_core", read="--read-percent 100 --warmup 1", shared=shared)
+    shared = "--mode shared --nodes 8 --volumes 1"
+    return run_loads(
+        settings,
+        SMALL_CLUSTER,
+        "iops iops_per_core p50_us",
+        read="--read-percent 100 --warmup 1",
+        shared=f"{shared} --queue-depth 16",
+        shared_depth_1=f"{shared} --queue-depth 1 --volume-size 64M --warmup 1",
+    )
 
 
 def measure_hot_block(settings: Settings) -> Json:
@@ -165,7 +189,7 @@ def measure_hot_block(settings: Settings) -> Json:
     load = "--mode shared --nodes 64 --volumes 1 --volume-size 1M --queue-depth 1 --warmup 1"
     load += " --distribution single-block"
     names = "iops min_node_operations max_node_operations"
-    return run_loads(settings, "", names, block=load, sector=f"{load} --block-size 512")
+    return run_loads(settings, SMALL_CLUSTER, names, block=load, sector=f"{load} --block-size 512")
 
 
 def kill_target(cluster: LocalCluster, delay_seconds: float) -> None:
@@ -190,11 +214,9 @@ def measure_failover(settings: Settings) -> Json:
             time.sleep(4)
 
     load = f"--warmup 3 --interval 0.1 {DEPLOYMENT_LOAD} --rate {DEPLOYMENT_RATE}"
-    with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
-        cluster.allocate_drives()
+    with start_allocated_cluster(settings, DEPLOYMENT_CLUSTER) as cluster:
         killed = cluster.run_bench(f"{load} --seconds 10", lambda: kill_target(cluster, 2))
-    with start_cluster(settings.variant, settings.memory_directory, DEPLOYMENT_CLUSTER) as cluster:
-        cluster.allocate_drives()
+    with start_allocated_cluster(settings, DEPLOYMENT_CLUSTER) as cluster:
         frozen = cluster.run_bench(f"{load} --seconds 5", freeze_target)
     return {
         "killed.stall_ms": killed["longest_stall_ms"],
@@ -235,15 +257,20 @@ def measure_nbd(settings: Settings) -> Json:
         with start_process(["nbdkit", "--foreground", "--unix", str(socket_path), "memory", "1G"]) as server:
             wait_for_path(socket_path, server)
             figures = run_fio(settings, socket_path, "nbdkit")
-    with start_cluster(settings.variant, settings.memory_directory) as cluster:
+    with start_allocated_cluster(settings, SMALL_CLUSTER) as cluster:
         with cluster.serve_volume("1G") as (socket_path, _):
             return figures | run_fio(settings, socket_path, "twinblock")
 
 
 def measure_sequential(settings: Settings) -> Json:
     """B11: 1 MiB sequential IO, and the discard of a 2 TB volume."""
-    load = "--block-size 1M --distribution sequential --queue-depth 4 --warmup 2"
-    figures = run_loads(settings, "", "iops cpu_cores", write_1m=load, read_1m=f"{load} --read-percent 100")
+    loads = {
+        f"{operation}_{client_count}x{queue_depth}": "--block-size 1M --distribution sequential --warmup 1"
+        f" --clients {client_count} --queue-depth {queue_depth} --read-percent {read_percent}"
+        for operation, read_percent in (("write", 0), ("read", 100))
+        for client_count, queue_depth in ((4, 8), (8, 4))
+    }
+    figures = run_loads(settings, "--targets 8 --drive-size 1G", "iops cpu_cores", **loads)
     discard = (
         "--clients 1 --volumes 1 --volume-size 2TB --no-prefill --distribution uniform --rate 1000 --discard"
     )
@@ -269,27 +296,35 @@ def measure_idle(settings: Settings) -> Json:
 def measure_encryption(settings: Settings) -> Json:
     """The loads of B1 and B2 with and without encryption of block data."""
     names = "iops iops_per_core p50_us"
-    plain = run_loads(settings, "", names, plain=STEADY, plain_depth_1=DEPTH_1)
-    return plain | run_loads(settings, "--encrypt", names, encrypted=STEADY, encrypted_depth_1=DEPTH_1)
+    plain = run_loads(settings, SMALL_CLUSTER, names, plain=STEADY, plain_depth_1=DEPTH_1)
+    return plain | run_loads(
+        settings, f"{SMALL_CLUSTER} --encrypt", names, encrypted=STEADY, encrypted_depth_1=DEPTH_1
+    )
 
 
 def measure_patterns(settings: Settings) -> Json:
     """Other sizes and access patterns."""
-    return run_loads(
+    names = "iops p50_us p99_us"
+    figures = run_loads(
         settings,
-        "",
-        "iops p50_us p99_us",
+        SMALL_CLUSTER,
+        names,
+        page_8k=f"{STEADY} --block-size 8K",
+        page_16k="--warmup 2 --block-size 16K",
+        read_70="--warmup 2 --read-percent 70",
         append_512=f"{DEPTH_1} --block-size 512 --distribution sequential",
-        page_8k="--block-size 8K",
-        page_16k="--block-size 16K",
-        first_write="--no-prefill --warmup 0 --distribution uniform --volume-size 256M",
-        read_70="--read-percent 70",
     )
+    # The volumes have 4 million blocks, so few writes of one second repeat a block.
+    with start_allocated_cluster(settings, f"{SMALL_CLUSTER} --overcommit 8") as cluster:
+        report = cluster.run_bench(
+            "--seconds 1 --warmup 0 --no-prefill --distribution uniform --volume-size 1G"
+        )
+    return figures | select_figures(report, "first_write", names)
 
 
 def measure_frontends(settings: Settings) -> Json:
     """NBD and NVMe/TCP under one load generator, beside the library."""
-    with start_cluster(settings.variant, settings.memory_directory) as cluster:
+    with start_allocated_cluster(settings, SMALL_CLUSTER) as cluster:
         return compare_frontends(cluster, settings.seconds)
 
 
