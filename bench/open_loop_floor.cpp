@@ -31,7 +31,7 @@ namespace twinblock {
 namespace {
 
 constexpr size_t kRequestBytes = 4208;
-constexpr size_t kReplyBytes = 40;
+constexpr size_t kReplyBytes = 48;
 constexpr size_t kRecordBytes = 4608;
 constexpr size_t kLogBytes = 32 << 20;
 constexpr size_t kMaxBatchSize = 64;

@@ -26,6 +26,9 @@ and yields every 5 µs in case the thread that it waits for shares its core.
   threads that stay runnable. The loop now persists for 25 ms if the machine has spare cores.
 - With more runnable threads than cores, one client at depth 32 gave 34k to 51k IOPS per core with `adaptive`, 38k to 48k
   with `never`, and 8k to 34k with `always` (single runs at three levels of competing load).
+- Later changes to the backoff are in [deployment-latency.md](deployment-latency.md). The limit of the mean idle period rose
+  from 300 to 800 µs, because 8 targets at depth 1 had a second stable state: asleep, each saw a request only every 550 to
+  600 µs, and so stayed asleep at 270 µs per shared write.
 
 ## When to flush
 

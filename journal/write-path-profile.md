@@ -49,7 +49,9 @@ one.
 - A sparse drive grows to three times its data before reclaim holds it steady, which takes 3 s of B1. The default warm-up
   was 1 s and is now 4 s.
 
-## Open problems
+## Open problems at commit d7077af
+
+[deployment-latency.md](deployment-latency.md) continues from here, and corrects the section on cache misses.
 
 - B4's p50 improved, but its p99 did not: 1,966 (737 to 3,539) µs against the baseline's 1,770 (1,081 to 2,425). The same
   code varies fivefold between runs with 30 of 32 cores polling, so the host's interference is probably part of it.
