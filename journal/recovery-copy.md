@@ -67,7 +67,30 @@ Transfers of 64 KiB instead of 128 KiB rest on one exploratory run each, with a 
 The benchmark first sized its volume at 41% of the available memory, on the guess that two copies need little more
 than twice their data. On a machine with 128 GiB the kernel killed two of its processes for lack of memory, and there
 was no result. Sparse drives grow to about three times their live data under overwrites, which is the likely cause.
-The default is now a tenth of the memory, which is too little for 30 s; that default has not been run.
+
+The drives are now on a private tmpfs with a size limit, and the surviving ones are only as large as that memory, so
+they reclaim instead of growing. Source and destination must both fit: 128 GiB hold a volume of 40 GiB, which lasts
+30 s only below 1.4 GB/s. The benchmark therefore sets `max_recovery_mib_per_second`. Repeating shorter rebuilds was
+the alternative; it would not show a long copy beside reclaim on drives that fill up.
+
+That choice found a stall. In a first run with 30 GiB, p99 was 360 to 620 µs until the drives were about 75% full, and
+then 41 to 56 ms.
+
+- Wrong guess: that the copy exhausts the log's room, so that writes wait for a whole checkpoint. Holding the copy back
+  below two tails of room changed nothing (28 ms), and a trace showed that the room never fell below three.
+- The cause: a checkpoint reserves slots for its evacuation and grows the file by just enough for itself, which is less
+  than the margin that a data write needs. Writes waited until it had selected all of its zones. It now grows the file
+  until half of the spare zones remain. `store_bench --copy-rate` reproduces the case on one core.
+
+The first run on the limited tmpfs stalled for 4 s, most likely because the writes before the deletion of the dead
+target's files filled it. The benchmark leaves 4 GiB for them.
+
+## Spare time
+
+At the deployment's load a failover leaves the survivors over 90% busy, and the floor of 64 MiB/s per drive took
+another 16% of each shard: p99 reached 50 ms. A lower floor would slow every rebuild on a noisy machine, where the
+latency signal is always above the limit. So the floor stays, and a request also waits for a loop iteration without
+other work, for at most 8 ms.
 
 ## Bugs
 

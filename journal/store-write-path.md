@@ -34,6 +34,49 @@ Together, on the disk of an idle machine (`bench/store/measure-disk`, three alte
 `6ff9cf8`): mirrored writes on 80% full drives rose from 15-20k to 31-35k IOPS. First writes stayed at 51-66k,
 against 99-129k for `mirror_floor`, whose log is written in advance.
 
+## Backlogs and spare time
+
+An open loop of 300,000 writes/s on 4 targets delivered 93,000 to 124,000, although a closed loop reaches 435,000.
+Thousands of writes waited in the store, each with a copy of its data and a scan of a long hash bucket. All figures
+here are single runs on a machine that other jobs were loading.
+
+| Change | Reason | Result |
+|---|---|---|
+| Background slices wait for a loop iteration without other work (`wait_for_spare_time`) | A fixed pause of 40 µs still put slices into the busy periods that set the tail | Not measured by itself |
+| 2,048 buckets for waiting operations instead of 128; slices in proportion to the writes of the iteration; inline writes no longer wait for a poll | A slice of at most 40 µs cannot keep up with an iteration that receives 2 MiB | 124k and 162k IOPS: no clear gain |
+| Commit at 128 KiB instead of when idle; a tail may overshoot by up to 64 MiB if the drive has room | The batch left the CPU's cache before its commit; a tail limit of 16 MiB is 8 such iterations | 150k: no clear gain |
+| Inline reads may exceed 256 KiB per iteration by what the iteration wrote | The real cause: evacuation got 64 blocks per iteration, so a checkpoint took 28 iterations and always reached the throttle | 217k |
+
+Together, `store_bench --drive-size 512M --fill 0.125 --segments 128 --skewed --queue-depth 512` went from 149k to 276k
+IOPS. The first three guesses came from profiles. The cause showed only when each wait printed its reason and each
+checkpoint phase printed the tail size. In the cluster run two of the four targets still used 2.5 times the CPU of the
+others before the last change; that was not profiled again.
+
+A wrong guess about 8 and 16 KiB writes: that the store handles them badly. It takes 2.2 µs per block for skewed writes
+of 1, 2 and 4 blocks alike, and 1.6 µs for sequential writes of 128 KiB, which it never moves. The benchmark had measured
+the growth of its sparse files, at 2.2 µs per page on tmpfs and more where the hypervisor has to supply the page. The
+same holds for the deployment's shape: its drives grow to 400 MiB for 60 MiB of data, and the store's p99 was 121 µs
+while they grew and 51 µs afterwards. Slower growth would not help, because moving a block costs as much as a new page.
+
+## Write amplification with 4 KiB sectors
+
+The limit is 3 at 80% full. With 4,096-byte sectors and one write per commit the store takes 3.6, and no tuning of
+this design reaches 3:
+
+- A block and its version are more than one sector, so the commit writes two.
+- The log can hold at most the 20% of the drive that data does not, and half of that is record headers. A block
+  therefore stays in the log for at most 0.1 / 0.8 overwrites per block, and survives with a probability of at least
+  e^-0.125 = 0.88. Each survivor is written once more.
+- That is 2.88 before any metadata. The memory limit allows about one to four writes per map page and checkpoint,
+  which adds 0.3 to 0.7.
+
+Measured with `store_bench --drive-size 512M --fill 0.8` on such a disk: 3.61 at depth 1, 3.13 at depth 3 and 2.72 at
+depth 4; with 512-byte sectors, 2.18 at depth 1.
+
+The way below 3 is to write the block straight into a free slot, in parallel with a log record that holds only its
+entry: 2 plus metadata, and no move. It needs two durable writes per commit, random instead of sequential ones, and slot
+allocation outside the checkpoint, on which the crash safety of the allocator rests. Not built.
+
 ## Not done
 
 - More garbage on an empty drive. It would cut the 10% of blocks that are moved, but the file is already three
