@@ -30,8 +30,11 @@ idle 32-core VM with tmpfs, in six 1.5 s runs at 63bb036 and b8454b7:
 | 512 bytes | 5,770 (4,889-7,252) | 115 and 116 |
 | 4 KiB | 47,100 (39,260-50,593) | 1,000 and 1,015 |
 
-Full-block writes take no lock. Their limit is the lock owner's one core, 88% of it in the kernel: each write costs it
-two receives and two sends, on connections that have nothing to batch.
+Full-block writes take no block lock; [shared-writes.md](shared-writes.md) says how they were made faster.
+
+A review found another way to starve. A replica remembered an attachment's last 128 released lock ids and refused all lower
+ones, including that of a writer that was still in the owner's queue. Ids are now consecutive per group, and the replica keeps
+128 intervals.
 
 ## Not built
 

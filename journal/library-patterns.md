@@ -13,8 +13,14 @@ fenced attachment must not answer from memory.
 An append takes 28 µs, like a full-block write. An unaligned write, which still reads, takes 62 µs. The simulator
 takes this path about 1.5 times per seed (`client_cached_base`); the design's model does not include it.
 
-Not built: merging queued partial writes to one block, which would shorten a burst of 32 appends (435 µs). If one of
-the merged writes times out, the others must stop resending its bytes, and that did not seem worth the risk.
+## Bursts of appends
+
+32 appends of 512 bytes at once took 489 µs, ten times as long as one write of the same 16 KiB, because each waited for
+the previous write to its block. The holder of the local lock now also applies the partial writes that wait directly
+behind it: 110 µs (94-114). The earlier worry was that a merged write keeps being resent after one of its parts has timed
+out. That is harmless, since later writes of the block wait for the same lock. If the merged write fails, each part is
+executed by itself, which is idempotent because the parts are disjoint. On a shared attachment another node could write in
+between, so there the burst still takes 812 µs (667-955).
 
 ## Small writes beside a scan
 
@@ -36,7 +42,27 @@ reads, and to 4 for writes. The value for writes is a guess, and the cost on a s
 With the library's own thread, a blocking 4 KiB write takes 36 µs, against 29 µs on the caller's thread. The waiting
 thread spins for 200 µs before it sleeps, because a wake-up costs more than the IO.
 
-## Unexplained
+## One busy volume beside another
 
-On the idle VM, 1 MiB reads took 785 µs in the exclusive pass and 454 µs in the shared pass, although both use the same
-code. The exclusive pass runs first, on a new cluster. The development machine shows no such difference.
+No starvation was found. Beside 1 MiB writes at depth 16, a 4 KiB write takes 514 µs on the same node, where it waits for
+the copies and sends of the one event loop, and 61 µs on another node; the p99 is under 2.2 ms in both cases. The window
+stays per attachment: with one window per node, a stalled group would stop the large IO of every volume.
+
+## Large IO
+
+Profiles of 1 MiB IO, 4 clients at depth 8, in percent of one thread:
+
+| | Client idle | Client's own copies | Client's CRC | Target idle |
+|---|---|---|---|---|
+| Writes | 48 | 5 | 6 | About 1 |
+| Reads | 22 | 16 | 4 | 26 |
+
+Writes are limited by the targets. Reads could skip one copy by storing replies straight into the caller's buffer, for
+about 5%, but a repair needs stable bytes (C2) and would have to read again. Neither path was changed.
+
+## NBD and the command line
+
+Single runs of 0.5 s with fio through NBD, p50 in µs at depth 1: 4 KiB write 76, first write 78, read 71, 512-byte append 83,
+8 KiB write 86, 16 KiB write 84, 1 MiB write 725, 1 MiB read 897, 1 MiB discard 95. So NBD adds 40 to 50 µs to small IO.
+Appends at depth 32 reach 116k IOPS. `volume create`, `list` and `show` and `cluster status` take 31 to 41 ms, and
+`volume verify` of 256 MiB of data 291 ms.

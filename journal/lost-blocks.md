@@ -40,3 +40,9 @@ lists before anything is written.
 "Highest version first" was wrong as a rule. A version that is unsettled on a former replica only may be a write
 that the group dropped. If a replica that received every write has the block, that copy wins even with a lower
 version. Otherwise the block is lost, although the write was more likely acknowledged than dropped.
+
+## A resent write on a syncing replica
+
+A write that an `in_sync` replica supersedes must repair its block if a `syncing` replica applied it, or salvage takes the
+lower version for current. The check trusted "superseded" from the `syncing` replica, which also answers that to a resend of
+the version that it has just applied. A review found it. The write now repairs whenever a replica is `syncing`.

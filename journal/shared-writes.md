@@ -2,48 +2,51 @@
 
 ## Problem
 
-A full-block write on a shared attachment takes two round trips and, with two copies, four requests: a token and a
-probe, then two writes. An exclusive write takes one round trip and two requests. Can the first round go?
+A full-block write on a shared attachment took two round trips and, with two copies, four requests: a token and a
+probe, then two writes. That was 2.05 times `mirror_floor` at depth 1, and 41k IOPS for 64 nodes on one block.
 
 ## Options
 
-1. **Token round** (shipped). The token is issued after the write was submitted, and the probes confirm its epoch.
-2. **Seal.** No probe. Each epoch records the highest token that its replicas stored, and a write whose token is from
-   an older epoch keeps it only if it is at most that seal. The design's model accepts this in 10 million runs. Only
-   its steady state was built, which is an upper bound on its gain: the seal itself needs a per-group maximum from the
-   store, a per-epoch history in the manager, and a check in the client.
-3. **Prefetched token**, one round trip. Each write also asks the owner for the token of the next write. That token
-   may be below a write that has completed since, but a completed write is on every replica, so one replica that
-   applies the write proves it fresh. "Superseded" from all means that it took no effect, and it is repeated with
-   the new token.
+1. **Token round.** The token is issued after the write was submitted, and the probes confirm its epoch.
+2. **Seal.** No probe. Each replica reports its highest stored token at an install, the group record carries the maximum
+   for its last 16 epochs, and a write whose token is from an older epoch keeps it only if it is at most that seal.
+3. **Prefetched token**, one round trip. Each write also fetches the token of the next. It violates G2; see below.
+4. **Range locks** (L5 to L8, shipped), one round trip in a range that one node writes, and otherwise a token round.
+5. **Write combining** (T7, shipped), for many writers of one block.
 
-The first idea for option 3 was a hybrid logical clock. It was dropped on paper: two writers must never share a major
-version, because a partial write orders itself directly after its base through the minor. A clock and a writer id do
-not fit in the 40 bits of a token, and a later exclusive token would have to exceed every clock. A prefetched token
-is unique and ordered by construction, and needs the same validation. Cached range locks were not built: a paused
-holder would block other writers until it is fenced.
+A hybrid logical clock was dropped on paper: two writers must never share a major version, because a partial write orders
+itself directly after its base through the minor. For the same reason a range lock reserves tokens, and does not use
+`(token, sequence)` as an exclusive attachment does.
 
 ## Measurements
 
-`experiments/shared-writes/measure`, 4 targets on tmpfs, on an otherwise idle 32-core VM. Median and range of six 1 s
-runs, three each at 63bb036 and b8454b7 with the patch.
+`experiments/shared-writes/measure` at 3bf4569 with `seal.patch`: 4 targets, one shared volume of 64 MiB, 24 cores of an
+otherwise idle VM. Median and range of three alternating runs of 0.7 s.
 
-| Load on one shared volume | Token round | Seal (upper bound) | Prefetched token |
+| tmpfs | Token round | Seal | Range locks and combining |
 |---|---|---|---|
-| Depth 1, p50 in µs | 54 (51-70) | 148 (123-176) | 37 (33-80) |
-| 8 nodes, depth 1, Zipf, kIOPS | 54 (51-64) | 71 (61-74) | 79 (77-93) |
-| 8 nodes, depth 32, Zipf, kIOPS | 249 (233-276) | 258 (240-292) | 231 (203-257) |
-| 8 nodes, depth 32, uniform, kIOPS | 251 (225-284) | 263 (211-305) | 268 (228-319) |
-| 64 nodes on one block, kIOPS | 47 (41-58) | 52 (48-56) | 62 (55-69) |
+| 1 node, depth 1, Zipf, p50 in µs | 57 (54-61) | 54 (52-72) | 35 (32-35) |
+| 2 nodes, depth 1, uniform, kIOPS | 33 (32-41) | 35 (34-43) | 31 (29-32) |
+| 8 nodes, depth 1, Zipf, kIOPS | 57 (56-58) | 65 (64-69) | 55 (55-62) |
+| 8 nodes, depth 32, Zipf, kIOPS | 256 (218-260) | 245 (241-282) | 240 (237-252) |
+| 8 nodes, depth 32, uniform, kIOPS | 269 (265-275) | 284 (258-299) | 269 (249-311) |
+| 64 nodes on one block, kIOPS | 41 (37-45) | 46 (39-51) | 76 (74-81) |
 
-Deep queues gain nothing, because one token round already serves a batch. The seal's depth-1 result was a surprise.
-The probable cause, not verified: with fewer requests each target's idle gaps exceed its 200 µs of polling, so it
-sleeps, and the probe of the token round happens to wake the second replica just before the write. Disks were not
-measured; there the token round, which is served from memory, is a smaller share of a write.
+| ext4 on disk | Token round | Seal | Range locks and combining |
+|---|---|---|---|
+| 1 node, depth 1, Zipf, p50 in µs | 590 (377-754) | 434 (320-459) | 459 (278-459) |
+| 2 nodes, depth 1, uniform, kIOPS | 3.4 (3.2-4.2) | 3.6 (2.5-4.0) | 3.3 (2.3-3.5) |
+| 8 nodes, depth 1, Zipf, kIOPS | 11.4 (11.1-12.3) | 9.8 (8.2-12.0) | 9.9 (9.1-10.7) |
+| 8 nodes, depth 32, Zipf, kIOPS | 70 (63-79) | 87 (71-88) | 83 (63-88) |
+| 8 nodes, depth 32, uniform, kIOPS | 75 (70-108) | 97 (71-103) | 94 (88-113) |
+| 64 nodes on one block, kIOPS | 30 (29-33) | 36 (31-47) | 33 (31-53) |
 
-## Why one round trip does not ship
+The first row shows range locks alone, and the last row combining alone. The disk's noise exceeds the differences. Range
+locks gain nothing when several nodes write the same ranges, and may cost up to 6% there.
 
-Seeds with a G2 violation among the first 2,000 of the simulator, at 99731df with the patch. The token round had none in
+## Why prefetched tokens do not ship
+
+The idea was that one replica that applies the write proves its token fresh. Seeds with a G2 violation among the first 2,000 of the simulator, at 99731df with the patch. The token round had none in
 5,915.
 
 | Faults | Repeat if all say "superseded" | Repeat if any does |
@@ -64,12 +67,45 @@ success, and a later read returns A's data. The argument for option 3 has three 
 3. **Mixed answers are ambiguous too.** If the higher version on one replica is a write that failed earlier, W must be
    repeated. If it is a concurrent write, W may already have been read from the other replica, and must not be.
 
-Hole 2 closes if every optimistic write counts as a grant for T6. Holes 1 and 3 seem to need each replica to remember
-which versions it recently applied to each block, and reads to return only versions that every replica applied. That
-changes the read path and still fails IO after a restart. It was not built or model-checked.
+Validating optimistic versions on every replica does not close hole 3. Reads would have to return only versions that every
+replica applied, so they would retry on a contended block, and with three copies and two failures the author still cannot
+tell a failed write from a concurrent one.
+
+## Range locks
+
+Cached locks were first rejected because a paused holder would block other writers. That was a wrong guess: the token round
+already visits every replica, so it can revoke a lock without asking its holder. A competing write is then sent only after
+the lock is gone everywhere, which closes holes 2 and 3. For hole 1 the replicas remember which range-locked versions they
+received; the minor names the attachment, so repairs and copies are attributed too.
+
+The cost is one new error. If every replica restarts or is replaced while a range-locked write is in flight, and another
+write changes the block before it is resolved, the write fails with an unknown outcome, as L4's does.
+
+| Mistake | Found by |
+|---|---|
+| A probe can pass a replica before the lock that the owner revokes arrives there. Hence the second probe. | Design |
+| Recording a version when a read reveals it races with a slow read. It is recorded when it arrives. | Design |
+| The owner counted a lock as held from its grant, before the round had revoked the previous holder elsewhere (a575823). | Review, and 5 of 30 million schedules of the design's model |
+| Installing in token order lets concurrent grants cancel each other for ever. The owner grants one at a time. | Design |
+| Attachment ids above 2^40, after `recover-metadata`, did not fit in the minor. | Review |
+
+Evidence: `model/range_locks.m` has no violation in 5 million states, and a counterexample for each of 8 disabled rules. The
+design's sampling model, extended with L5 to L8 and T7, has none in 40 million schedules. The simulator found no violation in
+167,000 seeds, and finds one with T7, L7, L8 or the revocation of L6 disabled; only the models catch a missing second probe. Neither
+model finds a counterexample without the recording of copies, which needs three copies and two failures; it stays.
+
+## Write combining
+
+With 64 nodes on one block, both replicas' cores were saturated: 62% in `send` and 13% in `recv`, and 4% in the store. The
+guess that same-block commits serialize was wrong. A loopback reply costs 8 µs and nothing can be batched, so only fewer
+replies help. Most of these writes are overwritten before anyone can read them, so the owner holds their token replies until
+a later write is settled, and then says "superseded". That leaves one reply per replica and write. The price is that a paused
+leader delays the other writers of that block by 2 ms, once. At 97cb538, three runs of 1.5 s gave 87k IOPS (84k to 88k), with
+the nodes within 2% of each other. 512-byte writes hold a block lock for six message delays, and stay at 9.1k (8.8k to 10.0k).
 
 ## Decision
 
-The token round stays. The seal gains at most 30% on shallow queues with many writers and nothing on deep ones, and it
-adds state to every epoch change, for the 2% of volumes that are shared. The patch without probes also passed 5,556
-seeds although it is unsafe, so a simulator run of that length is no evidence for a seal.
+Token rounds with range locks and combining ship. The seal gains 14% with 8 shallow writers and little elsewhere. It
+excludes range locks, whose revocation rides on the probe, and it fails a write that sleeps through 16 epochs. It passed
+18,095 simulator seeds. That says little, since 5,229 also passed with the seal check disabled. With only `--faults island,isolation`,
+the disabled check fails at seed 221 and the seal passes 19,838 seeds.

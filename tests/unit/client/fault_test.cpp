@@ -75,7 +75,10 @@ TEST_F(ClientTest, ResentWriteThatIsSupersededEverywhereRepairsASyncingReplica) 
   ASSERT_EQ(write_bytes(fast, 0, make_bytes(2)), ErrorCode::kOk);
   Target& replacement = *std::ranges::find_if(
       targets_, [&](const Target& target) { return &target != &survivor && &target != &victim; });
+  slow.process.pause();
   victim.shard.reset();
+  simulation_.run_for(400ms);
+  slow.process.resume();
   requests_.clear();
   // The replacement applies the write, but its reply is lost.
   ASSERT_TRUE(simulation_.run_until([&] { return count_requests(Opcode::kWrite, &replacement) > 0; }));
