@@ -4,6 +4,8 @@ import shutil
 import sys
 from pathlib import Path
 
+import pytest
+
 from harness.machine import wait_until
 
 INDEPENDENT_DIRECTORY = Path(__file__).resolve().parent.parent / "independent"
@@ -36,6 +38,7 @@ def wait_for_requests(node, job_names):
         wait_until(lambda: count_requests(job_name) >= expected_count, f"requests of {job_name}", 120, 0.5)
 
 
+@pytest.mark.slow
 def test_block_devices_pass_the_independent_check(cluster, node):
     shutil.copytree(INDEPENDENT_DIRECTORY, node.exchange_directory / "independent")
     devices = {}
