@@ -52,6 +52,21 @@ void ClientTest::start_target(Target& target) {
                                      .format_blank_drives = true}));
 }
 
+std::unique_ptr<TargetShard> ClientTest::start_second_shard(int replica_index) {
+  sim::Process& process = get_replica_target(replica_index).process;
+  auto shard =
+      start_target_shard(process, process.get_networks(), {},
+                         {.target_name = process.get_name(),
+                          .cluster_id = "test",
+                          .incarnation = show_volume().groups(0).replicas(replica_index).incarnation(),
+                          .shard_index = 1,
+                          .shard_count = 2,
+                          .listen_address = process.get_name() + ":7101",
+                          .manager_addresses = {kManagerAddress}});
+  simulation_.run_for(1s);
+  return std::move(*shard);
+}
+
 pb::AdminReply ClientTest::run_admin(const pb::AdminRequest& request) {
   const auto reply =
       simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s));

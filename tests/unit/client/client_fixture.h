@@ -41,6 +41,8 @@ class ClientTest : public testing::Test {
   void SetUp() override;
 
   void start_target(Target& target);
+  // Adds a shard without drives to the target of a replica.
+  std::unique_ptr<TargetShard> start_second_shard(int replica_index);
   pb::AdminReply run_admin(const pb::AdminRequest& request);
   void create_volume(const std::string& name, uint64_t size_bytes);
   void update_volume(pb::UpdateVolume update);

@@ -121,22 +121,34 @@ TEST_F(ClientTest, TargetThatResumesAfterAFreezeKeepsItsConnection) {
 TEST_F(ClientTest, ConnectsInAdvanceToOtherShardsOfItsTargetsButNeverRedialsThem) {
   Target& target = get_replica_target(0);
   const std::string& name = target.process.get_name();
-  auto second_shard =
-      std::move(*start_target_shard(target.process, target.process.get_networks(), {},
-                                    {.target_name = name,
-                                     .cluster_id = "test",
-                                     .incarnation = show_volume().groups(0).replicas(0).incarnation(),
-                                     .shard_index = 1,
-                                     .shard_count = 2,
-                                     .listen_address = name + ":7101",
-                                     .manager_addresses = {"manager-1:7000"}}));
-  simulation_.run_for(1s);
+  const auto second_shard = start_second_shard(0);
   Client& client = attach(kExclusive);
   simulation_.run_for(30s);
   EXPECT_EQ(client.node->get_statistics().connection_attempt_counts.at(name), 2);
   fabric_.reset_connections(client.process, target.process);
   simulation_.run_for(30s);
   EXPECT_EQ(client.node->get_statistics().connection_attempt_counts.at(name), 3);
+}
+
+TEST_F(ClientTest, ClosedConnectionOfOneShardFailsOverTheOtherShards) {
+  Target& victim = get_replica_target(0);
+  auto second_shard = start_second_shard(0);
+  second_shard.reset();
+  // The first shard's connection stays open, as it does while the kernel closes the sockets of a killed
+  // process.
+  victim.process.pause();
+  simulation_.run_for(100ms);
+  EXPECT_NE(&get_replica_target(0), &victim);
+  victim.process.resume();
+}
+
+TEST_F(ClientTest, IoFailsBeforeItsTimeoutHasPassed) {
+  Client& client = attach(kExclusive);
+  for (const Target& target : targets_) fabric_.partition(client.process, target.process);
+  const Duration start_time = simulation_.get_elapsed_time();
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kTimeout);
+  EXPECT_GT(simulation_.get_elapsed_time() - start_time, 9500ms);
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 9800ms);
 }
 
 TEST_F(ClientTest, FencedAttachmentDialsNoTarget) {
