@@ -9,7 +9,9 @@ const
   WRITER_COUNT: 1;   -- Each writes once. Writer 1 may be fenced.
   MAX_EPOCH: 3;
   MAX_RESTARTS: 1;
+  IS_EXCLUSIVE: false;  -- The writers are the writes of one exclusive attachment. Needs HAS_FENCE false.
   HAS_FENCE: true;
+  HAS_FULL_DRIVE: false;  -- A fence may leave the block unrepaired. Needs HAS_READER.
   HAS_READER: false;  -- Without it, a read and a repair are one step each, which allows more epochs.
 
   -- model/check disables each of these in turn, and expects a counterexample.
@@ -26,14 +28,19 @@ const
   E5_AT_ACTIVATION: true;
   E5_RESET_PROGRESS: true;
   F1_REPAIR: true;
+  F1_EXACT_READS: true;
+  R5_TOKEN_RENEWAL: true;
 
   TOKENS_PER_EPOCH: 2;
+  -- A version is token * VERSIONS_PER_TOKEN + sequence.
+  VERSIONS_PER_TOKEN: WRITER_COUNT + 1;
+  VERSIONS_PER_EPOCH: TOKENS_PER_EPOCH * VERSIONS_PER_TOKEN;
 
 type
   TargetId: scalarset(3);
   WriterId: 1..WRITER_COUNT;
   Epoch: 0..MAX_EPOCH;
-  Version: 0..MAX_EPOCH * TOKENS_PER_EPOCH;  -- 0 is "never written".
+  Version: 0..MAX_EPOCH * VERSIONS_PER_EPOCH + WRITER_COUNT;  -- 0 is "never written".
   Role: enum { NONE, SYNCING, IN_SYNC };
   TargetSet: array [TargetId] of boolean;
 
@@ -41,6 +48,7 @@ type
     epoch: Epoch;  -- 0 if there is no record.
     roles: array [TargetId] of Role;
     owner: TargetId;
+    has_exact_reads: boolean;
   end;
 
   Block: record
@@ -89,6 +97,9 @@ type
     source_version: Version;
     lowest_unsettled: Version;  -- A replica with nothing unsettled reports 0.
     highest_unsettled: Version;
+    is_exact: boolean;
+    is_source_settled: boolean;  -- Only for an exact read.
+    is_after_fence: boolean;
     start_version: Version;
   end;
 
@@ -100,6 +111,7 @@ var
   active: GroupRecord;
   pending: GroupRecord;
   last_epoch: Epoch;
+  exclusive_version: Version;  -- The last that the exclusive attachment has used, or its unused token.
   restart_count: 0..MAX_RESTARTS;
   fence: enum { FENCE_NONE, FENCE_COMMITTED, FENCE_REPORTED };
   activation_has_revocation: boolean;
@@ -169,6 +181,27 @@ begin
   undefine group.owner;
 end;
 
+function has_exclusive_token(group: GroupRecord): boolean;
+begin
+  return exclusive_version != 0
+    & (!R5_TOKEN_RENEWAL | exclusive_version >= (group.epoch - 1) * VERSIONS_PER_EPOCH + VERSIONS_PER_TOKEN
+       | forall target: TargetId do group.roles[target] != SYNCING end);
+end;
+
+procedure start_exclusive_write(var writer: Writer; group: GroupRecord);
+begin
+  exclusive_version := exclusive_version + 1;
+  writer.version := exclusive_version;
+  assert writer.version > writer.start_version "G2: an exclusive write got a version below an earlier one";
+  assert writer.version > (group.epoch - 1) * VERSIONS_PER_EPOCH + VERSIONS_PER_TOKEN
+    | forall target: TargetId do group.roles[target] != SYNCING end
+    "G1: salvage could not prove a write current that began while the group was degraded";
+  writer.phase := WRITER_WRITE;
+  writer.start_version := 0;
+  undefine writer.owner;
+  start_round(writer.round, group);
+end;
+
 procedure clear_reader();
 begin
   clear reader;
@@ -180,6 +213,10 @@ begin
   assert version >= reader.start_version "G2: a read returned an old version";
   assert !(is_fenced_write_void & version != 0 & version = writers[1].version)
     "G3: a write took effect after its fence was reported";
+  if reader.is_after_fence & version < writers[1].version then
+    assert visible_version < writers[1].version "G3: a write took effect after a read that followed its fence";
+    is_fenced_write_void := true;
+  end;
   visible_version := get_maximum(visible_version, version);
   clear_reader();
 end;
@@ -210,6 +247,7 @@ ruleset first: TargetId; second: TargetId do
       start_round(writers[1].round, active);
     end;
     last_epoch := 1;
+    exclusive_version := 0;
     restart_count := 0;
     fence := FENCE_NONE;
     activation_has_revocation := false;
@@ -232,6 +270,7 @@ ruleset id: WriterId do alias writer: writers[id] do
       writer.version := 0;
       writer.owner := group.owner;
       start_round(writer.round, group);
+      if IS_EXCLUSIVE & has_exclusive_token(group) then start_exclusive_write(writer, group); end;
     end;
   end;
 
@@ -243,10 +282,15 @@ ruleset id: WriterId do alias writer: writers[id] do
     ==> begin
       if target = writer.owner then
         targets[target].token_count := targets[target].token_count + 1;
-        writer.version := (targets[target].installed_epoch - 1) * TOKENS_PER_EPOCH + targets[target].token_count;
+        writer.version := (targets[target].installed_epoch - 1) * VERSIONS_PER_EPOCH
+          + targets[target].token_count * VERSIONS_PER_TOKEN;
       end;
       writer.round.waits_for[target] := false;
-      if is_complete(writer.round) then
+      if is_complete(writer.round) & IS_EXCLUSIVE then
+        exclusive_version := get_maximum(exclusive_version, writer.version);
+        if writer.round.epoch = active.epoch then start_exclusive_write(writer, active);
+        elsif writer.round.epoch = previous.epoch then start_exclusive_write(writer, previous); end;
+      elsif is_complete(writer.round) then
         assert writer.version > writer.start_version "G2: a write got a version below an earlier one";
         writer.phase := WRITER_WRITE;
         writer.start_version := 0;
@@ -289,7 +333,9 @@ ruleset target: TargetId do
       reader.phase := READER_READ;
       reader.members := reader.round.waits_for;
       reader.source := target;
-      reader.lowest_unsettled := MAX_EPOCH * TOKENS_PER_EPOCH;
+      reader.lowest_unsettled := MAX_EPOCH * VERSIONS_PER_EPOCH;
+      reader.is_exact := F1_EXACT_READS & (is_stale ? previous.has_exact_reads : active.has_exact_reads);
+      reader.is_after_fence := HAS_FULL_DRIVE & fence = FENCE_REPORTED;
       reader.start_version := visible_version;
     end;
   end;
@@ -298,14 +344,17 @@ ruleset target: TargetId do
     reader.phase = READER_READ & reader.round.waits_for[target]
     & (admits(target, reader.round.epoch) | (target != reader.source & !C1_READ_PROBE))
   ==> var unsettled: Version; begin
-    unsettled := targets[target].block.is_unsettled & admits(target, reader.round.epoch)
+    unsettled := (targets[target].block.is_unsettled | reader.is_exact) & admits(target, reader.round.epoch)
       ? targets[target].block.version : 0;
-    if target = reader.source then reader.source_version := targets[target].block.version; end;
+    if target = reader.source then
+      reader.source_version := targets[target].block.version;
+      reader.is_source_settled := reader.is_exact & !targets[target].block.is_unsettled;
+    end;
     if unsettled < reader.lowest_unsettled then reader.lowest_unsettled := unsettled; end;
     reader.highest_unsettled := get_maximum(reader.highest_unsettled, unsettled);
     reader.round.waits_for[target] := false;
     if is_complete(reader.round) then
-      if reader.highest_unsettled = 0
+      if reader.highest_unsettled = 0 | (reader.is_source_settled & reader.highest_unsettled = reader.source_version)
         | (reader.lowest_unsettled = reader.source_version & reader.highest_unsettled = reader.source_version) then
         return_version(reader.source_version);
       else
@@ -348,6 +397,17 @@ ruleset target: TargetId do
     return_version(targets[target].block.version);
   end;
 
+  rule "second client repairs and reads in one step"
+    HAS_FULL_DRIVE & active.roles[target] != NONE & targets[target].block.is_unsettled
+    & forall other: TargetId do active.roles[other] = NONE | admits(other, active.epoch) end
+  ==> begin
+    assert !is_fenced_write_void "G3: a write took effect after its fence was reported";
+    for other: TargetId do
+      if active.roles[other] != NONE then apply_write(targets[other].block, targets[target].block.version, true); end;
+    end;
+    visible_version := get_maximum(visible_version, targets[target].block.version);
+  end;
+
   -- T4. A superset of the real settle messages, which follow an acknowledgement, a read or a repair.
   rule "replica settles"
     targets[target].is_serving & targets[target].block.is_unsettled & targets[target].block.version <= visible_version
@@ -381,6 +441,7 @@ ruleset owner: TargetId; other: TargetId do
     clear pending;
     pending.epoch := last_epoch;
     pending.owner := owner;
+    pending.has_exact_reads := HAS_FULL_DRIVE & fence != FENCE_NONE;
     pending.roles[owner] := IN_SYNC;
     pending.roles[other] := may_be_in_sync(other, targets[owner].is_active_incarnation) ? IN_SYNC : SYNCING;
     for target: TargetId do
@@ -440,10 +501,11 @@ ruleset id: TargetId do alias target: targets[id] do
     target.block.is_unsettled := target.block.version != 0;
   end;
 
-  -- R1 for a syncing replica. For an in_sync one, this is the merge of E4.
+  -- R1 for a syncing replica. For an in_sync one, this is the merge of E4, from any replica that has joined.
   ruleset source: TargetId do
     rule "agent fetches the block"
-      source != id & active.roles[id] != NONE & active.roles[source] = IN_SYNC & target.copy_state = COPY_IDLE
+      source != id & active.roles[id] != NONE & (active.roles[source] = IN_SYNC | active.roles[id] = IN_SYNC)
+      & target.copy_state = COPY_IDLE
       & admits(id, active.epoch) & admits(source, active.epoch)
     ==> begin
       if active.roles[id] = IN_SYNC then
@@ -477,14 +539,17 @@ rule "manager reports the fence"
   fence = FENCE_COMMITTED
   & forall target: TargetId do
     active.roles[target] = NONE | admits(target, active.epoch) & targets[target].rejects_fenced_writer
-      & (!targets[target].block.is_unsettled | !F1_REPAIR)
+      & (!targets[target].block.is_unsettled | !F1_REPAIR | active.has_exact_reads)
   end
 ==> begin
   fence := FENCE_REPORTED;
-  is_fenced_write_void := exists target: TargetId do
-    active.roles[target] = IN_SYNC & targets[target].block.version < writers[1].version
+  -- With exact reads, the first read after the report decides the outcome instead.
+  if !active.has_exact_reads then
+    is_fenced_write_void := exists target: TargetId do
+      active.roles[target] = IN_SYNC & targets[target].block.version < writers[1].version
+    end;
+    if !is_fenced_write_void then visible_version := get_maximum(visible_version, writers[1].version); end;
   end;
-  if !is_fenced_write_void then visible_version := get_maximum(visible_version, writers[1].version); end;
 end;
 
 invariant "G1: every in_sync replica holds the acknowledged version"

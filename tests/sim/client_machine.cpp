@@ -49,6 +49,12 @@ void ClientMachine::destroy_program() {
   client_.reset();
 }
 
+void ClientMachine::cancel_bursts() {
+  for (const auto& entry : std::exchange(burst_completions_, {})) {
+    if (const auto completion = entry.lock()) completion->request_stop();
+  }
+}
+
 void ClientMachine::hold_attachments() { is_holding_ = true; }
 
 std::vector<history::RecordedAttachment*> ClientMachine::list_attachments() const {
@@ -134,15 +140,17 @@ Task<> ClientMachine::run_burst(Session& session) {
   Random& random = context_.random;
   const history::WorkloadOptions workload = draw_burst_workload(random, context_.scenario);
   history::StopSignal stop(process_);
-  history::StopSignal completion(process_);
+  const auto completion = std::make_shared<history::StopSignal>(process_);
+  std::erase_if(burst_completions_, [](const auto& entry) { return entry.expired(); });
+  burst_completions_.push_back(completion);
   TaskScope requests(process_);
-  requests.spawn(run_workload_and_notify(*session.attachment, workload, stop, completion));
+  requests.spawn(run_workload_and_notify(*session.attachment, workload, stop, *completion));
   if (draw_boolean(random))
     co_await sleep_for(
         process_, draw_duration(random, request_time, context_.scenario.max_burst_length * request_time));
   stop.request_stop();
   const bool is_cancelled = !is_holding_ && draw_boolean(random, context_.scenario.cancellation_probability);
-  co_await completion.wait_until(is_cancelled ? process_.get_time() +
+  co_await completion->wait_until(is_cancelled ? process_.get_time() +
                                                     draw_duration(random, request_time / 2, 64 * request_time)
                                               : kNoDeadline);
   --activity_count_;

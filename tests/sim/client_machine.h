@@ -13,6 +13,8 @@ class ClientMachine final : public Node {
 
   // Runs the workload on each attachment for a few request times.
   void start_burst() { burst_requests_.notify_all(); }
+  // Cancels the requests in flight, whose outcome is then unknown.
+  void cancel_bursts();
   // Keeps the current attachments, makes no new ones, and issues requests only in start_burst().
   void hold_attachments();
   bool is_idle() const { return !is_running() || activity_count_ == 0; }
@@ -47,6 +49,7 @@ class ClientMachine final : public Node {
   std::vector<std::pair<Duration, Duration>> excluded_times_;
   std::unique_ptr<ClientNode> client_;
   std::vector<Session> sessions_;
+  std::vector<std::weak_ptr<history::StopSignal>> burst_completions_;
   WaitQueue burst_requests_{process_};
   TaskScope tasks_{process_};
 };

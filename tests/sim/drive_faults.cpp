@@ -2,6 +2,15 @@
 #include "topology/group_record.h"
 
 namespace twinblock::sim {
+namespace {
+
+std::vector<uint64_t> list_changed_pages(const Disk& disk, const Disk& snapshot) {
+  std::vector<uint64_t> page_offsets;
+  std::ranges::set_difference(disk.list_written_pages(), disk.list_unchanged_pages(snapshot), std::back_inserter(page_offsets));
+  return page_offsets;
+}
+
+}  // namespace
 
 void FaultInjector::hang_drive() {
   Disk& disk = choose_disk(choose_target());
@@ -87,16 +96,29 @@ void FaultInjector::corrupt_last_commit() {
     stop_node(*target, draw_boolean(random_), [&] {
       if (target != &focused_target && draw_boolean(random_, 0.9)) return;
       Disk& disk = choose_disk(*target);
-      std::vector<uint64_t> page_offsets;
-      std::ranges::set_difference(disk.list_written_pages(),
-                                  disk.list_unchanged_pages(*snapshots.at(disk.get_path())),
-                                  std::back_inserter(page_offsets));
+      std::vector<uint64_t> page_offsets = list_changed_pages(disk, *snapshots.at(disk.get_path()));
       if (page_offsets.size() > 2 && draw_boolean(random_, 0.8))
         page_offsets.erase(page_offsets.begin(), page_offsets.end() - 2);
       lost_commits_.apply_fault(LostCommits::Cause::kBitRot, *target, disk,
                                 [&] { flip_bits_in_pages(disk, page_offsets); });
     });
   }
+}
+
+// A write reaches only the first target, and is corrupted there before R3 repairs it.
+void FaultInjector::corrupt_half_written_block() {
+  if (context_.scenario.damage_scope != DamageScope::kOneTarget) return;
+  Disk& disk = choose_disk(choose_target());
+  const std::shared_ptr<Disk> snapshot = disk.clone();
+  if (!provoke_trigger(Trigger::kWrite)) return;
+  ClientMachine& author = *focused_client_;
+  std::vector<Process*> other_targets;
+  for (const TargetNode& target : cluster_.targets) other_targets.push_back(&target.get_process());
+  std::erase(other_targets, &choose_target().get_process());
+  block_links({&author.get_process()}, other_targets, true, 200ms);
+  context_.simulation.run_for(context_.scenario.get_request_time());
+  stop_node(author, true);
+  flip_bits_in_pages(disk, list_changed_pages(disk, *snapshot));
 }
 
 void FaultInjector::take_snapshot() {
@@ -121,7 +143,9 @@ void FaultInjector::roll_back_drive() {
   // LostCommits compares two states of one history.
   snapshots.resize(index + 1);
   for (TargetNode* other : choose_targets()) {
-    if (other != &target && draw_boolean(random_, 0.4)) stop_node(*other, false);
+    if (other == &target || draw_boolean(random_, 0.6)) continue;
+    // Sometimes for longer than R6 waits for it.
+    stop_node(*other, false, {}, draw_boolean(random_, 0.1) ? 70s : Duration());
   }
 }
 
@@ -139,11 +163,12 @@ void FaultInjector::erase_drive() {
 // Interrupts a write with a failover, and soon destroys the only in_sync replica, so that a salvage follows.
 void FaultInjector::erase_only_copy() {
   if (context_.scenario.damage_scope != DamageScope::kAnyTarget || !provoke_trigger(Trigger::kWrite)) return;
-  if (draw_boolean(random_)) {
-    block_links({&focused_client_->get_process()}, {&choose_target().get_process()}, true);
+  TargetNode& first_target = choose_target();
+  if (draw_boolean(random_, 0.7)) {
+    block_links({&focused_client_->get_process()}, {&first_target.get_process()}, true);
     run_for(context_.scenario.get_request_time());
   }
-  stop_node(choose_target(), draw_boolean(random_));
+  stop_node(first_target, draw_boolean(random_));
   if (draw_boolean(random_, 0.3)) fence_client();
   run_for(draw_duration(random_, context_.scenario.get_request_time(), 4s));
   if (draw_boolean(random_)) reset_connections();

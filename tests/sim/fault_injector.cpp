@@ -1,4 +1,4 @@
-// When faults happen, and to whom. The faults themselves are in faults.cpp and drive_faults.cpp.
+// When faults happen, and to whom. The faults themselves are in the *faults.cpp files.
 #include "sim/fault_injector.h"
 
 namespace twinblock::sim {

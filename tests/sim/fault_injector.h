@@ -39,6 +39,8 @@ class FaultInjector {
   void wait_for_trigger();
   // Starts bursts, and focuses on the ends of the next such message. Returns false if there is none.
   bool provoke_trigger(Trigger trigger);
+  // Returns false if `client` sends no such request within `timeout`.
+  bool wait_for_request(Trigger trigger, const ClientMachine& client, Duration timeout);
   void focus_on_process(const Process* process);
   Duration draw_fault_duration();
   // Runs `action` after `duration`, which ends the current fault.
@@ -53,7 +55,7 @@ class FaultInjector {
   std::vector<Process*> list_processes();
   std::vector<TargetNode*> choose_targets();
 
-  void stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks = {});
+  void stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks = {}, Duration duration = {});  // By default, for a random time.
   void block_links(const std::vector<Process*>& sources, const std::vector<Process*>& destinations,
                    bool is_one_way, Duration duration = {});  // By default, for a random time.
   void exclude_time(Node& node, Duration duration);
@@ -80,6 +82,9 @@ class FaultInjector {
   void disturb_request(const Process& source, const Process& destination);
   void interrupt_write();
   void interrupt_repair();
+  void deliver_failed_write();
+  void copy_half_written_block();
+  void rejoin_with_lock();
   void disturb_clock();
   void disturb_metadata();
   bool can_replace_metadata();
@@ -93,6 +98,7 @@ class FaultInjector {
   void flip_bits();
   void flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets);
   void corrupt_last_commit();
+  void corrupt_half_written_block();
   void take_snapshot();
   void roll_back_drive();
   void erase_only_copy();

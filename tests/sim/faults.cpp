@@ -38,6 +38,9 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"client_stall", &FaultInjector::stall_client, 4},
       {"half_write", &FaultInjector::interrupt_write, 5},
       {"half_repair", &FaultInjector::interrupt_repair, 3},
+      {"late_write", &FaultInjector::deliver_failed_write, 2},
+      {"half_copy", &FaultInjector::copy_half_written_block, 1},
+      {"locked_rejoin", &FaultInjector::rejoin_with_lock, 1},
       {"clock", &FaultInjector::disturb_clock, 1},
       {"metadata", &FaultInjector::disturb_metadata, 1, Effect::kDisablesManager},
       {"metadata_loss", &FaultInjector::erase_metadata, 1},
@@ -56,14 +59,15 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"bit_rot", &FaultInjector::flip_bits, 3, Effect::kDestroysData},
       {"rollback", &FaultInjector::roll_back_drive, 3, Effect::kDestroysData},
       {"last_commit_rot", &FaultInjector::corrupt_last_commit, 3, Effect::kDestroysData},
+      {"half_write_rot", &FaultInjector::corrupt_half_written_block, 2, Effect::kDestroysData},
       {"blank_only_copy", &FaultInjector::erase_only_copy, 2, Effect::kDestroysData},
       {"blank_drive", &FaultInjector::erase_drive, 3, Effect::kDestroysData},
   });
   return kKinds;
 }
 
-void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks) {
-  const Duration duration = draw_fault_duration();
+void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks, Duration duration) {
+  if (duration == Duration::zero()) duration = draw_fault_duration();
   spdlog::info("FAULT {} {} for {:.3f} s", node.get_name(), is_power_loss ? "loses power" : "crashes",
                to_seconds(duration));
   if (is_power_loss) {

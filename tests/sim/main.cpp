@@ -42,13 +42,8 @@ int print_report(const RunnerReport& report, const RunOptions& options, bool pri
   fmt::print("{} seeds in {:.1f} s, {} failed\n", report.seed_count, report.elapsed_seconds,
              report.failures.size());
   if (report.failures.empty()) return 0;
-  std::string flags;
-  if (!options.allowed_faults.empty())
-    flags += fmt::format(" --faults {}", fmt::join(options.allowed_faults, ","));
-  if (!options.disabled_rules.empty())
-    flags += fmt::format(" --disable-rule {}", fmt::join(options.disabled_rules, ","));
   fmt::print("failing seed: {0}; to replay it, run scripts/simulate --seed {0} --trace debug{1}\n",
-             report.failures.begin()->first, flags);
+             report.failures.begin()->first, format_flags(options));
   return 1;
 }
 
@@ -84,6 +79,7 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--faults", run.allowed_faults, "Inject only these faults")
       ->delimiter(',')
       ->check(CLI::IsMember(fault_names));
+  app.add_flag("--destroy-data", run.destroys_data, "Let every run destroy data on any target");
   app.add_option("--disable-rule", run.disabled_rules, "Disable protocol rules; seeds should then fail")
       ->delimiter(',');
   app.add_option("--check-rules", checked_rules,

@@ -7,57 +7,78 @@ namespace {
 
 constexpr uint64_t kMaxSeedCount = 500'000;
 
+enum class Search : uint8_t {
+  kPlain,
+  kDestructive,  // Every run may destroy data.
+  kSlow,         // Takes too many seeds for every CI run.
+};
+
 struct Rule {
   const char* name;  // The argument of is_rule_enabled().
   const char* description;
-  bool is_slow = false;  // Takes too many seeds for every CI run.
+  // Only these faults, where all faults together expose the rule in under one seed of a few hundred.
+  std::vector<std::string> faults;
+  Search search = Search::kPlain;
 };
 
-constexpr auto kRules = std::to_array<Rule>({
+std::vector<Rule> list_rules() {
+  return {
     {"epoch_check", "T1: the epoch check"},
     {"fence_check", "T1: the fence check"},
     {"reservation_check", "T1: the reservation check"},
     {"T2", "T2: version order"},
     {"sync", "T3: the sync before an acknowledgement"},
-    {"t6", "T6: grant counts", true},
-    {"token_probe", "C1: the token probe"},
-    {"read_probe", "C1: the read probe"},
-    {"repair_to_syncing", "C1: repair includes syncing replicas"},
-    {"c2_keep_version", "C2: a retry keeps its version"},
-    {"c3", "C3: repair stays in its epoch"},
-    {"exclusive_local_lock", "The local lock of an exclusive attachment"},
-    {"l2_exact_version", "L2: exact versions"},
-    {"l3", "L3: a locked write needs its lock"},
-    {"l4_continuity", "L4: the lock was held throughout"},
+    {"t6", "T6: grant counts", {"late_write"}},
+    {"exclusive_read", "T6: an exclusive read counts as a grant", {"late_write"}},
     {"t7", "T7: only a higher version supersedes"},
+    {"token_probe", "C1: the token probe", {"island", "half_write", "partition"}},
+    {"read_probe", "C1: the read probe", {"island", "half_write", "partition"}},
+    {"repair_to_syncing", "C1: repair includes syncing replicas", {"half_write", "half_repair", "target_crash"}},
+    {"c2_keep_version", "C2: a retry keeps its version"},
+    {"c3", "C3: repair stays in its epoch", {"half_repair"}},
+    {"exclusive_local_lock", "The local lock of an exclusive attachment"},
+    {"l2_exact_version", "L2: exact versions", {"half_write", "target_crash"}},
+    {"l3", "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
+    {"l4_continuity", "L4: the lock was held throughout", {"locked_rejoin"}},
     {"l6_revocation", "L6: a probe revokes range locks"},
     {"l7", "L7: a write needs its range lock"},
-    {"l8_keep_version", "L8: a received write keeps its version", true},
-    {"e5", "E5: suspect blocks"},
+    {"l8_keep_version", "L8: a received write keeps its version", {}, Search::kSlow},
+    {"e4_rollback", "E4: a rolled-back drive is not in_sync", {"rollback"}, Search::kDestructive},
+    {"e4_merge", "E4: restarted replicas merge", {"last_commit_rot", "rollback"}, Search::kDestructive},
+    {"e4_merge_syncing", "E4: the merge includes syncing replicas", {"last_commit_rot", "rollback", "target_crash"}, Search::kDestructive},
+    {"e4_last_commit", "E4: a damaged last commit awaits a mirror", {"last_commit_rot"}, Search::kDestructive},
+    {"e5", "E5: suspect blocks", {"half_write", "half_repair"}},
+    {"rejoin_drops_locks", "E5: a rejoin drops locks", {"locked_rejoin"}},
     {"f1_repair", "F1: repair before the report"},
-    {"f1_wait_before_attach", "F1: fence before a conflicting attach", true},
+    {"f1_wait_before_attach", "F1: fence before a conflicting attach", {}, Search::kSlow},
     {"r1", "R1: a copy keeps its version"},
-    {"r3", "R3: background repair"},
+    {"r1_unsettled_flag", "R1: a copy keeps its unsettled flag", {"half_copy"}},
+    {"r3", "R3: background repair", {"half_write", "client_stall", "late_write"}},
     {"R4", "R4: checksums"},
-});
+    {"r5_unmirrored_writes", "R5: salvage undoes no write that was read", {"blank_only_copy"}, Search::kDestructive},
+  };
+}
 
 bool check_rule(const Rule& rule, RunnerOptions options) {
+  const RunOptions intact_options{.allowed_faults = {rule.faults.begin(), rule.faults.end()},
+                                  .destroys_data = rule.search == Search::kDestructive};
+  RunOptions run_options = intact_options;
+  run_options.disabled_rules = {rule.name};
   const uint64_t first_seed = options.first_seed;
   while (options.first_seed - first_seed < kMaxSeedCount) {
     options.seed_count = kMaxSeedCount - (options.first_seed - first_seed);
-    const RunnerReport report = run_seeds(options, {.disabled_rules = {rule.name}});
+    const RunnerReport report = run_seeds(options, run_options);
     if (report.failures.empty()) break;
     for (const auto& [seed, check] : report.failures) {
       // A crash or a stall would not show that a check works.
       if (!check.starts_with('G') && check != "reservation") continue;
-      if (run_seed(seed, {}).violation) continue;
-      fmt::print("caught  {:<44} --disable-rule {:<22} --seed {:<7} {}\n", rule.description, rule.name, seed,
-                 check);
+      if (run_seed(seed, intact_options).violation) continue;
+      fmt::print("caught  {:<44} {:<11} --seed {}{}\n", rule.description, check, seed, format_flags(run_options));
       return true;
     }
     options.first_seed += report.seed_count;
   }
-  fmt::print("MISSED  {:<44} --disable-rule {} in {} seeds\n", rule.description, rule.name, kMaxSeedCount);
+  fmt::print("MISSED  {:<44} in {} seeds with{}\n", rule.description, kMaxSeedCount, format_flags(run_options));
   return false;
 }
 
@@ -66,8 +87,8 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
 bool check_rules(RunnerOptions options, bool includes_slow_rules) {
   options.prints_failures = false;
   bool are_all_caught = true;
-  for (const Rule& rule : kRules) {
-    if (includes_slow_rules || !rule.is_slow) are_all_caught &= check_rule(rule, options);
+  for (const Rule& rule : list_rules()) {
+    if (includes_slow_rules || rule.search != Search::kSlow) are_all_caught &= check_rule(rule, options);
   }
   return are_all_caught;
 }

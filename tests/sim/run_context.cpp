@@ -1,12 +1,23 @@
 #include "sim/run_context.h"
 
+#include <fmt/format.h>
+
 namespace twinblock::sim {
+
+std::string format_flags(const RunOptions& options) {
+  std::string flags;
+  if (!options.disabled_rules.empty())
+    flags += fmt::format(" --disable-rule {}", fmt::join(options.disabled_rules, ","));
+  if (!options.allowed_faults.empty())
+    flags += fmt::format(" --faults {}", fmt::join(options.allowed_faults, ","));
+  return options.destroys_data ? flags + " --destroy-data" : flags;
+}
 
 RunContext::RunContext(uint64_t seed, const RunOptions& run_options)
     : options(run_options),
       simulation(seed),
       random(simulation.get_random()()),
-      scenario(draw_scenario(random)) {
+      scenario(draw_scenario(random, options.destroys_data)) {
   simulation_hooks = this;
   if (options.trace_level != spdlog::level::off) simulation.enable_trace(options.trace_level);
   spdlog::info("seed {}: {}", seed, format_scenario(scenario));

@@ -18,8 +18,12 @@ inline constexpr uint64_t kFirstWriteId = 0xb10c0000;
 struct RunOptions {
   std::set<std::string, std::less<>> disabled_rules;
   std::set<std::string, std::less<>> allowed_faults;  // Empty allows all.
+  bool destroys_data = false;  // Every run may destroy data on any target.
   spdlog::level::level_enum trace_level = spdlog::level::off;
 };
+
+// The command-line flags that select `options`, each after a space.
+std::string format_flags(const RunOptions& options);
 
 struct Violation {
   std::string check;  // Such as "G2" or "healing".
@@ -32,6 +36,7 @@ using Counters = std::map<std::string, uint64_t, std::less<>>;
 enum class Trigger : uint8_t {
   kWrite,
   kLock,
+  kBaseRead,  // A lock request, or a client's read of data: either may precede a partial write.
   kRepair,
   kInstall,
   kActivation,
@@ -39,7 +44,7 @@ enum class Trigger : uint8_t {
   kCommit,
   kCoverageMark
 };
-inline constexpr size_t kTriggerCount = 8;
+inline constexpr size_t kTriggerCount = 9;
 
 class RunContext final : public SimulationHooks, public history::Recorder {
  public:

@@ -34,7 +34,7 @@ Duration draw_duration(Random& random, Duration minimum, Duration maximum) {
   return limit - Duration(random.draw_below(limit.count() / 2));
 }
 
-Scenario draw_scenario(Random& random) {
+Scenario draw_scenario(Random& random, bool destroys_data) {
   Scenario scenario;
   scenario.manager_count = choose_value(random, {1, 1, 2, 3});
   scenario.target_count = choose_value(random, {2, 3, 3, 3, 4, 4, 5});
@@ -75,6 +75,7 @@ Scenario draw_scenario(Random& random) {
   scenario.damage_scope =
       choose_value(random, {DamageScope::kNone, DamageScope::kNone, DamageScope::kNone, DamageScope::kNone,
                             DamageScope::kOneTarget, DamageScope::kAnyTarget});
+  if (destroys_data) scenario.damage_scope = DamageScope::kAnyTarget;
   scenario.fault_count = 2 + random.draw_below(choose_value(random, {10, 20, 40}));
   scenario.max_fault_interval = choose_value<Duration>(random, {100ms, 300ms, 1s, 2s, 6s});
   scenario.max_fault_duration = choose_value<Duration>(random, {100ms, 500ms, 3s, 3s, 6s, 12s, 30s});

@@ -83,7 +83,7 @@ struct Scenario {
   Duration get_request_time() const { return 4 * fabric.delay + disk_latency; }
 };
 
-Scenario draw_scenario(Random& random);
+Scenario draw_scenario(Random& random, bool destroys_data);
 std::string format_scenario(const Scenario& scenario);
 
 }  // namespace twinblock::sim

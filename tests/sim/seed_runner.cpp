@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,7 +18,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kReplayPeriod = 101;  // One seed in so many runs twice, to check determinism.
-constexpr unsigned kSeedTimeoutSeconds = 120;
+// Of CPU time, so that a slow or suspended machine reports no livelock.
+constexpr itimerval kSeedTimeout{.it_value = {.tv_sec = 120}};
 constexpr size_t kMaxJobCount = 1024;
 
 struct NamedValue {
@@ -68,7 +70,7 @@ class SeedRunner {
       int status = 0;
       const size_t index = job_indexes_.extract(wait(&status)).mapped();
       if (status == 0) continue;
-      const bool is_timeout = WIFSIGNALED(status) && WTERMSIG(status) == SIGALRM;
+      const bool is_timeout = WIFSIGNALED(status) && WTERMSIG(status) == SIGPROF;
       record_failure(shared_->jobs.at(index).current_seed,
                      {is_timeout ? "livelock" : "crash",
                       WIFSIGNALED(status) ? strsignal(WTERMSIG(status))
@@ -111,7 +113,7 @@ class SeedRunner {
       const uint64_t offset = shared_->started_count++;
       if (offset >= options_.seed_count) return;
       const uint64_t seed = job.current_seed = options_.first_seed + offset;
-      alarm(kSeedTimeoutSeconds);
+      setitimer(ITIMER_PROF, &kSeedTimeout, nullptr);
       const RunResult result = run_seed(seed, run_options_);
       if (result.violation) {
         record_failure(seed, *result.violation);
