@@ -150,9 +150,9 @@ Task<> ClientMachine::run_burst(Session& session) {
         process_, draw_duration(random, request_time, context_.scenario.max_burst_length * request_time));
   stop.request_stop();
   const bool is_cancelled = !is_holding_ && draw_boolean(random, context_.scenario.cancellation_probability);
-  co_await completion->wait_until(is_cancelled ? process_.get_time() +
-                                                    draw_duration(random, request_time / 2, 64 * request_time)
-                                              : kNoDeadline);
+  co_await completion->wait_until(
+      is_cancelled ? process_.get_time() + draw_duration(random, request_time / 2, 64 * request_time)
+                   : kNoDeadline);
   --activity_count_;
   --session.burst_count;
 }

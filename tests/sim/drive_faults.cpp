@@ -6,7 +6,8 @@ namespace {
 
 std::vector<uint64_t> list_changed_pages(const Disk& disk, const Disk& snapshot) {
   std::vector<uint64_t> page_offsets;
-  std::ranges::set_difference(disk.list_written_pages(), disk.list_unchanged_pages(snapshot), std::back_inserter(page_offsets));
+  std::ranges::set_difference(disk.list_written_pages(), disk.list_unchanged_pages(snapshot),
+                              std::back_inserter(page_offsets));
   return page_offsets;
 }
 

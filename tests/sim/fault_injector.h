@@ -55,7 +55,8 @@ class FaultInjector {
   std::vector<Process*> list_processes();
   std::vector<TargetNode*> choose_targets();
 
-  void stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks = {}, Duration duration = {});  // By default, for a random time.
+  void stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks = {},
+                 Duration duration = {});  // By default, for a random time.
   void block_links(const std::vector<Process*>& sources, const std::vector<Process*>& destinations,
                    bool is_one_way, Duration duration = {});  // By default, for a random time.
   void exclude_time(Node& node, Duration duration);

@@ -66,7 +66,8 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
   return kKinds;
 }
 
-void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks, Duration duration) {
+void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks,
+                              Duration duration) {
   if (duration == Duration::zero()) duration = draw_fault_duration();
   spdlog::info("FAULT {} {} for {:.3f} s", node.get_name(), is_power_loss ? "loses power" : "crashes",
                to_seconds(duration));

@@ -1,5 +1,5 @@
-// Sequences of faults, each timed for the race that one protocol rule prevents. Independent faults reach these
-// races too rarely.
+// Sequences of faults, each timed for the race that one protocol rule prevents. Independent faults reach
+// these races too rarely.
 #include "sim/fault_injector.h"
 
 namespace twinblock::sim {

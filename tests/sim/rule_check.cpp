@@ -23,39 +23,50 @@ struct Rule {
 
 std::vector<Rule> list_rules() {
   return {
-    {"epoch_check", "T1: the epoch check"},
-    {"fence_check", "T1: the fence check"},
-    {"reservation_check", "T1: the reservation check"},
-    {"T2", "T2: version order"},
-    {"sync", "T3: the sync before an acknowledgement"},
-    {"t6", "T6: grant counts", {"late_write"}},
-    {"exclusive_read", "T6: an exclusive read counts as a grant", {"late_write"}},
-    {"t7", "T7: only a higher version supersedes"},
-    {"token_probe", "C1: the token probe", {"island", "half_write", "partition"}},
-    {"read_probe", "C1: the read probe", {"island", "half_write", "partition"}},
-    {"repair_to_syncing", "C1: repair includes syncing replicas", {"half_write", "half_repair", "target_crash"}},
-    {"c2_keep_version", "C2: a retry keeps its version"},
-    {"c3", "C3: repair stays in its epoch", {"half_repair"}},
-    {"exclusive_local_lock", "The local lock of an exclusive attachment"},
-    {"l2_exact_version", "L2: exact versions", {"half_write", "target_crash"}},
-    {"l3", "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
-    {"l4_continuity", "L4: the lock was held throughout", {"locked_rejoin"}},
-    {"l6_revocation", "L6: a probe revokes range locks"},
-    {"l7", "L7: a write needs its range lock"},
-    {"l8_keep_version", "L8: a received write keeps its version", {}, Search::kSlow},
-    {"e4_rollback", "E4: a rolled-back drive is not in_sync", {"rollback"}, Search::kDestructive},
-    {"e4_merge", "E4: restarted replicas merge", {"last_commit_rot", "rollback"}, Search::kDestructive},
-    {"e4_merge_syncing", "E4: the merge includes syncing replicas", {"last_commit_rot", "rollback", "target_crash"}, Search::kDestructive},
-    {"e4_last_commit", "E4: a damaged last commit awaits a mirror", {"last_commit_rot"}, Search::kDestructive},
-    {"e5", "E5: suspect blocks", {"half_write", "half_repair"}},
-    {"rejoin_drops_locks", "E5: a rejoin drops locks", {"locked_rejoin"}},
-    {"f1_repair", "F1: repair before the report"},
-    {"f1_wait_before_attach", "F1: fence before a conflicting attach", {}, Search::kSlow},
-    {"r1", "R1: a copy keeps its version"},
-    {"r1_unsettled_flag", "R1: a copy keeps its unsettled flag", {"half_copy"}},
-    {"r3", "R3: background repair", {"half_write", "client_stall", "late_write"}},
-    {"R4", "R4: checksums"},
-    {"r5_unmirrored_writes", "R5: salvage undoes no write that was read", {"blank_only_copy"}, Search::kDestructive},
+      {"epoch_check", "T1: the epoch check"},
+      {"fence_check", "T1: the fence check"},
+      {"reservation_check", "T1: the reservation check"},
+      {"T2", "T2: version order"},
+      {"sync", "T3: the sync before an acknowledgement"},
+      {"t6", "T6: grant counts", {"late_write"}},
+      {"exclusive_read", "T6: an exclusive read counts as a grant", {"late_write"}},
+      {"t7", "T7: only a higher version supersedes"},
+      {"token_probe", "C1: the token probe", {"island", "half_write", "partition"}},
+      {"read_probe", "C1: the read probe", {"island", "half_write", "partition"}},
+      {"repair_to_syncing",
+       "C1: repair includes syncing replicas",
+       {"half_write", "half_repair", "target_crash"}},
+      {"c2_keep_version", "C2: a retry keeps its version"},
+      {"c3", "C3: repair stays in its epoch", {"half_repair"}},
+      {"exclusive_local_lock", "The local lock of an exclusive attachment"},
+      {"l2_exact_version", "L2: exact versions", {"half_write", "target_crash"}},
+      {"l3", "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
+      {"l4_continuity", "L4: the lock was held throughout", {"locked_rejoin"}},
+      {"l6_revocation", "L6: a probe revokes range locks"},
+      {"l7", "L7: a write needs its range lock"},
+      {"l8_keep_version", "L8: a received write keeps its version", {}, Search::kSlow},
+      {"e4_rollback", "E4: a rolled-back drive is not in_sync", {"rollback"}, Search::kDestructive},
+      {"e4_merge", "E4: restarted replicas merge", {"last_commit_rot", "rollback"}, Search::kDestructive},
+      {"e4_merge_syncing",
+       "E4: the merge includes syncing replicas",
+       {"last_commit_rot", "rollback", "target_crash"},
+       Search::kDestructive},
+      {"e4_last_commit",
+       "E4: a damaged last commit awaits a mirror",
+       {"last_commit_rot"},
+       Search::kDestructive},
+      {"e5", "E5: suspect blocks", {"half_write", "half_repair"}},
+      {"rejoin_drops_locks", "E5: a rejoin drops locks", {"locked_rejoin"}},
+      {"f1_repair", "F1: repair before the report"},
+      {"f1_wait_before_attach", "F1: fence before a conflicting attach", {}, Search::kSlow},
+      {"r1", "R1: a copy keeps its version"},
+      {"r1_unsettled_flag", "R1: a copy keeps its unsettled flag", {"half_copy"}},
+      {"r3", "R3: background repair", {"partition", "island", "isolation"}},
+      {"R4", "R4: checksums"},
+      {"r5_unmirrored_writes",
+       "R5: salvage undoes no write that was read",
+       {"blank_only_copy"},
+       Search::kDestructive},
   };
 }
 
@@ -73,12 +84,14 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
       // A crash or a stall would not show that a check works.
       if (!check.starts_with('G') && check != "reservation") continue;
       if (run_seed(seed, intact_options).violation) continue;
-      fmt::print("caught  {:<44} {:<11} --seed {}{}\n", rule.description, check, seed, format_flags(run_options));
+      fmt::print("caught  {:<44} {:<11} --seed {}{}\n", rule.description, check, seed,
+                 format_flags(run_options));
       return true;
     }
     options.first_seed += report.seed_count;
   }
-  fmt::print("MISSED  {:<44} in {} seeds with{}\n", rule.description, kMaxSeedCount, format_flags(run_options));
+  fmt::print("MISSED  {:<44} in {} seeds with{}\n", rule.description, kMaxSeedCount,
+             format_flags(run_options));
   return false;
 }
 

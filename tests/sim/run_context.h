@@ -18,7 +18,7 @@ inline constexpr uint64_t kFirstWriteId = 0xb10c0000;
 struct RunOptions {
   std::set<std::string, std::less<>> disabled_rules;
   std::set<std::string, std::less<>> allowed_faults;  // Empty allows all.
-  bool destroys_data = false;  // Every run may destroy data on any target.
+  bool destroys_data = false;                         // Every run may destroy data on any target.
   spdlog::level::level_enum trace_level = spdlog::level::off;
 };
 

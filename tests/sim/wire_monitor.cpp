@@ -124,7 +124,8 @@ void WireMonitor::observe_request(const Process& destination, const DataRequest&
     context_.fire_trigger(Trigger::kLock, &destination);
     audit_.observe_lock(request.header);
   }
-  if (opcode == Opcode::kLock || (opcode == Opcode::kRead && request.header.read_mode == ReadMode::kData && request.header.attachment_id != AttachmentId{}))
+  if (opcode == Opcode::kLock || (opcode == Opcode::kRead && request.header.read_mode == ReadMode::kData &&
+                                  request.header.attachment_id != AttachmentId{}))
     context_.fire_trigger(Trigger::kBaseRead, &destination);
   if (opcode == Opcode::kRepairWrite || opcode == Opcode::kDigest)
     context_.fire_trigger(Trigger::kRepair, &destination);
