@@ -113,10 +113,10 @@ void FaultInjector::corrupt_half_written_block() {
   const std::shared_ptr<Disk> snapshot = disk.clone();
   if (!provoke_trigger(Trigger::kWrite)) return;
   ClientMachine& author = *focused_client_;
-  std::vector<Process*> other_targets;
-  for (const TargetNode& target : cluster_.targets) other_targets.push_back(&target.get_process());
-  std::erase(other_targets, &choose_target().get_process());
-  block_links({&author.get_process()}, other_targets, true, 200ms);
+  for (const TargetNode& target : cluster_.targets) {
+    if (&target != &choose_target())
+      block_links({&author.get_process()}, {&target.get_process()}, true, 200ms);
+  }
   context_.simulation.run_for(context_.scenario.get_request_time());
   stop_node(author, true);
   flip_bits_in_pages(disk, list_changed_pages(disk, *snapshot));

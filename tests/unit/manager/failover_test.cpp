@@ -8,20 +8,8 @@ using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
 
-// `first` and `second` hold the replicas of the only group.
-class FailoverTest : public ManagerFixture {
+class FailoverTest : public MirrorFixture {
  protected:
-  void start(int target_count = 4) {
-    start_with_one_group(target_count);
-    set_copies_completing(false);
-    first = &get_replica_target(0);
-    second = &get_replica_target(1);
-  }
-  // Returns whether the cluster becomes healthy.
-  bool complete_copies(Duration timeout = 60s) {
-    set_copies_completing(true);
-    return wait_for_health("ok", timeout);
-  }
   void crash_target(StubTarget& target) {
     target.crash();
     simulation.run_for(20ms);
@@ -57,9 +45,6 @@ class FailoverTest : public ManagerFixture {
     }
     return text;
   }
-
-  StubTarget* first = nullptr;
-  StubTarget* second = nullptr;
 };
 
 TEST_F(FailoverTest, ResetAddsSyncingReplacementWithinMilliseconds) {

@@ -109,4 +109,23 @@ class ManagerFixture : public testing::Test {
   void check_update(const pb::TargetUpdate& update);
 };
 
+// `first` and `second` hold the replicas of the only group.
+class MirrorFixture : public ManagerFixture {
+ protected:
+  void start(int target_count = 4) {
+    start_with_one_group(target_count);
+    set_copies_completing(false);
+    first = &get_replica_target(0);
+    second = &get_replica_target(1);
+  }
+  // Returns whether the cluster becomes healthy.
+  bool complete_copies(Duration timeout = 60s) {
+    set_copies_completing(true);
+    return wait_for_health("ok", timeout);
+  }
+
+  StubTarget* first = nullptr;
+  StubTarget* second = nullptr;
+};
+
 }  // namespace twinblock::manager

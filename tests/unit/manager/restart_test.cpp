@@ -7,24 +7,13 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// `first` and `second` hold the replicas of the only group.
-class RestartTest : public ManagerFixture {
+class RestartTest : public MirrorFixture {
  protected:
-  void start(int target_count = 4) {
-    start_with_one_group(target_count);
-    set_copies_completing(false);
-    first = &get_replica_target(0);
-    second = &get_replica_target(1);
-  }
   void crash_both_replicas() {
     crash_manager(0);
     first->crash();
     second->crash();
     start_manager_process(0);
-  }
-  bool complete_copies() {
-    set_copies_completing(true);
-    return wait_for_health("ok");
   }
   // Leaves `second` in_sync, and returns the target of the syncing replica.
   StubTarget& replace_first_replica() {
@@ -32,9 +21,6 @@ class RestartTest : public ManagerFixture {
     simulation.run_for(20ms);
     return get_replica_target(1);
   }
-
-  StubTarget* first = nullptr;
-  StubTarget* second = nullptr;
 };
 
 TEST_F(RestartTest, ReplicaWithDiscardedCommitWaitsForItsMirror) {
