@@ -21,6 +21,8 @@ Measured with `cluster up --managers 3` on tmpfs, on a busy 32-core machine, fro
 | SIGSTOP | 1.12 to 1.29 |
 | All packets dropped | 1.14 to 1.28 |
 
+These runs had a takeover delay of 1.2 s. It is now 1 s; see `leader-failover.md`.
+
 ## Losing a manager and an etcd member together
 
 The first version took 6.9 s on ten machines when the leader's server, with its etcd member, was partitioned. The

@@ -31,10 +31,47 @@ at 1 s. The price is that a target that freezes within 10 s of such an episode s
 
 ## Cold start
 
-The design lets a cold start wait a minute for all replicas before it replaces any. That would stall a group for a
-minute whenever one target does not come back. The wait is split instead: the group serves after 2 s, with a
-`syncing` replacement as G1 requires, and only the full copy waits, for 30 s. An original that returns in that time
-catches up in place of the replacement.
+R6 lets a cold start wait a minute for all replicas before it replaces any. The first version waited 2 s, because a
+minute fails the IO of a group whenever one of its targets does not come back. But servers take different times to boot,
+so after a power loss nearly every group would be replaced and then moved back. The two cases are now told apart. If
+fewer than half of the targets stayed up during the last minute, the group waits 60 s. Otherwise it serves after 2 s,
+with a `syncing` replacement as G1 requires, and only the full copy waits, for 30 s. Restart times are not stored, so a
+leader that takes over during the wait falls back to the 2 s.
+
+## The stall at the deployment's load (B9)
+
+A traced run at half of B4's size (600 nodes, 4 targets of 2 shards, 100,000 writes/s), in ms after the fault:
+
+| | Killed | Frozen |
+|---|---|---|
+| The manager notices | 22; the kernel frees the process's memory before it closes its sockets | 968 |
+| Epochs installed and committed | 24 to 29 | 969 to 974 |
+| Replicas serve | 40 to 44 | 987 to 993 |
+| Nodes have the epoch | 40 to 82 | 988 to 1,120 |
+| Longest stall, with the backlog | 186 | 1,409 |
+
+The full size needs 30 cores, and its traces come from an overloaded machine. They showed three more terms:
+
+| Term | Before | Change |
+|---|---|---|
+| The sockets of the dead target's shards closed at different times | Proposals from 73 to 164 ms | One closed shard fails the whole target over: all proposals in one round |
+| About 480 handshakes with shards that a node had not used. Each of their records waited for one iteration of a loop with a backlog. | The last ended after 2.7 s | Handshakes get as much time per iteration as all other work: 0.96 s. Nodes now connect in advance to all shards of their targets, which adds an eighth to the connections in B4. |
+| The frozen target resumed and rejoined, and every node shook hands with it again | A second stall, of 1.0 s at half size | Its connections stay open for 10 s, and are reused if it has answered |
+
+These were not timed one by one. Together with the cheaper write path and preallocated drives, on an idle machine, three
+alternating runs gave:
+
+| Commit | Killed | Frozen |
+|---|---|---|
+| `8dad99e` | 663 ms (476 to 9,882) | 1.97 s (1.61 to 2.12) |
+| `a4e4dc0` | 229 ms (147 to 257) | 1.42 s (1.32 to 1.61) |
+
+What remains of the frozen case is the second of silence and the backlog that it builds.
+
+## Failing within the timeout
+
+IO expired at 10 s, and its timer fired up to 58 ms late under load, although G5 says within 10 s. It now expires at
+97.5% of the timeout.
 
 ## Keeping the replacement
 

@@ -39,6 +39,30 @@ start of a term to the last shard's registration was 1.5 and 2.3 s. It fell to 0
 were not measured separately: targets hear of the new leader before nodes, large messages are parsed in an arena, and
 the per-volume tables are sized once.
 
+A later profile of real processes (2.2 s of samples over both standbys) had 0.46 s of decoding, 0.9 s of registrations and
+0.2 s for the status that the command line requests first. At full size the failover fell from 3.4 to 1.9 s with the first
+three of these changes, which were not measured separately:
+
+- A standby decodes its copy once the leader is 350 ms late, and uses the result if the metadata is still the same.
+- A status request waits for the registrations, for at most 2 s, instead of describing 160 targets as down.
+- Woken groups are a vector and a flag, and volumes are in an open-addressing table.
+- Already in the run with 3.4 s: the takeover delay is 1 s instead of 1.2 s, and groups are reconciled once after the
+  registrations instead of once per replica.
+
+Allocation was about 40% of the unit test's profile, much of it deep copies of records. Sending them pre-encoded cut
+attach from about 12 to 3.5 s (different machines). Preloading jemalloc into the older code took 30 to 60% off each step;
+it was not adopted, because the stubs fragment the same heap and so overstate the gain, and the binary also runs targets.
+
+None of this made the time linear: four times the size still costs five to seven times. The profile at scale 1 shows no loop
+over the whole cluster per request. Two untested explanations are cache and TLB misses (huge pages took 22 to 40% off at
+scale 1), and that a round of 256 requests is spread over four times as many messages.
+
+| Bug found by reading the code | Fix |
+|---|---|
+| A deposed leader answered a fence with "no attachment" from memory, so G3 depended on a timeout. | Every reply to a change waits for a commit, an empty one if need be. |
+| A node that registered twice on one session lost the binding of an attachment whose reply was in flight, which then looked silent. | A repeated registration only adds bindings. |
+| Each restart of a target left an entry in each of its volumes. | Entries of closed sessions are dropped before the table grows. |
+
 ## Detecting old metadata
 
 Comparing a target's revision with the current one fails, because a restored manager can commit until it has

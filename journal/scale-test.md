@@ -23,7 +23,7 @@ drivers logged to the stream that carried their reports.
 | Full size, on a machine with a load average of 70 | Never healed in 5 minutes: 20,000 groups copying, 15,510 unavailable with all targets alive, 764 MB in etcd | Starved clients reported 142 of 160 targets as unreachable. Each eviction caused handshakes and copies, which starved more clients. | Reports evict only outliers; the silence timeout stretches when many targets are late |
 | Full size, 15 machines, 300 nodes on each client machine | After a 2.5 s cut, errors for the rest of the run; 1.5 million packets dropped on one machine's tunnel device; 23,000 connections redialled | The probes from the first row, and redials of silent connections, fed a network that was already at its packet limit | At most one probe per connection and two redials per second |
 | The same | Leader failover took 7 s | Loading and decoding all metadata, then 160 registrations | Standbys keep a copy; cheaper registration: 3.0 s |
-| Full size, 17 machines, 200 nodes on each | Recovered from every phase, but stalls of 6.4 and 7.5 s, and one fenced attachment | Still 55,000 to 223,000 drops per machine, and TCP's retransmission backoff | None. A faster network is the test that is missing. |
+| Full size, 17 machines, 200 nodes on each | Recovered from every phase, but stalls of 6.4 and 7.5 s, and one fenced attachment | Still 55,000 to 223,000 drops per machine, and TCP's retransmission backoff | None at the time; see "The stall after a frozen target". |
 
 The history was linearizable and the copies equal in both runs on separate machines, including the collapse. One
 check reported 32,018 violations: a machine's history files were missing, so its writes looked invented.
@@ -61,3 +61,49 @@ that only promotes a replica is now published within 2 s instead of at once. At 
 The first run ended after 11 rounds, probably because the killed targets were in quarantine and the rest had no room
 for the next volume; the cluster is now overcommitted. The second ended after 28 minutes, when the harness gave its
 86th recorder the address 127.4.0.257.
+
+## The stall after a frozen target
+
+At full size it was 3.7 and 6.1 s, against 3 s. The first guess was the stretched silence timeout, whose limit is 6 s. It
+did not fit the same run's 4 manager messages per node: a node that waits for a silent target reports it every 0.9 s.
+What the frozen pass has and the first pass lacks is an empty target, the restarted earlier victim. Its ten drives were
+always among the 16 least provisioned, so it took the replacements, and their writes waited while the nodes, which had
+closed their connections to it, all shook hands with one thread. That was inferred from the code and from the effect of
+the change, not traced in the old version. The manager now logs a stretched timeout, and it was not stretched in this pass.
+
+| Full size, one run each | Killed | Delayed news | Frozen | Leader failover |
+|---|---|---|---|---|
+| Before | 0.73 s | 3.9 s | 6.1 s | 2.9 s |
+| Replacements spread over the targets, and handshakes given half of a busy loop (other jobs on the machine) | 0.89 s | 1.3 s | 2.3 s | 3.4 s |
+| Also the changes below and in `leader-failover.md` | 0.56 s | 0.78 s | 1.9 s | 1.9 s |
+
+The price of spreading is that an empty target stays nearly empty until a rebalance or new volumes fill it. The third
+connection attempt to a dead target went away by doubling the last delay while no request waits.
+
+In the second run the victim received 3.9 and 4.9 writes per attachment and second just after a rebuild, instead of 5.
+The test now waits for the rate, for at most five windows, before it injects the fault.
+
+| 17 machines, one run each, on different machines | Delayed news | Frozen | Messages per node | Packets dropped on the three machines that were cut off |
+|---|---|---|---|---|
+| Before | 7.5 s, and a fence | 6.4 s | | Within 55,000 to 223,000 |
+| Replacements spread | 4.7 s | 1.6 s | 10 | 23,000, 53,000, 99,000 |
+| Also fewer proofs of life | 5.3 s | 3.05 s | 6 | 590, 630, 45,000 |
+
+A node without a manager probed for each attachment every 500 ms: 33,000 requests a second from a machine of 200 nodes,
+five times its IO, in bursts. It is now every 1.5 s, spread over the ticks. That ended the drops on two of the three
+machines, and their stalls were 0.7 and 1.2 s. The 3.05 s, on one machine without many drops, is unexplained.
+
+## Scale-out, second attempt
+
+The first attempt compared different machines at each size, and had no floor. The suspects on our side were skew, and
+our own batching. With the same 64 machines at every size and `network_floor` beside it, the floor fell as fast as
+Twinblock did (to 42% against 51% at depth 32), and the targets' shares were within 1%. So nothing was changed.
+
+| Also tried, 64 machines | 4 per cluster | 64 per cluster | Floor at 64 |
+|---|---|---|---|
+| Depth 256, sparse drives | 724k | 595k | 541k |
+| One client thread at depth 512, one shard, sparse drives | 491k | 136k | 566k |
+
+In the second row two target machines had 3.3 cores of steal time, and a closed loop with uniform traffic runs at the
+pace of its slowest target. The likely cause is the hypervisor's page faults as the sparse drives grew. Later runs
+preallocated them and used two shards.
