@@ -110,7 +110,8 @@ class SeedExecution {
     const Duration replacement_time = context_.get_elapsed_time() + 5s;
     return cluster_.wait_for_status(
         [&](const pb::ClusterStatus& status) {
-          if (is_healthy(status)) return true;
+          // A manager that has lost its metadata sees a healthy, empty cluster until a target connects.
+          if (is_healthy(status) && status.targets_size() == std::ssize(cluster_.targets)) return true;
           if (requests_metadata_recovery(status)) simulation_.run_task(cluster_.recover_metadata());
           if (scenario_.damage_scope != DamageScope::kNone &&
               context_.get_elapsed_time() > replacement_time) {
