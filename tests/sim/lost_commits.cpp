@@ -45,10 +45,18 @@ void LostCommits::inspect_fault(Fault& fault) {
     for (uint64_t index = 0; index < block_count; ++index) {
       const BlockRange block = layout.locate_blocks(index, 1);
       // Earlier bit rot can hide what the drive held.
-      if (previous.drive_uuid.empty() || previous.versions[block] != changed.versions[block])
+      if (previous.versions[block] != changed.versions[block] || previous.drive_uuid.empty())
         fault.lost_blocks.insert(block);
     }
   }
+  // A rollback also erases the evidence of an earlier corruption.
+  for (const Fault& earlier : std::span(faults_.data(), &fault)) {
+    if (fault.cause != Cause::kRollback || earlier.drive_uuid != fault.drive_uuid) continue;
+    for (const BlockRange& block : earlier.lost_blocks) {
+      if (changed.versions[block] != earlier.previous_versions.at(block)) fault.lost_blocks.insert(block);
+    }
+  }
+  fault.previous_versions = std::move(previous.versions);
   pb::StoredDrive stored;
   TWINBLOCK_CHECK(stored.ParseFromString(fault.metadata["drive/" + fault.drive_uuid]));
   fault.is_detectable = changed.commit_sequence < stored.commit_sequence();

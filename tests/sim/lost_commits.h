@@ -43,6 +43,7 @@ class LostCommits {
     std::map<std::string, std::string> metadata;
     // Set by inspect_fault().
     std::string drive_uuid;
+    std::map<BlockRange, Version> previous_versions;
     std::set<BlockRange> lost_blocks;
     bool is_detectable = false;
   };
