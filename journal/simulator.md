@@ -59,22 +59,54 @@ The fixed seed set is the regression test for these: the frequent ones recur in 
 No violation of G1 to G4 came from the data path itself (sections "Target" to "Recovery" of the protocol, apart from
 salvage). That part had been model-checked before it was written; metadata recovery and salvage had not.
 
-## Failures that became stated limits
+## Failures that were first stated as limits
 
-Each of these produced a violation, and the injector or the oracle was then changed instead of the product. They are
-listed in docs/testing.md.
+Five findings were at first exempted or avoided instead of fixed. [undetectable-faults.md](undetectable-faults.md) and
+[full-drive-fences.md](full-drive-fences.md) tell how they were closed, and what remains. Removing the exemptions found:
 
-- Rot in a crashed drive's newest commit, or a rollback within the last stored heartbeat, with the mirror unreachable.
-  No information remains from which to detect it.
-- A manager on a restored backup that hears first from a target as old as the backup. Bugs 6, 14 and 15 narrowed this,
-  and 2 failures in 208,537 seeds remained. The procedure is now to erase the metadata and recover it.
-- `recover-metadata` while all targets of a volume are absent: the manager confirmed a detach that fenced nothing.
-- Rot in the only copy of a half-written block makes it unreadable: T2 cannot go back to the mirror's lower version.
-- Salvage undoes an unacknowledged write that a lone replica served. The alternative is to mark every block lost
-  whenever a two-target group loses its last replica.
+| # | Effect | Cause | Found by |
+|---|---|---|---|
+| 19 | An attachment timed out for ever | It was granted while no replica was reachable, a restored backup did not know it, and nobody told its node | Healing, 1 in 32,000 with swapped addresses; also seed 107310826 at 25ea3e4, which passes with this fix applied there |
+
+Two failures from the first days, seeds 824 (healing) and 20567 (checker undecided), cannot be replayed: no note or commit
+message names their commits, and a seed means nothing on another. Their checks are still in place, and an undecided
+history is a failure.
+
+## Rules that no seed violated
+
+Seven switches had produced no violation in 6,000 to 30,000 seeds. Five lacked a fault. Failures per seeds run, with only
+the named faults:
+
+| Switch | What it needs | Result |
+|---|---|---|
+| `exclusive_read` | `late_write`: cancel a write in the network, pause its client after the next read, release the write | 10 in 1,500. `t6` went from 1 in 18,835 to 165 in 1,500. |
+| `rejoin_drops_locks` | `locked_rejoin`: a lock holder pauses, one replica leaves and returns, the others restart | 34 in 1,500. `l4_continuity` went from 1 in 2,270 to 80 in 600. |
+| `r1_unsettled_flag` | `half_copy`: a third replica copies a half-written block, then its source fails | 4 in 1,500 |
+| `e4_merge` | A lost commit. Without one, reads repair what a merge would copy. | 11 in 1,000 |
+| `e4_rollback` | A rollback while the mirror is down, which the injector had avoided | 19 in 1,500 |
+
+The other two are redundant for G1 to G7, and have unit tests instead:
+
+- `late_lock_request`. A lock granted after its unlock is held on one replica and blocks other lockers. A write under
+  it has the version of its first attempt, so it is an ordinary late write. The damage is that F2 fences a healthy
+  attachment after 5 s, which the guarantees allow (`LockTest.NeverGrantsAnIdAfterItsUnlock`).
+- `f1_drain`. The repair that follows lists the writes that have started as well as the stored ones, and its reads
+  wait for them, so it drains too. The drain remains because it also makes the volume's descriptor durable before the
+  confirmation (`TargetTest.ConfirmsFenceAndLaterStatesOnlyAfterAdmittedWrites`).
+
+The lesson: a sequence of four timed faults is found thousands of times sooner by a script with random parameters than by
+independent faults. The rule check now names the faults for each rare rule. The rarest rule in CI shows in about 1 of 800
+seeds, against a budget of 500,000.
+
+Four coverage marks had never run. `client_wrong_target_identity` needed swapped addresses, `manager_duplicate_drive` a
+clone, `store_zone_summary` a fault point that writes summaries early, and `copy_found_settled_excess` a mirror that stays
+down for longer than R6 waits after an undetectable rollback.
 
 ## False alarms
 
 - A write submitted without access may succeed if access returns while it is in flight.
 - A late attach request of a crashed client can preempt the final reader.
 - The first block of a long write may complete an epoch before its acknowledgement.
+- The seed timeout counted wall time, so a suspended run reported a livelock in every job. It counts CPU time now.
+- A manager that has lost its metadata reports a healthy, empty cluster until the first target connects.
+- A clone that registers while its original is down is a moved drive, and removing it later destroys data.

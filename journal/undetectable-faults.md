@@ -1,0 +1,67 @@
+# Lost commits, old metadata and other undetectable faults
+
+**Problem.** The simulator returned stale data after several faults, and had been changed to avoid them. Each is either
+fixed here, or shown to leave the same state as a fault that the design must survive unaided.
+
+## A drive loses its newest commits while its mirror is down
+
+| Option | Result |
+|---|---|
+| A restarted replica never serves alone while another may return | Rejected. A crash of both targets with one dead for good would always need an operator, and E4 and R6 prescribe that the survivor serves. |
+| Keep the entries of a damaged last record, and mark its blocks damaged | Rejected. A torn write would make acknowledged old data unreadable. |
+| Acknowledge only after a successor record | Rejected: two serial device writes. |
+| Wait only if the drive dropped a damaged last record | Chosen. Without it (`e4_last_commit`), 11 of 1,000 seeds with that fault return old data. |
+
+The count of dropped records is in the superblock and is durable before the record is erased; otherwise a second crash
+would hide it. The cost: after a torn write and the permanent loss of the mirror, an operator has to run salvage.
+
+The old text said that the mirror had to be unreachable. That was wrong. When the only `in_sync` replica restarted, it
+ignored a running `syncing` replica that had every recent write. The merge now copies from it (`e4_merge_syncing`, 4 in
+1,000). It takes only blocks applied since the join epoch: older ones may be fenced, or stale after a salvage. A
+restarted `syncing` replica keeps its join epoch for the merge and gets a new one afterwards. Marking blocks suspect under
+the old join epoch would let a salvage believe that it had every write.
+
+What remains cannot be detected:
+
+- An image that is not behind the stored commit sequence is byte for byte a drive that crashed when the image was taken.
+  The same holds if corruption removes the last header without a trace. E4 defines a rollback by that sequence.
+- A corrupted last commit on every replica equals one power loss that tore the write on all, after which the group must
+  recover unaided.
+- After a salvage the operator has chosen the torn reading. Listing the whole group as lost would be strict, but would
+  destroy a volume after nearly every such power loss.
+
+The simulator compares the drive images before and after the fault, and omits only the blocks that differ, only in these
+cases. It needed that in 33 of 8,091 runs that all destroyed data.
+
+## Managers on a metadata backup
+
+Backup: A and B are `in_sync`. Then A dies, B goes on, and the managers restart on the backup while only A is up. They see
+exactly what they would see if B had died with them, and a manager must fail over a group whose survivor it can reach.
+Only a commit quorum of targets would tell the two apart, and a cluster of two targets has none after one failure. With
+the injector unrestricted, this returned old data in 1 of 5,000 seeds.
+
+Nodes are the only other witnesses. A node that registers with a later epoch now makes that group wait for its replicas.
+It cannot depose the leader, because clients are not trusted that far, and its claim is void once all replicas have
+registered. A marker file beside the store was considered; a restore of the directory or of the machine restores it too.
+
+The injector used to require a healthy cluster at the backup and at the restore. It now only starts the managers after
+the other faults have ended.
+
+## Metadata recovery without a volume's targets
+
+Recovery cannot know that the volume exists, so it cannot refuse. The harm was that a detach of an unknown volume was
+confirmed. It now fails if the volume's id predates the recovery, and the simulator recovers with targets absent.
+
+## Salvage undid a write that a read had returned
+
+A replica that serves alone returns its unsettled blocks, and its former mirror still counted as complete. The first
+analysis saw only one alternative, to mark every block lost. But no write is admitted in such an epoch, so the blocks at
+risk are known at its install. The replica lists them with their versions, and salvage marks one lost only if no source
+has that version. Without the list (`r5_unmirrored_writes`), 9 of 1,500 seeds with that fault fail.
+
+## Rot in the only copy of a half-written block
+
+Writing the old content under a higher version is unsafe: a slower write between the two versions would be answered as
+superseded, and lost. E5 is the one checked way to go back, so the holder asks to rejoin when an `in_sync` replica lacks
+the damaged version. If only a `syncing` replica lacks it, or the damage is found in a merge, the write may have been
+acknowledged, and the block stays unreadable as R4 says.
