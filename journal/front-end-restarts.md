@@ -94,13 +94,13 @@ The resize in the failed test was irrelevant. The holder of the mutex is inferre
 a time, so the hung-task report omits it. A loop of plain kills was the wrong reproduction, because the window is
 microseconds. Stopping the daemon first keeps requests undelivered for as long as the test likes.
 
-`tests/guest/test_ublk_recovery.py`, three devices under load, with `TWINBLOCK_RESTART_COUNT=100`:
+`tests/guest/test_ublk_recovery.py`, three devices under load, lengthened with `TWINBLOCK_RESTART_COUNT`:
 
 | Restart | Before | After |
 |---|---|---|
-| SIGSTOP, a read, SIGKILL | Hung at restart 3 | No hang in 72 |
-| Planned | Hung at restart 3 | No hang in 59 |
-| SIGKILL | No hang in 58 | Not yet run |
+| SIGSTOP, a read, SIGKILL | Hung at restart 3 | No hang in 100 |
+| Planned | Hung at restart 3 | No hang in 100 |
+| SIGKILL | No hang in 58 | No hang in 60 |
 
 The same reading found four more windows. None was observed, and none has a test:
 

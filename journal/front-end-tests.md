@@ -11,6 +11,14 @@ A deadlocked guest used to fail after 600 s, with a console excerpt that held on
 now panics on a task that is blocked for 90 s, or on the NMI that a failed test sends, and prints all blocked tasks. That
 limit concerns one wait in the kernel, so a slow host does not reach it as it would a short script timeout.
 
+## A planned restart that took 11 s
+
+`test_shared_devices_survive_a_planned_restart_but_not_a_crash` failed once, with four guests and other jobs on 8 cores
+and a load average near 80. The restart took 11 s, against 1.8 s otherwise, so the manager fenced the shared attachments
+after 8 s of silence, as specified. Much of a restart is emulated process start-up. With `norandmaps`, two runs of
+`twinblock --version` take 0.51 to 0.61 s instead of 0.94 to 1.15 s, and a third of the user time. That widens the margin
+without changing the test; a host that starves a guest for 8 s still fails it.
+
 ## Lost lines on OCFS2: not a Twinblock bug
 
 Two guests appended 20 lines each to one file, and 37 arrived. That looks like a lost write.

@@ -17,6 +17,9 @@ HUNG_TASK_TIMEOUT_SECONDS = 90
 PANIC_TIMEOUT_SECONDS = 30
 KERNEL_ARGUMENTS = (
     "console=ttyS0 mitigations=off cryptomgr.notests tsc=reliable no_timer_check "
+    # Fixed addresses let QEMU reuse its translations, which halves the start time of a process. A shared
+    # export is fenced if a planned restart takes 8 s.
+    "norandmaps "
     # A hung task, an oops or an NMI causes a panic, which prints all blocked tasks (0x80) and ends QEMU.
     "panic=-1 panic_print=0x80 oops=panic unknown_nmi_panic sysctl.kernel.hung_task_panic=1 "
     f"sysctl.kernel.hung_task_timeout_secs={HUNG_TASK_TIMEOUT_SECONDS} "
