@@ -87,11 +87,12 @@ write changes the block before it is resolved, the write fails with an unknown o
 | Recording a version when a read reveals it races with a slow read. It is recorded when it arrives. | Design |
 | The owner counted a lock as held from its grant, before the round had revoked the previous holder elsewhere (a575823). | Review, and 5 of 30 million schedules of the design's model |
 | Installing in token order lets concurrent grants cancel each other for ever. The owner grants one at a time. | Design |
+| A reservation change erased the replicas' record, but not the client's lock, so a later write failed without any fault. | Simulator, 2 in 185,000 seeds |
 | Attachment ids above 2^40, after `recover-metadata`, did not fit in the minor. | Review |
 
 Evidence: `model/range_locks.m` has no violation in 5 million states, and a counterexample for each of 8 disabled rules. The
-design's sampling model, extended with L5 to L8 and T7, has none in 40 million schedules. The simulator found no violation in
-167,000 seeds, and finds one with T7, L7, L8 or the revocation of L6 disabled; only the models catch a missing second probe. Neither
+design's sampling model, extended with L5 to L8 and T7, has none in 40 million schedules. In 400,000 seeds the simulator
+found no wrong data from these rules, and finds one with T7, L7, L8 or the revocation of L6 disabled; only the models catch a missing second probe. Neither
 model finds a counterexample without the recording of copies, which needs three copies and two failures; it stays.
 
 ## Write combining

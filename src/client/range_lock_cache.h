@@ -25,16 +25,20 @@ class RangeLockCache {
     uint64_t index_;
   };
 
-  bool can_write(const BlockRange& range, Epoch epoch) const {
-    return next_token_ < end_token_ && get_token_epoch(next_token_) == epoch && is_within_lock_unit(range) &&
+  bool can_write(const BlockRange& range, Epoch epoch, uint32_t access_generation) const {
+    return access_generation == access_generation_ && next_token_ < end_token_ &&
+           get_token_epoch(next_token_) == epoch && is_within_lock_unit(range) &&
            units_.contains({range.segment.index, get_first_lock_unit(range)}) &&
            (uses_.empty() || use_count_ - uses_.front().index_ < kRememberedVersionCount);
   }
 
   // Precondition: every replica has installed the lock.
-  void add_lock(const BlockRange& range, uint64_t lock_token) {
-    if (get_token_epoch(lock_token) < get_token_epoch(end_token_)) return;
-    if (get_token_epoch(lock_token) > get_token_epoch(end_token_)) units_.clear();
+  void add_lock(const BlockRange& range, uint64_t lock_token, uint32_t access_generation) {
+    const std::pair scope(get_token_epoch(lock_token), access_generation);
+    const std::pair current_scope(get_token_epoch(end_token_), access_generation_);
+    if (scope < current_scope) return;
+    if (scope > current_scope) units_.clear();
+    access_generation_ = access_generation;
     units_.emplace(range.segment.index, get_first_lock_unit(range));
     // All locks use the newest tokens, so the tokens of one attachment only increase.
     if (lock_token < end_token_) return;
@@ -49,6 +53,8 @@ class RangeLockCache {
 
  private:
   boost::container::flat_set<std::pair<uint32_t, uint32_t>> units_;  // Segment index and unit index.
+  uint32_t access_generation_ =
+      0;  // A change of access erases the locks and their record (L8) on the replicas.
   uint64_t next_token_ = 0;
   uint64_t end_token_ = 0;
   uint64_t use_count_ = 0;

@@ -58,7 +58,7 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
       continue;
     }
     if (status.is_ok() && flags == kRequestRangeLock && select_replies(step, all, kReplyRangeLock) == all)
-      range_locks_.add_lock(write.range, write.runs.front().version.major);
+      range_locks_.add_lock(write.range, write.runs.front().version.major, io.get_access_generation());
     if (status.is_ok() && needs_repair_before_acknowledgement(context, step)) {
       status = co_await repair_superseded_write(context, write.range);
     }
@@ -73,7 +73,7 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
 Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
   VersionedWrite write(range, data);
   Status status = ErrorCode::kLockNotHeld;
-  if (range_locks_.can_write(range, group_.get_membership().epoch)) {
+  if (range_locks_.can_write(range, group_.get_membership().epoch, io.get_access_generation())) {
     mark_coverage("range_locked_write");
     const RangeLockCache::TokenUse use(range_locks_);
     write.set_version(make_range_locked_version(use.token, io.get_requester().attachment_id));

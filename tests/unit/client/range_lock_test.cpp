@@ -1,3 +1,4 @@
+#include "client/range_lock_cache.h"
 #include "target/range_lock_table.h"
 #include "unit/client/client_fixture.h"
 
@@ -87,6 +88,19 @@ TEST(RangeLockTableTest, GrantedLockIsHeldOnlyFromItsInstallation) {
   EXPECT_FALSE(table.install_lock(kFirstUnit, kHolder, 10));
   EXPECT_EQ(table.revoke_for_token(kSecondUnit, AttachmentId{2}), 20);
   EXPECT_FALSE(table.install_lock(kSecondUnit, kHolder, 20));
+}
+
+TEST(RangeLockCacheTest, LocksEndWithTheAccessGeneration) {
+  constexpr BlockRange kFirstUnit{.block_count = 1};
+  constexpr BlockRange kSecondUnit{.first_block = kRangeLockBlockCount, .block_count = 1};
+  constexpr Epoch kEpoch{1};
+  RangeLockCache cache;
+  cache.add_lock(kFirstUnit, make_token(kEpoch, 1), 0);
+  EXPECT_TRUE(cache.can_write(kFirstUnit, kEpoch, 0));
+  EXPECT_FALSE(cache.can_write(kFirstUnit, kEpoch, 1));
+  cache.add_lock(kSecondUnit, make_token(kEpoch, 1 + kRangeLockTokenCount), 1);
+  EXPECT_TRUE(cache.can_write(kSecondUnit, kEpoch, 1));
+  EXPECT_FALSE(cache.can_write(kFirstUnit, kEpoch, 1));
 }
 
 TEST(RangeLockVersionTest, NamesAnAttachmentOfALaterMetadataGeneration) {
