@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "recovery/run_cursor.h"
+#include "topology/group_record.h"
 
 namespace twinblock {
 namespace {
@@ -47,6 +49,17 @@ Task<Result<RunBuffer>> ReplicaContext::read_source(int source_index, BlockRange
   range.block_count = covered_block_count;
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_runs(range, to_span(content->runs)));
   co_return content;
+}
+
+Task<bool> ReplicaContext::is_missing_on_in_sync_replica(SegmentId segment, BlockRun run) {
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    if (index == replica_index || !is_in_sync(group.replicas(index))) continue;
+    const auto other = co_await read_source(index, {segment, run.first_block, 1}, ReadMode::kMetadata);
+    if (!other.is_ok()) continue;
+    const BlockRun other_run = RunCursor(to_span(other->runs)).get_run(run.first_block, run.first_block + 1);
+    if (!other_run.has_flag(kRunSuspect) && other_run.version < run.version) co_return true;
+  }
+  co_return false;
 }
 
 Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data) {

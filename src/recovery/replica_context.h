@@ -76,6 +76,9 @@ struct ReplicaContext {
   // Sends a kRead or kDigest to another replica.
   Task<Result<RunBuffer>> call_source(int source_index, RequestHeader header);
   Task<Result<RunBuffer>> read_source(int source_index, BlockRange range, ReadMode mode);
+  // Whether another in_sync replica has a lower version of the first block of `run`. If so, that write has
+  // been neither acknowledged nor read.
+  Task<bool> is_missing_on_in_sync_replica(SegmentId segment, BlockRun run);
   // R1: an ordinary write to this replica. Skipped if the volume has been deleted.
   Task<Status> store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data = {});
   // The same for any number of runs.

@@ -80,6 +80,10 @@ Task<Status> restore_damaged_run(ReplicaContext& context, SegmentId segment, Blo
   const Status status = co_await context.agent.repair_client->repair_range(
       get_run_range(segment, run), context.get_epoch(), true, context.get_deadline());
   if (status.get_code() != ErrorCode::kDataLoss) co_return status;
+  // The source will drop a half-written block. The retry uses the next source.
+  if (context.group.phase() == pb::GROUP_PHASE_SERVING &&
+      co_await context.is_missing_on_in_sync_replica(segment, run))
+    co_return status;
   spdlog::error("volume {} segment {} block {} has no intact copy", to_integer(segment.volume_id),
                 segment.index, run.first_block);
   context.agent.counters.unreadable_block_count += run.block_count;

@@ -5,8 +5,6 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
-#include "recovery/run_cursor.h"
-#include "topology/group_record.h"
 
 namespace twinblock {
 namespace {
@@ -144,16 +142,7 @@ Task<bool> ReplicaRepair::is_half_written(BlockRange range) {
   RunBuffer local;
   if (!(co_await context_.store.read(range, ReadMode::kUnsettled, local)).is_ok() || local.runs.empty())
     co_return false;
-  const BlockRun run = local.runs.front();
-  for (int index = 0; index < context_.group.replicas_size(); ++index) {
-    if (index == context_.replica_index || !is_in_sync(context_.group.replicas(index))) continue;
-    const auto other =
-        co_await context_.read_source(index, {range.segment, run.first_block, 1}, ReadMode::kMetadata);
-    if (!other.is_ok()) continue;
-    const BlockRun other_run = RunCursor(to_span(other->runs)).get_run(run.first_block, run.first_block + 1);
-    if (!other_run.has_flag(kRunSuspect) && other_run.version < run.version) co_return true;
-  }
-  co_return false;
+  co_return co_await context_.is_missing_on_in_sync_replica(range.segment, local.runs.front());
 }
 
 Task<> ReplicaRepair::restore_damaged_ranges() {

@@ -34,8 +34,7 @@ class ReplicaRepair {
   Task<> restore_damaged_ranges();
   Task<Status> repair_ranges(std::vector<BlockRange> ranges);
   Task<> run_repair_worker(std::vector<BlockRange>& ranges, Status& space_error);
-  // Whether `range` has an unsettled version here that an in_sync replica lacks. No such write has been
-  // acknowledged or read.
+  // Whether `range` has an unsettled version here that an in_sync replica lacks.
   Task<bool> is_half_written(BlockRange range);
   // Retries until the range is repaired, proves beyond repair, does not fit on a drive, or is deleted.
   Task<Status> repair_range(BlockRange range, bool verify_data);

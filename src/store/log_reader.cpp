@@ -135,17 +135,14 @@ class LogReader {
     return true;
   }
 
-  // Whether the loaded zone has that record at `offset_bytes`, intact or not. Either the salt and the
-  // sequence identify it, or its checksum does once they are corrected.
+  // Whether the loaded zone may have that record at `offset_bytes`. Corruption can change any of its fields,
+  // so every header with nearly the right salt counts, except that of an intact older record.
   bool has_header(uint32_t offset_bytes, uint64_t record_sequence) const {
+    constexpr int kMaxFlippedBitCount = 12;
     if (offset_bytes == geometry_.zone_size_bytes) return false;
-    Buffer bytes(ByteSpan(zone_bytes_).subspan(offset_bytes));
-    auto header = load_object<RecordHeader>(bytes);
-    if (header.salt == superblock_.salt && header.record_sequence == record_sequence) return true;
-    header.salt = superblock_.salt;
-    header.record_sequence = record_sequence;
-    std::ranges::copy(get_object_bytes(header), bytes.begin());
-    return decode_record(geometry_, superblock_.salt, bytes).has_value();
+    const auto header = load_object<RecordHeader>(ByteSpan(zone_bytes_).subspan(offset_bytes));
+    return std::popcount(header.salt ^ superblock_.salt) <= kMaxFlippedBitCount &&
+           (header.record_sequence == record_sequence || !decode_loaded_record(offset_bytes));
   }
 
   Drive& drive_;

@@ -38,6 +38,11 @@ Task<LostCommits::DriveImage> LostCommits::read_image(Disk& disk) {
 void LostCommits::inspect_fault(Fault& fault) {
   DriveImage previous = context_.simulation.run_task(read_image(*fault.previous_disk));
   DriveImage changed = context_.simulation.run_task(read_image(*fault.changed_disk));
+  if (changed.drive_uuid.empty()) {
+    // A later power loss can take the unsynced successor of a corrupted record, which is then the last.
+    fault.changed_disk->lose_power(Disk::PowerLoss::kLoseAll);
+    changed = context_.simulation.run_task(read_image(*fault.changed_disk));
+  }
   fault.drive_uuid = changed.drive_uuid;
   for (const auto& [name, volume] : cluster_.volumes) {
     const VolumeLayout layout(volume);

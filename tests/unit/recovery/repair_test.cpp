@@ -79,6 +79,16 @@ TEST_F(RepairTest, RejoinDropsHalfWrittenBlockWhoseOnlyCopyIsDamaged) {
   EXPECT_EQ(read_block(0, 0), "o");
 }
 
+TEST_F(RepairTest, CopyDoesNotMarkADamagedHalfWrittenBlockAsLost) {
+  write({0, 1}, make_write(0, take_version(), 'o'));
+  write({1}, make_write(0, take_version(), 'r'), false);
+  simulation.run_for(300ms);
+  corrupt_blocks(1, 'r');
+  activate_epoch({{0}, {1}, {2, 2}});
+  copy_replica(2);
+  EXPECT_EQ(read_block(2, 0), "o");
+}
+
 TEST_F(RepairTest, DamagedBlockThatOnlyASyncingReplicaLacksIsNotDropped) {
   write({0}, make_write(0, take_version(), 'r'), false);
   simulation.run_for(300ms);

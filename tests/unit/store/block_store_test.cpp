@@ -219,6 +219,8 @@ TEST_F(BlockStoreTest, CountsEachDiscardedLastRecordDurably) {
     write({0, 1, 1});
     stop();
     disk->flip_bit(record_offset_bytes + offset_bytes);
+    if (offset_bytes < kBlockSize)
+      disk->flip_bit(record_offset_bytes + offsetof(store::RecordHeader, next_zone));
     restart();
     restart();
     EXPECT_TRUE(read(0).runs.empty());
