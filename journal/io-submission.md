@@ -36,11 +36,28 @@ it may on a real NIC with large IO, which could not be tested.
 ## Drives
 
 tmpfs refuses non-blocking IO, so io_uring hands every request to a worker thread: 40% fewer IOPS per core and three
-times the latency (last row above). The loop therefore does tmpfs IO itself, and polls after each 256 KiB. Anything that
+times the latency (last row above). The loop therefore does tmpfs IO itself, and polls after each 256 KiB of reads. Anything that
 can hang still goes through the ring.
 
 Wrong guess: that `fallocate` could stay on a worker. It holds the inode lock for a whole zone, and the loop's next commit
 spun on that lock (`rwsem_spin_on_owner` in the profile). It now runs inline in steps of 16 KiB, larger under load.
+
+On disk, `experiments/io-submission/measure-drive` times durable direct appends with `fio`, one variant at a time (ext4
+on a virtual disk, five alternating runs). Medians; each ring variant also had runs with a p50 of 3 to 4 ms, probably
+because its worker thread shared a core with another job.
+
+| Variant | 8 KiB: IOPS | p50, µs | Submitter's CPU, µs | 128 KiB: IOPS | p50, µs | Submitter's CPU, µs |
+|---|---|---|---|---|---|---|
+| Ring (chosen) | 2,315 | 261 | 57 | 2,008 | 326 | 76 |
+| Registered buffers | 2,318 | 276 | 52 | 2,236 | 313 | 69 |
+| Registered file | 2,222 | 301 | 56 | 1,990 | 326 | 71 |
+| Always on a worker thread | 1,623 | 358 | 39 | 1,445 | 457 | 59 |
+| Blocking call on the same thread | 4,754 | 194 | 58 | 3,447 | 268 | 84 |
+| Ring, two in flight | 5,755 | 210 | 30 | 3,206 | 440 | 56 |
+
+Registered buffers and files are within the noise. A blocking call saves about 60 µs, but stops the shard's other
+drives and connections for the whole write, and for good if the drive hangs. Two commits in flight gain the most, and
+are not built because recovery tells a torn record from a damaged one by its successor.
 
 Not built: mapping tmpfs files, which would save about 1.5 µs of page cache lookups per write. It helps no real drive,
 `mirror_floor` pays the same cost, and a truncated file would raise SIGBUS.

@@ -85,12 +85,28 @@ then 41 to 56 ms.
 The first run on the limited tmpfs stalled for 4 s, most likely because the writes before the deletion of the dead
 target's files filled it. The benchmark leaves 4 GiB for them.
 
+Three alternating runs on an idle VM, `bench/rebuild/run --seconds 46`:
+
+| Commit | Ceiling | Seconds | GB/s | p99 of the median second, µs | p99 of the worst second, µs |
+|---|---|---|---|---|---|
+| 8dad99e | None | 14.1, 14.3, 14.0 | 3.07, 3.01, 3.07 | 2,032, 1,344, 1,409 | 4,325, 1,540, 1,573 |
+| 0d4324b | 195 MiB/s | 37.0, 34.2, 34.1 | 1.15, 1.24, 1.25 | 492, 623, 401 | 6,554, 1,638, 1,344 |
+
+The rows differ in both code and ceiling, so they do not show what the changes gained. The first run of each was the
+worst, also before the kill; the hypervisor supplying untouched memory is the likely cause, but that is not shown. In
+the other two runs of 0d4324b the worst second was the one after the kill, and the later ones stayed under 1,200 µs.
+Two shards per survivor instead of one took the old code from 1.15 to 3 GB/s.
+
+The second of the kill has a p99 of 59 to 88 ms in all runs. It would need a stall under 12 ms, and the kernel alone
+takes about 20 ms to close the sockets of the dead process.
+
 ## Spare time
 
 At the deployment's load a failover leaves the survivors over 90% busy, and the floor of 64 MiB/s per drive took
 another 16% of each shard: p99 reached 50 ms. A lower floor would slow every rebuild on a noisy machine, where the
 latency signal is always above the limit. So the floor stays, and a request also waits for a loop iteration without
-other work, for at most 8 ms.
+other work, for at most 8 ms. A unit test shows the rate on a saturated shard. The effect at the deployment's load is
+not shown: the one run was overloaded by other jobs before the kill.
 
 ## Bugs
 

@@ -54,6 +54,22 @@ The compaction variant is not the best possible one. It pays for the shared rese
 free space only when they end. The ideal for uniform writes at 80% is 2.7 before headers and metadata, so it
 could not have stayed under 3 by much.
 
+Each design by itself, at `ce81e9b` and 80% full. These are single runs on a loaded machine, so the times are rough.
+The first four rows are for a 6 GiB drive with a 1 MiB cache, and the last two for 10,000 writes/s in an open loop, all
+on tmpfs.
+
+| | Hole filling | Destage | Compaction |
+|---|---|---|---|
+| Heap growth from 1.6 to 4.8 GiB stored, MiB per TiB | 420 | 380 | 420 |
+| Device reads per cold read | 1.95 | 1.95 | 1.95 |
+| Restart, ms | 35 | 43 | 32 |
+| Write amplification | 2.39 | 2.68 | 5.13 |
+| p99 below saturation, uniform, µs | 66 | 76 | 172 |
+| The same, skewed | 65 | 56 | 143 |
+
+On disk, with 512 MiB drives and skewed writes, restart took 14, 28 and 14 ms, and a read 65, 86 and 72 µs. Compaction
+with uniform writes on disk again gave no result, within 90 s.
+
 ## Memory
 
 With a 1 MiB cache at 80% full, the heap was 12.8 MiB for 8 GiB stored and 21.0 MiB for 32 GiB: 350 MiB per TiB

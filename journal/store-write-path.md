@@ -58,6 +58,24 @@ the growth of its sparse files, at 2.2 µs per page on tmpfs and more where the 
 same holds for the deployment's shape: its drives grow to 400 MiB for 60 MiB of data, and the store's p99 was 121 µs
 while they grew and 51 µs afterwards. Slower growth would not help, because moving a block costs as much as a new page.
 
+## First writes on disk
+
+`twinblock bench --no-prefill --distribution uniform` at 4 x 32 on ext4, three alternating runs of 1.5 s near `e150ad3`:
+
+| | Thousand IOPS | Of `mirror_floor` |
+|---|---|---|
+| `mirror_floor` | 107, 104, 111 | |
+| Sparse files, new zones zeroed (kept) | 57, 64, 63 | 0.53 to 0.62 |
+| Sparse files, no zeroing | 66, 64, 67 | 0.60 to 0.62 |
+| Files without holes (one run) | 99 | 0.92 |
+
+So the gap is the file system's allocation, which `mirror_floor` pays before it starts. Zeroing doubles the bytes, and
+not zeroing adds metadata writes to each commit; the two cost nearly the same under load, and zeroing wins at depth 1.
+Block devices were zeroed too, for no reason, and no longer are.
+
+An aged drive is bound by the disk's 81,000 random writes per second: 70% of the blocks move into scattered holes, which
+allows about 33,000 mirrored writes per second. Nothing was changed there.
+
 ## Write amplification with 4 KiB sectors
 
 The limit is 3 at 80% full. With 4,096-byte sectors and one write per commit the store takes 3.6, and no tuning of

@@ -59,6 +59,3 @@ one.
   fewer requests per send. No other division of the 18 cores was tried, and B3 was not profiled.
 - B9's stall is 716 ms at B4's load and was 19 ms in one run at 5,000 writes/s, which points at the overload of the
   survivors and not at the failover itself.
-- Registered buffers and registered files were built, but not measured by themselves, and no submission variant was
-  measured on disk.
-- 8 KiB writes reach only a quarter of the IOPS of 4 KiB writes in short runs. Not investigated.
