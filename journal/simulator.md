@@ -67,6 +67,8 @@ Five findings were at first exempted or avoided instead of fixed. [undetectable-
 | # | Effect | Cause | Found by |
 |---|---|---|---|
 | 19 | An attachment timed out for ever | It was granted while no replica was reachable, a restored backup did not know it, and nobody told its node | Healing, 1 in 32,000 with swapped addresses; also seed 107310826 at 25ea3e4, which passes with this fix applied there |
+| 20 | **Wrong data** | A last log header with two corrupted fields was not recognized, so the new wait for a mirror did not start | G2, 2 in 370,000 |
+| 21 | A block was lost after rot on one target | A copy marked a damaged half-written block as lost before its holder could rejoin | Healing, 1 in 370,000 |
 
 Two failures from the first days, seeds 824 (healing) and 20567 (checker undecided), cannot be replayed: no note or commit
 message names their commits, and a seed means nothing on another. Their checks are still in place, and an undecided

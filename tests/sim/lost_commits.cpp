@@ -43,6 +43,10 @@ void LostCommits::inspect_fault(Fault& fault) {
     fault.changed_disk->lose_power(Disk::PowerLoss::kLoseAll);
     changed = context_.simulation.run_task(read_image(*fault.changed_disk));
   }
+  // Opening drops a damaged last record. After another crash at once, a corrupted predecessor is the last.
+  for (uint64_t sequence = UINT64_MAX;
+       std::exchange(sequence, changed.commit_sequence) > changed.commit_sequence;)
+    changed = context_.simulation.run_task(read_image(*fault.changed_disk));
   fault.drive_uuid = changed.drive_uuid;
   for (const auto& [name, volume] : cluster_.volumes) {
     const VolumeLayout layout(volume);
