@@ -5,7 +5,7 @@ shares no code with them. A model that had not read `src/` wrote it, with its ow
 API through ctypes. A second model, which had reviewed `src/` but written none of it, extended it.
 
 ```sh
-tests/independent/run                                  # as root; about 2 minutes
+tests/independent/run                                  # as root; about 3 minutes
 tests/independent/run --seed 4 --random-seconds 170    # the seed fixes the choice of faults, not the workload
 scripts/test-guest -k independent                      # ublk, nbd-device and the kernel's NVMe host
 ```
@@ -61,7 +61,28 @@ Wrong guess: pausing six clients with packets held in the network tests the fenc
 writes of rarely used blocks, and the other writers overwrote those before anybody read them. The scenario now also holds
 48 requests on volumes that nobody else writes, and reads those before and after it releases them.
 
+## Totals
+
+| Where | Commit | Runs | Requests | Longest stall | Violations |
+|---|---|---|---|---|---|
+| One machine, tmpfs | 33d044d, d7077af and two earlier | 11 | 6,704,543 | 10.058 s | 0 |
+| 9 machines | d7077af | 1 | 335,896 | 10.004 s | 0 |
+| One machine, tmpfs, 10 or 150 s of random faults | 5cbe4c1 | 3 | 1,929,661 | 9.765 s | 0 |
+| QEMU guest | 5cbe4c1 | 1 | 7,334 | 2.077 s | 0 |
+| 10 machines | 5cbe4c1 | 1 | 333,359 | 9.752 s | 0 |
+| One machine, tmpfs, 10 or 40 s of random faults | 175a275 | 3 | 1,099,334 | 9.767 s | 0 |
+| 10 machines | 175a275 | 1 | 306,350 | 9.752 s | 0 |
+
+The first two rows are from before the check was extended, and tolerated 0.25 s. [testing.md](../docs/testing.md) lists the
+faults on 10 machines. There, `history check` also passed 1,082,136 operations at 5cbe4c1 and 1,029,064 at 175a275. The hot
+block among them is for write combining (T7), which needs 8 concurrent writers: more than the independent checker can search.
+
 ## Findings
 
 - An IO that could not proceed failed up to 58 ms after the promised 10 s, which the checker first tolerated. The client
   now ends it 250 ms early. The longest stall since was 9.81 s, at a load average of 100.
+- With an assumed clock error of 100 ms between two machines, a burst's 24 writes all overlap, and the search exceeds its limit.
+  The first history of 10 machines passes with 20, 10 and 4 ms, which are stricter.
+- The recorder now measures its own pauses above 0.25 s, such as those that the host of a virtual machine causes, because
+  the promise excludes them.
+- After a power loss on all targets, a few shared partial writes failed with the documented "outcome unknown" error of L4.
