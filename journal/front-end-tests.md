@@ -42,3 +42,12 @@ disk widens it again. The test now appends under `flock`, and still requires all
 - The guest fixture downloaded the kernel inside the test's network namespace. A warm cache hid that.
 - Review: the host NQN is world-readable, so any local user could have written a volume through the loopback
   port. The daemon now checks the owner of the peer's socket (`test_other_local_users_cannot_connect`).
+
+## A guest that died while booting
+
+One guest exited before its first script, and the fixture did not print its console. The suspect was QEMU 7.2
+with a thread per processor: one thread can translate an instruction while the kernel patches it on another. Toggling
+`kernel.sched_schedstats` in three guests gave `Oops: int3` within 1,000 toggles, and a boot patches hundreds of
+instructions. So that is the likely cause; 16 further boots did not fail. The guests now run both processors on one thread,
+wait for their control port to appear, and print their console if they exit. They are slower for it, so no other test step runs
+beside them.

@@ -38,7 +38,8 @@ class VirtualMachine:
         self._control_socket, guest_socket = socket.socketpair()
         self._replies = self._control_socket.makefile("r")
         options = {
-            "-accel": "tcg",
+            # With a thread per processor, QEMU 7.2 can run stale code that the kernel has just patched.
+            "-accel": "tcg,thread=single",
             "-cpu": "max",
             "-smp": "2",
             "-m": "1G",
@@ -108,5 +109,5 @@ class VirtualMachine:
             line = self._replies.readline()
         except TimeoutError:
             raise AssertionError(f"the guest did not reply within {timeout_seconds} s") from None
-        assert line, "the guest exited; its console log shows the panic and the blocked tasks"
+        assert line, f"the guest exited:\n{self.read_console()}"
         return int(line)
