@@ -50,7 +50,8 @@ The soak showed the cost: the manager grew by 2 MiB in 510 faults. Most of the h
 accumulate was groups and their holders. Each blank drive was the least provisioned one and had fewer than four groups, so the
 next volume created new groups for it, while those of deleted volumes stayed. Placement now creates no group while the
 candidate drives have 16 usable empty ones (`ReplacedDrivesDoNotAccumulateGroups`). The records of the replaced drives,
-the first suspect, were too small to appear in the profile.
+the first suspect, were too small to appear in the profile. Afterwards the soak stayed at 44 groups, and the manager grew by
+0.1 MiB in 336 faults. The targets' growth was their map cache filling, so the soak now sets a small one.
 
 ## Shards
 
