@@ -112,3 +112,5 @@ down for longer than R6 waits after an undetectable rollback.
 - The seed timeout counted wall time, so a suspended run reported a livelock in every job. It counts CPU time now.
 - A manager that has lost its metadata reports a healthy, empty cluster until the first target connects.
 - A clone that registers while its original is down is a moved drive, and removing it later destroys data.
+- Four seeds were undetectable lost commits that the oracle missed, because it compares two images at the time of one
+  fault: 420040827 and 610502543 (a rollback after a corruption), 500284162 and 600276764 (a record dropped at a later open).

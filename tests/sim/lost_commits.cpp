@@ -61,8 +61,8 @@ void LostCommits::inspect_fault(Fault& fault) {
   // A rollback also erases the evidence of an earlier corruption.
   for (const Fault& earlier : std::span(faults_.data(), &fault)) {
     if (fault.cause != Cause::kRollback || earlier.drive_uuid != fault.drive_uuid) continue;
-    for (const BlockRange& block : earlier.lost_blocks) {
-      if (changed.versions[block] != earlier.previous_versions.at(block)) fault.lost_blocks.insert(block);
+    for (const auto& [block, version] : earlier.previous_versions) {
+      if (changed.versions[block] < version) fault.lost_blocks.insert(block);
     }
   }
   fault.previous_versions = std::move(previous.versions);
