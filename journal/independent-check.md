@@ -71,6 +71,7 @@ writes of rarely used blocks, and the other writers overwrote those before anybo
 | QEMU guest | 5cbe4c1 | 1 | 7,334 | 2.077 s | 0 |
 | 10 machines | 5cbe4c1 | 1 | 333,359 | 9.752 s | 0 |
 | One machine, tmpfs, 10 or 40 s of random faults | 175a275 | 3 | 1,099,334 | 9.767 s | 0 |
+| QEMU guest | 175a275 | 1 | 6,510 | 1.649 s | 0 |
 | 10 machines | 175a275 | 1 | 306,350 | 9.752 s | 0 |
 
 The first two rows are from before the check was extended, and tolerated 0.25 s. [testing.md](../docs/testing.md) lists the

@@ -82,7 +82,7 @@ into a lost write. It is now valid only once a write has installed it.
 | The cold-start tests expect a wait of a minute; the lock tests use intervals of released ids | They follow changes of the product, and assert as much |
 | The soak uses a 2 MiB cache | Stricter: the cache no longer hides growth |
 | The simulator's "healthy" needs every target | Stricter |
-| `lost_commits.cpp` follows a rollback after a corruption, a later power loss, and repeated drops of a last record | Wider, after three failing seeds, but still only blocks that the faulted image really lacks |
+| `lost_commits.cpp` follows a rollback after a corruption, a later power loss, and repeated drops of a last record | Wider, after four failing seeds, but still only blocks that the faulted image really lacks |
 
 ## The simulator's exemptions
 
