@@ -46,3 +46,11 @@ and what remains is the distance to the floor.
 - Pinning each loop to a core took p99 from 15.7 to 2.8 ms in one pair of runs beside other processes. It was not adopted:
   a default cannot know which cores are its own, and an operator can pin the threads, which are named `shard-N`.
 - Not done: prefetching the remaining cache misses of the client and the target, about 1.5 of 41 µs and 1 of 24 µs.
+
+## Peak rate under the latency limit
+
+B3 stayed at 200,000 to 250,000 writes/s. A profile at 300,000 gave 17 µs per write on the clients and 23 µs on the targets, of which
+4 and 6 µs are Twinblock's own code; sends take 18. Each client talks to every target, so at this rate few messages share a send.
+SPDK's initiators have four connections each. Of the divisions of the 18 cores tried in single runs (4 to 10 targets, 6 to 9 clients),
+10 targets held the highest rate; with 4 or 6 the targets saturated first. Not tried: pinning, and fewer groups per volume, which
+would trade one volume's bandwidth for batching.

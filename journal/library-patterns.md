@@ -65,4 +65,5 @@ about 5%, but a repair needs stable bytes (C2) and would have to read again. Nei
 Single runs of 0.5 s with fio through NBD, p50 in µs at depth 1: 4 KiB write 76, first write 78, read 71, 512-byte append 83,
 8 KiB write 86, 16 KiB write 84, 1 MiB write 725, 1 MiB read 897, 1 MiB discard 95. So NBD adds 40 to 50 µs to small IO.
 Appends at depth 32 reach 116k IOPS. `volume create`, `list` and `show` and `cluster status` take 31 to 41 ms, and
-`volume verify` of 256 MiB of data 291 ms.
+`volume verify` of 256 MiB of data 291 ms. `volume update` takes 28 ms and `volume delete` 13 ms, for an empty
+volume of 1 GiB or 1 TiB.
