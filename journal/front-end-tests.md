@@ -48,6 +48,9 @@ disk widens it again. The test now appends under `flock`, and still requires all
 One guest exited before its first script, and the fixture did not print its console. The suspect was QEMU 7.2
 with a thread per processor: one thread can translate an instruction while the kernel patches it on another. Toggling
 `kernel.sched_schedstats` in three guests gave `Oops: int3` within 1,000 toggles, and a boot patches hundreds of
-instructions. So that is the likely cause; 16 further boots did not fail. The guests now run both processors on one thread,
-wait for their control port to appear, and print their console if they exit. They are slower for it, so no other test step runs
-beside them.
+instructions. So that is the likely cause; 16 further boots did not fail. The guests now wait for their control port to appear, print their console
+if they exit, and run beside no other test step.
+
+The first fix, both processors on one emulator thread, was worse: it was slower, and in its third run a guest's kernel died
+of a double fault in `__alloc_skb`, which was not traced and has never been seen with a thread per processor. The guests now boot
+and load their modules on one processor, and start the second afterwards. Patches after that point can still hit the race.

@@ -17,6 +17,9 @@ HUNG_TASK_TIMEOUT_SECONDS = 90
 PANIC_TIMEOUT_SECONDS = 30
 KERNEL_ARGUMENTS = (
     "console=ttyS0 mitigations=off cryptomgr.notests tsc=reliable no_timer_check "
+    # QEMU 7.2 can run stale code that another processor has just patched, and a boot patches a lot. The
+    # script `init` starts the second processor afterwards.
+    "maxcpus=1 noreplace-smp "
     # Fixed addresses let QEMU reuse its translations, which halves the start time of a process. A shared
     # export is fenced if a planned restart takes 8 s.
     "norandmaps "
@@ -38,8 +41,7 @@ class VirtualMachine:
         self._control_socket, guest_socket = socket.socketpair()
         self._replies = self._control_socket.makefile("r")
         options = {
-            # With a thread per processor, QEMU 7.2 can run stale code that the kernel has just patched.
-            "-accel": "tcg,thread=single",
+            "-accel": "tcg",
             "-cpu": "max",
             "-smp": "2",
             "-m": "1G",
