@@ -22,7 +22,8 @@ include(cmake/targets.cmake)
 enable_testing()
 
 file(GLOB module_lists CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt
+     src/*/CMakeLists.txt src/*/*/CMakeLists.txt
+     tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt tests/unit/*/*/CMakeLists.txt
      bench/CMakeLists.txt examples/CMakeLists.txt packaging/CMakeLists.txt)
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)

@@ -10,7 +10,7 @@
 
 #include "base/checksum.h"
 #include "base/random.h"
-#include "uring/uring_environment.h"
+#include "platform/uring/uring_environment.h"
 
 namespace twinblock {
 namespace {

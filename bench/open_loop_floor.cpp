@@ -25,8 +25,8 @@
 
 #include "base/check.h"
 #include "base/latency_histogram.h"
-#include "uring/ring.h"
-#include "uring/uring_environment.h"
+#include "platform/uring/ring.h"
+#include "platform/uring/uring_environment.h"
 
 namespace twinblock {
 namespace {

@@ -1,8 +1,20 @@
+# Gives `target` an include path that contains only the current directory, under its path below src/ or tests/.
+# An include of a module that is not a declared dependency therefore fails to compile.
+function(twinblock_add_module_headers target scope)
+  cmake_path(RELATIVE_PATH CMAKE_CURRENT_SOURCE_DIR BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE module_path)
+  string(REGEX MATCH "^[^/]+" tree_name ${module_path})
+  set(root_directory ${PROJECT_BINARY_DIR}/modules/${target})
+  cmake_path(GET module_path PARENT_PATH parent_path)
+  file(MAKE_DIRECTORY ${root_directory}/${parent_path})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${root_directory}/${module_path} SYMBOLIC)
+  target_include_directories(${target} ${scope} ${root_directory}/${tree_name})
+endfunction()
+
 # Defines twinblock_<name> from the .cpp files below the current directory. ARGN: its dependencies.
 function(twinblock_add_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(twinblock_${name} STATIC ${sources})
-  target_include_directories(twinblock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  twinblock_add_module_headers(twinblock_${name} PUBLIC)
   target_link_libraries(twinblock_${name} PUBLIC ${ARGN})
 endfunction()
 

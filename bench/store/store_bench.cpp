@@ -10,8 +10,8 @@
 
 #include "base/checksum.h"
 #include "io/task_scope.h"
+#include "platform/uring/uring_environment.h"
 #include "store/metric_values.h"
-#include "uring/uring_environment.h"
 
 namespace twinblock {
 namespace {
@@ -211,7 +211,7 @@ class StoreBenchmark {
                           options_.copy_bytes_per_second);
     for (uint64_t index = 0;; index += kCopyBlockCount) {
       const TimePoint start = loop_.get_time();
-      co_await stores_[0]->wait_for_background_room();
+      co_await stores_[0]->wait_for_background_space();
       RunList runs;
       for (uint32_t offset = 0; offset < kCopyBlockCount; ++offset) {
         runs.push_back(

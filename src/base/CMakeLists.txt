@@ -1,1 +1,1 @@
-twinblock_add_library(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal Threads::Threads)
+twinblock_add_library(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal OpenSSL::Crypto Threads::Threads)

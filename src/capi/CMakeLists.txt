@@ -3,6 +3,7 @@ add_library(twinblock_shared SHARED ${sources})
 set(export_list ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(twinblock_shared PROPERTIES OUTPUT_NAME twinblock VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${export_list})
+twinblock_add_module_headers(twinblock_shared PRIVATE)
 target_include_directories(twinblock_shared PUBLIC ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(twinblock_shared PRIVATE twinblock_client twinblock_config twinblock_uring Threads::Threads)
+target_link_libraries(twinblock_shared PRIVATE twinblock_client twinblock_transport Threads::Threads)
 target_link_options(twinblock_shared PRIVATE -Wl,--version-script=${export_list})

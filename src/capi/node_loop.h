@@ -9,6 +9,7 @@
 #include "client/client_node.h"
 #include "config/cluster_config.h"
 #include "io/task_scope.h"
+#include "server/transport/cluster_transport.h"
 
 namespace twinblock {
 

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "capi/handles.h"
-#include "topology/names.h"
+#include "protocol/names.h"
 
 namespace twinblock {
 namespace {

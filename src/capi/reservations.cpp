@@ -1,5 +1,5 @@
 #include "capi/handles.h"
-#include "topology/names.h"
+#include "protocol/names.h"
 
 namespace twinblock {
 namespace {

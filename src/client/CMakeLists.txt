@@ -1,1 +1,1 @@
-twinblock_add_library(client twinblock_topology)
+twinblock_add_library(client twinblock_protocol)

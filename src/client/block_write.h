@@ -1,7 +1,7 @@
 // What locked and unlocked writes share.
 #pragma once
 
-#include "client/step.h"
+#include "client/replica_fan_out.h"
 
 namespace twinblock {
 
@@ -35,8 +35,8 @@ Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& bl
 // Whether an in_sync replica may hold a higher version than the one that a syncing replica has just applied.
 // Salvage would take the lower one for current (R5), so the write must first repair its range.
 // A syncing replica's "superseded" proves nothing: it may have applied an earlier transmission.
-inline bool needs_repair_before_acknowledgement(const EpochContext& context, const Step& step) {
-  return (step.get_superseded_mask() & context.members.in_sync) != 0 &&
+inline bool needs_repair_before_acknowledgement(const EpochContext& context, const ReplicaFanOut& fan_out) {
+  return (fan_out.get_superseded_mask() & context.members.in_sync) != 0 &&
          context.members.all != context.members.in_sync;
 }
 

@@ -5,7 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "client/volume_attachment.h"
 #include "protocol/manager_connection.h"
-#include "topology/names.h"
+#include "protocol/names.h"
 
 namespace twinblock {
 namespace {
@@ -14,7 +14,7 @@ constexpr Duration kSelfFencingPause = 8s;  // F2
 constexpr Duration kManagerSilenceLimit = 1500ms;
 constexpr Duration kDetachTimeout = 30s;
 // Every 1.5 s, against the 8 s of F2. More frequent probes outnumber the IO of a node with many attachments.
-constexpr uint64_t kTicksPerProofOfLife = 6;
+constexpr uint64_t kTicksPerKeepalive = 6;
 constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
 
 class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
@@ -200,7 +200,7 @@ void Node::run_tick() {
   if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
   uint64_t phase = ++tick_count_;  // Spreads the attachments over the ticks.
   for (const auto& [id, attachment] : attachments_) {
-    if (++phase % kTicksPerProofOfLife == 0 && !attachment->is_fenced()) attachment->send_proof_of_life();
+    if (++phase % kTicksPerKeepalive == 0 && !attachment->is_fenced()) attachment->send_keepalive();
   }
 }
 

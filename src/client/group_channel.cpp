@@ -47,7 +47,7 @@ Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentI
 }
 
 Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
-  if (!author_.is_exclusive) return shared_writer_.write_blocks(io, range, data);
+  if (!io_state_.is_exclusive) return shared_writer_.write_blocks(io, range, data);
   return write_exclusively(io, range, data, is_rule_enabled("exclusive_local_lock"));
 }
 
@@ -57,18 +57,18 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
   if (needs_local_lock && !local_lock.emplace(local_locks_, io, range, false).is_granted()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
   }
-  author_.written_blocks.invalidate_range(range);
+  io_state_.written_blocks.invalidate_range(range);
   VersionedWrite write(range, data);
   if (!has_exclusive_token())
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, range.segment));
   write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
   for (;;) {
     const EpochContext context(io, *group_);
-    Step step(context, range);
-    step.set_payload(to_span(write.runs), data);
-    step.send_write(Opcode::kWrite);
-    Status status = co_await step;
-    if (status.is_ok() && needs_repair_before_acknowledgement(context, step)) {
+    ReplicaFanOut fan_out(context, range);
+    fan_out.set_payload(to_span(write.runs), data);
+    fan_out.send_write(Opcode::kWrite);
+    Status status = co_await fan_out;
+    if (status.is_ok() && needs_repair_before_acknowledgement(context, fan_out)) {
       status = co_await repair_superseded_write(context, range);
     }
     if (status.is_ok()) settle_runs(context, range, to_span(write.runs));
@@ -83,11 +83,11 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   // On a shared attachment, this only keeps its own updates from competing for the lock on the targets.
   LocalBlockLocks::Lock local_lock(local_locks_, io, update.range, true, &update);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
-  if (!author_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
+  if (!io_state_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
   if (local_lock.is_update_complete()) co_return Status();
 
   // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
-  Buffer block = author_.written_blocks.take_block(update.range);
+  Buffer block = io_state_.written_blocks.take_block(update.range);
   if (block.empty() || !apply_update(update, block)) {
     const ReadKind kind = is_rule_enabled("exclusive_read") ? ReadKind::kGrant : ReadKind::kProbed;
     RunBuffer base;
@@ -99,17 +99,18 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   local_lock.merge_waiting_updates(block);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false));
   local_lock.complete_merged_updates();
-  author_.written_blocks.add_block(update.range, std::move(block));
+  io_state_.written_blocks.add_block(update.range, std::move(block));
   co_return Status();
 }
 
 Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {
   const SegmentId segment{.group_id = group_->get_id(), .volume_id = volume_id};
-  if (author_.is_exclusive && !has_exclusive_token()) co_return co_await acquire_exclusive_token(io, segment);
+  if (io_state_.is_exclusive && !has_exclusive_token())
+    co_return co_await acquire_exclusive_token(io, segment);
   const EpochContext context(io, *group_);
-  Step step(context, {.segment = segment});
-  step.send(context.members.all, Opcode::kProbe);
-  co_return co_await step;
+  ReplicaFanOut fan_out(context, {.segment = segment});
+  fan_out.send(context.members.all, Opcode::kProbe);
+  co_return co_await fan_out;
 }
 
 }  // namespace twinblock

@@ -12,12 +12,12 @@ namespace twinblock {
 // unchanged until the operation ends.
 class GroupChannel {
  public:
-  GroupChannel(Author& author, std::shared_ptr<MirrorGroup> group)
-      : author_(author),
+  GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGroup> group)
+      : io_state_(io_state),
         group_(std::move(group)),
-        tokens_(author, *group_, nullptr),
-        shared_writer_(author, *group_),
-        locked_writer_(author, *group_) {}
+        tokens_(io_state, *group_, nullptr),
+        shared_writer_(io_state, *group_),
+        locked_writer_(io_state, *group_) {}
 
   MirrorGroup& get_group() const { return *group_; }
 
@@ -34,7 +34,7 @@ class GroupChannel {
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
   Task<Status> write_exclusively(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock);
 
-  Author& author_;
+  AttachmentIoState& io_state_;
   std::shared_ptr<MirrorGroup> group_;
   Version last_exclusive_version_;
   LocalBlockLocks local_locks_;

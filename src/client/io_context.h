@@ -22,7 +22,7 @@ struct Requester {
   std::function<void()> on_fenced_by_target;
 };
 
-// What all steps of one IO share.
+// What all fan-outs of one IO share.
 class IoContext {
  public:
   // Pauses of this process extend `deadline` (G5).

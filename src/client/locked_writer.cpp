@@ -12,7 +12,7 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kContentionMemory = 500ms;
+constexpr Duration kContentionWindow = 500ms;
 // The unlock of the previous holder may reach another replica later than it reached the owner.
 constexpr int kMaxTryLockCount = 3;
 constexpr Duration kMinimumBackoff = 50us;
@@ -27,7 +27,7 @@ class LockedWriter::BlockLock {
       : range(blocks), id(LockId{++writer.last_lock_id_}), writer_(writer) {}
   BlockLock(const BlockLock&) = delete;
   BlockLock& operator=(const BlockLock&) = delete;
-  ~BlockLock() { writer_.author_.background_tasks.spawn(writer_.unlock_block(range, id)); }
+  ~BlockLock() { writer_.io_state_.background_tasks.spawn(writer_.unlock_block(range, id)); }
 
   const BlockRange range;
   const LockId id;
@@ -45,16 +45,16 @@ struct LockedWriter::LockedRead {
 
 Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id) {
   for (Status status = ErrorCode::kStaleEpoch; status.get_code() == ErrorCode::kStaleEpoch;) {
-    const IoContext io(author_.requester, author_.clock, kNoDeadline);
+    const IoContext io(io_state_.requester, io_state_.clock, kNoDeadline);
     const EpochContext context(io, group_);
-    Step step(context, range);
-    step.get_header().lock_id = lock_id;
+    ReplicaFanOut fan_out(context, range);
+    fan_out.get_header().lock_id = lock_id;
     if (context.members.is_serving) {
-      step.send(context.members.all, Opcode::kUnlock);
+      fan_out.send(context.members.all, Opcode::kUnlock);
     } else {
-      step.wait_for_next_epoch();
+      fan_out.wait_for_next_epoch();
     }
-    status = co_await step;
+    status = co_await fan_out;
   }
 }
 
@@ -69,46 +69,46 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
       environment.get_time() < contended_until_ || should_inject_fault("client_lock_owner_first");
 
   ReplicaViews views;
-  Step step(context, lock.range, &views);
-  step.get_header().lock_id = lock.id;
-  if (!is_owner_first) step.get_header().flags |= kRequestTryLock;
-  step.send(to_mask(owner), Opcode::kLock, ReadMode::kData);
+  ReplicaFanOut fan_out(context, lock.range, &views);
+  fan_out.get_header().lock_id = lock.id;
+  if (!is_owner_first) fan_out.get_header().flags |= kRequestTryLock;
+  fan_out.send(to_mask(owner), Opcode::kLock, ReadMode::kData);
   if (is_owner_first) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
-    if (step.get_refused_mask() != 0) co_return ErrorCode::kLockBusy;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+    if (fan_out.get_refused_mask() != 0) co_return ErrorCode::kLockBusy;
   }
-  step.send(context.members.all & ~to_mask(owner), Opcode::kLock, version_mode);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  fan_out.send(context.members.all & ~to_mask(owner), Opcode::kLock, version_mode);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
 
-  if (step.get_refused_mask() != 0 || (step.get_reply(owner).flags & kReplyQueued) != 0) {
-    contended_until_ = environment.get_time() + kContentionMemory;
+  if (fan_out.get_refused_mask() != 0 || (fan_out.get_reply(owner).flags & kReplyQueued) != 0) {
+    contended_until_ = environment.get_time() + kContentionWindow;
   }
-  for (int attempt = 1; step.get_refused_mask() != 0; ++attempt) {
-    if (attempt == kMaxTryLockCount || has_replica(step.get_refused_mask(), owner))
+  for (int attempt = 1; fan_out.get_refused_mask() != 0; ++attempt) {
+    if (attempt == kMaxTryLockCount || has_replica(fan_out.get_refused_mask(), owner))
       co_return ErrorCode::kLockBusy;
-    step.send(step.get_refused_mask(), Opcode::kLock, version_mode);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    fan_out.send(fan_out.get_refused_mask(), Opcode::kLock, version_mode);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
-  read.token = step.get_reply(owner).token;
+  read.token = fan_out.get_reply(owner).token;
   co_return co_await resolve_views(context, lock.range, views, read.content);
 }
 
 // Fails with kLockNotHeld if no replica has held the lock throughout.
 Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const BlockLock& lock,
                                             const VersionedWrite& write) {
-  Step step(context, write.range);
-  step.get_header().lock_id = lock.id;
-  step.set_payload(to_span(write.runs), write.data);
-  step.send_write(Opcode::kLockedWrite);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
-  if (const ReplicaMask refused_mask = step.get_refused_mask(); refused_mask != 0) {
+  ReplicaFanOut fan_out(context, write.range);
+  fan_out.get_header().lock_id = lock.id;
+  fan_out.set_payload(to_span(write.runs), write.data);
+  fan_out.send_write(Opcode::kLockedWrite);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  if (const ReplicaMask refused_mask = fan_out.get_refused_mask(); refused_mask != 0) {
     if (refused_mask == context.members.all && is_rule_enabled("l4_continuity"))
       co_return ErrorCode::kLockNotHeld;
     mark_coverage("l4_resend");
-    step.send(refused_mask, Opcode::kRepairWrite);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    fan_out.send(refused_mask, Opcode::kRepairWrite);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
-  if (needs_repair_before_acknowledgement(context, step)) {
+  if (needs_repair_before_acknowledgement(context, fan_out)) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_superseded_write(context, write.range));
   }
   settle_runs(context, write.range, to_span(write.runs));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/author.h"
+#include "client/attachment_io_state.h"
 #include "client/block_write.h"
 
 namespace twinblock {
@@ -8,7 +8,7 @@ namespace twinblock {
 // L1 to L4: partial writes and compare-and-write of one shared attachment in one group.
 class LockedWriter {
  public:
-  LockedWriter(Author& author, MirrorGroup& group) : author_(author), group_(group) {}
+  LockedWriter(AttachmentIoState& io_state, MirrorGroup& group) : io_state_(io_state), group_(group) {}
 
   Task<Status> update_block(const IoContext& io, const BlockUpdate& update);
 
@@ -21,7 +21,7 @@ class LockedWriter {
                                 const VersionedWrite& write);
   Task<> unlock_block(BlockRange range, LockId lock_id);
 
-  Author& author_;
+  AttachmentIoState& io_state_;
   MirrorGroup& group_;
   uint64_t last_lock_id_ = 0;  // Consecutive, so that a replica can keep the released ids as intervals.
   TimePoint contended_until_;  // Until then, locks are taken on the owner first.

@@ -1,7 +1,7 @@
 #include "client/mirror_client.h"
 
 #include "client/read_repair.h"
-#include "client/step.h"
+#include "client/replica_fan_out.h"
 
 namespace twinblock {
 namespace {
@@ -39,12 +39,12 @@ class AgentMirrorClient final : public MirrorClient {
     const EpochContext context(io, **group);
     TWINBLOCK_CHECK(replica_index >= 0 && replica_index < context.members.get_replica_count());
     ReplicaViews views;
-    Step step(context, header.range, &views);
-    step.get_header() = header;
-    step.send(to_mask(replica_index), header.opcode, header.read_mode);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
-    if (step.get_refused_mask() != 0) co_return Status(step.get_reply(replica_index).code);
-    co_return ReplicaReply{step.get_reply(replica_index), std::move(views[replica_index].content)};
+    ReplicaFanOut fan_out(context, header.range, &views);
+    fan_out.get_header() = header;
+    fan_out.send(to_mask(replica_index), header.opcode, header.read_mode);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+    if (fan_out.get_refused_mask() != 0) co_return Status(fan_out.get_reply(replica_index).code);
+    co_return ReplicaReply{fan_out.get_reply(replica_index), std::move(views[replica_index].content)};
   }
 
   Task<Status> read_range(BlockRange range, Epoch epoch, RunBuffer& result, TimePoint deadline) override {
@@ -76,9 +76,9 @@ class AgentMirrorClient final : public MirrorClient {
       for (int index = 0; index < context.members.get_replica_count(); ++index) {
         snapshot.target_names.push_back(group->get_replica(index).connection->get_target_name());
       }
-      Step step(context, range, &snapshot.views);
-      step.send(context.members.all, Opcode::kRead, ReadMode::kData);
-      const Status status = co_await step;
+      ReplicaFanOut fan_out(context, range, &snapshot.views);
+      fan_out.send(context.members.all, Opcode::kRead, ReadMode::kData);
+      const Status status = co_await fan_out;
       if (status.get_code() == ErrorCode::kStaleEpoch) continue;
       snapshot.members = context.members;
       snapshot.range = clip_to_coverage(range, snapshot.views, context.members);

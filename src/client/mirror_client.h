@@ -19,9 +19,9 @@ struct ReplicaReply {
 };
 
 // The mirroring layer of the client with attachment id 0, for recovery agents and for verification. It is the
-// code that attachments use, without a manager session. Each call stays in the epoch of its first step (C3):
-// it resends after a lost connection or kNotReady, and fails with kStaleEpoch once a newer record is known,
-// or with kTimeout. Any call may be cancelled.
+// code that attachments use, without a manager session. Each call stays in the epoch of its first fan-out
+// (C3): it resends after a lost connection or kNotReady, and fails with kStaleEpoch once a newer record is
+// known, or with kTimeout. Any call may be cancelled.
 class MirrorClient {
  public:
   virtual ~MirrorClient() = default;

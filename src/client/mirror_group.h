@@ -7,7 +7,7 @@
 
 #include "client/connection_pool.h"
 #include "client/io_context.h"
-#include "topology/group_record.h"
+#include "protocol/group_record.h"
 
 namespace twinblock {
 
@@ -42,7 +42,7 @@ class MirrorGroup {
     uint64_t grant_count = 0;  // T6: the highest received in this epoch.
   };
 
-  // A step in progress.
+  // A fan-out in progress.
   class Observer : public TaggedHook<GroupObserverTag> {
    public:
     virtual ~Observer() = default;
@@ -66,12 +66,12 @@ class MirrorGroup {
   // Returns the status of an IO that timed out. `cause` is used if every replica is reachable.
   Status make_timeout_error(std::string_view cause) const;
 
-  // Ignores a record that is not newer. Otherwise aborts every step with kStaleEpoch.
+  // Ignores a record that is not newer. Otherwise aborts every fan-out with kStaleEpoch.
   void update(const pb::GroupRecord& record);
-  // Lets one of the stalled steps ask a replica for a newer record, with a backoff.
+  // Lets one of the stalled fan-outs ask a replica for a newer record, with a backoff.
   bool claim_epoch_poll(TimePoint now);
   void add_observer(Observer& observer) { observers_.push_back(observer); }
-  // Aborts the steps of `requester` with its fence_status.
+  // Aborts the fan-outs of `requester` with its fence_status.
   void abort_steps(const Requester& requester);
   void abort_all_steps(const Status& status);
 
@@ -100,7 +100,7 @@ class GroupDirectory {
   std::map<GroupId, std::weak_ptr<MirrorGroup>> groups_;
 };
 
-// Binds the steps of an IO to one epoch (C3). Replica indexes are meaningful only within it.
+// Binds the fan-outs of an IO to one epoch (C3). Replica indexes are meaningful only within it.
 struct EpochContext {
   EpochContext(const IoContext& io_context, MirrorGroup& mirror_group)
       : io(io_context), group(mirror_group), members(mirror_group.get_membership()) {}

@@ -1,7 +1,7 @@
 #include "client/read_repair.h"
 
 #include "base/simulation_hooks.h"
-#include "client/step.h"
+#include "client/replica_fan_out.h"
 
 namespace twinblock {
 namespace {
@@ -46,9 +46,9 @@ Task<Status> fetch_missing_data(const EpochContext& context, BlockRange range, b
                                 ReplicaViews& views, ResolvedParts& parts) {
   while (const ReplicaMask fetch_mask = get_fetch_mask(parts)) {
     mark_coverage("client_repair_fetch");
-    Step step(context, range, &views);
-    step.send(fetch_mask, Opcode::kRead, ReadMode::kData);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    ReplicaFanOut fan_out(context, range, &views);
+    fan_out.send(fetch_mask, Opcode::kRead, ReadMode::kData);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
     parts = resolve_parts(views, context.members, range, needs_data);
   }
   co_return Status();
@@ -79,12 +79,12 @@ struct RepairBatch {
 Task<Status> write_batch(const EpochContext& context, BlockRange range, const RepairBatch& batch) {
   if (batch.mask != 0) {
     mark_coverage("client_repair_write");
-    Step step(context, range);
-    step.set_payload(to_span(batch.written_runs), batch.data);
-    step.send(
+    ReplicaFanOut fan_out(context, range);
+    fan_out.set_payload(to_span(batch.written_runs), batch.data);
+    fan_out.send(
         batch.mask & (is_rule_enabled("repair_to_syncing") ? context.members.all : context.members.in_sync),
         Opcode::kRepairWrite);
-    const Status status = co_await step;
+    const Status status = co_await fan_out;
     if (status.get_code() == ErrorCode::kStaleEpoch && !is_rule_enabled("c3")) {
       const EpochContext next_epoch(context.io, context.group);
       RepairBatch resent{batch.written_runs, batch.settled_runs, Buffer(ByteSpan(batch.data)),
@@ -128,9 +128,9 @@ Task<Status> read_through_agent(const EpochContext& context, BlockRange range, R
   mark_coverage("client_repairing_read");
   const int primary = choose_primary(context, range);
   ReplicaViews views;
-  Step step(context, range, &views);
-  step.send(to_mask(primary), Opcode::kRepairingRead);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  ReplicaFanOut fan_out(context, range, &views);
+  fan_out.send(to_mask(primary), Opcode::kRepairingRead);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   result = std::move(views[primary].content);
   co_return Status();
 }
@@ -140,9 +140,9 @@ Task<Status> repair_prefix(const EpochContext& context, BlockRange& range, ReadM
                            uint32_t& unreadable_block_count) {
   ReplicaViews views;
   {
-    Step step(context, range, &views);
-    step.send(context.members.all, Opcode::kRead, mode);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    ReplicaFanOut fan_out(context, range, &views);
+    fan_out.send(context.members.all, Opcode::kRead, mode);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
   range = clip_to_coverage(range, views, context.members);
   ResolvedParts parts = resolve_parts(views, context.members, range, false);
@@ -198,15 +198,15 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
   const ReplicaMask primary = to_mask(choose_primary(context, range));
   ReplicaViews views;
   {
-    Step step(context, range, &views);
-    if (kind == ReadKind::kGrant) step.get_header().flags |= kRequestCountsAsGrant;
-    step.send(primary, Opcode::kRead, ReadMode::kData);
+    ReplicaFanOut fan_out(context, range, &views);
+    if (kind == ReadKind::kGrant) fan_out.get_header().flags |= kRequestCountsAsGrant;
+    fan_out.send(primary, Opcode::kRead, ReadMode::kData);
     if (kind == ReadKind::kGrant || is_rule_enabled("read_probe")) {
-      step.send(context.members.all & ~primary, Opcode::kRead,
-                kind == ReadKind::kGrant || context.members.needs_exact_reads ? ReadMode::kMetadata
-                                                                              : ReadMode::kUnsettled);
+      fan_out.send(context.members.all & ~primary, Opcode::kRead,
+                   kind == ReadKind::kGrant || context.members.needs_exact_reads ? ReadMode::kMetadata
+                                                                                 : ReadMode::kUnsettled);
     }
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
   if (kind != ReadKind::kGrant && context.members.needs_exact_reads) [[unlikely]] {
     // They still count as probes: a syncing replica that lacks a settled version needs no repair.

@@ -17,7 +17,7 @@ enum class ReadKind : uint8_t {
 // Precondition: `range` has at most kMaxDataBlockCount blocks.
 Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind kind, RunBuffer& result);
 
-// Completes a read whose first step has filled `views`: fetches the highest versions and repairs.
+// Completes a read whose first fan-out has filled `views`: fetches the highest versions and repairs.
 Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReplicaViews& views,
                            RunBuffer& result);
 

@@ -11,21 +11,22 @@
 namespace twinblock {
 namespace {
 
-ReplicaMask select_replies(const Step& step, ReplicaMask mask, ReplyFlag flag) {
+ReplicaMask select_replies(const ReplicaFanOut& fan_out, ReplicaMask mask, ReplyFlag flag) {
   for (ReplicaMask rest = mask; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
-    if ((step.get_reply(index).flags & flag) == 0) mask &= ~to_mask(index);
+    if ((fan_out.get_reply(index).flags & flag) == 0) mask &= ~to_mask(index);
   }
   return mask;
 }
 
 // L8, for a write that every replica has refused. Succeeds if the write must keep its version.
-Status resolve_refused_write(const Step& step, const Membership& members) {
-  if (select_replies(step, members.all, kReplyVersionReceived) != 0 && is_rule_enabled("l8_keep_version")) {
+Status resolve_refused_write(const ReplicaFanOut& fan_out, const Membership& members) {
+  if (select_replies(fan_out, members.all, kReplyVersionReceived) != 0 &&
+      is_rule_enabled("l8_keep_version")) {
     mark_coverage("l8_keep_version");
     return {};
   }
-  if (select_replies(step, members.in_sync, kReplyVersionNeverHeld) != 0 ||
+  if (select_replies(fan_out, members.in_sync, kReplyVersionNeverHeld) != 0 ||
       !is_rule_enabled("l8_keep_version")) {
     mark_coverage("l8_new_token");
     return ErrorCode::kLockNotHeld;
@@ -44,22 +45,22 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
   for (;;) {
     const EpochContext context(io, group_);
     const ReplicaMask all = context.members.all;
-    Step step(context, write.range);
-    step.get_header().flags |= flags;
-    step.set_payload(to_span(write.runs), write.data);
-    step.send_write(Opcode::kWrite);
-    Status status = co_await step;
-    if (status.is_ok() && step.get_refused_mask() != 0) {
+    ReplicaFanOut fan_out(context, write.range);
+    fan_out.get_header().flags |= flags;
+    fan_out.set_payload(to_span(write.runs), write.data);
+    fan_out.send_write(Opcode::kWrite);
+    Status status = co_await fan_out;
+    if (status.is_ok() && fan_out.get_refused_mask() != 0) {
       mark_coverage("range_lock_revoked");
       range_locks_.remove_locks(write.range);
-      if (step.get_refused_mask() == all)
-        TWINBLOCK_CO_RETURN_IF_ERROR(resolve_refused_write(step, context.members));
+      if (fan_out.get_refused_mask() == all)
+        TWINBLOCK_CO_RETURN_IF_ERROR(resolve_refused_write(fan_out, context.members));
       flags = 0;  // The token is as good as one from a round.
       continue;
     }
-    if (status.is_ok() && flags == kRequestRangeLock && select_replies(step, all, kReplyRangeLock) == all)
+    if (status.is_ok() && flags == kRequestRangeLock && select_replies(fan_out, all, kReplyRangeLock) == all)
       range_locks_.add_lock(write.range, write.runs.front().version.major, io.get_access_generation());
-    if (status.is_ok() && needs_repair_before_acknowledgement(context, step)) {
+    if (status.is_ok() && needs_repair_before_acknowledgement(context, fan_out)) {
       status = co_await repair_superseded_write(context, write.range);
     }
     if (status.is_ok()) settle_runs(context, write.range, to_span(write.runs));

@@ -8,7 +8,8 @@ namespace twinblock {
 // The full-block writes and discards of one shared attachment in one group.
 class SharedWriter {
  public:
-  SharedWriter(Author& author, MirrorGroup& group) : group_(group), tokens_(author, group, &range_locks_) {}
+  SharedWriter(AttachmentIoState& io_state, MirrorGroup& group)
+      : group_(group), tokens_(io_state, group, &range_locks_) {}
 
   // Empty data discards the range.
   Task<Status> write_blocks(const IoContext& io, BlockRange range, ByteSpan data);

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/simulation_hooks.h"
-#include "client/step.h"
+#include "client/replica_fan_out.h"
 
 namespace twinblock {
 namespace {
@@ -39,7 +39,7 @@ Task<Result<TokenGrant>> TokenSource::acquire_token(const IoContext& io, BlockRa
 }
 
 void TokenSource::run() {
-  while (!waiting_requests_.empty()) author_.background_tasks.spawn(run_round());
+  while (!waiting_requests_.empty()) io_state_.background_tasks.spawn(run_round());
 }
 
 Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context, BlockRange range) {
@@ -47,31 +47,31 @@ Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context,
   if (!members.is_serving) co_return co_await wait_for_next_epoch(context, range);
   const int owner = members.get_lock_owner();
   const ReplicaMask probe_mask = is_rule_enabled("token_probe") ? members.all & ~to_mask(owner) : 0;
-  Step step(context, range);
+  ReplicaFanOut fan_out(context, range);
   if (range_locks_ != nullptr) {
     range_locks_->remove_locks(range);
-    step.get_header().flags |= kRequestRevokesRangeLocks;
+    fan_out.get_header().flags |= kRequestRevokesRangeLocks;
     if (members.all == members.in_sync && is_within_lock_unit(range) &&
-        can_hold_range_locks(author_.requester.attachment_id)) {
-      step.get_header().flags |= kRequestRangeLock;
+        can_hold_range_locks(io_state_.requester.attachment_id)) {
+      fan_out.get_header().flags |= kRequestRangeLock;
     }
   }
-  step.send(to_mask(owner), Opcode::kToken);
-  step.send(probe_mask, Opcode::kProbe);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+  fan_out.send(to_mask(owner), Opcode::kToken);
+  fan_out.send(probe_mask, Opcode::kProbe);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
 
   // L6: a lock that the owner has revoked may still be on its way to a replica that has answered the probe.
-  const ReplyHeader& reply = step.get_reply(owner);
+  const ReplyHeader& reply = fan_out.get_reply(owner);
   const bool has_early_probe =
       std::ranges::any_of(std::views::iota(0, members.get_replica_count()), [&](int index) {
         return has_replica(probe_mask, index) &&
-               step.get_reply(index).range_lock_token < reply.range_lock_token;
+               fan_out.get_reply(index).range_lock_token < reply.range_lock_token;
       });
   if (has_early_probe && is_rule_enabled("l6_second_probe")) {
     mark_coverage("l6_second_probe");
-    step.get_header().lock_id = LockId{reply.range_lock_token};
-    step.send(probe_mask, Opcode::kProbe);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await step);
+    fan_out.get_header().lock_id = LockId{reply.range_lock_token};
+    fan_out.send(probe_mask, Opcode::kProbe);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
   co_return TokenGrant{reply.token, reply.flags};
 }
@@ -90,7 +90,8 @@ Task<> TokenSource::run_round() {
     requests.push_back(candidate);
   }
 
-  const IoContext io(author_.requester, author_.clock, author_.clock.observe_time() + author_.io_timeout);
+  const IoContext io(io_state_.requester, io_state_.clock,
+                     io_state_.clock.observe_time() + io_state_.io_timeout);
   while (!requests.empty()) {
     const EpochContext context(io, group_);
     const Result<TokenGrant> token = co_await request_token(context, range);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/author.h"
+#include "client/attachment_io_state.h"
 #include "client/mirror_group.h"
 #include "client/range_lock_cache.h"
 
@@ -16,8 +16,8 @@ struct TokenGrant {
 class TokenSource final : private Runnable {
  public:
   // `range_locks` is null for an exclusive attachment, whose rounds have no locks to revoke.
-  TokenSource(Author& author, MirrorGroup& group, RangeLockCache* range_locks)
-      : author_(author), group_(group), range_locks_(range_locks) {}
+  TokenSource(AttachmentIoState& io_state, MirrorGroup& group, RangeLockCache* range_locks)
+      : io_state_(io_state), group_(group), range_locks_(range_locks) {}
 
   // Returns a token that was issued after this call, and confirmed by every replica (C1).
   Task<Result<TokenGrant>> acquire_token(const IoContext& io, BlockRange range);
@@ -29,7 +29,7 @@ class TokenSource final : private Runnable {
   Task<> run_round();
   Task<Result<TokenGrant>> request_token(const EpochContext& context, BlockRange range);
 
-  Author& author_;
+  AttachmentIoState& io_state_;
   MirrorGroup& group_;
   RangeLockCache* range_locks_;
   IntrusiveList<AutoUnlinkHook> waiting_requests_;

@@ -14,7 +14,7 @@ constexpr uint64_t kChunkWindowSize = 16;
 constexpr uint64_t kSharedReadWindowSize = 2;
 constexpr uint64_t kSharedWriteWindowSize = 4;
 constexpr size_t kMaxSmallIoBytes = 32 << 10;
-constexpr Duration kSmallIoMemory = 10ms;
+constexpr Duration kSmallIoWindow = 10ms;
 constexpr Duration kContactTimeout = 1s;
 constexpr Duration kReservationTimeout = 30s;
 constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
@@ -52,7 +52,8 @@ class VolumeAttachment::ChannelUse {
 class VolumeAttachment::Io {
  public:
   Io(VolumeAttachment& attachment, TimePoint now, uint64_t size_bytes, bool is_write)
-      : context(attachment.author_.requester, attachment.author_.clock, now + attachment.author_.io_timeout),
+      : context(attachment.io_state_.requester, attachment.io_state_.clock,
+                now + attachment.io_state_.io_timeout),
         attachment_(attachment),
         submission_time_(now),
         start_time_(std::max(attachment.operation_limiter_.reserve_units(now, 1),
@@ -65,7 +66,7 @@ class VolumeAttachment::Io {
   // The timeout starts afterwards: a limit slows IO down and does not fail it.
   Task<> wait_for_limits() {
     co_await attachment_.fence_notification_.wait(start_time_);
-    context.set_deadline(attachment_.author_.clock.observe_time() + attachment_.author_.io_timeout);
+    context.set_deadline(attachment_.io_state_.clock.observe_time() + attachment_.io_state_.io_timeout);
   }
 
   Status complete(Status status) {
@@ -102,11 +103,11 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
       change_notification_([this] {
         if (change_callback_) change_callback_();
       }),
-      author_(node.get_clock(), options.io_timeout) {
-  author_.is_exclusive = mode_ == pb::ATTACHMENT_MODE_EXCLUSIVE;
-  author_.requester.attachment_id = AttachmentId{reply.attachment_id()};
-  author_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
-  author_.requester.on_fenced_by_target = [this] { fence("was fenced: a target rejects it"); };
+      io_state_(node.get_clock(), options.io_timeout) {
+  io_state_.is_exclusive = mode_ == pb::ATTACHMENT_MODE_EXCLUSIVE;
+  io_state_.requester.attachment_id = AttachmentId{reply.attachment_id()};
+  io_state_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
+  io_state_.requester.on_fenced_by_target = [this] { fence("was fenced: a target rejects it"); };
   update_state(reply.volume());
   change_notification_.unlink();
 }
@@ -131,7 +132,7 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   for (const GroupId group_id : layout_->get_group_ids()) {
     std::unique_ptr<GroupChannel>& channel = channels_[group_id];
     if (!channel)
-      channel = std::make_unique<GroupChannel>(author_, node_.get_groups().acquire_group(group_id));
+      channel = std::make_unique<GroupChannel>(io_state_, node_.get_groups().acquire_group(group_id));
   }
   const double share = 1.0 / std::max(1, state.attachments_size());
   operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()) * share);
@@ -140,8 +141,8 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   const auto record =
       std::ranges::find(state.attachments(), to_integer(get_id()), &pb::AttachmentRecord::attachment_id);
   if (record != state.attachments().end()) {
-    author_.requester.can_write = record->can_write();
-    author_.requester.access_generation = record->access_generation();
+    io_state_.requester.can_write = record->can_write();
+    io_state_.requester.access_generation = record->access_generation();
   } else if (to_integer(get_id()) <= state.last_attachment_id()) {
     fence("was fenced by the manager");
   }
@@ -149,14 +150,14 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
 
 void VolumeAttachment::fence(std::string_view reason) {
   if (is_fenced()) return;
-  author_.requester.fence_status =
+  io_state_.requester.fence_status =
       make_error(ErrorCode::kFenced, "attachment {} of volume {} {}", to_integer(get_id()),
                  state_.volume().name(), is_detaching_ ? "is detached" : reason);
-  for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(author_.requester);
+  for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(io_state_.requester);
   fence_notification_.notify_all();
   environment_.schedule(group_release_);
   if (is_detaching_) return;
-  spdlog::warn("{}; all of its IO fails", author_.requester.fence_status);
+  spdlog::warn("{}; all of its IO fails", io_state_.requester.fence_status);
   environment_.schedule(change_notification_);
 }
 
@@ -164,7 +165,7 @@ void VolumeAttachment::fence(std::string_view reason) {
 // targets.
 void VolumeAttachment::release_groups() {
   if (started_io_count_ > 0) return;
-  author_.background_tasks.cancel_all();
+  io_state_.background_tasks.cancel_all();
   channels_.clear();
 }
 
@@ -172,7 +173,7 @@ Status VolumeAttachment::check_usable() const {
   if (is_detaching_ && !is_fenced()) {
     return make_error(ErrorCode::kFenced, "volume {} is being detached", state_.volume().name());
   }
-  return author_.requester.fence_status;
+  return io_state_.requester.fence_status;
 }
 
 Status VolumeAttachment::check_request(uint64_t offset_bytes, uint64_t size_bytes, uint64_t max_size_bytes,
@@ -228,7 +229,7 @@ uint64_t VolumeAttachment::get_window_cost(const Chunk& chunk) const {
   const TimePoint small_io_time =
       std::max(node_.get_io_metrics(false).last_small_io_time, node_.get_io_metrics(true).last_small_io_time);
   const bool is_large = std::max(chunk.output.size(), chunk.data.size()) > kMaxSmallIoBytes;
-  if (!is_large || small_io_time + kSmallIoMemory < environment_.get_time()) return 1;
+  if (!is_large || small_io_time + kSmallIoWindow < environment_.get_time()) return 1;
   return kChunkWindowSize / (chunk.output.empty() ? kSharedWriteWindowSize : kSharedReadWindowSize);
 }
 
@@ -250,7 +251,7 @@ Task<Status> VolumeAttachment::run_chunks(const IoContext& io, const std::vector
 }
 
 Task<Status> VolumeAttachment::read(uint64_t offset_bytes, MutableByteSpan data) {
-  const TimePoint now = author_.clock.observe_time();
+  const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kMaxIoSizeBytes, false));
   Io io(*this, now, data.size(), false);
   if (io.is_throttled()) co_await io.wait_for_limits();
@@ -266,7 +267,7 @@ Task<Status> VolumeAttachment::read(uint64_t offset_bytes, MutableByteSpan data)
 
 Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
   prefetch_object(this, sizeof(*this));
-  const TimePoint now = author_.clock.observe_time();
+  const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kMaxIoSizeBytes, true));
   Io io(*this, now, data.size(), true);
   std::vector<Chunk> chunks;
@@ -287,7 +288,7 @@ Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
 }
 
 Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
-  const TimePoint now = author_.clock.observe_time();
+  const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, size_bytes, UINT64_MAX, true));
   Io io(*this, now, 0, true);
   if (io.is_throttled()) co_await io.wait_for_limits();
@@ -309,7 +310,7 @@ Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size
 }
 
 Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
-  const TimePoint now = author_.clock.observe_time();
+  const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kBlockSize, true));
   if (data.empty() || expected.size() != data.size() ||
       offset_bytes % kBlockSize + data.size() > kBlockSize) {
@@ -329,7 +330,7 @@ Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan
 }
 
 Task<Status> VolumeAttachment::flush() {
-  author_.clock.observe_time();
+  io_state_.clock.observe_time();
   co_return check_usable();
 }
 
@@ -356,7 +357,7 @@ Task<Status> VolumeAttachment::detach() {
 }
 
 Task<> VolumeAttachment::contact_group(GroupChannel& channel) {
-  const IoContext io(author_.requester, author_.clock, author_.clock.observe_time() + kContactTimeout);
+  const IoContext io(io_state_.requester, io_state_.clock, io_state_.clock.observe_time() + kContactTimeout);
   // A failure surfaces in the first IO to that group.
   static_cast<void>(co_await channel.contact_replicas(io, get_volume_id()));
 }
@@ -368,10 +369,10 @@ Task<> VolumeAttachment::contact_all_groups() {
   co_await tasks.wait_for_all();
 }
 
-void VolumeAttachment::send_proof_of_life() {
+void VolumeAttachment::send_keepalive() {
   if (channels_.empty()) return;
-  GroupChannel& channel = *channels_.nth(proof_of_life_count_++ % channels_.size())->second;
-  author_.background_tasks.spawn(contact_group(channel));
+  GroupChannel& channel = *channels_.nth(keepalive_count_++ % channels_.size())->second;
+  io_state_.background_tasks.spawn(contact_group(channel));
 }
 
 }  // namespace twinblock

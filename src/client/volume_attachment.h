@@ -7,7 +7,7 @@
 #include "client/node_services.h"
 #include "client/rate_limiter.h"
 #include "protocol/control_channel.h"
-#include "topology/volume_layout.h"
+#include "protocol/volume_layout.h"
 
 namespace twinblock {
 
@@ -17,10 +17,10 @@ class VolumeAttachment final : public Attachment {
   VolumeAttachment(NodeServices& node, const AttachOptions& options, const pb::AttachReply& reply);
   ~VolumeAttachment() override;
 
-  AttachmentId get_id() const override { return author_.requester.attachment_id; }
+  AttachmentId get_id() const override { return io_state_.requester.attachment_id; }
   pb::AttachmentMode get_mode() const override { return mode_; }
   const pb::VolumeState& get_volume_state() const override { return state_; }
-  bool is_fenced() const override { return !author_.requester.fence_status.is_ok(); }
+  bool is_fenced() const override { return !io_state_.requester.fence_status.is_ok(); }
   void set_change_callback(std::function<void()> callback) override {
     change_callback_ = std::move(callback);
   }
@@ -41,7 +41,7 @@ class VolumeAttachment final : public Attachment {
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
   Task<> contact_all_groups();
   // F2: probes the replicas of one group, a different one on each call.
-  void send_proof_of_life();
+  void send_keepalive();
 
  private:
   class ChannelUse;
@@ -69,7 +69,7 @@ class VolumeAttachment final : public Attachment {
   uint64_t size_bytes_ = 0;
   bool is_detaching_ = false;
   size_t started_io_count_ = 0;
-  size_t proof_of_life_count_ = 0;
+  size_t keepalive_count_ = 0;
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
   Semaphore chunk_window_;
@@ -82,7 +82,7 @@ class VolumeAttachment final : public Attachment {
   std::function<void()> change_callback_;
   Callback change_notification_;
   Callback group_release_{[this] { release_groups(); }};
-  Author author_;  // Last, because its background tasks use the channels.
+  AttachmentIoState io_state_;  // Last, because its background tasks use the channels.
 };
 
 }  // namespace twinblock

@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "client/replica_views.h"
-#include "topology/lost_range_list.h"
+#include "protocol/lost_range_list.h"
 
 namespace twinblock {
 namespace {

@@ -1,1 +1,1 @@
-twinblock_add_library(config twinblock_protocol twinblock_topology twinblock_security twinblock_text)
+twinblock_add_library(config twinblock_protocol twinblock_security)

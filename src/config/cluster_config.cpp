@@ -5,11 +5,10 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/files.h"
 #include "config/local_cluster.h"
-#include "config/revocation_list.h"
 #include "config/toml_reader.h"
-#include "files/files.h"
-#include "topology/names.h"
+#include "protocol/names.h"
 
 namespace twinblock {
 namespace {
@@ -82,20 +81,6 @@ Result<NodeConfig> load_node_config(const std::string& path, const std::string& 
   if (!credential.is_ok()) return credential.get_status();
   config.cluster.credential = std::move(*credential);
   return config;
-}
-
-Result<std::unique_ptr<ClusterTransport>> ClusterTransport::create(UringEnvironment& environment,
-                                                                   const ClusterConfig& config) {
-  auto transport = std::make_unique<ClusterTransport>();
-  transport->bound_network_ = environment.create_network(config.source_host);
-  Network& network = *transport->bound_network_;
-  auto control = create_tls_network(environment, network, config.credential, Encryption::kAlways);
-  if (!control.is_ok()) return control.get_status();
-  auto data = create_tls_network(environment, network, config.credential, config.data_encryption);
-  if (!data.is_ok()) return data.get_status();
-  transport->control_ = add_revocation_list(environment, std::move(*control), config.revocation_directories);
-  transport->data_ = std::move(*data);
-  return transport;
 }
 
 }  // namespace twinblock

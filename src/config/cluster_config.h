@@ -5,8 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "security/tls_network.h"
-#include "uring/uring_environment.h"
+#include "platform/security/tls_network.h"
 
 namespace twinblock {
 
@@ -20,7 +19,7 @@ struct ClusterConfig {
   Encryption data_encryption = Encryption::kHandshakeOnly;
   std::string source_host;  // The local IP address of outgoing connections. Empty leaves it to the kernel.
   std::string local_directory;  // Empty unless the cluster is local. See config/local_cluster.h.
-  std::vector<std::filesystem::path> revocation_directories;  // See config/revocation_list.h.
+  std::vector<std::filesystem::path> revocation_directories;  // See server/transport/revocation_list.h.
 };
 
 // `path` is a local cluster directory or a client TOML file; if it is empty, TWINBLOCK_CLUSTER is used, and
@@ -39,19 +38,5 @@ Result<NodeConfig> load_node_config(const std::string& path, const std::string& 
 // Reads the keys that client and target files share. Returns the path of the credential.
 std::string read_cluster_keys(TomlReader& reader, ClusterConfig& config);
 std::string get_host_name();
-
-// Owns the authenticating networks of one event loop. Any number of client nodes may share it.
-class ClusterTransport {
- public:
-  static Result<std::unique_ptr<ClusterTransport>> create(UringEnvironment& environment,
-                                                          const ClusterConfig& config);
-
-  ClusterNetworks get_networks() const { return {*control_, *data_}; }
-
- private:
-  std::unique_ptr<Network> bound_network_;
-  std::unique_ptr<Network> control_;
-  std::unique_ptr<Network> data_;
-};
 
 }  // namespace twinblock

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
+#include "base/files.h"
 #include "config/local_cluster.h"
-#include "files/files.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "security/credentials.h"
+#include "platform/security/credentials.h"
 
 namespace twinblock {
 

@@ -8,8 +8,8 @@
 #include <array>
 #include <charconv>
 
-#include "files/files.h"
-#include "uring/file_descriptor.h"
+#include "base/file_descriptor.h"
+#include "base/files.h"
 
 namespace twinblock {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "config/toml_reader.h"
 #include "protocol/control_channel.h"
-#include "topology/names.h"
+#include "protocol/names.h"
 
 namespace twinblock {
 namespace {

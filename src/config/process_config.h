@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "config/cluster_config.h"
-#include "text/address.h"
 
 namespace twinblock {
 

@@ -10,9 +10,9 @@
 #include <set>
 #include <sstream>
 
-#include "files/files.h"
-#include "text/address.h"
-#include "text/size.h"
+#include "base/address.h"
+#include "base/files.h"
+#include "base/size.h"
 
 namespace twinblock {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "frontend/export.h"
-#include "uring/uring_environment.h"
+#include "platform/uring/uring_environment.h"
 
 namespace twinblock {
 

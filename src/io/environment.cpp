@@ -16,7 +16,7 @@ bool Environment::run_ready_work() {
     schedule(timer.runnable_);
   }
   const bool has_work = has_ready_work();
-  if (has_work && !has_foreground_work()) schedule(spare_time_queue_.front());
+  if (has_work && !has_foreground_work()) schedule(low_priority_queue_.front());
   while (has_foreground_work()) {
     Runnable& runnable = (run_queue_.empty() ? idle_queue_ : run_queue_).front();
     runnable.unlink();

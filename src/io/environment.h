@@ -72,9 +72,9 @@ class Environment {
   }
   // Runs `runnable` in a loop iteration that has no other work, one runnable per iteration. A saturated shard
   // has no such iteration, so the caller also arms a timer.
-  void schedule_in_spare_time(Runnable& runnable) {
+  void schedule_at_low_priority(Runnable& runnable) {
     runnable.unlink();
-    spare_time_queue_.push_back(runnable);
+    low_priority_queue_.push_back(runnable);
   }
   // Replaces the previous deadline of `timer`. kNoDeadline cancels it.
   void arm_timer(Timer& timer, TimePoint deadline);
@@ -82,7 +82,7 @@ class Environment {
   // For the implementation's loop. Fires the due timers, then runs the run queue and the idle queue until
   // they are empty. Returns whether anything ran.
   bool run_ready_work();
-  bool has_ready_work() const { return has_foreground_work() || !spare_time_queue_.empty(); }
+  bool has_ready_work() const { return has_foreground_work() || !low_priority_queue_.empty(); }
   TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->deadline_; }
 
  private:
@@ -91,7 +91,7 @@ class Environment {
   Random random_;
   IntrusiveList<Runnable> run_queue_;
   IntrusiveList<Runnable> idle_queue_;
-  IntrusiveList<Runnable> spare_time_queue_;
+  IntrusiveList<Runnable> low_priority_queue_;
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
 };
 

@@ -50,14 +50,14 @@ class Waiter final : public Runnable {
 }
 
 // Suspends background work until the shard has nothing else to do, but no longer than `deadline`.
-class SpareTimeWaiter final : public Runnable, public std::suspend_always {
+class LowPriorityWaiter final : public Runnable, public std::suspend_always {
  public:
-  SpareTimeWaiter(Environment& environment, TimePoint deadline)
+  LowPriorityWaiter(Environment& environment, TimePoint deadline)
       : environment_(environment), deadline_(deadline) {}
 
   void await_suspend(std::coroutine_handle<> handle) {
     handle_ = handle;
-    environment_.schedule_in_spare_time(*this);
+    environment_.schedule_at_low_priority(*this);
     environment_.arm_timer(timer_, deadline_);
   }
   void run() override {
@@ -72,7 +72,7 @@ class SpareTimeWaiter final : public Runnable, public std::suspend_always {
   std::coroutine_handle<> handle_;
 };
 
-[[nodiscard]] inline SpareTimeWaiter wait_for_spare_time(Environment& environment, Duration timeout) {
+[[nodiscard]] inline LowPriorityWaiter yield_at_low_priority(Environment& environment, Duration timeout) {
   return {environment, environment.get_time() + timeout};
 }
 

@@ -1,4 +1,4 @@
-twinblock_add_library(manager twinblock_protocol twinblock_topology)
+twinblock_add_library(manager twinblock_protocol)
 
 set(output_directory ${PROJECT_BINARY_DIR}/generated)
 set(generated_files ${output_directory}/manager/metadata.pb.cc ${output_directory}/manager/metadata.pb.h)

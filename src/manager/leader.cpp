@@ -4,12 +4,12 @@
 
 #include "io/task_scope.h"
 #include "manager/authorization.h"
-#include "manager/cluster_status.h"
-#include "manager/group_reconciler.h"
+#include "manager/groups/group_reconciler.h"
+#include "manager/health/cluster_status.h"
+#include "manager/health/target_registry.h"
 #include "manager/maintenance_service.h"
-#include "manager/node_service.h"
-#include "manager/target_registry.h"
-#include "manager/volume_service.h"
+#include "manager/volumes/node_service.h"
+#include "manager/volumes/volume_service.h"
 
 namespace twinblock::manager {
 namespace {

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "io/metadata_store.h"
-#include "manager/metadata_codec.h"
+#include "manager/metadata/metadata_codec.h"
 #include "manager/term_handler.h"
 
 namespace twinblock::manager {

@@ -5,9 +5,9 @@
 #include <cmath>
 
 #include "base/simulation_hooks.h"
-#include "manager/node_service.h"
-#include "topology/group_record.h"
-#include "topology/names.h"
+#include "manager/volumes/node_service.h"
+#include "protocol/group_record.h"
+#include "protocol/names.h"
 
 namespace twinblock::manager {
 namespace {
@@ -28,16 +28,16 @@ std::string describe_group(const Group& group) {
 
 // Fails if a group would have no running in_sync replica once `drives` and all stopping drives are gone.
 Status check_last_copies(const DriveList& drives) {
-  const auto is_survivor = [&](const Holder& holder) {
-    return holder.is_running() && is_in_sync(*holder.replica) && !holder.drive->stored.is_stopping() &&
-           std::ranges::count(drives, holder.drive) == 0;
+  const auto is_survivor = [&](const ReplicaAssignment& assignment) {
+    return assignment.is_running() && is_in_sync(*assignment.replica) &&
+           !assignment.drive->stored.is_stopping() && std::ranges::count(drives, assignment.drive) == 0;
   };
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
-      const Holder& holder = *group->find_holder(drive->get_uuid());
-      if (!group->has_data() || !drive->is_reachable() || !group->is_eligible(holder)) continue;
+      const ReplicaAssignment& assignment = *group->find_assignment(drive->get_uuid());
+      if (!group->has_data() || !drive->is_reachable() || !group->is_eligible(assignment)) continue;
       if (group->active.phase() == pb::GROUP_PHASE_SERVING &&
-          std::ranges::any_of(group->holders, is_survivor))
+          std::ranges::any_of(group->assignments, is_survivor))
         continue;
       return make_error(
           ErrorCode::kBusy,
@@ -58,8 +58,8 @@ bool is_vacated(const Drive* drive) {
 }
 
 bool shares_rack_with_mirror(const Group& group, const Drive& drive) {
-  return std::ranges::any_of(group.charges, [&](const Group::Charge& charge) {
-    return charge.drive != &drive && share_rack(*charge.drive, drive);
+  return std::ranges::any_of(group.allocations, [&](const Group::DriveAllocation& allocation) {
+    return allocation.drive != &drive && share_rack(*allocation.drive, drive);
   });
 }
 
@@ -284,11 +284,11 @@ bool MaintenanceService::move_groups(
     mark_coverage("manager_move");
     group->move_source = &source;
     group->move_destination = destination;
-    state_.add_holder(*group, *destination);
+    state_.add_assignment(*group, *destination);
     // Charged now, so that the next choice sees it.
-    std::vector<Group::Charge> charges = group->charges;
-    *std::ranges::find(charges, &source, &Group::Charge::drive) = {destination, true};
-    state_.set_charges(*group, std::move(charges), group->provisioned_bytes);
+    std::vector<Group::DriveAllocation> allocations = group->allocations;
+    *std::ranges::find(allocations, &source, &Group::DriveAllocation::drive) = {destination, true};
+    state_.set_allocations(*group, std::move(allocations), group->provisioned_bytes);
     state_.wake_group(*group);
     ++move_count;
   }

@@ -2,9 +2,9 @@
 // below one in_sync replica, and a move adds its destination before it drops its source.
 #pragma once
 
-#include "manager/cluster_state.h"
-#include "manager/failure_detector.h"
-#include "manager/placement.h"
+#include "manager/groups/placement.h"
+#include "manager/health/failure_detector.h"
+#include "manager/state/cluster_state.h"
 
 namespace twinblock::manager {
 

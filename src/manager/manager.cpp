@@ -6,7 +6,7 @@
 #include "io/task_scope.h"
 #include "manager/authorization.h"
 #include "manager/leader.h"
-#include "manager/metadata_recovery.h"
+#include "manager/metadata/metadata_recovery.h"
 
 namespace twinblock::manager {
 namespace {

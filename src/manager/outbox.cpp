@@ -40,9 +40,10 @@ const std::string& get_encoded_state(Volume& volume) {
 void add_standby_shards(const Volume& volume, pb::AttachReply& reply) {
   boost::container::flat_set<const Target*> listed_targets;
   for (const Group* group : volume.groups) {
-    for (const Group::Charge& charge : group->charges) {
-      const Target& target = *charge.drive->target;
-      if (target.shards.size() < 2 || !charge.drive->is_placeable() || !listed_targets.insert(&target).second)
+    for (const Group::DriveAllocation& allocation : group->allocations) {
+      const Target& target = *allocation.drive->target;
+      if (target.shards.size() < 2 || !allocation.drive->is_placeable() ||
+          !listed_targets.insert(&target).second)
         continue;
       for (const auto& [index, shard] : target.shards) {
         pb::Replica& standby = *reply.add_standby_shards();

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "manager/cluster_state.h"
+#include "manager/state/cluster_state.h"
 
 namespace twinblock::manager {
 

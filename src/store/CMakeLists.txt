@@ -1,1 +1,1 @@
-twinblock_add_library(store twinblock_io spdlog::spdlog)
+twinblock_add_library(store twinblock_protocol)

@@ -27,7 +27,7 @@ std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockR
   const uint32_t first_block = range.first_block + result.covered_block_count;
   auto unsettled = segment.unsettled.find(first_block);
   std::optional<uint32_t> limit_block;
-  const auto add_extent = [&](const Extent& extent) {
+  const auto add_extent = [&](const MapEntry& extent) {
     const bool needs_data = mode == ReadMode::kData && extent.has_data();
     if (needs_data && sectors.size() == max_data_block_count) return false;
     // An extent is split where its unsettled flag changes.
@@ -56,14 +56,14 @@ std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockR
   return scanner.take_missing_leaves();
 }
 
-std::vector<Extent> BlockReader::verify_data(const SectorList& sectors, RunBuffer& result) {
-  std::vector<Extent> damaged;
+std::vector<MapEntry> BlockReader::verify_data(const SectorList& sectors, RunBuffer& result) {
+  std::vector<MapEntry> damaged;
   size_t index = 0;
   for (BlockRun& run : result.runs) {
     if (!run.has_data()) continue;
     const ByteSpan block = ByteSpan(result.data).subspan(index * kBlockSize, kBlockSize);
     if (compute_crc32c(block) != run.checksum && is_rule_enabled("R4")) {
-      damaged.push_back(Extent::from_run(run, sectors[index]));
+      damaged.push_back(MapEntry::from_run(run, sectors[index]));
       run.flags |= kRunDamaged;
       run.checksum = 0;
     } else if (!damaged.empty()) {
@@ -76,7 +76,7 @@ std::vector<Extent> BlockReader::verify_data(const SectorList& sectors, RunBuffe
 }
 
 // Needs no log entry: a restart that forgets the mark finds the damage again.
-Task<> BlockReader::record_damage(SegmentId segment_id, Extent extent) {
+Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent) {
   mark_coverage("store_block_damaged");
   const uint32_t block = extent.get_first_block();
   Operation operation(state_.order, Operation::Kind::kWrite, BlockRange{segment_id, block, 1});
@@ -86,7 +86,7 @@ Task<> BlockReader::record_damage(SegmentId segment_id, Extent extent) {
   bool is_unchanged = false;
   while (segment != nullptr) {
     SegmentScanner scanner(*segment, state_.pages);
-    const auto compare = [&](const Extent& stored) {
+    const auto compare = [&](const MapEntry& stored) {
       is_unchanged =
           stored.has_data() && stored.payload == extent.payload && stored.version == extent.version;
       return true;
@@ -105,7 +105,8 @@ Task<> BlockReader::record_damage(SegmentId segment_id, Extent extent) {
   const auto unsettled = segment->unsettled.find(block);
   const bool is_unsettled = unsettled.starts_before(block + 1);
   if (is_unsettled) run.flags |= kRunUnsettled;
-  state_.map.apply_write(*segment, Extent::from_run(run), is_unsettled ? unsettled->write_time : TimePoint());
+  state_.map.apply_write(*segment, MapEntry::from_run(run),
+                         is_unsettled ? unsettled->write_time : TimePoint());
 }
 
 Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_data_block_count,
@@ -140,7 +141,7 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
   if (sectors.empty()) co_return state_.drive.get_failure();
   result.data = co_await state_.drive.read_blocks(sectors);
   pin.reset();
-  for (const Extent& extent : verify_data(sectors, result)) co_await record_damage(range.segment, extent);
+  for (const MapEntry& extent : verify_data(sectors, result)) co_await record_damage(range.segment, extent);
   co_return state_.drive.get_failure();
 }
 

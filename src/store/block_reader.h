@@ -17,8 +17,8 @@ class BlockReader {
   std::vector<Leaf> collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
                                  uint32_t max_data_block_count, RunBuffer& result, SectorList& sectors);
   // Returns the runs that it marked as damaged, as they are stored.
-  std::vector<Extent> verify_data(const SectorList& sectors, RunBuffer& result);
-  Task<> record_damage(SegmentId segment_id, Extent extent);
+  std::vector<MapEntry> verify_data(const SectorList& sectors, RunBuffer& result);
+  Task<> record_damage(SegmentId segment_id, MapEntry extent);
 
   StoreState& state_;
 };

@@ -99,7 +99,7 @@ class LogStructuredStore final : public BlockStore {
     return writer_.write(segment, runs, data, write_class);
   }
 
-  Task<> wait_for_background_room() override { return space_.wait_for_background_room(); }
+  Task<> wait_for_background_space() override { return space_.wait_for_background_space(); }
 
   Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result) override {
     return reader_.read(range, mode, kMaxDataBlockCount, result);
@@ -114,10 +114,10 @@ class LogStructuredStore final : public BlockStore {
     if (segment == nullptr || !state_.drive.get_failure().is_ok()) return;
     for (const BlockRun& run : runs) {
       if (!state_.map.apply_settle(*segment, run)) continue;
-      LogEntry entry{segment_id, Extent::from_run({.first_block = run.first_block,
-                                                   .block_count = run.block_count,
-                                                   .version = run.version,
-                                                   .flags = kRunZero})};
+      LogEntry entry{segment_id, MapEntry::from_run({.first_block = run.first_block,
+                                                     .block_count = run.block_count,
+                                                     .version = run.version,
+                                                     .flags = kRunZero})};
       entry.extent.entry_kind = to_integer(EntryKind::kSettle);
       if (!entry.extent.is_valid(state_.geometry)) continue;
       state_.log.append_lazily(entry);
@@ -156,7 +156,8 @@ class LogStructuredStore final : public BlockStore {
     co_await operation.wait_for_turn();
     for (Segment* segment : state_.map.list_segments(group_id)) {
       while (!segment->unsettled.is_empty()) {
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_room({.entry_count = kMaxSuspectBatchSize}));
+        TWINBLOCK_CO_RETURN_IF_ERROR(
+            co_await space_.wait_for_free_space({.entry_count = kMaxSuspectBatchSize}));
         for (size_t count = 0; count < kMaxSuspectBatchSize && !segment->unsettled.is_empty(); ++count) {
           const BlockRun& run = segment->unsettled.find(0)->run;
           const BlockRun suspect{
@@ -186,7 +187,7 @@ class LogStructuredStore final : public BlockStore {
     Operation operation = start_barrier();
     co_await operation.wait_for_turn();
     for (const Segment* segment : state_.map.list_segments(group_id, volume_id)) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_room({.entry_count = 1}));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_free_space({.entry_count = 1}));
       const LogEntry entry{segment->id, {.entry_kind = to_integer(EntryKind::kDeleteSegment)}};
       state_.log.append({&entry, 1});
       state_.last_delete_sequence = state_.log.get_appended_sequence();
@@ -207,7 +208,7 @@ class LogStructuredStore final : public BlockStore {
     Operation operation = start_barrier();
     co_await operation.wait_for_turn();
     const std::vector<LogEntry> entries = encode_record_entries(key, value);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_room({.entry_count = entries.size()}));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_free_space({.entry_count = entries.size()}));
     state_.log.append(entries);
     state_.map.apply_record(std::move(key), std::move(value));
     space_.notify_append();

@@ -79,7 +79,7 @@ class BlockStore {
 
   // R6: call before a background write. Waits, for at most 100 ms, while reclaim or file growth is so far
   // behind that the write could make foreground writes wait for log space.
-  virtual Task<> wait_for_background_room() = 0;
+  virtual Task<> wait_for_background_space() = 0;
 
   // Fills `result`. Data that fails its checksum is reported as kRunDamaged, and stays so for T2 until it is
   // rewritten. A long range of zero or never-written blocks costs time in proportion to its runs.

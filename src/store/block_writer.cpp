@@ -96,7 +96,7 @@ class BlockWriter::PlannedWrite {
         if (segment->max_version < min_version) break;
         SegmentScanner scanner(*segment, state_.pages, min_version);
         uint32_t visited_count = 0;
-        scanned = scanner.scan(scanned, run.get_end_block(), [&](const Extent& stored) {
+        scanned = scanner.scan(scanned, run.get_end_block(), [&](const MapEntry& stored) {
           if (++visited_count > kMaxRunCount) return false;
           add_piece(slice_run(run, block, stored.get_first_block()), data_offset, kNeverWritten);
           block = stored.get_end_block();
@@ -149,7 +149,7 @@ class BlockWriter::PlannedWrite {
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.wait_for_background_share());
       } else if (!writer_.space_.can_append(request)) {
         retain_data();
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_room(request));
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_free_space(request));
       } else {
         break;
       }
@@ -166,7 +166,7 @@ class BlockWriter::PlannedWrite {
       while (segment != nullptr && piece.run.has_data()) {
         SegmentScanner scanner(*segment, state_.pages);
         const uint32_t end_block = piece.run.get_end_block();
-        const auto visit = [&](const Extent& stored) {
+        const auto visit = [&](const MapEntry& stored) {
           piece.is_overwrite = stored.has_data();
           return true;
         };
@@ -203,7 +203,7 @@ Task<Status> BlockWriter::wait_for_background_share() {
 }
 
 void BlockWriter::append_run(Segment& segment, const BlockRun& run, ByteSpan data, bool is_overwrite) {
-  LogEntry entry{segment.id, Extent::from_run(run)};
+  LogEntry entry{segment.id, MapEntry::from_run(run)};
   entry.extent.entry_kind = to_integer(EntryKind::kWrite);
   if (run.has_data()) {
     // The copy of the block hides these cache misses.

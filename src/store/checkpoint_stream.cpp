@@ -156,7 +156,7 @@ class CheckpointReader {
       item = item.subspan(sizeof(leaf));
       if (leaf.first_block < end_block || leaf.end_block <= leaf.first_block ||
           leaf.end_block > kMaxSegmentBlockCount || leaf.extent_count == 0 ||
-          leaf.extent_count > kExtentsPerPage || !is_valid_slot(leaf.get_sector())) {
+          leaf.extent_count > kEntriesPerPage || !is_valid_slot(leaf.get_sector())) {
         return false;
       }
       end_block = leaf.end_block;
@@ -204,7 +204,7 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
     co_await stream.append(get_object_bytes(header));
     co_await stream.append(std::as_bytes(std::span(segment->leaves)));
     co_await stream.append(std::as_bytes(std::span(unsettled)));
-    co_await pacer.add_work((40 + unsettled.size()) * kExtentCost);
+    co_await pacer.add_work((40 + unsettled.size()) * kMapEntryCost);
   }
 
   const auto& records = state.map.get_records();
@@ -215,7 +215,7 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
     co_await stream.append(get_object_bytes(header));
     co_await stream.append(to_bytes(key));
     co_await stream.append(to_bytes(value));
-    co_await pacer.add_work(30 * kExtentCost);
+    co_await pacer.add_work(30 * kMapEntryCost);
     record = records.upper_bound(key);
   }
 
@@ -228,7 +228,7 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
         .has_unaligned_block = zone.has_unaligned_block,
         .used_slots = zone.state == ZoneState::kEvacuating ? SlotBitmap{} : zone.used_slots};
     co_await stream.append(get_object_bytes(saved));
-    co_await pacer.add_work(4 * kExtentCost);
+    co_await pacer.add_work(4 * kMapEntryCost);
   }
   co_return co_await stream.finish();
 }

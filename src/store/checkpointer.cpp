@@ -2,7 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "store/checkpoint_stream.h"
-#include "store/map_merger.h"
+#include "store/map/map_merger.h"
 
 namespace twinblock::store {
 namespace {
@@ -24,9 +24,9 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   const uint64_t page_count =
       evacuation_count > 0 ? leaf_count : std::min(leaf_count, snapshot.changes.write_count);
   pacer_.start(
-      (page_count + snapshot.changes.write_count / kExtentsPerPage) * (2 * kPageCost + kBlockIoCost) +
-          evacuation_count * 2 * kBlockIoCost + snapshot.segment_count * 20 * kExtentCost,
-      std::clamp(state_.budget.get_log_room_bytes() / 2, tail_limit_bytes / 8, tail_limit_bytes * 3 / 4));
+      (page_count + snapshot.changes.write_count / kEntriesPerPage) * (2 * kPageCost + kBlockIoCost) +
+          evacuation_count * 2 * kBlockIoCost + snapshot.segment_count * 20 * kMapEntryCost,
+      std::clamp(state_.budget.get_log_free_bytes() / 2, tail_limit_bytes / 8, tail_limit_bytes * 3 / 4));
 
   const uint64_t initial_written_count =
       state_.counters.written_page_count + state_.counters.evacuated_block_count;
@@ -60,7 +60,7 @@ Task<std::vector<Checkpointer::Candidate>> Checkpointer::list_candidates() {
       const uint32_t live_count = std::min(zone.count_used_slots() + zone.unmerged_count, slots_per_zone - 1);
       if (live_count > 0) buckets[live_count].push_back({index, live_count});
     }
-    co_await pacer_.add_work(2 * kExtentCost);
+    co_await pacer_.add_work(2 * kMapEntryCost);
   }
   std::vector<Candidate> candidates;
   for (const auto& bucket : buckets) candidates.insert(candidates.end(), bucket.begin(), bucket.end());
@@ -79,11 +79,11 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
                                      : budget.get_garbage_limit(live_count, state_.drive.is_preallocated());
   int64_t excess_garbage_count =
       static_cast<int64_t>(candidates.size() * slots_per_zone - live_count - garbage_limit);
-  // Replaces what the next tail takes, and closes a third of the distance to a room of 2.5 tails, so that the
-  // work starts early and varies little between checkpoints.
+  // Replaces what the next tail takes, and closes a third of the distance to free space of 2.5 tails, so that
+  // the work starts early and varies little between checkpoints.
   const auto tail_bytes = static_cast<int64_t>(budget.get_tail_limit_bytes());
-  const auto room_bytes = static_cast<int64_t>(budget.get_log_room_bytes());
-  int64_t missing_count = (tail_bytes + (tail_bytes * 5 / 2 - room_bytes) / 3) / kBlockSize;
+  const auto free_bytes = static_cast<int64_t>(budget.get_log_free_bytes());
+  int64_t missing_count = (tail_bytes + (tail_bytes * 5 / 2 - free_bytes) / 3) / kBlockSize;
   if (is_space_short) missing_count = std::max<int64_t>(missing_count, kMaxZonesPerWrite * slots_per_zone);
   // Each zone that data takes is lost to the log.
   zones.set_should_fill_holes(missing_count > 0 ||
@@ -104,12 +104,12 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
       zones.set_should_fill_holes(true);
       excess_garbage_count -= slots_per_zone - fullest->live_count;
     }
-    // The log needs room while this checkpoint runs, unless it waits for it anyway.
+    // The log needs free space while this checkpoint runs, unless it waits for it anyway.
     const uint64_t kept_count =
         is_space_short || zones.get_hole_count() >= selected_count + candidate->live_count
             ? 0
             : budget.get_tail_limit_bytes() / kBlockSize;
-    if (budget.get_log_room_bytes() < kept_count * kBlockSize) break;
+    if (budget.get_log_free_bytes() < kept_count * kBlockSize) break;
     while ((budget.get_evacuation_limit() < candidate->live_count + slots_per_zone ||
             budget.is_growth_behind()) &&
            budget.get_growth_zone_count() > 0 && co_await zones.back_zone()) {
@@ -121,7 +121,7 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
     excess_garbage_count -= slots_per_zone - candidate->live_count;
     missing_count -= slots_per_zone - (selected_count <= zones.get_hole_count() ? 0 : candidate->live_count);
     mark_coverage("store_evacuation");
-    co_await pacer_.add_work(20 * kExtentCost);
+    co_await pacer_.add_work(20 * kMapEntryCost);
   }
   co_return selected_count;
 }
@@ -149,7 +149,7 @@ Task<uint64_t> Checkpointer::release_freed_space() {
   for (uint32_t zone = state_.zones.get_zone_limit() - 1; zone > 0; --zone) {
     const uint32_t count = state_.zones.release_freed_space(zone);
     released_count += count;
-    co_await pacer_.add_work((count > 0 ? 20 : 1) * kExtentCost);
+    co_await pacer_.add_work((count > 0 ? 20 : 1) * kMapEntryCost);
   }
   co_return released_count;
 }

@@ -1,7 +1,7 @@
 // Writes one checkpoint: merges the log tail into the map pages, reclaims log zones and moves the log start.
 #pragma once
 
-#include "store/pacer.h"
+#include "store/scheduler/pacer.h"
 
 namespace twinblock::store {
 

@@ -35,7 +35,7 @@ bool Geometry::is_valid_block(Sector sector) const {
          (offset_bytes & (zone_size_bytes - 1)) + kBlockSize <= zone_size_bytes;
 }
 
-bool Extent::is_valid(const Geometry& geometry) const {
+bool MapEntry::is_valid(const Geometry& geometry) const {
   if (has_data()) return first_block < kMaxSegmentBlockCount && geometry.is_valid_block(get_sector());
   return payload != 0 && uint64_t{first_block} + payload <= kMaxSegmentBlockCount;
 }

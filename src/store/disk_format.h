@@ -89,7 +89,7 @@ Buffer encode_superblock(Superblock superblock);
 Result<Superblock> decode_superblock(ByteSpan bytes);
 
 // The stored form of a BlockRun.
-struct Extent {
+struct MapEntry {
   uint64_t first_block : 20 = 0;
   uint64_t payload : 40 = 0;    // The sector of the data, or the block count of an extent without data.
   uint64_t entry_kind : 4 = 0;  // An EntryKind in the log, otherwise 0.
@@ -98,7 +98,7 @@ struct Extent {
   uint32_t flags : 8 = 0;
   uint32_t applied_epoch : 24 = 0;
 
-  static Extent from_run(const BlockRun& run, Sector sector = {}) {
+  static MapEntry from_run(const BlockRun& run, Sector sector = {}) {
     return {.first_block = run.first_block,
             .payload = run.has_data() ? to_integer(sector) : run.block_count,
             .version = run.version,
@@ -115,19 +115,19 @@ struct Extent {
   uint32_t get_first_block() const { return first_block; }
   uint32_t get_end_block() const { return first_block + (has_data() ? 1 : payload); }
   // Precondition: the range is not empty and lies inside the extent.
-  Extent get_slice(uint32_t slice_first_block, uint32_t slice_end_block) const {
-    Extent slice = *this;
+  MapEntry get_slice(uint32_t slice_first_block, uint32_t slice_end_block) const {
+    MapEntry slice = *this;
     slice.first_block = slice_first_block;
     if (!has_data()) slice.payload = slice_end_block - slice_first_block;
     return slice;
   }
   bool is_valid(const Geometry& geometry) const;
 };
-static_assert(sizeof(Extent) == 32);
+static_assert(sizeof(MapEntry) == 32);
 
-constexpr uint32_t kExtentsPerPage = kBlockSize / sizeof(Extent);
+constexpr uint32_t kEntriesPerPage = kBlockSize / sizeof(MapEntry);
 // Of every map page but the last of its segment.
-constexpr uint32_t kMinExtentsPerPage = kExtentsPerPage / 2;
+constexpr uint32_t kMinEntriesPerPage = kEntriesPerPage / 2;
 
 // Describes one map page: a slot of sorted extents.
 struct Leaf {
@@ -152,7 +152,7 @@ enum class EntryKind : uint8_t {
 
 struct LogEntry {
   SegmentId segment;
-  Extent extent;
+  MapEntry extent;
 
   EntryKind get_kind() const { return static_cast<EntryKind>(extent.entry_kind); }
 };

@@ -13,7 +13,7 @@ namespace twinblock::store {
 class Operation;
 
 // The operations that have started and not yet taken effect. Most take effect without suspending, but all of
-// them wait here while the log has no room, so the small ones are hashed by their position.
+// them wait here while the log has no free space, so the small ones are hashed by their position.
 class OperationOrder {
  public:
   explicit OperationOrder(Environment& environment) : environment_(environment) {}

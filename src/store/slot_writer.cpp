@@ -59,7 +59,7 @@ Task<> SlotWriter::flush() {
         std::ranges::nth_element(range, range.begin() + range.size() / 2, {}, &Copy::source);
         ranges.insert(ranges.end(), {range.first(range.size() / 2), range.subspan(range.size() / 2)});
       }
-      co_await pacer_.add_work(range.size() * kExtentCost);
+      co_await pacer_.add_work(range.size() * kMapEntryCost);
     }
   }
   for (std::span<const Copy> remaining = copies_; !remaining.empty();) {

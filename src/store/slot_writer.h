@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "store/pacer.h"
+#include "store/scheduler/pacer.h"
 
 namespace twinblock::store {
 

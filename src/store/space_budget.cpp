@@ -48,7 +48,7 @@ uint64_t SpaceBudget::get_metadata_bound(uint64_t added_entry_count) const {
   // An operation adds at most one segment.
   const uint64_t segment_count = map_.get_segment_count_bound() + std::min<uint64_t>(added_entry_count, 1);
   const uint64_t page_count =
-      (map_.get_extent_count_bound() + 2 * added_entry_count) / kMinExtentsPerPage + segment_count;
+      (map_.get_extent_count_bound() + 2 * added_entry_count) / kMinEntriesPerPage + segment_count;
   const uint64_t checkpoint_bytes = page_count * sizeof(Leaf) + segment_count * sizeof(CheckpointSegment) +
                                     map_.get_unsettled_count() * sizeof(BlockRun) + map_.get_record_bytes() +
                                     added_entry_count * 2 * sizeof(BlockRun) +
@@ -77,7 +77,7 @@ int64_t SpaceBudget::get_spare_slot_count(const SpaceRequest& request) const {
          static_cast<int64_t>(2 * get_metadata_bound(request.entry_count) + reserved_slot_count + margin);
 }
 
-bool SpaceBudget::has_room(const SpaceRequest& request, uint32_t log_zone_count) const {
+bool SpaceBudget::has_free_space(const SpaceRequest& request, uint32_t log_zone_count) const {
   if (log_zone_count > 0 && zones_.get_free_zone_count() < log_zone_count + to_integer(request.space_class)) {
     return false;
   }
@@ -90,7 +90,7 @@ int64_t SpaceBudget::get_spare_zone_count() const {
                            int64_t{zones_.get_free_zone_count()} - to_integer(SpaceClass::kData));
 }
 
-uint64_t SpaceBudget::get_log_room_bytes() const {
+uint64_t SpaceBudget::get_log_free_bytes() const {
   const int64_t zone_count = get_spare_zone_count() + get_growth_zone_count();
   return geometry_.get_zone_offset(std::max<int64_t>(zone_count, 0));
 }
@@ -128,7 +128,7 @@ uint64_t SpaceBudget::get_tail_limit_bytes() const {
 }
 
 uint64_t SpaceBudget::get_tail_slack_bytes() const {
-  return options_.log_size_bytes != 0 ? 0 : std::min(kMaxTailSlackBytes, get_log_room_bytes() / 8);
+  return options_.log_size_bytes != 0 ? 0 : std::min(kMaxTailSlackBytes, get_log_free_bytes() / 8);
 }
 
 uint64_t SpaceBudget::get_write_count_limit() const {

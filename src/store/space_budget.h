@@ -4,8 +4,8 @@
 // checkpoints of the largest possible size. A checkpoint can therefore always be written.
 #pragma once
 
-#include "store/block_map.h"
 #include "store/block_store.h"
+#include "store/map/block_map.h"
 #include "store/zone_allocator.h"
 
 namespace twinblock::store {
@@ -34,7 +34,7 @@ class SpaceBudget {
   bool has_capacity(uint64_t added_block_count, WriteClass write_class) const;
 
   // Whether the request keeps the invariant, if it makes the log take `log_zone_count` more zones.
-  bool has_room(const SpaceRequest& request, uint32_t log_zone_count) const;
+  bool has_free_space(const SpaceRequest& request, uint32_t log_zone_count) const;
   // False only if a restart finds the file system fuller than it was.
   bool can_write_checkpoint() const { return zones_.get_free_slot_count() >= get_metadata_bound(0); }
   // How many more zones are free than a data write needs. Negative if it would have to wait.
@@ -50,7 +50,7 @@ class SpaceBudget {
   // How many zones a sparse file can still grow by.
   uint32_t get_growth_zone_count() const;
   // How much more the log can take, if the file grows to its full size.
-  uint64_t get_log_room_bytes() const;
+  uint64_t get_log_free_bytes() const;
   // How many blocks more blocks the running checkpoint can move into slots.
   uint64_t get_evacuation_limit() const;
   // How many blocks of garbage the log zones may hold after a checkpoint.
@@ -58,7 +58,7 @@ class SpaceBudget {
   // The size of the log tail at which a checkpoint starts. At twice that, writes wait for it.
   uint64_t get_tail_limit_bytes() const;
   // By how much the tail may exceed the limits at which writes wait. A short tail would otherwise reach them
-  // within a few loop iterations of a burst, although the drive has room.
+  // within a few loop iterations of a burst, although the drive has free space.
   uint64_t get_tail_slack_bytes() const;
   // The same as the tail limit for the number of writes in the tail, which bounds the memory of the overlays.
   uint64_t get_write_count_limit() const;

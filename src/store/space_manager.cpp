@@ -40,8 +40,8 @@ void SpaceManager::update_limits() {
   write_count_limit_ = state_.budget.get_write_count_limit();
 }
 
-bool SpaceManager::has_room(const SpaceRequest& request) const {
-  return state_.budget.has_room(
+bool SpaceManager::has_free_space(const SpaceRequest& request) const {
+  return state_.budget.has_free_space(
       request, state_.log.count_required_zones(request.entry_count, request.data_block_count));
 }
 
@@ -55,10 +55,10 @@ bool SpaceManager::can_append(const SpaceRequest& request) const {
   const bool is_throttled = request.space_class != SpaceClass::kControl &&
                             (state_.log.get_queued_bytes() >= kMaxQueuedBytes ||
                              is_tail_above(2, tail_slack_bytes_) || checkpointer_.is_throttling());
-  return !is_throttled && has_room(request);
+  return !is_throttled && has_free_space(request);
 }
 
-Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
+Task<Status> SpaceManager::wait_for_free_space(SpaceRequest request) {
   const uint64_t first_checkpoint = finished_checkpoint_count_;
   // Only the first of a class waits for the conditions below, so a change does not wake a long queue.
   const auto permit = co_await admission_turns_[to_integer(request.space_class)].acquire();
@@ -71,7 +71,7 @@ Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
       co_await state_.checkpoint_progress.wait();
       continue;
     }
-    if (has_room(request)) {
+    if (has_free_space(request)) {
       if (started_checkpoint_count_ == finished_checkpoint_count_) request_checkpoint();
     } else {
       if (state_.zones.has_unbacked_zone()) {
@@ -79,12 +79,12 @@ Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
         blocked_requests_.push_back(request);
         backing_requests_.notify_all();
         co_await backing_results_.wait();
-        if (!state_.zones.is_backing_exhausted() || has_room(request)) continue;
+        if (!state_.zones.is_backing_exhausted() || has_free_space(request)) continue;
       }
 
       if (ineffective_checkpoint_count_ >= kMaxIneffectiveCheckpointCount &&
           (finished_checkpoint_count_ > first_checkpoint + 1 || state_.log.get_tail_bytes() == 0)) {
-        mark_coverage("store_out_of_room");
+        mark_coverage("store_out_of_space");
         co_return make_error(ErrorCode::kNoSpace, "{} is full",
                              (state_.zones.is_backing_exhausted() ? "the file system of drive " : "drive ") +
                                  state_.drive.get_path());
@@ -98,7 +98,7 @@ Task<Status> SpaceManager::wait_for_room(SpaceRequest request) {
   co_return state_.drive.get_failure();
 }
 
-Task<> SpaceManager::wait_for_background_room() {
+Task<> SpaceManager::wait_for_background_space() {
   const TimePoint deadline = state_.environment.get_time() + kMaxBackgroundWait;
   while ((checkpointer_.is_behind() || state_.budget.is_growth_behind()) &&
          state_.environment.get_time() < deadline) {
@@ -142,7 +142,7 @@ bool SpaceManager::is_idle_checkpoint_due() const {
   const BlockMap::ChangeCounters& changes = state_.map.get_active_changes();
   const uint64_t min_count = state_.map.get_leaf_count() / 16;
   return changes.removed_block_count > min_count ||
-         (idle_period_count_ >= kIdlePeriodCount && changes.write_count > min_count + kExtentsPerPage);
+         (idle_period_count_ >= kIdlePeriodCount && changes.write_count > min_count + kEntriesPerPage);
 }
 
 void SpaceManager::run_periodic_work() {
@@ -160,7 +160,7 @@ Task<> SpaceManager::write_checkpoints() {
   while (state_.drive.get_failure().is_ok()) {
     while (!is_checkpoint_requested_) co_await checkpoint_requests_.wait();
     // After a restart, the zones that keep the invariant of the budget have to be backed again.
-    while (!state_.budget.has_room({}, 0) && co_await state_.zones.back_zone()) {
+    while (!state_.budget.has_free_space({}, 0) && co_await state_.zones.back_zone()) {
     }
     const TimePoint start = state_.environment.get_time();
     is_checkpoint_requested_ = false;
@@ -213,7 +213,7 @@ Task<> SpaceManager::back_zones() {
     if (blocked_requests_.empty()) co_await backing_requests_.wait();
     for (bool is_growing = false; !blocked_requests_.empty() || is_backing_due(is_growing);
          is_growing = true) {
-      std::erase_if(blocked_requests_, [&](const SpaceRequest& request) { return has_room(request); });
+      std::erase_if(blocked_requests_, [&](const SpaceRequest& request) { return has_free_space(request); });
       if (blocked_requests_.empty()) {
         backing_results_.notify_all();
         co_await sleep_for(state_.environment, {});

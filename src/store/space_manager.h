@@ -1,4 +1,4 @@
-// Admits log entries, and runs the background work that makes room for them: checkpoints, and growing and
+// Admits log entries, and runs the background work that frees space for them: checkpoints, and growing and
 // shrinking a sparse file. An idle store has no timer.
 #pragma once
 
@@ -15,16 +15,16 @@ class SpaceManager {
 
   // Whether the request can be appended to the log now.
   bool can_append(const SpaceRequest& request) const;
-  // Returns once can_append(request) holds. Fails with kNoSpace if reclaiming cannot make room.
-  Task<Status> wait_for_room(SpaceRequest request);
-  Task<> wait_for_background_room();
+  // Returns once can_append(request) holds. Fails with kNoSpace if reclaiming cannot free space.
+  Task<Status> wait_for_free_space(SpaceRequest request);
+  Task<> wait_for_background_space();
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   // Call after appending to the log.
   void notify_append();
 
  private:
-  bool has_room(const SpaceRequest& request) const;
+  bool has_free_space(const SpaceRequest& request) const;
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
   void update_limits();
@@ -44,7 +44,7 @@ class SpaceManager {
   uint32_t known_free_zone_count_ = UINT32_MAX;
   uint64_t started_checkpoint_count_ = 0;
   uint64_t finished_checkpoint_count_ = 0;
-  // Consecutive checkpoints that tried to make room and freed nothing.
+  // Consecutive checkpoints that tried to free space and freed nothing.
   uint64_t ineffective_checkpoint_count_ = 0;
   bool is_checkpoint_requested_ = false;
   bool is_space_short_ = false;

@@ -37,7 +37,7 @@ class LogReplayer {
 
  private:
   bool apply_entry(const LogEntry& entry, std::span<const LogEntry> continuation) {
-    const Extent& extent = entry.extent;
+    const MapEntry& extent = entry.extent;
     switch (entry.get_kind()) {
       case EntryKind::kWrite:
         if (!extent.is_valid(state_.geometry)) return false;

@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "store/block_map.h"
 #include "store/log_writer.h"
+#include "store/map/block_map.h"
 #include "store/operation_order.h"
 #include "store/space_budget.h"
 

@@ -1,1 +1,1 @@
-twinblock_add_library(target twinblock_recovery)
+twinblock_add_library(target twinblock_client twinblock_store)

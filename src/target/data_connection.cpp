@@ -17,7 +17,8 @@ constexpr size_t kRequestOverheadBytes = 1024;
 
 }  // namespace
 
-DataConnection::Charge::Charge(DataConnection& connection, const Replica& replica, size_t data_size_bytes)
+DataConnection::MemoryReservation::MemoryReservation(DataConnection& connection, const Replica& replica,
+                                                     size_t data_size_bytes)
     : connection_(connection),
       drive_index_(replica.get_drive().get_index()),
       size_bytes_(kRequestOverheadBytes + data_size_bytes) {
@@ -27,7 +28,7 @@ DataConnection::Charge::Charge(DataConnection& connection, const Replica& replic
   connection.server_.total_admitted_bytes_ += size_bytes_;
 }
 
-DataConnection::Charge::~Charge() {
+DataConnection::MemoryReservation::~MemoryReservation() {
   connection_.admitted_bytes_[drive_index_] -= size_bytes_;
   connection_.total_admitted_bytes_ -= size_bytes_;
   connection_.server_.admitted_bytes_[drive_index_] -= size_bytes_;

@@ -26,12 +26,12 @@ class DataConnection final : private StreamHandler {
 
  private:
   // The memory of an unfinished request, counted against the limits of the connection and the shard.
-  class Charge {
+  class MemoryReservation {
    public:
-    Charge(DataConnection& connection, const Replica& replica, size_t data_size_bytes);
-    Charge(const Charge&) = delete;
-    Charge& operator=(const Charge&) = delete;
-    ~Charge();
+    MemoryReservation(DataConnection& connection, const Replica& replica, size_t data_size_bytes);
+    MemoryReservation(const MemoryReservation&) = delete;
+    MemoryReservation& operator=(const MemoryReservation&) = delete;
+    ~MemoryReservation();
 
    private:
     DataConnection& connection_;

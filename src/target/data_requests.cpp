@@ -1,9 +1,9 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
-#include "recovery/range_digest.h"
-#include "recovery/run_cursor.h"
 #include "target/data_connection.h"
+#include "target/recovery/range_digest.h"
+#include "target/recovery/run_cursor.h"
 #include "target/replica.h"
 
 namespace twinblock {
@@ -108,7 +108,7 @@ Status DataConnection::check_store_result(const RequestHeader& header, Replica& 
 
 // `runs` and `data` are valid until the first suspension.
 Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data) {
-  const Charge charge(*this, replica, data.size());
+  const MemoryReservation reservation(*this, replica, data.size());
   const TimePoint start_time = peer_.last_request_time;
   const bool has_old_token =
       header.opcode == Opcode::kWrite && get_token_epoch(runs[0].version.major) < header.epoch;
@@ -146,7 +146,7 @@ Task<Status> DataConnection::check_superseded_write(RequestHeader header, Replic
 // T6. The write is not executed. If it is superseded anyway it succeeds, so that it cannot starve on a block
 // whose lock holders have already adopted it.
 Task<> DataConnection::answer_write_after_grant(RequestHeader header, Replica& replica, RunList runs) {
-  const Charge charge(*this, replica, runs.size() * sizeof(BlockRun));
+  const MemoryReservation reservation(*this, replica, runs.size() * sizeof(BlockRun));
   RunBuffer stored;
   Status status = co_await replica.get_drive().get_store().read(header.range, ReadMode::kMetadata, stored);
   status = check_store_result(header, replica, status);
@@ -172,7 +172,7 @@ Task<Status> DataConnection::pace_request(const RequestHeader& header, Replica& 
 
 Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHeader reply) {
   const size_t max_reply_bytes = get_max_reply_bytes(header);
-  const Charge charge(*this, replica, max_reply_bytes);
+  const MemoryReservation reservation(*this, replica, max_reply_bytes);
   const TimePoint start_time = shard_.environment.get_time();
   const bool is_paced = is_background(header) && header.opcode == Opcode::kRead;
   if (is_paced) {
@@ -221,7 +221,7 @@ Task<> DataConnection::run_lock(RequestHeader header, Replica& replica) {
 }
 
 Task<> DataConnection::run_digest(RequestHeader header, Replica& replica) {
-  const Charge charge(*this, replica, kMaxRunCount * sizeof(BlockRun));
+  const MemoryReservation reservation(*this, replica, kMaxRunCount * sizeof(BlockRun));
   const auto pause = [&](size_t run_count) {
     return pace_request(header, replica,
                         RecoveryThrottle::kRequestCostBytes +
@@ -239,7 +239,7 @@ Task<> DataConnection::run_digest(RequestHeader header, Replica& replica) {
 
 Task<> DataConnection::run_repairing_read(RequestHeader header, Replica& replica) {
   header.range.block_count = std::min(header.range.block_count, kMaxDataBlockCount);
-  const Charge charge(*this, replica, size_t{header.range.block_count} * kBlockSize);
+  const MemoryReservation reservation(*this, replica, size_t{header.range.block_count} * kBlockSize);
   RunBuffer content;
   Status status = co_await shard_.agent.repair_client->read_range(
       header.range, header.epoch, content, shard_.environment.get_time() + kRepairingReadTimeout);

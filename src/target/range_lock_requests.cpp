@@ -80,7 +80,7 @@ bool DataConnection::check_range_lock(DataRequest& request, Replica& replica) {
 
 // L8. The stored versions stand in for the record that a restart has erased.
 Task<> DataConnection::refuse_range_locked_write(RequestHeader header, Replica& replica, Version version) {
-  const Charge charge(*this, replica, header.range.block_count * sizeof(BlockRun));
+  const MemoryReservation reservation(*this, replica, header.range.block_count * sizeof(BlockRun));
   RunBuffer stored;
   Status status = co_await replica.get_drive().get_store().read(header.range, ReadMode::kMetadata, stored);
   status = check_store_result(header, replica, status);

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
-#include "recovery/salvage.h"
+#include "protocol/group_record.h"
+#include "target/recovery/salvage.h"
 #include "target/target_drive.h"
-#include "topology/group_record.h"
 
 namespace twinblock {
 namespace {

@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "io/task_scope.h"
-#include "recovery/replica_copy.h"
-#include "recovery/replica_repair.h"
 #include "target/drive_records.h"
 #include "target/lock_table.h"
+#include "target/recovery/replica_copy.h"
+#include "target/recovery/replica_repair.h"
 #include "target/shard_context.h"
 
 namespace twinblock {

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "protocol/target_control.pb.h"
-#include "recovery/replica_context.h"
+#include "target/recovery/replica_context.h"
 #include "target/target_shard.h"
 #include "target/volume_table.h"
 

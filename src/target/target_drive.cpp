@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
-#include "recovery/scrub.h"
+#include "protocol/uuid.h"
 #include "target/drive_records.h"
+#include "target/recovery/scrub.h"
 #include "target/replica.h"
-#include "topology/uuid.h"
 
 namespace twinblock {
 namespace {

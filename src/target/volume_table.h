@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "recovery/replica_context.h"
+#include "target/recovery/replica_context.h"
 
 namespace twinblock {
 

@@ -126,7 +126,7 @@ def test_rolling_restart_replaces_every_process(start_cluster):
     history.check()
 
 
-def test_drain_is_refused_without_room_for_every_copy(start_cluster):
+def test_drain_is_refused_without_space_for_every_copy(start_cluster):
     cluster = start_cluster(targets=3)
     cluster.create_volume("data", copies=3)
     result = cluster.run("target", "drain", "target-1", check=False)

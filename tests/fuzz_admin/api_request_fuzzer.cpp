@@ -1,9 +1,9 @@
 // The first byte selects a route. The rest is the body, and also a path, a size and the end of a token.
 #include <google/protobuf/stubs/logging.h>
 
-#include "admin/access_token.h"
-#include "admin/api_routes.h"
-#include "text/size.h"
+#include "base/size.h"
+#include "server/admin/access_token.h"
+#include "server/admin/api_routes.h"
 
 using namespace twinblock;
 

@@ -106,7 +106,7 @@ class DiskEditor {
     const MutableByteSpan leaf_bytes =
         MutableByteSpan(page).subspan(sizeof(CheckpointPageHeader) + sizeof(CheckpointSegment));
     auto leaf = load_object<Leaf>(leaf_bytes);
-    Buffer extents = read_bytes(get_offset_bytes(leaf.get_sector()), leaf.extent_count * sizeof(Extent));
+    Buffer extents = read_bytes(get_offset_bytes(leaf.get_sector()), leaf.extent_count * sizeof(MapEntry));
     edit_bytes(extents);
     disk_.write_bytes(get_offset_bytes(leaf.get_sector()), extents);
     leaf.checksum = compute_crc32c(extents);

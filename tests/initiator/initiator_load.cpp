@@ -7,7 +7,7 @@
 #include "initiator/nbd_initiator.h"
 #include "initiator/nvme_initiator.h"
 #include "io/task_scope.h"
-#include "uring/uring_environment.h"
+#include "platform/uring/uring_environment.h"
 
 namespace twinblock {
 namespace {

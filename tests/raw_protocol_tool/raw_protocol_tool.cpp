@@ -5,8 +5,9 @@
 
 #include "config/cluster_config.h"
 #include "protocol/manager_connection.h"
+#include "protocol/volume_layout.h"
+#include "server/transport/cluster_transport.h"
 #include "target_support/raw_client.h"
-#include "topology/volume_layout.h"
 
 namespace twinblock::test {
 namespace {

@@ -11,12 +11,13 @@
 #include <fstream>
 #include <iostream>
 
-#include "cli/process_support.h"
 #include "client/mirror_client.h"
 #include "client/volume_verifier.h"
-#include "history/history_file.h"
 #include "scale/node_fleet.h"
 #include "scale/parallel.h"
+#include "server/process/process_support.h"
+#include "server/transport/cluster_transport.h"
+#include "tools/history/history_file.h"
 
 namespace twinblock::scale {
 namespace {

@@ -3,9 +3,9 @@
 #include <deque>
 
 #include "config/cluster_config.h"
-#include "history/workload.h"
 #include "io/task_scope.h"
 #include "scale/plan.h"
+#include "tools/history/workload.h"
 
 namespace twinblock::scale {
 

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
+#include "protocol/volume_layout.h"
 #include "scale/parallel.h"
-#include "topology/volume_layout.h"
 
 namespace twinblock::scale {
 namespace {

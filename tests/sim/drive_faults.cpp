@@ -1,5 +1,5 @@
+#include "protocol/group_record.h"
 #include "sim/fault_injector.h"
-#include "topology/group_record.h"
 
 namespace twinblock::sim {
 namespace {

@@ -1,8 +1,8 @@
 #include "sim/lost_commits.h"
 
 #include "manager/metadata.pb.h"
-#include "topology/group_record.h"
-#include "topology/volume_layout.h"
+#include "protocol/group_record.h"
+#include "protocol/volume_layout.h"
 
 namespace twinblock::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/replica_comparison.h"
 
-#include "topology/volume_layout.h"
+#include "protocol/volume_layout.h"
 
 namespace twinblock::sim {
 namespace {

@@ -6,9 +6,9 @@
 #include <set>
 
 #include "base/simulation_hooks.h"
-#include "history/recorded_attachment.h"
 #include "sim/scenario.h"
 #include "sim_environment/simulation.h"
+#include "tools/history/recorded_attachment.h"
 
 namespace twinblock::sim {
 

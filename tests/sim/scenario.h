@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "history/workload.h"
 #include "sim_environment/fabric.h"
 #include "store/block_store.h"
+#include "tools/history/workload.h"
 
 namespace twinblock::sim {
 

@@ -1,11 +1,11 @@
 #include "sim/seed_execution.h"
 
-#include "history/checker.h"
+#include "protocol/group_record.h"
+#include "protocol/volume_layout.h"
 #include "sim/fault_injector.h"
 #include "sim/replica_comparison.h"
 #include "sim/wire_monitor.h"
-#include "topology/group_record.h"
-#include "topology/volume_layout.h"
+#include "tools/history/checker.h"
 
 namespace twinblock::sim {
 namespace {
@@ -322,7 +322,7 @@ class SeedExecution {
     return first_error;
   }
 
-  // A copy may have no room until then.
+  // A copy may have no free space until then.
   void free_space() {
     if (!scenario_.has_small_drives) return;
     for (ClientMachine& client : clients_) client.crash();  // They would fill the drives again.

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/group_record.h"
 #include "protocol/range_lock.h"
-#include "topology/group_record.h"
 
 namespace twinblock::sim {
 namespace {

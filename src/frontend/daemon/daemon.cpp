@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "files/files.h"
+#include "base/files.h"
 #include "frontend/daemon/control_socket.h"
 #include "frontend/daemon/saved_state.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/ublk/ublk_device.h"
-#include "topology/names.h"
+#include "protocol/names.h"
 
 namespace twinblock {
 namespace {

@@ -7,8 +7,8 @@
 #include <fstream>
 #include <thread>
 
+#include "base/files.h"
 #include "base/time.h"
-#include "files/files.h"
 
 namespace twinblock {
 namespace {

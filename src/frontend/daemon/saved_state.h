@@ -5,9 +5,9 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/file_descriptor.h"
 #include "base/status.h"
 #include "protocol/frontend.pb.h"
-#include "uring/file_descriptor.h"
 
 namespace twinblock {
 

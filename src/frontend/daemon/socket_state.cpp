@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "files/files.h"
+#include "base/files.h"
 #include "frontend/daemon/saved_state.h"
 
 namespace twinblock {

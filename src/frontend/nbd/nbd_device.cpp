@@ -7,9 +7,9 @@
 
 #include <fstream>
 
+#include "base/file_descriptor.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/nbd/netlink.h"
-#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "uring/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace twinblock {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "io/task_scope.h"
-#include "uring/uring_environment.h"
+#include "platform/uring/uring_environment.h"
 
 namespace twinblock {
 

@@ -7,8 +7,8 @@
 
 #include <bit>
 
+#include "base/file_descriptor.h"
 #include "frontend/ublk/ublk_queue.h"
-#include "uring/file_descriptor.h"
 
 namespace twinblock {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "uring/uring_environment.h"
+#include "platform/uring/uring_environment.h"
 
 namespace twinblock {
 

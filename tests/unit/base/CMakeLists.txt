@@ -1,1 +1,1 @@
-twinblock_add_test(base twinblock_base)
+twinblock_add_test(base twinblock_uring)

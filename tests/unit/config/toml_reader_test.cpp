@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "files/files.h"
-#include "unit/uring/loop_fixture.h"
+#include "base/files.h"
+#include "unit/platform/uring/loop_fixture.h"
 
 namespace twinblock {
 namespace {

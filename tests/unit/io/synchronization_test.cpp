@@ -32,8 +32,8 @@ Task<> record_wait(WaitQueue& queue, TimePoint deadline, std::vector<bool>& resu
   results.push_back(co_await queue.wait(deadline));
 }
 
-Task<> count_spare_time(Environment& environment, int& resumed_count) {
-  co_await wait_for_spare_time(environment, 1s);
+Task<> count_low_priority_resumption(Environment& environment, int& resumed_count) {
+  co_await yield_at_low_priority(environment, 1s);
   ++resumed_count;
 }
 
@@ -65,11 +65,12 @@ TEST(WaitQueueTest, DistinguishesNotificationFromTimeout) {
   EXPECT_EQ(results, (std::vector{true, false}));
 }
 
-TEST(SpareTimeTest, ResumesOneWaiterPerIdleIterationAndAllAtTheirDeadline) {
+TEST(LowPriorityTest, ResumesOneWaiterPerIdleIterationAndAllAtTheirDeadline) {
   ManualEnvironment environment;
   int resumed_count = 0;
   TaskScope scope(environment);
-  for (int count = 0; count < 3; ++count) scope.spawn(count_spare_time(environment, resumed_count));
+  for (int count = 0; count < 3; ++count)
+    scope.spawn(count_low_priority_resumption(environment, resumed_count));
   Callback foreground_work([] {});
   environment.schedule(foreground_work);
   environment.advance_time(1ms);

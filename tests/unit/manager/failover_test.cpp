@@ -1,4 +1,4 @@
-#include "topology/group_record.h"
+#include "protocol/group_record.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {

@@ -3,7 +3,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "manager/metadata.pb.h"
-#include "topology/group_record.h"
+#include "protocol/group_record.h"
 
 namespace twinblock::manager {
 

@@ -1,4 +1,4 @@
-#include "manager/reservation.h"
+#include "manager/volumes/reservation.h"
 
 #include "unit/manager/manager_fixture.h"
 

@@ -1,6 +1,6 @@
 #include "unit/manager/stub_peers.h"
 
-#include "topology/group_record.h"
+#include "protocol/group_record.h"
 
 namespace twinblock::manager {
 namespace {

@@ -34,7 +34,7 @@ class BlockStoreTest : public testing::Test, public StoreHarness {
   }
   int corrupt_map_page(uint32_t first_block) {
     const BlockRun run = WriteRequest(first_block, 1, 10).runs[0];
-    const store::Extent extent = store::Extent::from_run(run);
+    const store::MapEntry extent = store::MapEntry::from_run(run);
     return corrupt_sectors(get_object_bytes(extent).subspan(8), 8);
   }
   store::Superblock read_superblock() const {

@@ -122,7 +122,7 @@ TEST(StoreSpace, PreallocatedDriveCopiesLessThanSparseFile) {
 
 Task<> copy_blocks(StoreHarness& harness, uint32_t block_count) {
   for (uint32_t block = 0; block < block_count; block += 16) {
-    co_await harness.store->wait_for_background_room();
+    co_await harness.store->wait_for_background_space();
     const WriteRequest request(block, 16, 1);
     const auto result = co_await harness.store->write(make_segment(1), to_span(request.runs), request.data,
                                                       WriteClass::kBackground);

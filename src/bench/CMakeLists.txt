@@ -1,1 +1,0 @@
-twinblock_add_library(bench twinblock_client twinblock_config nlohmann_json::nlohmann_json)

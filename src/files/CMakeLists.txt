@@ -1,1 +1,0 @@
-twinblock_add_library(files twinblock_uring)

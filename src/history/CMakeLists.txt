@@ -1,1 +1,0 @@
-twinblock_add_library(history twinblock_protocol)

@@ -1,1 +1,0 @@
-twinblock_add_library(local_cluster twinblock_config twinblock_metadata)

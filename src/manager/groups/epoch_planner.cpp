@@ -1,0 +1,284 @@
+#include "manager/groups/epoch_planner.h"
+
+#include "base/simulation_hooks.h"
+#include "protocol/group_record.h"
+
+namespace twinblock::manager {
+namespace {
+
+// A replacement that has come this far is faster to finish than a returned original.
+constexpr double kNearlyCompleteFraction = 0.9;
+
+bool is_nearly_complete(const pb::CopyProgress& copy) {
+  return copy.total_bytes() > 0 && static_cast<double>(copy.compared_bytes()) >=
+                                       kNearlyCompleteFraction * static_cast<double>(copy.total_bytes());
+}
+
+class EpochPlanner {
+ public:
+  EpochPlanner(const Group& group, ClusterState& state, Placement& placement, bool ignores_node_reports)
+      : group_(group), state_(state), placement_(placement), ignores_node_reports_(ignores_node_reports) {
+    record_.set_group_id(group.active.group_id());
+    record_.set_epoch(group.last_epoch + 1);
+    record_.set_copy_count(group.active.copy_count());
+    for (const uint64_t id : group.unrepaired_volume_ids) {
+      if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
+    }
+    for (const pb::Replica& replica : group.active.replicas()) {
+      current_assignments_.push_back(group.find_assignment(replica.drive_uuid()));
+    }
+    for (const ReplicaAssignment& assignment : group.assignments) ranked_assignments_.push_back(&assignment);
+    std::ranges::sort(ranked_assignments_, std::greater(), [](const ReplicaAssignment* assignment) {
+      return std::pair(assignment->stored.complete_through_epoch(), assignment->stored.was_in_sync());
+    });
+  }
+
+  std::optional<pb::GroupRecord> plan() {
+    if (!group_.has_data()) {
+      plan_empty_group();
+    } else if (add_in_sync_replicas()) {
+      if (record_.phase() == pb::GROUP_PHASE_SERVING) add_syncing_replicas();
+    } else if (group_.is_salvage_requested || can_continue_salvage()) {
+      plan_salvage();
+    }
+    if (members_.empty()) return std::nullopt;
+    return std::move(record_);
+  }
+
+ private:
+  Availability get_availability(const Drive& drive) const {
+    const bool is_only_reported = drive.availability == Availability::kExcluded &&
+                                  !drive.stored.is_stopping() && state_.get_time() >= drive.excluded_until;
+    return ignores_node_reports_ && is_only_reported ? Availability::kQuarantined : drive.availability;
+  }
+
+  bool is_short() const { return std::ssize(members_) < group_.get_copy_count(); }
+
+  bool is_target_used(const Drive& drive) const {
+    return std::ranges::any_of(members_, [&](const Drive* member) { return member->target == drive.target; });
+  }
+
+  // Does nothing if the record is full or the target is used: a drive may have been moved to its mirror's
+  // target.
+  pb::Replica* add_replica(Drive& drive, pb::ReplicaState replica_state) {
+    if (is_target_used(drive) || std::ssize(members_) == kMaxReplicaCount) return nullptr;
+    members_.push_back(&drive);
+    pb::Replica& replica = *record_.add_replicas();
+    replica.set_drive_uuid(drive.get_uuid());
+    replica.set_target_name(drive.target->get_name());
+    replica.set_incarnation(drive.stored.incarnation());
+    replica.set_address(drive.shard->address);
+    replica.set_state(replica_state);
+    // E5: the join epoch is renewed when a replica is added, or restarts as syncing.
+    const ReplicaAssignment* assignment = group_.find_assignment(drive.get_uuid());
+    const bool continues = assignment != nullptr && assignment->replica != nullptr &&
+                           (is_in_sync(replica) || record_.phase() == pb::GROUP_PHASE_MERGING ||
+                            (assignment->is_running() && !is_in_sync(*assignment->replica) &&
+                             !assignment->stored.is_rejoin_due()));
+    replica.set_join_epoch(continues ? assignment->replica->join_epoch() : record_.epoch());
+    return &replica;
+  }
+
+  // A group without data needs no copy, so any drive is in_sync.
+  void plan_empty_group() {
+    for (const Group::DriveAllocation& allocation : group_.allocations) {
+      if (is_short() && allocation.drive->is_placeable())
+        add_replica(*allocation.drive, pb::REPLICA_STATE_IN_SYNC);
+    }
+    add_replacements(pb::REPLICA_STATE_IN_SYNC);
+  }
+
+  std::vector<const ReplicaAssignment*> select_eligible_assignments(bool must_be_running,
+                                                                    Availability minimum) const {
+    std::vector<const ReplicaAssignment*> assignments = current_assignments_;
+    std::erase_if(assignments, [&](const ReplicaAssignment* assignment) {
+      return !group_.is_eligible(*assignment) || get_availability(*assignment->drive) < minimum ||
+             (must_be_running && !assignment->is_running()) || group_.awaits_merge_source(*assignment);
+    });
+    return assignments;
+  }
+
+  // E2 and E4. Returns false if no eligible replica is reachable.
+  bool add_in_sync_replicas() {
+    const bool is_merge_incomplete =
+        group_.active.phase() == pb::GROUP_PHASE_MERGING &&
+        std::ranges::any_of(current_assignments_, [](const ReplicaAssignment* assignment) {
+          return is_in_sync(*assignment->replica) && !assignment->stored.is_copy_complete();
+        });
+    for (const bool must_be_running : {true, false}) {
+      if (must_be_running && is_merge_incomplete) continue;
+      for (const Availability minimum : {Availability::kQuarantined, Availability::kExcluded}) {
+        std::vector<const ReplicaAssignment*> assignments =
+            select_eligible_assignments(must_be_running, minimum);
+        if (assignments.empty()) continue;
+        if (would_lose_damaged_blocks(assignments)) continue;
+        if (must_be_running) {
+          remove_rejoining_assignments(assignments);
+          remove_surplus(assignments);
+        }
+        for (const ReplicaAssignment* assignment : assignments)
+          add_replica(*assignment->drive, pb::REPLICA_STATE_IN_SYNC);
+        if (!must_be_running) plan_merge(assignments);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // A restarted replica may lack its last commits, which every other replica of the active epoch has.
+  void plan_merge(const std::vector<const ReplicaAssignment*>& in_sync_assignments) {
+    record_.set_phase(pb::GROUP_PHASE_MERGING);
+    const bool needs_every_source = std::ranges::any_of(
+        in_sync_assignments,
+        [](const ReplicaAssignment* assignment) { return assignment->stored.may_lack_last_commit(); });
+    for (const ReplicaAssignment* assignment : current_assignments_) {
+      if (!assignment->is_merge_source() || !assignment->drive->is_reachable()) continue;
+      if (group_.is_eligible(*assignment)) {
+        if (needs_every_source) add_replica(*assignment->drive, pb::REPLICA_STATE_IN_SYNC);
+      } else if (needs_every_source || (assignment->drive->availability >= Availability::kQuarantined &&
+                                        can_add(*assignment->drive))) {
+        if (is_rule_enabled("e4_merge_syncing")) add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
+      }
+    }
+    if (members_.size() == 1) record_.set_phase(pb::GROUP_PHASE_SERVING);
+  }
+
+  static void remove_rejoining_assignments(std::vector<const ReplicaAssignment*>& assignments) {
+    const auto is_rejoining = [](const ReplicaAssignment* assignment) {
+      return assignment->stored.is_rejoin_due();
+    };
+    if (std::ranges::all_of(assignments, is_rejoining)) {
+      assignments.resize(1);
+    } else {
+      std::erase_if(assignments, is_rejoining);
+    }
+  }
+
+  // A damaged replica that serves alone loses the affected blocks for good, so it waits for a better one.
+  bool would_lose_damaged_blocks(const std::vector<const ReplicaAssignment*>& assignments) const {
+    return std::ranges::all_of(
+               assignments,
+               [](const ReplicaAssignment* assignment) { return assignment->stored.is_damaged(); }) &&
+           assignments.size() < select_eligible_assignments(false, Availability::kUnknown).size();
+  }
+
+  void remove_surplus(std::vector<const ReplicaAssignment*>& assignments) const {
+    while (std::ssize(assignments) > group_.get_copy_count()) {
+      const auto leaving = std::ranges::find(assignments, group_.move_source, &ReplicaAssignment::drive);
+      assignments.erase(leaving != assignments.end() ? leaving : std::prev(assignments.end()));
+    }
+  }
+
+  void add_syncing_replicas() {
+    if (!is_short()) {
+      Drive* destination = group_.move_destination;
+      if (destination != nullptr && destination->is_placeable() && can_add(*destination) &&
+          std::ranges::count(members_, group_.move_source) > 0) {
+        add_replica(*destination, pb::REPLICA_STATE_SYNCING);
+      }
+      return;
+    }
+    int missing_count = group_.get_copy_count() - record_.replicas_size();
+    // Current syncing replicas stay until the group is whole: they hold the writes acknowledged while
+    // degraded.
+    for (const ReplicaAssignment* assignment : current_assignments_) {
+      const Availability minimum = assignment->is_running() ? Availability::kQuarantined : Availability::kUp;
+      if (get_availability(*assignment->drive) < minimum || !can_add(*assignment->drive)) continue;
+      add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
+      if (assignment->stored.was_in_sync() || is_nearly_complete(assignment->copy)) --missing_count;
+    }
+    // R6: an original that returns has less to catch up than a blank replacement.
+    for (const ReplicaAssignment* assignment : ranked_assignments_) {
+      const bool is_useful = is_short() || (missing_count > 0 && assignment->stored.was_in_sync());
+      if (!is_useful || !assignment->drive->is_placeable() || !can_add(*assignment->drive)) continue;
+      add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
+      if (assignment->stored.was_in_sync()) --missing_count;
+    }
+    add_replacements(pb::REPLICA_STATE_SYNCING);
+  }
+
+  bool can_add(const Drive& drive) const { return can_join(drive, members_, state_.get_time()); }
+
+  // E3
+  void add_replacements(pb::ReplicaState replica_state) {
+    while (is_short()) {
+      Drive* drive = placement_.choose_replacement(group_, members_);
+      if (drive == nullptr) break;
+      add_replica(*drive, replica_state);
+    }
+    if (group_.volumes.empty()) return;
+    // Writes stall on one copy, so a flapping or draining drive is better than none.
+    const auto add_last_resort = [&](Drive& drive) {
+      if (members_.size() < 2 && get_availability(drive) >= Availability::kQuarantined)
+        add_replica(drive, replica_state);
+    };
+    for (const ReplicaAssignment* assignment : current_assignments_) add_last_resort(*assignment->drive);
+    for (const ReplicaAssignment* assignment : ranked_assignments_) add_last_resort(*assignment->drive);
+    for (auto entry = state_.drives.begin(); members_.size() < 2 && entry != state_.drives.end(); ++entry) {
+      add_last_resort(entry->second);
+    }
+  }
+
+  // Without a new request, an interrupted salvage waits for all of its sources.
+  bool can_continue_salvage() const {
+    return group_.active.phase() == pb::GROUP_PHASE_SALVAGING &&
+           std::ranges::all_of(current_assignments_, [](const ReplicaAssignment* assignment) {
+             return assignment->drive->is_reachable();
+           });
+  }
+
+  // R5
+  void plan_salvage() {
+    record_.set_phase(pb::GROUP_PHASE_SALVAGING);
+    record_.mutable_unmirrored_writes()->Add(group_.unmirrored_writes.begin(),
+                                             group_.unmirrored_writes.end());
+    for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);
+    if (group_.is_salvage_requested) {
+      for (const ReplicaAssignment* assignment : ranked_assignments_) add_salvage_source(*assignment);
+    }
+    if (!members_.empty()) return;
+    // Nothing is left: a blank replica marks every block as lost, which makes the volume writable again.
+    if (Drive* drive = placement_.choose_replacement(group_, members_))
+      add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
+  }
+
+  void add_salvage_source(const ReplicaAssignment& assignment) {
+    if (!assignment.drive->is_reachable()) return;
+    pb::Replica* replica = add_replica(*assignment.drive, pb::REPLICA_STATE_IN_SYNC);
+    if (replica == nullptr) return;
+    pb::SalvageSource& source = *replica->mutable_salvage_source();
+    source.set_complete_through_epoch(
+        group_.is_eligible(assignment) ? record_.epoch() - 1 : assignment.stored.complete_through_epoch());
+    if (assignment.replica == nullptr || assignment.stored.is_rolled_back() || assignment.stored.is_damaged())
+      return;
+    source.set_continuous_since_epoch(group_.active.phase() == pb::GROUP_PHASE_SALVAGING
+                                          ? assignment.replica->salvage_source().continuous_since_epoch()
+                                          : assignment.replica->join_epoch());
+  }
+
+  const Group& group_;
+  ClusterState& state_;
+  Placement& placement_;
+  bool ignores_node_reports_;
+  std::vector<const ReplicaAssignment*> current_assignments_;  // In the order of the active record.
+  std::vector<const ReplicaAssignment*> ranked_assignments_;   // All assignments, the most complete first.
+  pb::GroupRecord record_;
+  DriveList members_;
+};
+
+}  // namespace
+
+std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& state, Placement& placement) {
+  const auto is_unknown = [](const ReplicaAssignment& assignment) {
+    return assignment.replica != nullptr && assignment.drive->availability == Availability::kUnknown;
+  };
+  if (std::ranges::any_of(group.assignments, is_unknown) || group.last_epoch >= kMaxEpoch ||
+      (group.is_missing && group.volumes.empty()))
+    return std::nullopt;
+  std::optional<pb::GroupRecord> record = EpochPlanner(group, state, placement, false).plan();
+  if (!record || record->phase() != pb::GROUP_PHASE_SERVING || is_writable(*record)) return record;
+  // A target that some nodes cannot reach is better than no second copy.
+  return EpochPlanner(group, state, placement, true).plan();
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,507 @@
+#include "manager/groups/group_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "manager/groups/epoch_planner.h"
+#include "protocol/group_record.h"
+
+namespace twinblock::manager {
+namespace {
+
+// A full copy waits this long, in case the lost target only restarts.
+constexpr Duration kCopyDelay = 1s;
+// R6. When no replica stayed up, the group waits for all of them: a minute in a cold start of the cluster,
+// and otherwise briefly, so that its IO does not time out. The full copy of a replacement waits longer than
+// that.
+constexpr Duration kColdStartTimeout = 60s;
+constexpr Duration kAbsentReplicaTimeout = 2s;
+constexpr Duration kAbsentReplicaCopyDelay = 30s;
+constexpr Duration kConfirmationTimeout = 5s;
+// An epoch change that takes longer than this makes the group degraded.
+constexpr Duration kChangeGraceTime = 2s;
+constexpr uint32_t kMovePriority = 100;
+
+bool have_same_replicas(const pb::GroupRecord& first, const pb::GroupRecord& second) {
+  const auto get_fields = [](const pb::Replica& replica) {
+    return std::tuple(std::string_view(replica.drive_uuid()), replica.incarnation(), replica.state(),
+                      replica.join_epoch());
+  };
+  return first.phase() == second.phase() &&
+         std::ranges::equal(first.replicas(), second.replicas(), {}, get_fields, get_fields);
+}
+
+// The same replicas keep serving, so every client that uses the group can learn the record from them.
+bool is_promotion(const pb::GroupRecord& previous, const pb::GroupRecord& next) {
+  const auto get_identity = [](const pb::Replica& replica) {
+    return std::pair(std::string_view(replica.drive_uuid()), replica.incarnation());
+  };
+  return previous.phase() == pb::GROUP_PHASE_SERVING && next.phase() == pb::GROUP_PHASE_SERVING &&
+         std::ranges::is_permutation(previous.replicas(), next.replicas(), {}, get_identity, get_identity);
+}
+
+bool is_pending_epoch_valid(const Group& group) {
+  return group.pending && !group.is_epoch_requested && !group.is_epoch_disputed &&
+         std::ranges::all_of(group.pending->replicas(), [&](const pb::Replica& replica) {
+           const Drive& drive = *group.find_assignment(replica.drive_uuid())->drive;
+           return drive.is_reachable() && drive.stored.incarnation() == replica.incarnation();
+         });
+}
+
+bool has_lost_replica(const Group& group) {
+  return std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
+    return assignment.replica != nullptr && !assignment.is_running();
+  });
+}
+
+// Fewer than half of the targets have stayed up during the last minute.
+bool is_cold_start(const ClusterState& state) {
+  const size_t stable_count = std::ranges::count_if(state.targets, [&](const auto& entry) {
+    const Target& target = entry.second;
+    return !target.shards.empty() && state.get_time() - target.restart_time >= kColdStartTimeout;
+  });
+  return 2 * stable_count < state.targets.size();
+}
+
+void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) {
+  if (is_member) {
+    ids.insert(group.get_id());
+  } else {
+    ids.erase(group.get_id());
+  }
+}
+
+bool is_fully_replicated(const Group& group) {
+  return !group.needs_epoch() && group.count_running_copies() == group.active.replicas_size() &&
+         group.active.replicas_size() >= group.get_copy_count();
+}
+
+// Most events concern such a group, whose plan is its active record.
+bool is_steady(const Group& group) {
+  return is_fully_replicated(group) && group.active.replicas_size() == group.get_copy_count() &&
+         group.move_source == nullptr && !group.is_salvage_requested &&
+         std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
+           return assignment.drive->is_placeable();
+         });
+}
+
+// A replica reports damage until it receives an activation that resynchronizes it.
+bool is_resynchronization_in_flight(const Group& group, const ReplicaAssignment& assignment) {
+  return assignment.progress.activation_sent == group.active.epoch() &&
+         assignment.progress.activation_confirmed != group.active.epoch() &&
+         (assignment.replica->join_epoch() == group.active.epoch() || group.count_running_copies() <= 1);
+}
+
+// The volume ids are stored with the next epoch. Until then a new leader receives `completion` again.
+void record_lost_ranges(Group& group, const pb::CopyComplete& completion) {
+  group.lost_ranges.assign(completion.lost_ranges().begin(), completion.lost_ranges().end());
+  for (const uint64_t id : std::exchange(group.volume_ids_with_lost_blocks, {})) {
+    if (group.volumes.contains(VolumeId{id})) group.volume_ids_with_lost_blocks.insert(id);
+  }
+  for (const pb::LostRange& range : group.lost_ranges)
+    group.volume_ids_with_lost_blocks.insert(range.volume_id());
+}
+
+// Updates what salvage may assume about an assignment when `next` replaces the active record.
+void update_history(const Group& group, const pb::GroupRecord& next, ReplicaAssignment& assignment) {
+  pb::StoredAssignment& stored = assignment.stored;
+  const bool acknowledged_writes =
+      group.active.phase() == pb::GROUP_PHASE_SERVING && is_writable(group.active);
+  if (group.is_eligible(assignment)) {
+    stored.set_was_in_sync(true);
+    stored.set_complete_through_epoch(next.epoch() - 1);
+  } else if (group.active.phase() == pb::GROUP_PHASE_SALVAGING) {
+    if (next.phase() != pb::GROUP_PHASE_SALVAGING) stored.set_complete_through_epoch(0);
+  } else if (!acknowledged_writes && stored.complete_through_epoch() != 0 &&
+             stored.complete_through_epoch() + 1 == group.active.epoch()) {
+    stored.set_complete_through_epoch(next.epoch() - 1);
+  }
+  const bool is_merge = next.phase() == pb::GROUP_PHASE_MERGING;
+  if (!is_merge) stored.set_may_lack_last_commit(false);
+  // A syncing replica that has restarted keeps its join epoch only for the merge.
+  stored.set_is_rejoin_due(is_merge && !group.is_eligible(assignment) &&
+                           (stored.is_rejoin_due() || !assignment.is_running()));
+  stored.set_is_copy_complete(false);
+  stored.set_is_rolled_back(false);
+  stored.set_is_damaged(false);
+}
+
+// R5: the former replicas miss no acknowledged write in an epoch with one replica, but they may lack these.
+void add_unmirrored_writes(Group& group, const pb::UnmirroredWrites& writes) {
+  std::set<std::string> known_ranges;
+  for (const pb::VersionedRange& range : group.unmirrored_writes)
+    known_ranges.insert(range.SerializeAsString());
+  for (const pb::VersionedRange& range : writes.ranges()) {
+    if (!known_ranges.contains(range.SerializeAsString())) group.unmirrored_writes.push_back(range);
+  }
+  if (!writes.is_truncated() && std::ssize(group.unmirrored_writes) <= kMaxUnmirroredWriteCount) return;
+  group.unmirrored_writes.assign(1, pb::VersionedRange());
+}
+
+std::string describe_record(const pb::GroupRecord& record) {
+  std::string text = pb::GroupPhase_Name(record.phase());
+  for (const pb::Replica& replica : record.replicas()) {
+    text += fmt::format(" {}:{}", replica.target_name(), is_in_sync(replica) ? "in_sync" : "syncing");
+  }
+  return text;
+}
+
+}  // namespace
+
+void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
+                                        const std::function<void(Group&, ReplicaAssignment&)>& visit) {
+  Group* group = state_.find_group(group_id);
+  if (group == nullptr) return;
+  for (ReplicaAssignment& assignment : group->assignments) {
+    if (assignment.drive->shard == &shard) visit(*group, assignment);
+  }
+}
+
+void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
+  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, uint32_t AssignmentProgress::* field) {
+    visit_assignments(shard, entry.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
+      assignment.progress.*field = std::max(assignment.progress.*field, entry.epoch());
+      assignment.drive->last_confirmation_time = state_.get_time();
+      state_.wake_group(group);
+    });
+  };
+  for (const pb::UnmirroredWrites& writes : result.unmirrored_writes()) {
+    visit_assignments(shard, writes.group_id(), [&](Group& group, ReplicaAssignment& /*assignment*/) {
+      if (!group.pending || group.pending->epoch() != writes.epoch()) return;
+      add_unmirrored_writes(group, writes);
+      state_.save_group(group);
+    });
+  }
+  for (const pb::GroupEpoch& entry : result.installs())
+    confirm_epoch(entry, &AssignmentProgress::install_confirmed);
+  for (const pb::GroupEpoch& entry : result.activations()) {
+    confirm_epoch(entry, &AssignmentProgress::activation_confirmed);
+  }
+}
+
+void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat) {
+  for (const pb::CopyProgress& copy : heartbeat.copies()) {
+    visit_assignments(shard, copy.group_id(),
+                      [&](Group& /*group*/, ReplicaAssignment& assignment) { assignment.copy = copy; });
+  }
+  for (const pb::CopyComplete& completion : heartbeat.completed_copies()) {
+    visit_assignments(shard, completion.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
+      if (completion.epoch() != group.active.epoch() || !assignment.is_running() ||
+          assignment.stored.is_copy_complete()) {
+        return;
+      }
+      assignment.stored.set_is_copy_complete(true);
+      assignment.stored.set_may_lack_last_commit(false);
+      if (group.active.phase() == pb::GROUP_PHASE_SALVAGING) record_lost_ranges(group, completion);
+      state_.wake_group(group);
+    });
+  }
+  for (const pb::EpochRequest& request : heartbeat.epoch_requests()) {
+    visit_assignments(shard, request.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
+      if (request.epoch() < group.active.epoch() || assignment.replica == nullptr) return;
+      if (request.is_damaged() && is_resynchronization_in_flight(group, assignment)) return;
+      if (request.is_damaged() ? assignment.stored.is_damaged() : group.needs_epoch()) return;
+      if (request.is_damaged()) {
+        mark_coverage("manager_damaged_replica");
+        assignment.stored.set_is_damaged(true);
+        if (!is_in_sync(*assignment.replica)) assignment.stored.set_is_copy_complete(false);
+        state_.save_group(group);
+      } else if (request.is_rejoin_requested()) {
+        mark_coverage("manager_requested_rejoin");
+        assignment.stored.set_is_rejoin_due(true);
+        if (!is_in_sync(*assignment.replica)) assignment.stored.set_is_copy_complete(false);
+      }
+      group.is_epoch_requested = true;
+      state_.wake_group(group);
+    });
+  }
+}
+
+void GroupReconciler::wake_due_groups() {
+  auto& timers = state_.group_timers;
+  for (; !timers.empty() && timers.begin()->first <= state_.get_time(); timers.erase(timers.begin())) {
+    state_.wake_group(state_.groups.at(timers.begin()->second));
+  }
+}
+
+void GroupReconciler::reconcile_woken_groups() {
+  if (std::exchange(state_.should_wake_incomplete_groups, false)) {
+    for (const GroupId id : state_.incomplete_groups) state_.wake_group(state_.groups.at(id));
+  }
+  if (std::exchange(state_.should_wake_short_groups, false)) {
+    for (const GroupId id : state_.short_groups) state_.wake_group(state_.groups.at(id));
+  }
+  if (state_.woken_groups.empty()) return;
+  for (Group* group : std::exchange(state_.woken_groups, {})) {
+    group->is_woken = false;
+    reconcile(*group);
+  }
+  state_.group_changes.notify_all();
+}
+
+void GroupReconciler::reconcile(Group& group) {
+  // A replica that has registered with this leader without proving the metadata stale knows no newer epoch.
+  group.is_epoch_disputed = group.is_epoch_disputed && !group.is_salvage_requested &&
+                            std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
+                              return assignment.replica != nullptr && !assignment.drive->has_been_reachable;
+                            });
+  check_confirmation_timeouts(group);
+  if (is_pending_epoch_valid(group) && install_pending_epoch(group)) activate_pending_epoch(group);
+  if (!is_pending_epoch_valid(group) && !is_steady(group)) update_plan(group);
+  if (!group.needs_epoch() && group.active.epoch() != 0) {
+    publish_active_epoch(group);
+    permit_copies(group);
+    if (is_fully_replicated(group) && group.is_serving()) delete_former_replicas(group);
+  }
+  update_health(group);
+  for (const auto& [id, volume] : group.volumes) {
+    if (volume->needs_reconciliation) state_.wake_volume(*volume);
+  }
+}
+
+// A drive that stays up but cannot store records would otherwise stop the group for ever.
+void GroupReconciler::check_confirmation_timeouts(Group& group) {
+  for (ReplicaAssignment& assignment : group.assignments) {
+    const AssignmentProgress& progress = assignment.progress;
+    const bool is_awaited = group.pending ? progress.install_sent == group.pending->epoch() &&
+                                                progress.install_confirmed != progress.install_sent
+                                          : !group.needs_epoch() && assignment.is_running() &&
+                                                progress.activation_confirmed != progress.activation_sent;
+    if (!is_awaited || !assignment.drive->is_reachable()) continue;
+    const TimePoint deadline =
+        std::max(progress.request_time, assignment.drive->last_confirmation_time) + kConfirmationTimeout;
+    if (state_.get_time() < deadline) {
+      state_.wake_group_at(group, deadline);
+    } else {
+      detector_.handle_confirmation_timeout(*assignment.drive);
+      group.is_epoch_requested = true;
+    }
+  }
+}
+
+bool GroupReconciler::should_wait_for_replicas(Group& group) {
+  bool has_restarted_replica = false;
+  bool has_absent_replica = false;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (!group.is_eligible(assignment)) continue;
+    if (assignment.is_running()) return false;
+    has_restarted_replica |= assignment.drive->is_reachable();
+    // An administrator ends the wait by draining the absent drive.
+    has_absent_replica |= !assignment.drive->is_reachable() && !assignment.drive->stored.is_draining();
+  }
+  // Any target that has yet to register could prove the metadata stale.
+  if (has_restarted_replica && state_.is_starting) return true;
+  if (!has_restarted_replica || !has_absent_replica) {
+    group.replica_wait.reset();
+    return false;
+  }
+  const TimePoint now = state_.get_time();
+  if (!group.replica_wait) group.replica_wait = {now, is_cold_start(state_)};
+  auto& [start_time, is_cold] = *group.replica_wait;
+  const TimePoint deadline = start_time + (is_cold ? kColdStartTimeout : kAbsentReplicaTimeout);
+  if (now < deadline) {
+    state_.wake_group_at(group, deadline);
+    return true;
+  }
+  is_cold = false;
+  group.copy_start_time = start_time + kAbsentReplicaCopyDelay;
+  return false;
+}
+
+void GroupReconciler::update_plan(Group& group) {
+  if (group.pending) {
+    mark_coverage("manager_abandoned_epoch");
+    ++state_.abandoned_epoch_count;
+    group.pending.reset();
+  }
+  if (group.is_epoch_disputed || should_wait_for_replicas(group)) return;
+  std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
+  if (!record) return;
+  if (group.move_source != nullptr && (find_replica(*record, group.move_source->get_uuid()) == nullptr ||
+                                       find_replica(*record, group.move_destination->get_uuid()) == nullptr ||
+                                       record->replicas_size() <= group.get_copy_count())) {
+    group.move_source = group.move_destination = nullptr;
+    state_.save_group(group);
+    state_.update_allocations(group);
+  }
+  if (group.needs_epoch() || !have_same_replicas(*record, group.active)) {
+    propose_epoch(group, std::move(*record));
+  } else {
+    group.is_salvage_requested = false;
+  }
+}
+
+void GroupReconciler::propose_epoch(Group& group, pb::GroupRecord record) {
+  spdlog::debug("group {} proposes epoch {}: {}", record.group_id(), record.epoch(), describe_record(record));
+  for (const pb::Replica& replica : record.replicas()) {
+    state_.add_assignment(group, *state_.find_drive(replica.drive_uuid()));
+  }
+  if (has_lost_replica(group)) {
+    group.copy_start_time = std::max(group.copy_start_time, state_.get_time() + kCopyDelay);
+  }
+  group.last_epoch = record.epoch();
+  group.pending = std::move(record);
+  group.is_epoch_requested = false;
+  state_.update_allocations(group);
+  state_.save_group(group);
+  install_pending_epoch(group);
+}
+
+bool GroupReconciler::install_pending_epoch(Group& group) {
+  const uint32_t epoch = group.pending->epoch();
+  bool is_confirmed = true;
+  for (const pb::Replica& replica : group.pending->replicas()) {
+    ReplicaAssignment& assignment = *group.find_assignment(replica.drive_uuid());
+    if (assignment.progress.install_confirmed == epoch) continue;
+    is_confirmed = false;
+    if (std::exchange(assignment.progress.install_sent, epoch) != epoch) {
+      *outbox_.get_update(*assignment.drive->shard).add_installs() = *group.pending;
+      start_confirmation_timer(group, assignment);
+    }
+  }
+  return is_confirmed;
+}
+
+void GroupReconciler::activate_pending_epoch(Group& group) {
+  pb::GroupRecord record = *std::exchange(group.pending, std::nullopt);
+  spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
+  if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
+  if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
+  if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.active) ||
+      group.has_slow_drive()) {
+    group.last_outage_time = state_.get_time();
+  }
+  for (ReplicaAssignment& assignment : group.assignments) {
+    update_history(group, record, assignment);
+    const pb::Replica* replica = find_replica(record, assignment.stored.drive_uuid());
+    if (replica != nullptr && assignment.replica != nullptr &&
+        replica->join_epoch() == assignment.replica->join_epoch()) {
+      continue;
+    }
+    assignment.copy.Clear();
+    if (replica == nullptr) continue;
+    // The shard may have dropped these states with an earlier replica, and the drive has to store them.
+    for (const auto& [id, volume] : group.volumes)
+      state_.get_shard_versions(*volume, assignment.drive->shard->id).sent = 0;
+  }
+  const bool is_urgent = !is_promotion(group.active, record);
+  state_.set_active_record(group, std::move(record));
+  group.is_missing = group.is_salvage_requested = false;
+  group.replica_wait.reset();
+  ++state_.activated_epoch_count;
+  state_.save_group(group);
+  outbox_.notify_subscribers(group, is_urgent);
+}
+
+void GroupReconciler::publish_active_epoch(Group& group) {
+  const uint32_t epoch = group.active.epoch();
+  for (ReplicaAssignment& assignment : group.assignments) {
+    Shard* shard = assignment.drive->shard;
+    if (shard == nullptr || (assignment.replica != nullptr && !assignment.is_running())) continue;
+    const bool needs_activation = std::exchange(assignment.progress.activation_sent, epoch) != epoch;
+    if (assignment.replica != nullptr &&
+        (!std::exchange(assignment.progress.has_volume_states, true) || needs_activation)) {
+      // E1: the activation carries every revocation committed before it.
+      for (const auto& [id, volume] : group.volumes) outbox_.send_volume(*shard, *volume);
+    }
+    if (!needs_activation) continue;
+    *outbox_.get_update(*shard).add_activations() = group.active;
+    start_confirmation_timer(group, assignment);
+  }
+}
+
+void GroupReconciler::start_confirmation_timer(const Group& group, ReplicaAssignment& assignment) {
+  assignment.progress.request_time = state_.get_time();
+  state_.wake_group_at(group, state_.get_time() + kConfirmationTimeout);
+}
+
+void GroupReconciler::permit_copies(Group& group) {
+  std::vector<ReplicaAssignment*> syncing_assignments;
+  bool is_original_stopping = false;
+  for (ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.is_running() && !is_in_sync(*assignment.replica))
+      syncing_assignments.push_back(&assignment);
+    is_original_stopping |= assignment.replica == nullptr && assignment.stored.was_in_sync() &&
+                            assignment.drive->stored.is_stopping();
+  }
+  const int copy_count = group.count_running_copies();
+  if (syncing_assignments.empty() || copy_count == 0) return;
+  if (state_.is_suspicious()) {
+    state_.wake_group_at(group, state_.suspicious_until);
+    return;
+  }
+  // Only as many copy as the group lacks, originals first. The others just receive writes.
+  std::ranges::sort(syncing_assignments, std::greater(),
+                    [](const ReplicaAssignment* assignment) { return assignment->stored.was_in_sync(); });
+  const size_t missing_count = std::max(group.get_copy_count() - copy_count, 1);
+  if (syncing_assignments.size() > missing_count) syncing_assignments.resize(missing_count);
+  for (ReplicaAssignment* assignment : syncing_assignments) {
+    if (!assignment->stored.was_in_sync() && group.move_source == nullptr) {
+      if (is_original_stopping) continue;
+      if (state_.get_time() < group.copy_start_time) {
+        state_.wake_group_at(group, group.copy_start_time);
+        continue;
+      }
+    }
+    if (std::exchange(assignment->progress.copy_permitted, group.active.epoch()) == group.active.epoch())
+      continue;
+    pb::CopyPermission& permission = *outbox_.get_update(*assignment->drive->shard).add_copy_permissions();
+    permission.set_group_id(group.active.group_id());
+    permission.set_epoch(group.active.epoch());
+    permission.set_priority(copy_count < group.get_copy_count() ? copy_count : kMovePriority);
+  }
+}
+
+// A drive that misses the deletion reports the replica when it registers again, and so becomes an assignment
+// again.
+void GroupReconciler::delete_former_replicas(Group& group) {
+  if (!group.unmirrored_writes.empty()) {
+    group.unmirrored_writes.clear();
+    state_.save_group(group);
+  }
+  for (auto next = group.assignments.begin(); next != group.assignments.end();) {
+    const ReplicaAssignment& assignment = *next++;
+    if (assignment.replica != nullptr) continue;
+    if (Shard* shard = assignment.drive->shard) {
+      pb::ReplicaDeletion& deletion = *outbox_.get_update(*shard).add_replica_deletions();
+      deletion.set_group_id(group.active.group_id());
+      deletion.set_drive_uuid(assignment.stored.drive_uuid());
+      deletion.set_epoch(group.active.epoch());
+    }
+    state_.remove_assignment(group, *assignment.drive);
+  }
+}
+
+void GroupReconciler::update_health(Group& group) {
+  const auto is_available = [&](const ReplicaAssignment& assignment) {
+    return group.is_eligible(assignment) && assignment.drive->is_reachable() &&
+           !group.awaits_merge_source(assignment) && !group.is_epoch_disputed &&
+           (!assignment.stored.is_damaged() || group.pending);
+  };
+  if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
+    group.health = Health::kOk;
+  } else if (std::ranges::any_of(group.assignments, is_available)) {
+    group.health = group.is_waiting_for_cold_start() ? Health::kUnavailable : Health::kDegraded;
+  } else if (!group.has_data() && group.pending) {
+    // A new group is not a fault while its first epoch is being installed.
+    group.health = group.pending->replicas_size() >= group.get_copy_count() ? Health::kOk : Health::kDegraded;
+  } else {
+    group.health = Health::kUnavailable;
+  }
+  if (group.is_serving() || group.volumes.empty()) {
+    group.change_start_time.reset();
+  } else if (!group.change_start_time) {
+    group.change_start_time = state_.get_time();
+    state_.wake_group_at(group, state_.get_time() + kChangeGraceTime);
+  } else if (state_.get_time() >= *group.change_start_time + kChangeGraceTime) {
+    group.health = std::max(group.health, Health::kDegraded);
+  }
+  set_membership(state_.incomplete_groups, group, !is_fully_replicated(group) || group.health != Health::kOk);
+  const bool has_full_record =
+      (group.pending ? *group.pending : group.active).replicas_size() >= group.get_copy_count();
+  set_membership(
+      state_.short_groups, group,
+      !has_full_record || (!group.has_data() && !is_fully_replicated(group)) || group.is_salvage_requested);
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,352 @@
+#include "manager/health/cluster_status.h"
+
+#include <fmt/format.h>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "manager/maintenance_service.h"
+#include "protocol/group_record.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr int kMaxListedVolumeCount = 20;
+constexpr int kMaxProblemCount = 200;
+constexpr double kNearlyFullFraction = 0.9;
+
+using GroupList = std::vector<const Group*>;
+
+std::string get_drive_state(const Drive& drive, TimePoint now) {
+  if (drive.shard == nullptr || drive.shard->is_silent) return "down";
+  if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return "hung";
+  if (drive.report.health() != pb::DRIVE_HEALTH_OK) return "failed";
+  if (drive.stored.is_slow()) return "slow";
+  if (drive.stored.is_draining()) return has_replicas(drive) ? "draining" : "drained";
+  return "up";
+}
+
+std::string get_target_state(const Target& target, TimePoint now) {
+  if (std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_silent; }))
+    return "down";
+  DriveList drives;
+  for (const auto& [uuid, drive] : target.drives) {
+    if (drive->shard != nullptr) drives.push_back(drive);
+  }
+  if (drives.empty()) return "up";
+  if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_stopping(); }))
+    return "stopping";
+  if (now < target.excluded_until ||
+      std::ranges::all_of(
+          drives, [](const Drive* drive) { return drive->availability == Availability::kQuarantined; })) {
+    return "quarantined";
+  }
+  if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_draining(); }))
+    return "up";
+  return std::ranges::any_of(drives, [](const Drive* drive) { return has_replicas(*drive); }) ? "draining"
+                                                                                              : "drained";
+}
+
+class StatusBuilder {
+ public:
+  explicit StatusBuilder(const ClusterState& state) : state_(state) {}
+
+  pb::ClusterStatus build() {
+    status_.set_leader(state_.options.manager_name);
+    status_.set_volume_count(state_.volumes.size());
+    status_.set_group_count(state_.groups.size());
+    status_.set_node_count(state_.nodes.size());
+    status_.set_attachment_count(state_.attachments.size());
+    add_groups();
+    for (const auto& [name, target] : state_.targets) add_target(target);
+    if (state_.is_suspicious()) {
+      add_problem(
+          "the manager was paused or lost contact with most peers, and defers copies and automatic fences",
+          "check the manager's host and network; this ends 10 s after contact returns");
+    }
+    pb::RebuildStatus& rebuild = *status_.mutable_rebuild();
+    if (rebuild.group_count() == 0) rebuild.set_bytes_per_second(0);
+    if (rebuild.bytes_per_second() > 0)
+      rebuild.set_remaining_seconds(remaining_bytes_ / rebuild.bytes_per_second());
+    return std::move(status_);
+  }
+
+ private:
+  void add_problem(std::string description, std::string action, const GroupList& groups = {}) {
+    if (status_.problems_size() == kMaxProblemCount) return;
+    pb::Problem& problem = *status_.add_problems();
+    problem.set_description(std::move(description));
+    problem.set_action(std::move(action));
+    boost::unordered_flat_set<VolumeId> volume_ids;
+    for (const Group* group : groups) {
+      for (const auto& [id, volume] : group->volumes) {
+        if (volume_ids.insert(id).second && problem.volumes_size() < kMaxListedVolumeCount)
+          problem.add_volumes(volume->get_name());
+      }
+    }
+    problem.set_volume_count(volume_ids.size());
+    std::ranges::sort(*problem.mutable_volumes());
+  }
+
+  void add_copy_progress(const Group& group) {
+    pb::RebuildStatus& rebuild = *status_.mutable_rebuild();
+    const pb::CopyProgress* best_copy = nullptr;
+    for (const ReplicaAssignment& assignment : group.assignments) {
+      if (!assignment.is_running() || is_in_sync(*assignment.replica)) continue;
+      if (best_copy == nullptr || assignment.progress.copy_permitted == group.active.epoch())
+        best_copy = &assignment.copy;
+    }
+    if (best_copy == nullptr) return;
+    rebuild.set_group_count(rebuild.group_count() + 1);
+    rebuild.set_copied_bytes(rebuild.copied_bytes() + best_copy->copied_bytes());
+    remaining_bytes_ += best_copy->estimated_remaining_bytes();
+    if (best_copy->total_bytes() == 0) return;
+    completed_sum_ +=
+        static_cast<double>(best_copy->compared_bytes()) / static_cast<double>(best_copy->total_bytes());
+  }
+
+  void add_groups() {
+    GroupList unavailable_groups;
+    GroupList unproven_groups;
+    GroupList unwritable_groups;
+    GroupList short_groups;
+    GroupList copying_groups;
+    GroupList cold_start_groups;
+    std::set<std::string_view> awaited_targets;
+    std::set<std::string_view> cold_start_targets;
+    for (const GroupId id : state_.incomplete_groups) {
+      const Group& group = state_.groups.at(id);
+      add_copy_progress(group);
+      const pb::GroupRecord& record = group.pending ? *group.pending : group.active;
+      if (group.health == Health::kOk) continue;
+      if (group.is_waiting_for_cold_start()) {
+        cold_start_groups.push_back(&group);
+        for (const ReplicaAssignment& assignment : group.assignments) {
+          if (group.is_eligible(assignment) && !assignment.drive->is_reachable())
+            cold_start_targets.insert(assignment.drive->target->get_name());
+        }
+      } else if (group.health == Health::kUnavailable) {
+        const bool has_unproven_copy =
+            std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
+              return group.is_eligible(assignment) && assignment.drive->is_reachable() &&
+                     group.awaits_merge_source(assignment);
+            });
+        (has_unproven_copy ? unproven_groups : unavailable_groups).push_back(&group);
+        for (const ReplicaAssignment& assignment : group.assignments) {
+          const bool is_awaited = has_unproven_copy
+                                      ? assignment.is_merge_source() && !assignment.drive->is_reachable()
+                                      : group.is_eligible(assignment);
+          if (is_awaited) awaited_targets.insert(assignment.drive->target->get_name());
+        }
+      } else if (record.phase() == pb::GROUP_PHASE_SERVING &&
+                 record.replicas_size() < group.get_copy_count()) {
+        (is_writable(record) ? short_groups : unwritable_groups).push_back(&group);
+      } else {
+        copying_groups.push_back(&group);
+      }
+    }
+    status_.set_unavailable_group_count(unavailable_groups.size() + unproven_groups.size() +
+                                        cold_start_groups.size());
+    status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + copying_groups.size());
+    status_.set_health(get_health_name(status_.unavailable_group_count() > 0 ? Health::kUnavailable
+                                       : status_.degraded_group_count() > 0  ? Health::kDegraded
+                                                                             : Health::kOk));
+    if (const uint32_t count = status_.rebuild().group_count(); count > 0) {
+      status_.mutable_rebuild()->set_completed_fraction(completed_sum_ / count);
+    }
+    const auto add_group_problem = [&](const GroupList& groups, std::string_view description,
+                                       std::string action) {
+      if (!groups.empty())
+        add_problem(fmt::format("{} groups {}", groups.size(), description), std::move(action), groups);
+    };
+    const std::string unavailable_action =
+        awaited_targets.empty()
+            ? "run `twinblock volume salvage` on the affected volumes"
+            : fmt::format(
+                  "bring back {}; if the data is lost for good, run `twinblock volume salvage` "
+                  "on the affected volumes",
+                  fmt::join(awaited_targets, ", "));
+    add_group_problem(unavailable_groups, "have no reachable in_sync copy", unavailable_action);
+    add_group_problem(
+        unproven_groups,
+        "have only a copy whose last commit was torn or corrupted, and which may lack an acknowledged write",
+        unavailable_action);
+    add_group_problem(cold_start_groups, "wait up to 60 s after a cold start for their absent replicas",
+                      fmt::format("start {}, or end the wait with `twinblock target drain`",
+                                  fmt::join(cold_start_targets, ", ")));
+    add_group_problem(unwritable_groups, "have one copy and no second target, so their writes fail",
+                      "start or add a target");
+    add_group_problem(short_groups, "lack a copy and have no target for it", "start or add a target");
+    add_group_problem(copying_groups, "lack an in_sync copy and are being rebuilt",
+                      "wait with `twinblock cluster wait`, and stop no other target");
+  }
+
+  // Includes groups that have failed over, until they are whole again.
+  static GroupList list_affected_groups(const DriveList& drives) {
+    GroupList groups;
+    for (const Drive* drive : drives) {
+      for (const auto& [id, group] : drive->groups) groups.push_back(group);
+    }
+    return groups;
+  }
+
+  void add_drive_problem(const pb::DriveStatus& drive, const Target& target, const GroupList& groups) {
+    static const std::map<std::string, std::string_view> kActions{
+        {"down", "put it back and restart the target, or forget it with `twinblock drive remove`"},
+        {"hung", "check the device, and the free space of its file system; it rejoins when it responds"},
+        {"failed", "check the device and restart the target, or run `twinblock drive replace`"},
+        {"slow", "replace it once it is drained, or run `twinblock drive resume`"},
+        {"foreign", "it belongs to another cluster: take it out of the configuration, or format it"},
+        {"duplicate", "it is a copy of another drive: take it out of the configuration, or format it"}};
+    std::string description = fmt::format("drive {:?} of target {} is ", drive.path(), target.get_name());
+    if (const auto action = kActions.find(drive.state()); action != kActions.end()) {
+      description += drive.state();
+      if (!drive.error_message().empty()) description += fmt::format(": {:?}", drive.error_message());
+      add_problem(std::move(description), std::string(action->second), groups);
+    } else if (static_cast<double>(drive.used_bytes()) >
+               kNearlyFullFraction * static_cast<double>(drive.capacity_bytes())) {
+      add_problem(description + fmt::format("{}% full", 100 * drive.used_bytes() /
+                                                            std::max<uint64_t>(drive.capacity_bytes(), 1)),
+                  "discard or delete data, or add drives and run `twinblock cluster rebalance`", groups);
+    }
+  }
+
+  void add_drive(Drive& drive, pb::TargetStatus& target_status) {
+    pb::DriveStatus& status = *target_status.add_drives();
+    status.set_uuid(drive.get_uuid());
+    status.set_path(drive.stored.path());
+    status.set_state(get_drive_state(drive, state_.get_time()));
+    status.set_capacity_bytes(drive.stored.capacity_bytes());
+    status.set_used_bytes(drive.report.used_bytes());
+    status.set_provisioned_bytes(drive.provisioned_bytes);
+    status.set_replica_count(drive.replica_count);
+    status.set_error_message(drive.report.error_message());
+    status_.set_provisioned_bytes(status_.provisioned_bytes() + drive.provisioned_bytes);
+    if (drive.is_reachable()) {
+      status_.set_capacity_bytes(status_.capacity_bytes() + status.capacity_bytes());
+      status_.set_used_bytes(status_.used_bytes() + status.used_bytes());
+    }
+    // A drive that the target reports as unusable is listed once, with the reason.
+    for (const auto& [index, shard] : drive.target->shards) {
+      for (const pb::DriveStatus& rejected : shard->rejected_drives) {
+        if (drive.shard != nullptr || rejected.path() != status.path()) continue;
+        status.set_state(rejected.state());
+        status.set_error_message(rejected.error_message());
+      }
+    }
+    if (target_status.state() != "down")
+      add_drive_problem(status, *drive.target, list_affected_groups({&drive}));
+  }
+
+  void add_shard(const Shard& shard, pb::TargetStatus& status) {
+    const pb::ShardHeartbeat& heartbeat = shard.heartbeat;
+    status.add_addresses(shard.address);
+    status.set_incarnation(shard.incarnation);
+    status.set_recovery_bytes_received(status.recovery_bytes_received() +
+                                       heartbeat.recovery_bytes_received());
+    status.set_repaired_block_count(status.repaired_block_count() + heartbeat.repaired_block_count());
+    for (const pb::DriveStatus& drive : shard.rejected_drives) {
+      if (std::ranges::count(status.drives(), drive.path(), &pb::DriveStatus::path) > 0) continue;
+      *status.add_drives() = drive;
+      add_drive_problem(drive, *shard.target, {});
+    }
+    if (shard.is_silent) return;
+    status_.set_replica_reads_per_second(status_.replica_reads_per_second() + shard.reads_per_second);
+    status_.set_replica_writes_per_second(status_.replica_writes_per_second() + shard.writes_per_second);
+    status_.set_p99_latency_us(std::max(status_.p99_latency_us(), heartbeat.p99_latency_us()));
+    status_.mutable_rebuild()->set_bytes_per_second(status_.rebuild().bytes_per_second() +
+                                                    shard.copied_bytes_per_second);
+    if (heartbeat.unreadable_block_count() == 0) return;
+    add_problem(fmt::format("target {} has found {} damaged blocks without an intact copy", status.id(),
+                            heartbeat.unreadable_block_count()),
+                "find them with `twinblock volume verify`, and restore them from a backup",
+                list_affected_groups(shard.drives));
+  }
+
+  void add_target(const Target& target) {
+    pb::TargetStatus& status = *status_.add_targets();
+    status.set_id(target.get_name());
+    status.set_state(get_target_state(target, state_.get_time()));
+    status.set_rack(target.stored.rack());
+    DriveList drives;
+    for (const auto& [uuid, drive] : target.drives) drives.push_back(drive);
+    // Of two drives with one path, the present one comes first.
+    std::ranges::sort(drives, {}, [](const Drive* drive) {
+      return std::pair(std::string_view(drive->stored.path()), drive->shard == nullptr);
+    });
+    if (status.state() == "down") {
+      add_problem(fmt::format("target {} is down", status.id()),
+                  fmt::format("start it, or forget it with `twinblock target remove {}`", status.id()),
+                  list_affected_groups(drives));
+    } else if (status.state() == "quarantined") {
+      add_problem(fmt::format("target {} fails repeatedly or is unreachable for nodes", status.id()),
+                  "check its log and its network; it is admitted again after a delay",
+                  list_affected_groups(drives));
+    }
+    for (const auto& [peer, end_time] : target.blocked_peers_until) {
+      if (state_.get_time() >= end_time) continue;
+      add_problem(fmt::format("target {} cannot reach target {}", status.id(), peer),
+                  "check the network between them");
+    }
+    for (Drive* drive : drives) add_drive(*drive, status);
+    for (const auto& [index, shard] : target.shards) add_shard(*shard, status);
+  }
+
+  const ClusterState& state_;
+  pb::ClusterStatus status_;
+  uint64_t remaining_bytes_ = 0;
+  double completed_sum_ = 0;
+};
+
+}  // namespace
+
+std::string get_health_name(Health health) {
+  return std::to_array<const char*>({"ok", "degraded", "unavailable"}).at(to_integer(health));
+}
+
+pb::ClusterStatus build_cluster_status(const ClusterState& state) { return StatusBuilder(state).build(); }
+
+void collect_cluster_metrics(const ClusterState& state, MetricsSink& sink) {
+  const pb::ClusterStatus status = build_cluster_status(state);
+  const auto add_gauge = [&](std::string_view name, std::string_view help, auto value,
+                             MetricsSink::Labels labels = {}) {
+    sink.add_gauge(fmt::format("twinblock_cluster_{}", name), help, labels, static_cast<double>(value));
+  };
+  for (const Health health : {Health::kOk, Health::kDegraded, Health::kUnavailable}) {
+    const std::string name = get_health_name(health);
+    add_gauge("health", "1 for the current health of the cluster.", status.health() == name,
+              {{"health", name}});
+  }
+  std::map<std::string, int> target_counts{{"up", 0}, {"down", 0}};
+  std::map<std::string, int> drive_counts{{"up", 0}, {"down", 0}};
+  for (const pb::TargetStatus& target : status.targets()) {
+    ++target_counts[target.state()];
+    for (const pb::DriveStatus& drive : target.drives()) ++drive_counts[drive.state()];
+  }
+  for (const auto& [name, count] : target_counts)
+    add_gauge("targets", "Targets by state.", count, {{"state", name}});
+  for (const auto& [name, count] : drive_counts)
+    add_gauge("drives", "Drives by state.", count, {{"state", name}});
+  add_gauge("volumes", "Volumes.", status.volume_count());
+  add_gauge("groups", "Mirror groups.", status.group_count());
+  add_gauge("degraded_groups", "Groups that lack an in_sync copy.", status.degraded_group_count());
+  add_gauge("unavailable_groups", "Groups without a reachable in_sync copy.",
+            status.unavailable_group_count());
+  add_gauge("nodes", "Connected client nodes.", status.node_count());
+  add_gauge("attachments", "Attachments.", status.attachment_count());
+  add_gauge("problems", "Problems listed by the cluster status.", status.problems_size());
+  add_gauge("capacity_bytes", "Usable size of the reachable drives.", status.capacity_bytes());
+  add_gauge("used_bytes", "Space used on the reachable drives.", status.used_bytes());
+  add_gauge("provisioned_bytes", "Size of all volumes, counting each copy.", status.provisioned_bytes());
+  add_gauge("rebuild_remaining_seconds", "Estimated time until the running copies finish.",
+            status.rebuild().remaining_seconds());
+  const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
+    sink.add_counter(fmt::format("twinblock_manager_{}_total", name), help, {}, static_cast<double>(value));
+  };
+  add_counter("activated_epochs", "Epochs activated in this term.", state.activated_epoch_count);
+  add_counter("abandoned_epochs", "Epochs abandoned before activation in this term.",
+              state.abandoned_epoch_count);
+  add_counter("fenced_attachments", "Attachments fenced in this term, without detaches.",
+              state.fenced_attachment_count);
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,399 @@
+#include "manager/health/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr Duration kMaxStartupTime = 10s;
+constexpr Duration kRegistrationGap = 300ms;
+constexpr Duration kSuspicionTime = 10s;
+// After this long, most targets are probably gone and the rest must be allowed to rebuild.
+constexpr Duration kMaxIsolationTime = 50s;
+
+constexpr Duration kPauseThreshold = 1s;
+// Covers the retransmission backoff of TCP, which spreads out the return of the targets.
+constexpr Duration kMaxReturnTime = 6s;
+
+constexpr Duration kGapWindow = 10s;
+constexpr size_t kMinWidespreadCount = 3;
+constexpr size_t kTargetsPerWidespreadGap = 7;
+constexpr int kStretchFactor = 3;
+constexpr Duration kMaxSilenceTimeout = 6s;  // Leaves time for a failover within G5.
+
+constexpr Duration kFailureWindow = 60s;
+constexpr uint32_t kToleratedFailureCount = 2;
+constexpr Duration kMaxBackoff = 32s;
+
+constexpr Duration kReportLifetime = 1500ms;
+// Reports about a target that has only just registered describe its previous state.
+constexpr Duration kReportHoldOff = 2s;
+// The connections of a node that was cut off need this long to recover.
+constexpr Duration kNodeRecoveryTime = 10s;
+constexpr size_t kNodesPerRequiredReport = 50;
+constexpr size_t kMinReporterCount = 2;
+constexpr size_t kTargetsPerOutlier = 50;
+constexpr Duration kAgentReportTime = 5s;
+constexpr Duration kBlockedPeerTime = 30s;
+
+constexpr uint64_t kSlowFactor = 10;
+constexpr uint32_t kMinSlowLatencyUs = 2000;
+constexpr Duration kSlowTime = 30s;
+
+void record_failure(FailureHistory& history, TimePoint now) {
+  history.count = now - history.last_time < kFailureWindow ? history.count + 1 : 1;
+  history.last_time = now;
+}
+
+Duration get_backoff(uint32_t exponent) {
+  return std::min<Duration>(1s * (1 << std::min(exponent, 8U)), kMaxBackoff);
+}
+
+}  // namespace
+
+FailureDetector::FailureDetector(ClusterState& state, Duration startup_timeout)
+    : state_(state), start_time_(state.get_time()), startup_deadline_(start_time_ + startup_timeout) {
+  for (auto& [uuid, drive] : state.drives) drive.stop_deadline = start_time_ + kMaxStopTime;
+  check_startup();
+}
+
+Availability FailureDetector::compute_availability(const Drive& drive) const {
+  const TimePoint now = state_.get_time();
+  if (drive.shard == nullptr || drive.shard->is_silent) {
+    const bool is_expected =
+        now < return_deadline_ || (state_.is_starting && !drive.has_been_reachable && drive.shard == nullptr);
+    return is_expected ? Availability::kUnknown : Availability::kDown;
+  }
+  if (drive.report.health() != pb::DRIVE_HEALTH_OK) return Availability::kDown;
+  if (drive.stored.is_stopping() || now < std::max(drive.excluded_until, drive.target->excluded_until)) {
+    return Availability::kExcluded;
+  }
+  return now < drive.quarantined_until ? Availability::kQuarantined : Availability::kUp;
+}
+
+void FailureDetector::update_availability(Drive& drive) {
+  const TimePoint now = state_.get_time();
+  Availability availability = compute_availability(drive);
+  const bool is_reachable = availability >= Availability::kExcluded;
+  if (drive.is_reachable() && !is_reachable) {
+    if (!drive.stored.is_stopping() && !isolation_start_time_ && now >= return_deadline_ &&
+        !is_timeout_stretched_) {
+      record_failure(drive.failure_history, now);
+    }
+    // E4: a later leader needs the last commit sequence to detect a rollback.
+    state_.save_drive(drive);
+  } else if (!drive.is_reachable() && is_reachable && drive.failure_history.count > kToleratedFailureCount &&
+             now - drive.failure_history.last_time < kFailureWindow) {
+    mark_coverage("manager_flapping_drive");
+    drive.quarantined_until = now + get_backoff(drive.failure_history.count - kToleratedFailureCount - 1);
+    availability = compute_availability(drive);
+  }
+  drive.has_been_reachable |= is_reachable;
+  const bool is_changed = std::exchange(drive.availability, availability) != availability;
+  if (!is_changed && drive.is_placeable() == drive.load_key.has_value()) return;
+  state_.update_placeability(drive);
+  for (const auto& [id, group] : drive.groups) state_.wake_group(*group);
+  state_.should_wake_short_groups |= is_reachable;
+  state_.request_round();
+}
+
+void FailureDetector::update_drives(const Shard& shard) {
+  for (Drive* drive : shard.drives) update_availability(*drive);
+}
+
+void FailureDetector::handle_registration(Shard& shard) {
+  const TimePoint now = state_.get_time();
+  shard.last_contact_time = now;
+  shard.target->is_known_dead = false;
+  startup_deadline_ =
+      std::min(std::max(startup_deadline_, now + kRegistrationGap), start_time_ + kMaxStartupTime);
+  handle_return(shard);
+  // The load of a drive depends on the other shards of its target.
+  if (shard.target->shards.size() > 1) {
+    for (const auto& [uuid, drive] : shard.target->drives) state_.update_placeability(*drive);
+  }
+  check_startup();
+}
+
+void FailureDetector::handle_contact(Shard& shard) {
+  const TimePoint now = state_.get_time();
+  const Duration gap = now - std::exchange(shard.last_contact_time, now);
+  Target& target = *shard.target;
+  if (gap >= state_.options.target_silence_timeout / 2) {
+    target.longest_gap = now - target.longest_gap_time < kGapWindow ? std::max(target.longest_gap, gap) : gap;
+    target.longest_gap_time = now;
+  }
+  if (!std::exchange(shard.is_silent, false)) return;
+  spdlog::info("target {} shard {} is responding again", shard.target->get_name(), shard.index);
+  handle_return(shard);
+}
+
+// The kernel closes the thousands of sockets of a killed process one by one, which takes up to 150 ms.
+void FailureDetector::handle_process_exit(const Target& target) {
+  // After the manager's own outage, each shard closes its connection and opens a new one.
+  if (state_.is_suspicious()) return;
+  for (const auto& [index, shard] : target.shards) {
+    shard->is_silent = true;
+    update_drives(*shard);
+  }
+}
+
+void FailureDetector::handle_return(Shard& shard) {
+  shard.target->registration_time = state_.get_time();
+  if (isolation_start_time_ && std::ranges::any_of(shard.drives, &Drive::has_been_reachable)) {
+    await_returning_targets(state_.get_time() - *isolation_start_time_);
+  }
+  update_drives(shard);
+}
+
+// After the manager's own outage, the first target to return must not evict all the others. They have given
+// up their connections meanwhile, so not even a reset proves that one is dead.
+void FailureDetector::await_returning_targets(Duration outage_duration) {
+  if (state_.get_time() < return_deadline_) return;
+  return_deadline_ = state_.get_time() + std::max(std::min(outage_duration, kMaxReturnTime),
+                                                  state_.options.target_silence_timeout);
+  for (auto& [uuid, drive] : state_.drives) update_availability(drive);
+}
+
+void FailureDetector::check_pause() {
+  const Duration pause_duration = state_.clock.get_real_time_since_tick();
+  if (pause_duration < kPauseThreshold) return;
+  suspect_self("this process was paused");
+  if (pause_duration >= kMaxReturnTime) await_returning_targets(pause_duration);
+}
+
+void FailureDetector::handle_confirmation_timeout(Drive& drive) {
+  const TimePoint now = state_.get_time();
+  if (now < drive.excluded_until) return;
+  mark_coverage("manager_confirmation_timeout");
+  spdlog::warn("drive {:?} of target {} does not confirm epoch changes", drive.stored.path(),
+               drive.target->get_name());
+  record_failure(drive.failure_history, now);
+  drive.excluded_until = now + get_backoff(drive.failure_history.count + 2);
+  update_availability(drive);
+}
+
+void FailureDetector::handle_unreachable_report(
+    const Node& node, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+  const TimePoint now = state_.get_time();
+  // A node that reaches few targets, or was cut off itself a moment ago, is the problem.
+  if ((target_names.size() > 1 && 2 * static_cast<size_t>(target_names.size()) > state_.targets.size()) ||
+      now - node.last_outage_time < kNodeRecoveryTime) {
+    return;
+  }
+  for (const std::string& name : target_names) {
+    const auto target = state_.targets.find(name);
+    if (target != state_.targets.end()) target->second.unreachable_reports[node.name] = now;
+  }
+}
+
+// Only outliers are excluded. If many targets are reported, the nodes or the network are overloaded, and
+// failovers and copies would add to that.
+void FailureDetector::check_unreachable_reports() {
+  const TimePoint now = state_.get_time();
+  std::vector<Target*> suspects;
+  for (auto& [name, target] : state_.targets) {
+    std::erase_if(target.unreachable_reports,
+                  [&](const auto& report) { return now - report.second > kReportLifetime; });
+    if (target.unreachable_reports.size() < kMinReporterCount && now >= target.excluded_until) continue;
+    if (std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); }))
+      suspects.push_back(&target);
+  }
+  const auto is_in_first_rack = [&](const Target* target) {
+    return !target->stored.rack().empty() && target->stored.rack() == suspects.front()->stored.rack();
+  };
+  const bool is_one_rack =
+      std::ranges::all_of(suspects, is_in_first_rack) && 2 * suspects.size() <= state_.targets.size();
+  if (!is_one_rack && suspects.size() > std::max<size_t>(1, state_.targets.size() / kTargetsPerOutlier)) {
+    last_widespread_report_time_ = now;
+  }
+  if (now - last_widespread_report_time_ < kReportHoldOff) return;
+  for (Target* target : suspects) {
+    const size_t report_count = target->unreachable_reports.size();
+    if (report_count < std::max(kMinReporterCount, state_.nodes.size() / kNodesPerRequiredReport) ||
+        now < std::max(target->registration_time, target->excluded_until) + kReportHoldOff) {
+      continue;
+    }
+    mark_coverage("manager_unreachable_target");
+    spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", target->get_name(),
+                 report_count);
+    record_failure(target->unreachable_history, now);
+    target->excluded_until = now + get_backoff(target->unreachable_history.count + 2);
+    for (const auto& [index, shard] : target->shards) update_drives(*shard);
+  }
+}
+
+// A copy or repair between two targets that cannot reach each other never finishes, so they stop being
+// paired.
+void FailureDetector::handle_agent_report(
+    const Shard& shard, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
+  const TimePoint now = state_.get_time();
+  for (const std::string& name : target_names) {
+    const auto peer = state_.targets.find(name);
+    if (peer == state_.targets.end() || peer->second.shards.empty()) continue;
+    auto& [first_time, last_time] = agent_reports_[{shard.target->get_name(), name}];
+    if (now - last_time > kReportLifetime ||
+        first_time < std::max(peer->second.registration_time, shard.target->registration_time))
+      first_time = now;
+    last_time = now;
+    TimePoint& blocked_until = shard.target->blocked_peers_until[name];
+    if (now - first_time < kAgentReportTime || now < blocked_until) continue;
+    mark_coverage("manager_blocked_target_pair");
+    spdlog::warn("target {} cannot reach target {}", shard.target->get_name(), name);
+    blocked_until = now + kBlockedPeerTime;
+    state_.should_wake_incomplete_groups = true;
+    state_.request_round();
+  }
+}
+
+void FailureDetector::check_timeouts() {
+  check_startup();
+  check_silence();
+  check_unreachable_reports();
+  if (return_deadline_ != TimePoint() && state_.get_time() >= return_deadline_) {
+    return_deadline_ = {};
+    for (auto& [uuid, drive] : state_.drives) update_availability(drive);
+  }
+}
+
+void FailureDetector::check_startup() {
+  if (!state_.is_starting) return;
+  const auto has_registered = [](const auto& entry) {
+    return entry.second.has_been_reachable || entry.second.shard != nullptr;
+  };
+  if (state_.get_time() < startup_deadline_ && !std::ranges::all_of(state_.drives, has_registered)) return;
+  state_.is_starting = false;
+  state_.should_wake_incomplete_groups = true;
+  check_isolation();
+  for (auto& [uuid, drive] : state_.drives) update_availability(drive);
+  state_.request_round();
+}
+
+// Targets that are late together, or keep being late and returning, are overloaded and not dead.
+Duration FailureDetector::get_silence_timeout() const {
+  const Duration timeout = state_.options.target_silence_timeout;
+  const TimePoint now = state_.get_time();
+  std::vector<Duration> gaps;
+  for (const auto& [name, target] : state_.targets) {
+    const bool is_late = std::ranges::any_of(target.shards, [&](const auto& entry) {
+      return !entry.second->is_silent && now - entry.second->last_contact_time >= timeout / 2;
+    });
+    const Duration gap =
+        std::max(now - target.longest_gap_time < kGapWindow ? target.longest_gap : Duration(),
+                 is_late ? timeout : Duration());
+    if (gap > Duration()) gaps.push_back(gap);
+  }
+  const size_t widespread_count =
+      std::max(kMinWidespreadCount, state_.targets.size() / kTargetsPerWidespreadGap + 1);
+  if (gaps.size() < widespread_count) return timeout;
+  std::ranges::sort(gaps, std::greater());
+  return std::max(timeout, std::min(kStretchFactor * gaps[widespread_count - 1], kMaxSilenceTimeout));
+}
+
+void FailureDetector::check_silence() {
+  const Duration timeout = get_silence_timeout();
+  const bool is_stretched = timeout > state_.options.target_silence_timeout;
+  if (std::exchange(is_timeout_stretched_, is_stretched) != is_stretched) {
+    spdlog::info("the silence timeout is now {} ms: {} targets are late", timeout / 1ms,
+                 is_stretched ? "many" : "few");
+  }
+  const TimePoint now = state_.get_time();
+  size_t late_count = 0;
+  bool has_timeout = false;
+  for (const auto& [id, shard] : state_.shards) {
+    late_count += now - shard.last_contact_time >= timeout / 2 ? 1 : 0;
+    has_timeout |= !shard.is_silent && now - shard.last_contact_time >= timeout;
+  }
+  if (!has_timeout) return;
+  // Heartbeats are not aligned. If most shards are late, they all become silent together, so that no epoch is
+  // proposed to a survivor that is just as unreachable.
+  const Duration limit = 2 * late_count > state_.shards.size() ? timeout / 2 : timeout;
+  for (auto& [id, shard] : state_.shards) {
+    if (shard.is_silent || now - shard.last_contact_time < limit) continue;
+    spdlog::warn("target {} shard {} is silent", shard.target->get_name(), shard.index);
+    shard.is_silent = true;
+  }
+  check_isolation();
+  for (const auto& [id, shard] : state_.shards) {
+    if (shard.is_silent) update_drives(shard);
+  }
+}
+
+void FailureDetector::check_isolation() {
+  const size_t silent_count = std::ranges::count_if(state_.targets, [](const auto& entry) {
+    const Target& target = entry.second;
+    return !target.is_known_dead &&
+           std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_silent; });
+  });
+  if (state_.is_starting || 2 * silent_count <= state_.targets.size()) {
+    isolation_start_time_.reset();
+    return;
+  }
+  if (!isolation_start_time_) isolation_start_time_ = state_.get_time();
+  if (state_.get_time() - *isolation_start_time_ < kMaxIsolationTime) suspect_self("most targets are silent");
+}
+
+void FailureDetector::suspect_self(std::string_view reason) {
+  if (!state_.is_suspicious()) {
+    mark_coverage("manager_self_suspicion");
+    spdlog::warn("deferring copies and automatic fences: {}", reason);
+  }
+  state_.suspicious_until = state_.get_time() + kSuspicionTime;
+}
+
+void FailureDetector::check_drives(Duration interval) {
+  const TimePoint now = state_.get_time();
+  check_isolation();
+  check_slow_drives(interval);
+  for (auto& [uuid, drive] : state_.drives) {
+    if (drive.stored.is_stopping() && now >= drive.stop_deadline) {
+      drive.stored.set_is_stopping(false);
+      state_.save_drive(drive);
+      state_.should_wake_incomplete_groups = true;
+    }
+    update_availability(drive);
+  }
+  std::erase_if(agent_reports_,
+                [&](const auto& report) { return now - report.second.second > kReportLifetime; });
+  for (auto& [name, target] : state_.targets) {
+    const auto is_expired = [&](const auto& peer) {
+      return peer.second != TimePoint() && now >= peer.second;
+    };
+    if (std::erase_if(target.blocked_peers_until, is_expired) == 0) continue;
+    state_.should_wake_incomplete_groups = true;
+    state_.request_round();
+  }
+}
+
+void FailureDetector::check_slow_drives(Duration interval) {
+  std::vector<uint32_t> latencies_us;
+  bool is_draining_slow_drive = false;
+  for (const auto& [uuid, drive] : state_.drives) {
+    is_draining_slow_drive |= drive.stored.is_slow() && drive.replica_count > 0;
+    if (drive.is_placeable() && drive.report.mean_commit_latency_us() > 0) {
+      latencies_us.push_back(drive.report.mean_commit_latency_us());
+    }
+  }
+  // Without a third target, the replicas have nowhere to go.
+  if (latencies_us.size() < 2 || state_.targets.size() < 3) return;
+  const auto median = latencies_us.begin() + (std::ssize(latencies_us) - 1) / 2;
+  std::ranges::nth_element(latencies_us, median);
+  const uint64_t limit_us = std::max<uint64_t>(kSlowFactor * *median, kMinSlowLatencyUs);
+  for (auto& [uuid, drive] : state_.drives) {
+    const uint32_t latency_us = drive.report.mean_commit_latency_us();
+    if (!drive.is_placeable() || latency_us == 0) continue;
+    drive.slow_duration = latency_us >= limit_us ? drive.slow_duration + interval : Duration();
+    if (drive.slow_duration < kSlowTime || std::exchange(is_draining_slow_drive, true)) continue;
+    mark_coverage("manager_slow_drive");
+    spdlog::warn("draining drive {:?} of target {}: its commits take {} us, against a median of {} us",
+                 drive.stored.path(), drive.target->get_name(), latency_us, *median);
+    drive.slow_duration = {};
+    drive.stored.set_is_draining(true);
+    drive.stored.set_is_slow(true);
+    state_.save_drive(drive);
+  }
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,58 @@
+// Decides the availability of each drive, and when the manager should distrust its own view. Nothing here
+// affects safety (G6). See journal/failure-detection.md.
+#pragma once
+
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+class FailureDetector {
+ public:
+  // Drives that have not registered after `startup_timeout` are down.
+  FailureDetector(ClusterState& state, Duration startup_timeout);
+
+  // Call after any change to the session, health or flags of the drive.
+  void update_availability(Drive& drive);
+  void handle_registration(Shard& shard);
+  void handle_contact(Shard& shard);
+  // One shard has closed its connection. The others count as silent until their next message.
+  void handle_process_exit(const Target& target);
+  void handle_unreachable_report(const Node& node,
+                                 const google::protobuf::RepeatedPtrField<std::string>& target_names);
+  void handle_agent_report(const Shard& shard,
+                           const google::protobuf::RepeatedPtrField<std::string>& target_names);
+  // The drive reports to be healthy, but leaves an install or an activation unconfirmed.
+  void handle_confirmation_timeout(Drive& drive);
+  // Call before a tick is recorded, and before a closed connection is taken for a dead target.
+  void check_pause();
+  // Call every tick.
+  void check_timeouts();
+  // Call about once a second.
+  void check_drives(Duration interval);
+  // Defers copying and automatic fencing.
+  void suspect_self(std::string_view reason);
+
+ private:
+  Availability compute_availability(const Drive& drive) const;
+  void update_drives(const Shard& shard);
+  void check_unreachable_reports();
+  Duration get_silence_timeout() const;
+  void await_returning_targets(Duration outage_duration);
+  void handle_return(Shard& shard);
+  void check_startup();
+  void check_silence();
+  void check_isolation();
+  void check_slow_drives(Duration interval);
+
+  ClusterState& state_;
+  TimePoint start_time_;
+  TimePoint startup_deadline_;
+  std::optional<TimePoint> isolation_start_time_;  // Set while most targets are silent.
+  TimePoint return_deadline_;                      // Until then, absent targets count as unknown.
+  TimePoint last_widespread_report_time_;
+  bool is_timeout_stretched_ = false;
+  // By reporting target and unreachable target: when the reports began, and the latest.
+  std::map<std::pair<std::string, std::string>, std::pair<TimePoint, TimePoint>> agent_reports_;
+};
+
+}  // namespace twinblock::manager

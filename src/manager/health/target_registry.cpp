@@ -1,0 +1,363 @@
+#include "manager/health/target_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "protocol/names.h"
+
+namespace twinblock::manager {
+namespace {
+
+// Fits in one etcd transaction.
+constexpr int kMaxSavedDriveCount = 100;
+constexpr Duration kRateInterval = 1s;
+constexpr size_t kMaxTextLength = 4096;
+
+Status validate_registration(const std::string& target_name, const pb::RegisterShard& registration) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_name("target", target_name));
+  if (!registration.rack().empty()) TWINBLOCK_RETURN_IF_ERROR(validate_name("rack", registration.rack()));
+  const auto is_oversized = [](const pb::DriveInventory& drive) {
+    return drive.report().drive_uuid().size() > kMaxNameLength ||
+           drive.report().path().size() > kMaxTextLength;
+  };
+  if (registration.address().empty() || registration.address().size() > kMaxTextLength ||
+      std::ranges::any_of(registration.drives(), is_oversized)) {
+    return {ErrorCode::kInvalidArgument, "the registration has an invalid address, drive UUID or drive path"};
+  }
+  return {};
+}
+
+bool is_identified(const pb::DriveReport& report) {
+  return !report.drive_uuid().empty() && report.health() != pb::DRIVE_HEALTH_FOREIGN;
+}
+
+void reject_drive(Shard& shard, const pb::DriveReport& report, const std::string& state) {
+  spdlog::warn("drive {:?} of target {} is {}: {:?}", report.path(), shard.target->get_name(), state,
+               report.error_message());
+  pb::DriveStatus& status = shard.rejected_drives.emplace_back();
+  status.set_uuid(report.drive_uuid());
+  status.set_path(report.path());
+  status.set_state(state);
+  status.set_error_message(report.error_message());
+}
+
+void update_rates(Shard& shard, TimePoint now) {
+  const std::chrono::duration<double> interval = now - shard.rate_sample_time;
+  if (interval < kRateInterval) return;
+  const auto get_rate = [&](uint64_t (pb::ShardHeartbeat::*get_total)() const) -> uint64_t {
+    const uint64_t total = (shard.heartbeat.*get_total)();
+    if (shard.rate_sample_time == TimePoint()) return 0;
+    return static_cast<uint64_t>(
+        static_cast<double>(total - std::min(total, (shard.rate_sample.*get_total)())) / interval.count());
+  };
+  shard.reads_per_second = get_rate(&pb::ShardHeartbeat::read_count);
+  shard.writes_per_second = get_rate(&pb::ShardHeartbeat::write_count);
+  shard.copied_bytes_per_second = get_rate(&pb::ShardHeartbeat::recovery_bytes_received);
+  shard.rate_sample = shard.heartbeat;
+  shard.rate_sample_time = now;
+}
+
+}  // namespace
+
+std::string TargetRegistry::find_staleness(const std::string& target_name,
+                                           const pb::RegisterShard& registration) const {
+  // The current revision would not do: it can overtake the one that a late target reports.
+  uint64_t known_revision = state_.loaded_revision;
+  if (const auto target = state_.targets.find(target_name); target != state_.targets.end()) {
+    known_revision = std::max(known_revision, target->second.sent_revision);
+  }
+  for (const pb::DriveInventory& inventory : registration.drives()) {
+    if (!is_identified(inventory.report())) continue;
+    if (const Drive* drive = state_.find_drive(inventory.report().drive_uuid())) {
+      known_revision = std::max(known_revision, drive->sent_revision);
+    }
+    for (const pb::ReplicaReport& replica : inventory.replicas()) {
+      const Group* group = state_.find_group(replica.group_id());
+      if (group == nullptr || replica.installed_epoch() > group->last_epoch ||
+          replica.active_record().epoch() > group->active.epoch()) {
+        return fmt::format("epoch {} of group {}", replica.installed_epoch(), replica.group_id());
+      }
+    }
+  }
+  for (const pb::VolumeVersion& entry : registration.volumes()) {
+    const Volume* volume = state_.find_volume(entry.volume_id());
+    if (entry.volume_id() > state_.cluster.last_volume_id() ||
+        (volume != nullptr && entry.state_version() > volume->get_version())) {
+      return fmt::format("version {} of volume {}", entry.state_version(), entry.volume_id());
+    }
+  }
+  if (registration.highest_metadata_revision() <= known_revision) return {};
+  return fmt::format("metadata revision {}", registration.highest_metadata_revision());
+}
+
+// A replica confirms an install only once it is durable. This also exposes a clone whose commit sequence has
+// overtaken the recorded one.
+bool TargetRegistry::lacks_active_epoch(const Drive& drive, const pb::DriveInventory& inventory) {
+  std::map<GroupId, uint32_t> installed_epochs;
+  for (const pb::ReplicaReport& report : inventory.replicas()) {
+    installed_epochs[GroupId{report.group_id()}] = report.installed_epoch();
+  }
+  for (const auto& [id, group] : drive.groups) {
+    const ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
+    if (assignment.replica != nullptr && !assignment.stored.is_rolled_back() &&
+        installed_epochs[id] < group->active.epoch())
+      return true;
+  }
+  return false;
+}
+
+// A registration that was delayed, in the network or by a pause of this manager, looks like a rollback, which
+// would take the replicas out of service for good. A second registration is newer than the first refusal.
+Status TargetRegistry::confirm_rollbacks(const pb::RegisterShard& registration) {
+  Status status;
+  for (const pb::DriveInventory& inventory : registration.drives()) {
+    const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
+    if (drive == nullptr || inventory.report().health() != pb::DRIVE_HEALTH_OK ||
+        inventory.report().capacity_bytes() == 0)
+      continue;
+    const bool is_behind = drive->stored.incarnation() != registration.incarnation() &&
+                           inventory.opened_commit_sequence() < drive->stored.commit_sequence();
+    if (!is_behind && !lacks_active_epoch(*drive, inventory)) {
+      suspected_incarnations_.erase(drive->get_uuid());
+      continue;
+    }
+    uint64_t& suspected_incarnation = suspected_incarnations_[drive->get_uuid()];
+    if (std::exchange(suspected_incarnation, registration.incarnation()) == registration.incarnation())
+      continue;
+    mark_coverage("manager_unconfirmed_rollback");
+    status = make_error(ErrorCode::kUnavailable,
+                        "drive {:?} seems to be rolled back; register again to confirm it",
+                        inventory.report().path());
+  }
+  return status;
+}
+
+Status TargetRegistry::register_shard(SessionId id, const std::string& target_name,
+                                      const pb::RegisterShard& registration) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_registration(target_name, registration));
+  if (const std::string evidence = find_staleness(target_name, registration); !evidence.empty()) {
+    mark_coverage("manager_stale_metadata");
+    spdlog::error("target {} has seen {}, which the metadata lacks", target_name, evidence);
+    state_.cluster.set_is_stale(true);
+    if (registration.volumes_size() > 0) state_.cluster.add_awaited_targets(target_name);
+    state_.save_cluster();
+    return {};
+  }
+  TWINBLOCK_RETURN_IF_ERROR(confirm_rollbacks(registration));
+  const bool is_new_target = !state_.targets.contains(target_name);
+  Target& target = state_.add_target(target_name);
+  std::vector<Drive*> previous_drives;
+  // A shard registers again on its session when a drive opens late.
+  pb::TargetUpdate unsent_update;
+  std::string unsent_volumes;
+  if (const auto previous = state_.shards.find(id); previous != state_.shards.end()) {
+    unsent_update = std::move(previous->second.update);
+    unsent_volumes = std::move(previous->second.encoded_volumes);
+    previous_drives = remove_shard(previous->second);
+  }
+  const Status status = replace_earlier_sessions(target, registration, previous_drives);
+  if (status.is_ok()) {
+    if (is_new_target || target.stored.rack() != registration.rack()) {
+      target.stored.set_rack(registration.rack());
+      state_.save_target(target);
+    }
+    state_.shards[id].update = std::move(unsent_update);
+    state_.shards[id].encoded_volumes = std::move(unsent_volumes);
+    add_shard(id, target, registration);
+  }
+  for (Drive* drive : previous_drives) detector_.update_availability(*drive);
+  return status;
+}
+
+Status TargetRegistry::replace_earlier_sessions(Target& target, const pb::RegisterShard& registration,
+                                                std::vector<Drive*>& previous_drives) {
+  std::vector<Shard*> replaced_shards;
+  for (const auto& [index, shard] : target.shards) {
+    const bool is_other_process = shard->incarnation != registration.incarnation();
+    if (is_other_process && !shard->is_silent) {
+      return make_error(ErrorCode::kAlreadyExists, "another process is running as target {} at {:?}",
+                        target.get_name(), shard->address);
+    }
+    if (is_other_process || index == registration.shard_index()) replaced_shards.push_back(shard);
+  }
+  for (Shard* shard : replaced_shards) {
+    const SessionId id = shard->id;
+    std::ranges::copy(remove_shard(*shard), std::back_inserter(previous_drives));
+    sessions_.close(id, {ErrorCode::kAlreadyExists, "a newer session of this target has registered"});
+  }
+  return {};
+}
+
+void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterShard& registration) {
+  Shard& shard = state_.shards[id];
+  shard.id = id;
+  shard.target = &target;
+  shard.incarnation = registration.incarnation();
+  shard.index = registration.shard_index();
+  shard.address = registration.address();
+  target.shards[shard.index] = &shard;
+  spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,
+               shard.address, registration.drives_size());
+  // Of two clones, the more recent one is registered and the other is refused.
+  std::vector<const pb::DriveInventory*> inventories;
+  for (const pb::DriveInventory& inventory : registration.drives()) inventories.push_back(&inventory);
+  std::ranges::sort(inventories, std::greater(), &pb::DriveInventory::opened_commit_sequence);
+  for (const pb::DriveInventory* inventory : inventories) register_drive(shard, *inventory);
+  register_volumes(shard, registration);
+  // Even an empty update acknowledges the registration.
+  outbox_.get_update(shard);
+  outbox_.send_revocations(shard);
+  detector_.handle_registration(shard);
+}
+
+void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inventory) {
+  const pb::DriveReport& report = inventory.report();
+  const Drive* known_drive = state_.find_drive(report.drive_uuid());
+  if (report.health() == pb::DRIVE_HEALTH_FOREIGN) return reject_drive(shard, report, "foreign");
+  // The inventory of a drive that failed to open says nothing about its contents.
+  if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED ||
+      report.capacity_bytes() == 0) {
+    return reject_drive(shard, report, "failed");
+  }
+  const bool is_restarted = known_drive == nullptr || known_drive->stored.incarnation() != shard.incarnation;
+  const bool is_rolled_back = known_drive != nullptr && is_restarted && is_rule_enabled("e4_rollback") &&
+                              inventory.opened_commit_sequence() < known_drive->stored.commit_sequence();
+  if (known_drive != nullptr &&
+      (known_drive->shard != nullptr || (is_rolled_back && known_drive->target != shard.target))) {
+    mark_coverage("manager_duplicate_drive");
+    return reject_drive(shard, report, "duplicate");
+  }
+  Drive& drive = state_.add_drive(report.drive_uuid(), *shard.target);
+  drive.shard = &shard;
+  drive.report = report;
+  shard.drives.push_back(&drive);
+  if (is_restarted) {
+    if (known_drive != nullptr) shard.target->restart_time = state_.get_time();
+    drive.stored.set_incarnation(shard.incarnation);
+    drive.stored.set_commit_sequence(0);
+    drive.stored.set_is_stopping(false);
+    drive.stored.set_path(report.path());
+    drive.stored.set_capacity_bytes(report.capacity_bytes());
+    state_.save_drive(drive);
+    state_.update_placeability(drive);
+  }
+  if (inventory.discarded_record_count() != drive.stored.discarded_record_count()) {
+    drive.stored.set_discarded_record_count(inventory.discarded_record_count());
+    state_.save_drive(drive);
+    // After a metadata recovery the stored count is missing, but a running replica has already merged.
+    for (const auto& [id, group] : drive.groups) {
+      ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
+      if (assignment.replica == nullptr || assignment.replica->incarnation() == shard.incarnation) continue;
+      mark_coverage("manager_discarded_commit");
+      assignment.stored.set_may_lack_last_commit(true);
+      state_.save_group(*group);
+    }
+  }
+  advance_commit_sequence(drive);
+  register_replicas(drive, inventory, is_rolled_back);
+}
+
+void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& inventory,
+                                       bool is_rolled_back) {
+  std::map<GroupId, const pb::ReplicaReport*> reports;
+  for (const pb::ReplicaReport& report : inventory.replicas()) {
+    Group& group = *state_.find_group(report.group_id());
+    state_.add_assignment(group, drive);
+    reports[group.get_id()] = &report;
+  }
+  is_rolled_back |= is_rule_enabled("e4_rollback") && lacks_active_epoch(drive, inventory);
+  if (is_rolled_back) {
+    mark_coverage("manager_rolled_back_drive");
+    spdlog::warn("drive {:?} of target {} has been rolled back; its replicas are no longer in_sync",
+                 drive.stored.path(), drive.target->get_name());
+  }
+  for (const auto& [id, group] : drive.groups) {
+    ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
+    assignment.progress = {};
+    const auto report = reports.find(id);
+    if (report != reports.end() && report->second->is_serving()) {
+      assignment.progress.activation_sent = assignment.progress.activation_confirmed =
+          report->second->installed_epoch();
+    }
+    if (is_rolled_back) {
+      assignment.stored.set_is_rolled_back(true);
+      assignment.stored.set_complete_through_epoch(0);
+      state_.save_group(*group);
+    }
+    state_.wake_group(*group);
+  }
+}
+
+void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& registration) {
+  for (const pb::VolumeVersion& entry : registration.volumes()) {
+    Volume* volume = state_.find_volume(entry.volume_id());
+    if (volume == nullptr) {
+      outbox_.get_update(shard).add_deleted_volume_ids(entry.volume_id());
+    } else {
+      // During a fence the state is sent again, because only its confirmation proves that admitted IO is
+      // done. The entry itself makes sure that the shard hears of a deletion.
+      const uint64_t version = volume->stored.fence_version() == 0 ? entry.state_version() : 0;
+      state_.get_shard_versions(*volume, shard.id) = {version, version};
+    }
+  }
+}
+
+std::vector<Drive*> TargetRegistry::remove_shard(Shard& shard) {
+  std::vector<Drive*> drives = std::move(shard.drives);
+  for (Drive* drive : drives) drive->shard = nullptr;
+  shard.target->shards.erase(shard.index);
+  state_.shards.erase(SessionId{shard.id});
+  return drives;
+}
+
+void TargetRegistry::unregister_shard(Shard& shard, bool is_closed_by_peer) {
+  spdlog::warn("target {} shard {} disconnected", shard.target->get_name(), shard.index);
+  detector_.check_pause();
+  Target& target = *shard.target;
+  target.is_known_dead = is_closed_by_peer && !shard.is_silent;
+  for (Drive* drive : remove_shard(shard)) detector_.update_availability(*drive);
+  if (target.is_known_dead) detector_.handle_process_exit(target);
+}
+
+void TargetRegistry::advance_commit_sequence(Drive& drive) {
+  if (drive.report.commit_sequence() <= drive.stored.commit_sequence()) return;
+  drive.stored.set_commit_sequence(drive.report.commit_sequence());
+  advanced_drives_.insert(drive.get_uuid());
+}
+
+void TargetRegistry::handle_heartbeat(Shard& shard, pb::ShardHeartbeat heartbeat) {
+  for (pb::DriveReport& report : *heartbeat.mutable_drives()) {
+    // The path tells a clone from the registered drive.
+    const auto entry = std::ranges::find_if(shard.drives, [&](const Drive* drive) {
+      return drive->get_uuid() == report.drive_uuid() && drive->report.path() == report.path();
+    });
+    if (entry == shard.drives.end()) continue;
+    Drive& drive = **entry;
+    const bool is_health_changed = report.health() != drive.report.health();
+    drive.report = std::move(report);
+    advance_commit_sequence(drive);
+    if (!is_health_changed) continue;
+    spdlog::warn("drive {:?} of target {} reports {}: {:?}", drive.report.path(), shard.target->get_name(),
+                 pb::DriveHealth_Name(drive.report.health()), drive.report.error_message());
+    detector_.update_availability(drive);
+  }
+  detector_.handle_agent_report(shard, heartbeat.unreachable_targets());
+  heartbeat.clear_drives();
+  heartbeat.clear_completed_copies();
+  shard.heartbeat = std::move(heartbeat);
+  update_rates(shard, state_.get_time());
+}
+
+void TargetRegistry::save_progress() {
+  for (int count = 0; count < kMaxSavedDriveCount && !advanced_drives_.empty(); ++count) {
+    auto next = advanced_drives_.upper_bound(last_saved_uuid_);
+    last_saved_uuid_ =
+        advanced_drives_.extract(next == advanced_drives_.end() ? advanced_drives_.begin() : next).value();
+    if (const Drive* drive = state_.find_drive(last_saved_uuid_)) state_.save_drive(*drive);
+  }
+  for (auto& [id, shard] : state_.shards) {
+    if (!shard.is_silent && shard.sent_revision < state_.cluster.revision()) outbox_.get_update(shard);
+  }
+}
+
+}  // namespace twinblock::manager

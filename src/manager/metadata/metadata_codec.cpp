@@ -1,0 +1,203 @@
+#include "manager/metadata/metadata_codec.h"
+
+#include <fmt/format.h>
+
+namespace twinblock::manager {
+namespace {
+
+constexpr std::string_view kClusterKey = "cluster";
+constexpr std::string_view kRevocationsKey = "revocations";
+constexpr std::string_view kDeletionsKey = "deletions";
+constexpr std::string_view kTargetPrefix = "target/";
+constexpr std::string_view kDrivePrefix = "drive/";
+
+std::string make_key(std::string_view prefix, const auto& id) { return fmt::format("{}{}", prefix, id); }
+
+// Calls `visit`, which returns whether the record is consistent, for each record below `prefix`.
+template <typename Record>
+Status decode_records(const MetadataSnapshot& snapshot, std::string_view prefix, const auto& visit) {
+  for (auto entry = snapshot.lower_bound(std::string(prefix));
+       entry != snapshot.end() && entry->first.starts_with(prefix); ++entry) {
+    Record record;
+    if (!record.ParseFromString(entry->second) || !visit(record)) {
+      return make_error(ErrorCode::kDataLoss, "metadata record {:?} is damaged", entry->first);
+    }
+  }
+  return {};
+}
+
+Status decode_numbers(const MetadataSnapshot& snapshot, std::string_view key, pb::StoredNumbers& numbers) {
+  return decode_records<pb::StoredNumbers>(snapshot, key, [&](pb::StoredNumbers& record) {
+    numbers = std::move(record);
+    return true;
+  });
+}
+
+void load_group(pb::StoredGroup& record, ClusterState& state) {
+  Group& group = state.add_group(GroupId{record.active().group_id()}, record.active().copy_count());
+  for (const pb::Replica& replica : record.active().replicas()) {
+    Drive* drive = state.find_drive(replica.drive_uuid());
+    // The drive's own record comes later in a commit, and may be missing.
+    if (drive == nullptr)
+      drive = &state.add_drive(replica.drive_uuid(), state.add_target(replica.target_name()));
+    state.add_assignment(group, *drive);
+  }
+  for (pb::StoredAssignment& assignment : *record.mutable_assignments()) {
+    if (Drive* drive = state.find_drive(assignment.drive_uuid())) {
+      state.add_assignment(group, *drive).stored = std::move(assignment);
+    }
+  }
+  state.set_active_record(group, std::move(*record.mutable_active()));
+  group.last_epoch = record.last_epoch();
+  group.is_missing = record.is_missing();
+  group.unrepaired_volume_ids.insert(group.active.unrepaired_volume_ids().begin(),
+                                     group.active.unrepaired_volume_ids().end());
+  group.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
+  group.volume_ids_with_lost_blocks.insert(record.volume_ids_with_lost_blocks().begin(),
+                                           record.volume_ids_with_lost_blocks().end());
+  const ReplicaAssignment* source = group.find_assignment(record.move_source_uuid());
+  const ReplicaAssignment* destination = group.find_assignment(record.move_destination_uuid());
+  if (source != nullptr && destination != nullptr) {
+    group.move_source = source->drive;
+    group.move_destination = destination->drive;
+  }
+  state.update_allocations(group);
+  state.wake_group(group);
+}
+
+bool load_volume(pb::StoredVolume& record, ClusterState& state) {
+  if (record.attachment_keys_size() != record.state().attachments_size()) return false;
+  for (const pb::VolumeExtent& extent : record.state().volume().extents()) {
+    for (const uint32_t group_id : extent.group_ids()) {
+      Group* group = state.find_group(group_id);
+      if (group == nullptr) return false;
+      state.add_provisioned_bytes(*group, static_cast<int64_t>(get_column_bytes(extent)));
+    }
+  }
+  Volume& volume = state.add_volume(std::move(record));
+  if (volume.stored.fence_version() != 0 || volume.stored.is_being_created()) state.wake_volume(volume);
+  return true;
+}
+
+pb::StoredGroup make_stored_group(const Group& group) {
+  pb::StoredGroup record;
+  *record.mutable_active() = group.active;
+  record.set_last_epoch(group.last_epoch);
+  record.set_is_missing(group.is_missing);
+  record.mutable_unmirrored_writes()->Add(group.unmirrored_writes.begin(), group.unmirrored_writes.end());
+  record.mutable_volume_ids_with_lost_blocks()->Add(group.volume_ids_with_lost_blocks.begin(),
+                                                    group.volume_ids_with_lost_blocks.end());
+  for (const ReplicaAssignment& assignment : group.assignments) *record.add_assignments() = assignment.stored;
+  if (group.move_source != nullptr) {
+    record.set_move_source_uuid(group.move_source->get_uuid());
+    record.set_move_destination_uuid(group.move_destination->get_uuid());
+  }
+  return record;
+}
+
+// Writes the entries that exist and erases the others.
+void encode_named_records(std::string_view prefix, const std::set<std::string>& names, const auto& entries,
+                          std::vector<Mutation>& mutations) {
+  for (const std::string& name : names) {
+    Mutation& mutation = mutations.emplace_back(Mutation{make_key(prefix, name), std::nullopt});
+    if (const auto entry = entries.find(name); entry != entries.end()) {
+      mutation.value = entry->second.stored.SerializeAsString();
+    }
+  }
+}
+
+Mutation encode_cluster(pb::StoredCluster cluster) {
+  cluster.set_format_version(kMetadataFormatVersion);
+  return {std::string(kClusterKey), cluster.SerializeAsString()};
+}
+
+}  // namespace
+
+Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster) {
+  return store.commit({encode_cluster(cluster)});
+}
+
+Mutation encode_group(const pb::StoredGroup& group) {
+  return {make_key(kGroupPrefix, group.active().group_id()), group.SerializeAsString()};
+}
+
+Mutation encode_volume(const pb::StoredVolume& volume) {
+  return {make_key(kVolumePrefix, volume.state().volume().volume_id()), volume.SerializeAsString()};
+}
+
+Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot) {
+  pb::StoredCluster cluster;
+  TWINBLOCK_RETURN_IF_ERROR(
+      decode_records<pb::StoredCluster>(snapshot, kClusterKey, [&](const pb::StoredCluster& record) {
+        cluster = record;
+        return true;
+      }));
+  if (cluster.format_version() > kMetadataFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the metadata has format version {}, but this manager supports only version {}",
+                      cluster.format_version(), kMetadataFormatVersion);
+  }
+  return cluster;
+}
+
+std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot) {
+  pb::StoredNumbers serials;
+  if (!decode_numbers(snapshot, kRevocationsKey, serials).is_ok()) return {};
+  return {serials.values().begin(), serials.values().end()};
+}
+
+Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
+  auto cluster = decode_cluster(snapshot);
+  if (!cluster.is_ok()) return cluster.get_status();
+  state.cluster = *cluster;
+  state.loaded_revision = cluster->revision();
+  TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kRevocationsKey, state.revoked_serials));
+  TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kDeletionsKey, state.deletion_keys));
+  TWINBLOCK_RETURN_IF_ERROR(
+      decode_records<pb::StoredTarget>(snapshot, kTargetPrefix, [&](const pb::StoredTarget& record) {
+        state.add_target(record.name()).stored = record;
+        return true;
+      }));
+  TWINBLOCK_RETURN_IF_ERROR(
+      decode_records<pb::StoredDrive>(snapshot, kDrivePrefix, [&](const pb::StoredDrive& record) {
+        state.add_drive(record.uuid(), state.add_target(record.target_name())).stored = record;
+        return true;
+      }));
+  TWINBLOCK_RETURN_IF_ERROR(
+      decode_records<pb::StoredGroup>(snapshot, kGroupPrefix, [&](pb::StoredGroup& record) {
+        load_group(record, state);
+        return true;
+      }));
+  return decode_records<pb::StoredVolume>(
+      snapshot, kVolumePrefix, [&](pb::StoredVolume& record) { return load_volume(record, state); });
+}
+
+std::vector<Mutation> take_mutations(ClusterState& state) {
+  const ChangeSet changes = std::exchange(state.changes, {});
+  std::vector<Mutation> mutations;
+  if (changes.has_cluster || changes.has_revocations || !changes.groups.empty() || !changes.volumes.empty()) {
+    state.cluster.set_revision(state.cluster.revision() + 1);
+    mutations.push_back(encode_cluster(state.cluster));
+  }
+  if (changes.has_revocations) {
+    mutations.push_back({std::string(kRevocationsKey), state.revoked_serials.SerializeAsString()});
+  }
+  if (changes.has_deletion_keys) {
+    mutations.push_back({std::string(kDeletionsKey), state.deletion_keys.SerializeAsString()});
+  }
+  for (const VolumeId id : changes.volumes) {
+    if (!state.volumes.contains(id))
+      mutations.push_back({make_key(kVolumePrefix, to_integer(id)), std::nullopt});
+  }
+  for (const GroupId id : changes.groups)
+    mutations.push_back(encode_group(make_stored_group(state.groups.at(id))));
+  for (const VolumeId id : changes.volumes) {
+    if (const Volume* volume = state.find_volume(to_integer(id)))
+      mutations.push_back(encode_volume(volume->stored));
+  }
+  encode_named_records(kTargetPrefix, changes.targets, state.targets, mutations);
+  encode_named_records(kDrivePrefix, changes.drives, state.drives, mutations);
+  return mutations;
+}
+
+}  // namespace twinblock::manager

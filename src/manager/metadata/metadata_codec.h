@@ -1,0 +1,41 @@
+// Maps ClusterState to and from the metadata store.
+//
+// A commit may apply any prefix of its mutations, so they are ordered to make every prefix consistent:
+//   1. "cluster", "revocations", "deletions": an id is reserved before any record uses it.
+//   2. Erasures of "volume/<id>": a group is treated as empty only after its volumes are gone.
+//   3. "group/<id>": a group exists before a volume refers to it.
+//   4. "volume/<id>".
+//   5. "target/<name>", "drive/<uuid>": a drive's groups record a rollback before its commit sequence is
+//   reset.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "io/metadata_store.h"
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+using MetadataSnapshot = std::map<std::string, std::string>;
+
+constexpr uint32_t kMetadataFormatVersion = 1;
+constexpr std::string_view kGroupPrefix = "group/";
+constexpr std::string_view kVolumePrefix = "volume/";
+
+// Writes the cluster record alone.
+Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster);
+Mutation encode_group(const pb::StoredGroup& group);
+Mutation encode_volume(const pb::StoredVolume& volume);
+
+// Fails with kUnsupportedVersion or kDataLoss. An empty store yields a new cluster.
+Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot);
+// Yields an empty set if the record is damaged.
+std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot);
+// Fills an empty state. Fails as decode_cluster does.
+Status load_state(const MetadataSnapshot& snapshot, ClusterState& state);
+// Encodes and clears state.changes.
+std::vector<Mutation> take_mutations(ClusterState& state);
+
+}  // namespace twinblock::manager

@@ -1,0 +1,397 @@
+#include "manager/metadata/metadata_recovery.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "protocol/group_record.h"
+#include "protocol/names.h"
+
+namespace twinblock::manager {
+namespace {
+
+// Drives do not store every id and version that was issued. Each recovery therefore moves all 64-bit counters
+// to the next multiple of 2^40, and the 32-bit ones ahead by a margin.
+constexpr int kGenerationShift = 40;
+constexpr uint32_t kEpochMargin = 1024;
+constexpr uint32_t kGroupIdMargin = 1 << 20;
+constexpr Duration kInventoryTimeout = 10s;
+constexpr size_t kMaxWaitingRequestCount = 16;
+
+constexpr std::string_view kRefusal =
+    "the manager's metadata is lost or older than the drives, so it refuses to lead";
+constexpr std::string_view kRemedy = "start all targets and run `twinblock cluster recover-metadata`";
+
+struct ShardInventory {
+  std::string target_name;
+  pb::RegisterShard registration;
+  std::optional<pb::TargetUpdateResult> volumes;
+};
+
+// The volume ids that each node reports.
+using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
+
+// Derives the group and volume records from the inventories of all shards.
+class MetadataBuilder {
+ public:
+  MetadataBuilder(const std::map<SessionId, ShardInventory>& shards, const AttachedVolumes& attached_volumes,
+                  pb::StoredCluster cluster)
+      : cluster_(std::move(cluster)) {
+    highest_number_ =
+        std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
+    for (const auto& [id, shard] : shards) add_groups(shard.registration);
+    for (const auto& [id, shard] : shards) add_volumes(shard);
+    for (const auto& [id, shard] : shards) {
+      for (const pb::VolumeVersion& entry : shard.registration.volumes()) {
+        if (!volumes_.contains(entry.volume_id())) undescribed_volume_ids_.insert(entry.volume_id());
+      }
+    }
+    for (const auto& [id, volume_ids] : attached_volumes) {
+      for (const uint64_t volume_id : volume_ids) {
+        if (!volumes_.contains(volume_id)) undescribed_volume_ids_.insert(volume_id);
+      }
+    }
+    // Some drives may have missed a deletion that others have carried out.
+    for (const auto& [id, shard] : shards) {
+      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids()) {
+        volumes_.erase(volume_id);
+        undescribed_volume_ids_.erase(volume_id);
+      }
+    }
+    const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
+    std::set<std::string> names;
+    // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.
+    for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry)
+      finish_volume(entry->second, base, names);
+    for (auto& [id, group] : groups_) {
+      group.set_last_epoch(group.last_epoch() + kEpochMargin);
+      // It is never used again, so that an absent drive which does have data in it still proves this stale.
+      if (group.active().epoch() == 0 && !referenced_group_ids_.contains(id)) group.set_is_missing(true);
+      cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
+    }
+    cluster_.set_last_group_id(cluster_.last_group_id() + kGroupIdMargin);
+    cluster_.set_revision(base);
+    cluster_.set_last_volume_id(base);
+    cluster_.set_last_attachment_id(base);
+    cluster_.set_recovery_base_id(base);
+    cluster_.set_is_stale(false);
+    cluster_.clear_awaited_targets();
+  }
+
+  // A newer epoch can have served only if a replica of the newest reported one knows it. So the records are
+  // current if all their replicas have reported.
+  std::set<std::string> list_missing_parts() const {
+    std::set<std::string> parts;
+    if (!undescribed_volume_ids_.empty())
+      parts.insert(fmt::format("all that hold volume {}", *undescribed_volume_ids_.begin()));
+    if (!incomplete_volume_name_.empty()) parts.insert("some that hold volume " + incomplete_volume_name_);
+    for (const auto& [id, group] : groups_) {
+      for (const pb::Replica& replica : group.active().replicas()) {
+        if (!drive_uuids_.contains(replica.drive_uuid())) parts.insert(replica.target_name());
+      }
+    }
+    for (const auto& [id, uuids] : installed_drive_uuids_) {
+      if (groups_.at(id).active().epoch() == 0 && !std::ranges::includes(drive_uuids_, uuids)) {
+        parts.insert(fmt::format("some of group {}", id));
+      }
+    }
+    return parts;
+  }
+
+  // Erases the records with `old_keys` that are not written again.
+  std::vector<Mutation> encode_records(std::set<std::string> old_keys) const {
+    std::vector<Mutation> mutations;
+    mutations.reserve(groups_.size() + volumes_.size());
+    for (const auto& [id, group] : groups_) mutations.push_back(encode_group(group));
+    for (const auto& [id, volume] : volumes_) mutations.push_back(encode_volume(volume.stored));
+    for (const Mutation& mutation : mutations) old_keys.erase(mutation.key);
+    for (const std::string& key : old_keys) mutations.push_back({key, std::nullopt});
+    return mutations;
+  }
+
+  const pb::StoredCluster& get_cluster() const { return cluster_; }
+  size_t get_volume_count() const { return volumes_.size(); }
+
+ private:
+  struct RecoveredVolume {
+    pb::StoredVolume stored;
+    bool are_attachments_current = false;
+  };
+
+  void add_groups(const pb::RegisterShard& registration) {
+    highest_number_ = std::max(highest_number_, registration.highest_metadata_revision());
+    for (const pb::DriveInventory& drive : registration.drives()) {
+      if (drive.report().health() == pb::DRIVE_HEALTH_FOREIGN ||
+          drive.report().health() == pb::DRIVE_HEALTH_FAILED) {
+        continue;
+      }
+      drive_uuids_.insert(drive.report().drive_uuid());
+      for (const pb::ReplicaReport& replica : drive.replicas()) {
+        pb::StoredGroup& group = add_group(replica.group_id());
+        group.set_last_epoch(std::max(group.last_epoch(), replica.installed_epoch()));
+        installed_drive_uuids_[replica.group_id()].insert(replica.installed_drive_uuids().begin(),
+                                                          replica.installed_drive_uuids().end());
+        if (replica.active_record().epoch() > group.active().epoch())
+          *group.mutable_active() = replica.active_record();
+      }
+    }
+  }
+
+  pb::StoredGroup& add_group(uint32_t id) {
+    const auto [entry, is_new] = groups_.try_emplace(id);
+    if (is_new) {
+      entry->second.mutable_active()->set_group_id(id);
+      entry->second.mutable_active()->set_copy_count(2);
+    }
+    return entry->second;
+  }
+
+  void add_volumes(const ShardInventory& shard) {
+    std::set<uint32_t> served_groups;
+    for (const pb::DriveInventory& drive : shard.registration.drives()) {
+      for (const pb::ReplicaReport& replica : drive.replicas()) {
+        const auto group = groups_.find(replica.group_id());
+        if (group != groups_.end() && replica.is_serving() &&
+            replica.installed_epoch() == group->second.active().epoch()) {
+          served_groups.insert(replica.group_id());
+        }
+      }
+    }
+    for (const pb::VolumeState& state : shard.volumes->volume_inventory()) {
+      highest_number_ = std::max(
+          {highest_number_, state.volume().volume_id(), state.state_version(), state.last_attachment_id()});
+      RecoveredVolume& volume = volumes_[state.volume().volume_id()];
+      const uint64_t known_version = volume.stored.state().state_version();
+      if (state.state_version() < known_version ||
+          (state.state_version() == known_version && volume.are_attachments_current))
+        continue;
+      volume.are_attachments_current = false;
+      *volume.stored.mutable_state() = state;
+      // A serving replica has every revocation that was ever reported. Any other may list a fenced
+      // attachment.
+      for (const pb::VolumeExtent& extent : state.volume().extents()) {
+        for (const uint32_t group_id : extent.group_ids())
+          volume.are_attachments_current |= served_groups.contains(group_id);
+      }
+    }
+  }
+
+  void finish_volume(RecoveredVolume& volume, uint64_t base, std::set<std::string>& names) {
+    pb::VolumeState& state = *volume.stored.mutable_state();
+    if (!volume.are_attachments_current) state.clear_attachments();
+    for (int index = 0; index < state.attachments_size(); ++index) volume.stored.add_attachment_keys();
+    state.set_state_version(base);
+    state.set_last_attachment_id(base);
+    // A fence may have been running.
+    volume.stored.set_fence_version(base);
+    volume.stored.set_announced_version(base);
+    pb::VolumeRecord& record = *state.mutable_volume();
+    if (!names.insert(record.name()).second) {
+      const std::string suffix = fmt::format(".{}", record.volume_id());
+      record.set_name(record.name().substr(0, kMaxNameLength - suffix.size()) + suffix);
+    }
+    uint64_t offset_bytes = 0;
+    for (const pb::VolumeExtent& extent : record.extents()) {
+      for (const uint32_t group_id : extent.group_ids()) {
+        pb::StoredGroup& group = add_group(group_id);
+        referenced_group_ids_.insert(group_id);
+        if (group.active().epoch() != 0) continue;
+        group.mutable_active()->set_copy_count(record.copy_count());
+        // An extent beyond the size belongs to an unfinished resize, and has no data.
+        if (offset_bytes >= record.size_bytes()) continue;
+        group.set_is_missing(true);
+        incomplete_volume_name_ = record.name();
+      }
+      offset_bytes += get_extent_bytes(extent);
+    }
+  }
+
+  pb::StoredCluster cluster_;
+  uint64_t highest_number_ = 0;
+  std::string incomplete_volume_name_;
+  std::set<uint64_t> undescribed_volume_ids_;  // Known only to nodes and to former assignments.
+  std::set<std::string> drive_uuids_;
+  std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;  // By group.
+  std::set<uint32_t> referenced_group_ids_;
+  std::map<uint32_t, pb::StoredGroup> groups_;
+  std::map<uint64_t, RecoveredVolume> volumes_;
+};
+
+class MetadataRecovery final : public TermHandler {
+ public:
+  MetadataRecovery(const TermContext& context, const MetadataSnapshot& snapshot, pb::StoredCluster cluster)
+      : context_(context), cluster_(std::move(cluster)), revoked_serials_(decode_revoked_serials(snapshot)) {
+    cluster_.set_is_stale(true);
+    for (const auto& [key, value] : snapshot) {
+      if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix)) old_keys_.insert(key);
+    }
+  }
+
+  Task<Status> run() override {
+    spdlog::error("{}; {}", kRefusal, kRemedy);
+    const TimePoint registration_deadline = context_.environment.get_time() + context_.startup_timeout;
+    for (;;) {
+      while (requests_.empty() && !has_unsaved_targets_) co_await events_.wait();
+      if (std::exchange(has_unsaved_targets_, false)) {
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, cluster_));
+        continue;
+      }
+      co_await sleep_until(context_.environment, registration_deadline);
+      const auto [request, callback] = std::move(requests_.front());
+      requests_.erase(requests_.begin());
+      const Status inventory_status = co_await collect_inventories();
+      if (!inventory_status.is_ok()) {
+        callback(make_error_reply(inventory_status));
+        continue;
+      }
+      const MetadataBuilder builder(shards_, attached_volumes_, cluster_);
+      std::set<std::string> parts(cluster_.awaited_targets().begin(), cluster_.awaited_targets().end());
+      for (const auto& [id, shard] : shards_) parts.erase(shard.target_name);
+      parts.merge(builder.list_missing_parts());
+      if (!parts.empty() && !request.allow_missing_targets()) {
+        callback(make_error_reply(
+            make_error(ErrorCode::kUnavailable,
+                       "drives that may hold newer data have not reported ({}); start their targets, or pass "
+                       "--allow-missing-targets if they are lost for good",
+                       fmt::join(parts, ", "))));
+        continue;
+      }
+      // The cluster record, which ends the refusal, has a commit of its own after all the others.
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(builder.encode_records(old_keys_)));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, builder.get_cluster()));
+      mark_coverage("manager_metadata_recovered");
+      pb::ControlMessage reply;
+      reply.mutable_admin_reply()->set_message(fmt::format("recovered {} volumes from {} target shards",
+                                                           builder.get_volume_count(), shards_.size()));
+      callback(std::move(reply));
+      co_return Status();
+    }
+  }
+
+  bool is_leading() const override { return false; }
+  bool is_revoked(const PeerIdentity& peer) const override {
+    return revoked_serials_.contains(peer.certificate_serial);
+  }
+
+  Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
+                        ReplyCallback callback) override {
+    if (message.has_register_shard()) {
+      shards_[id] = {peer.name, std::move(*message.mutable_register_shard()), std::nullopt};
+      if (shards_[id].registration.volumes_size() > 0 &&
+          std::ranges::count(cluster_.awaited_targets(), peer.name) == 0) {
+        cluster_.add_awaited_targets(peer.name);
+        has_unsaved_targets_ = true;
+        events_.notify_all();
+      }
+      if (is_collecting_) request_inventory(id);
+    } else if (message.target_update_result().has_volume_inventory() && shards_.contains(id)) {
+      shards_[id].volumes = std::move(*message.mutable_target_update_result());
+      events_.notify_all();
+    } else if (message.has_register_node()) {
+      std::vector<uint64_t>& volume_ids = attached_volumes_[id] = {};
+      for (const pb::HeldAttachment& held : message.register_node().attachments())
+        volume_ids.push_back(held.volume_id());
+    } else if (message.request_id() != 0) {
+      callback(make_refusal());
+    }
+    return {};
+  }
+
+  void handle_admin_request(const PeerIdentity& /*peer*/, pb::AdminRequest request,
+                            ReplyCallback callback) override {
+    if (request.has_recover_metadata() && requests_.size() < kMaxWaitingRequestCount) {
+      requests_.emplace_back(request.recover_metadata(), std::move(callback));
+      events_.notify_all();
+    } else {
+      callback(request.has_get_status() ? make_status_reply() : make_refusal());
+    }
+  }
+
+  void handle_close(SessionId id, bool /*is_closed_by_peer*/) override {
+    shards_.erase(id);
+    attached_volumes_.erase(id);
+    events_.notify_all();
+  }
+
+  void collect_metrics(MetricsSink& /*sink*/) const override {}
+
+ private:
+  static pb::ControlMessage make_refusal() {
+    return make_error_reply(make_error(ErrorCode::kUnavailable, "{}; {}", kRefusal, kRemedy));
+  }
+
+  pb::ControlMessage make_status_reply() const {
+    pb::ControlMessage reply;
+    pb::ClusterStatus& status = *reply.mutable_admin_reply()->mutable_status();
+    status.set_health("unavailable");
+    pb::Problem& problem = *status.add_problems();
+    problem.set_description(std::string(kRefusal));
+    problem.set_action(std::string(kRemedy));
+    std::map<std::string, pb::TargetStatus> targets;
+    for (const auto& [id, shard] : shards_) {
+      for (const pb::DriveInventory& inventory : shard.registration.drives()) {
+        pb::DriveStatus& drive = *targets[shard.target_name].add_drives();
+        drive.set_uuid(inventory.report().drive_uuid());
+        drive.set_path(inventory.report().path());
+        drive.set_state(inventory.report().health() == pb::DRIVE_HEALTH_OK ? "up" : "failed");
+      }
+      targets[shard.target_name].set_incarnation(shard.registration.incarnation());
+    }
+    for (auto& [name, target] : targets) {
+      target.set_id(name);
+      target.set_state("up");
+      *status.add_targets() = std::move(target);
+    }
+    return reply;
+  }
+
+  void request_inventory(SessionId id) {
+    pb::ControlMessage message;
+    message.mutable_target_update()->set_is_volume_inventory_requested(true);
+    context_.sessions.send(id, message);
+  }
+
+  Task<Status> collect_inventories() {
+    const TimePoint deadline = context_.environment.get_time() + kInventoryTimeout;
+    for (auto& [id, shard] : shards_) {
+      shard.volumes.reset();
+      request_inventory(id);
+    }
+    const auto find_pending_shard = [&] {
+      return std::ranges::find_if(shards_, [](const auto& entry) { return !entry.second.volumes; });
+    };
+    is_collecting_ = true;
+    while (find_pending_shard() != shards_.end() && context_.environment.get_time() < deadline) {
+      co_await events_.wait(deadline);
+    }
+    is_collecting_ = false;
+    if (shards_.empty())
+      co_return Status(ErrorCode::kUnavailable, "no target is connected; start all targets first");
+    if (const auto shard = find_pending_shard(); shard != shards_.end()) {
+      co_return make_error(ErrorCode::kTimeout, "target {} has not listed its volumes",
+                           shard->second.target_name);
+    }
+    co_return Status();
+  }
+
+  TermContext context_;
+  pb::StoredCluster cluster_;
+  std::set<uint64_t> revoked_serials_;
+  std::set<std::string> old_keys_;
+  bool has_unsaved_targets_ = false;
+  std::map<SessionId, ShardInventory> shards_;
+  AttachedVolumes attached_volumes_;
+  std::vector<std::pair<pb::RecoverMetadata, ReplyCallback>> requests_;
+  bool is_collecting_ = false;
+  WaitQueue events_{context_.environment};
+};
+
+}  // namespace
+
+std::unique_ptr<TermHandler> create_metadata_recovery(const TermContext& context,
+                                                      const MetadataSnapshot& snapshot,
+                                                      const pb::StoredCluster& cluster) {
+  return std::make_unique<MetadataRecovery>(context, snapshot, cluster);
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,349 @@
+#include "manager/state/cluster_state.h"
+
+#include "base/simulation_hooks.h"
+#include "protocol/names.h"
+
+#include <cmath>
+
+namespace twinblock::manager {
+namespace {
+
+template <typename Map, typename Key>
+auto* find_value(Map& map, const Key& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+// How many more drives than its target's mean share this drive's shard, as a factor.
+double get_shard_weight(const Drive& drive) {
+  if (drive.shard == nullptr) return 1;
+  double drive_count = 0;
+  for (const auto& [index, shard] : drive.shard->target->shards) drive_count += shard->drives.size();
+  const double mean_count = drive_count / drive.shard->target->shards.size();
+  return std::clamp(drive.shard->drives.size() / mean_count, 0.75, 1.25);
+}
+
+void reindex_drive(ClusterState& state, Drive& drive) {
+  if (drive.load_key) state.placeable_drives.erase(*drive.load_key);
+  drive.load_key.reset();
+  if (!drive.is_placeable() || drive.stored.capacity_bytes() == 0) return;
+  const double fraction =
+      static_cast<double>(drive.provisioned_bytes) /
+      (static_cast<double>(drive.stored.capacity_bytes()) * state.options.overcommit_ratio);
+  // A shard's core saturates before its drives do, so nearly empty drives are balanced by shard. The weight
+  // fades as they fill, so no capacity is lost (journal/placement.md).
+  const double load = fraction * std::pow(get_shard_weight(drive), std::max(1 - fraction, 0.0));
+  // The random part breaks ties, so that equally loaded drives do not always pair up in the same way.
+  drive.load_key = Drive::LoadKey(load, state.environment.get_random()());
+  state.placeable_drives[*drive.load_key] = &drive;
+}
+
+}  // namespace
+
+ReplicaAssignment* Group::find_assignment(std::string_view drive_uuid) {
+  return const_cast<ReplicaAssignment*>(std::as_const(*this).find_assignment(drive_uuid));
+}
+
+const ReplicaAssignment* Group::find_assignment(std::string_view drive_uuid) const {
+  for (const ReplicaAssignment& assignment : assignments) {
+    if (assignment.stored.drive_uuid() == drive_uuid) return &assignment;
+  }
+  return nullptr;
+}
+
+bool Group::is_eligible(const ReplicaAssignment& assignment) const {
+  if (assignment.replica == nullptr || assignment.stored.is_rolled_back()) return false;
+  if (active.phase() == pb::GROUP_PHASE_SALVAGING) {
+    return assignment.replica == &active.replicas(0) && assignment.stored.is_copy_complete();
+  }
+  return is_in_sync(*assignment.replica) || assignment.stored.is_copy_complete();
+}
+
+bool Group::awaits_merge_source(const ReplicaAssignment& assignment) const {
+  if (!assignment.stored.may_lack_last_commit() || !is_rule_enabled("e4_last_commit")) return false;
+  bool has_absent_source = false;
+  for (const ReplicaAssignment& other : assignments) {
+    if (other.replica == nullptr) continue;
+    if (!other.is_merge_source() || !other.drive->is_reachable()) {
+      has_absent_source = true;
+    } else if (!other.stored.may_lack_last_commit() && !other.stored.is_damaged()) {
+      return false;
+    }
+  }
+  return has_absent_source;
+}
+
+bool Group::has_slow_drive() const {
+  constexpr uint32_t kSlowCommitLatencyUs = 50'000;
+  return std::ranges::any_of(assignments, [](const ReplicaAssignment& assignment) {
+    const Drive& drive = *assignment.drive;
+    return assignment.is_running() &&
+           (drive.stored.is_slow() || drive.report.mean_commit_latency_us() >= kSlowCommitLatencyUs);
+  });
+}
+
+int Group::count_running_copies() const {
+  if (active.phase() != pb::GROUP_PHASE_SERVING) return 0;
+  return static_cast<int>(std::ranges::count_if(assignments, [](const ReplicaAssignment& assignment) {
+    return assignment.is_running() && is_in_sync(*assignment.replica);
+  }));
+}
+
+bool Group::is_serving() const {
+  if (active.epoch() == 0 || active.phase() != pb::GROUP_PHASE_SERVING || needs_epoch()) return false;
+  return std::ranges::all_of(assignments, [&](const ReplicaAssignment& assignment) {
+    return assignment.replica == nullptr ||
+           (assignment.is_running() && assignment.progress.activation_confirmed == active.epoch());
+  });
+}
+
+int Volume::get_attachment_index(const Attachment& attachment) const {
+  const auto entry = std::ranges::find(attachments, &attachment);
+  TWINBLOCK_CHECK(entry != attachments.end());
+  return static_cast<int>(entry - attachments.begin());
+}
+
+Target& ClusterState::add_target(const std::string& name) {
+  Target& target = targets[name];
+  target.stored.set_name(name);
+  return target;
+}
+
+Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
+  Drive& drive = drives[uuid];
+  if (drive.target != nullptr) {
+    drive.target->drives.erase(uuid);
+    drive.target->incoming_copy_count -= drive.incoming_copy_count;
+  }
+  target.incoming_copy_count += drive.incoming_copy_count;
+  drive.stored.set_uuid(uuid);
+  drive.stored.set_target_name(target.get_name());
+  drive.target = &target;
+  target.drives[uuid] = &drive;
+  return drive;
+}
+
+void ClusterState::remove_drive(Drive& drive) {
+  TWINBLOCK_CHECK(drive.shard == nullptr && !drive.load_key);
+  while (!drive.groups.empty()) remove_assignment(*drive.groups.begin()->second, drive);
+  save_drive(drive);
+  loaded_revision = std::max(loaded_revision, drive.target->sent_revision);
+  const std::string uuid = drive.get_uuid();
+  drive.target->drives.erase(uuid);
+  drives.erase(uuid);
+}
+
+void ClusterState::update_placeability(Drive& drive) {
+  ++capacity_version;
+  reindex_drive(*this, drive);
+}
+
+Group& ClusterState::add_group(GroupId id, uint32_t copy_count) {
+  Group& group = groups[id];
+  group.active.set_group_id(to_integer(id));
+  group.active.set_copy_count(copy_count);
+  group.encoded_active = group.active.SerializeAsString();
+  return group;
+}
+
+ReplicaAssignment& ClusterState::add_assignment(Group& group, Drive& drive) {
+  if (ReplicaAssignment* assignment = group.find_assignment(drive.get_uuid())) return *assignment;
+  ReplicaAssignment& assignment = group.assignments.emplace_back();
+  assignment.stored.set_drive_uuid(drive.get_uuid());
+  assignment.drive = &drive;
+  drive.groups[group.get_id()] = &group;
+  return assignment;
+}
+
+void ClusterState::remove_assignment(Group& group, const Drive& drive) {
+  if (group.move_source == &drive || group.move_destination == &drive) {
+    group.move_source = group.move_destination = nullptr;
+  }
+  std::vector<Group::DriveAllocation> allocations = group.allocations;
+  std::erase_if(allocations,
+                [&](const Group::DriveAllocation& allocation) { return allocation.drive == &drive; });
+  set_allocations(group, std::move(allocations), group.provisioned_bytes);
+  group.find_assignment(drive.get_uuid())->drive->groups.erase(group.get_id());
+  group.assignments.remove_if(
+      [&](const ReplicaAssignment& assignment) { return assignment.drive == &drive; });
+  save_group(group);
+}
+
+void ClusterState::set_active_record(Group& group, pb::GroupRecord record) {
+  group.active = std::move(record);
+  group.encoded_active = group.active.SerializeAsString();
+  for (ReplicaAssignment& assignment : group.assignments)
+    assignment.replica = find_replica(group.active, assignment.stored.drive_uuid());
+}
+
+void ClusterState::update_allocations(Group& group) {
+  std::vector<Group::DriveAllocation> allocations;
+  for (const pb::Replica& replica : (group.pending ? *group.pending : group.active).replicas()) {
+    Drive* drive = group.find_assignment(replica.drive_uuid())->drive;
+    if (drive != group.move_source) allocations.push_back({drive, !is_in_sync(replica)});
+  }
+  set_allocations(group, std::move(allocations), group.provisioned_bytes);
+}
+
+void ClusterState::set_allocations(Group& group, std::vector<Group::DriveAllocation> allocations,
+                                   uint64_t provisioned_bytes) {
+  const auto apply_allocations = [&](int sign) {
+    for (const auto [drive, is_copying] : group.allocations) {
+      drive->provisioned_bytes += sign * group.provisioned_bytes;
+      drive->replica_count += sign;
+      if (is_copying) {
+        drive->incoming_copy_count += sign;
+        drive->target->incoming_copy_count += sign;
+        incoming_copy_count += sign;
+      }
+      reindex_drive(*this, *drive);
+    }
+  };
+  apply_allocations(-1);
+  group.allocations = std::move(allocations);
+  group.provisioned_bytes = provisioned_bytes;
+  apply_allocations(1);
+}
+
+void ClusterState::add_provisioned_bytes(Group& group, int64_t size_bytes) {
+  group.provisioned_bytes += size_bytes;
+  for (const Group::DriveAllocation& allocation : group.allocations) {
+    allocation.drive->provisioned_bytes += size_bytes;
+    reindex_drive(*this, *allocation.drive);
+  }
+}
+
+Volume& ClusterState::add_volume(pb::StoredVolume stored) {
+  auto volume = std::make_shared<Volume>(environment);
+  volume->stored = std::move(stored);
+  volumes[volume->get_id()] = volume;
+  volumes_by_name[volume->get_name()] = volume.get();
+  link_groups(*volume);
+  for (const pb::AttachmentRecord& record : volume->get_state().attachments())
+    index_attachment(*volume, record);
+  return *volume;
+}
+
+void ClusterState::link_groups(Volume& volume) {
+  for (const pb::VolumeExtent& extent : volume.get_record().extents()) {
+    for (const uint32_t group_id : extent.group_ids()) {
+      Group& group = groups.at(GroupId{group_id});
+      if (group.volumes.emplace(volume.get_id(), &volume).second) volume.groups.push_back(&group);
+    }
+  }
+  volume.shard_versions.reserve(
+      std::min<size_t>(volume.groups.size() * volume.get_record().copy_count(), targets.size()));
+}
+
+void ClusterState::remove_volume(Volume& volume) {
+  TWINBLOCK_CHECK(volume.attachments.empty());
+  for (const pb::VolumeExtent& extent : volume.get_record().extents()) {
+    for (const uint32_t group_id : extent.group_ids()) {
+      add_provisioned_bytes(groups.at(GroupId{group_id}), -static_cast<int64_t>(get_column_bytes(extent)));
+    }
+  }
+  for (Group* group : volume.groups) {
+    group->volumes.erase(volume.get_id());
+    if (group->volumes.empty()) wake_group(*group);
+  }
+  save_volume(volume);
+  volume.is_deleted = true;
+  volume.changes.notify_all();
+  volumes_by_name.erase(volume.get_name());
+  volumes.erase(volume.get_id());
+}
+
+Volume::ShardVersions& ClusterState::get_shard_versions(Volume& volume, SessionId id) const {
+  auto& versions = volume.shard_versions;
+  if (const auto entry = versions.find(id); entry != versions.end()) return entry->second;
+  // The entries of closed sessions are dropped before the table grows.
+  if (versions.size() == versions.capacity()) {
+    for (auto entry = versions.begin(); entry != versions.end();)
+      entry = shards.contains(entry->first) ? std::next(entry) : versions.erase(entry);
+  }
+  return versions[id];
+}
+
+Attachment& ClusterState::index_attachment(Volume& volume, const pb::AttachmentRecord& record) {
+  const AttachmentId id{record.attachment_id()};
+  Attachment& attachment = attachments[id] =
+      Attachment{.id = id, .volume = &volume, .mode = record.mode(), .last_session_contact_time = get_time()};
+  volume.attachments.push_back(&attachment);
+  return attachment;
+}
+
+Drive* ClusterState::find_drive(const std::string& uuid) { return find_value(drives, uuid); }
+
+Group* ClusterState::find_group(uint32_t id) { return find_value(groups, GroupId{id}); }
+
+Volume* ClusterState::find_volume(uint64_t id) {
+  const auto* volume = find_value(volumes, VolumeId{id});
+  return volume == nullptr ? nullptr : volume->get();
+}
+
+Result<std::shared_ptr<Volume>> ClusterState::find_volume_by_name(const std::string& name) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_name("volume", name));
+  if (Volume** volume = find_value(volumes_by_name, name)) return (*volume)->shared_from_this();
+  return make_error(ErrorCode::kNotFound, "volume {} does not exist", name);
+}
+
+Attachment* ClusterState::find_attachment(uint64_t id) { return find_value(attachments, AttachmentId{id}); }
+
+void ClusterState::save_cluster() {
+  changes.has_cluster = true;
+  request_round();
+}
+
+void ClusterState::save_target(const Target& target) {
+  changes.targets.insert(target.get_name());
+  request_round();
+}
+
+void ClusterState::save_drive(const Drive& drive) {
+  changes.drives.insert(drive.get_uuid());
+  request_round();
+}
+
+void ClusterState::save_group(Group& group) {
+  changes.groups.insert(group.get_id());
+  request_round();
+}
+
+void ClusterState::save_volume(const Volume& volume) {
+  changes.volumes.insert(volume.get_id());
+  request_round();
+}
+
+void ClusterState::publish_volume(Volume& volume) {
+  volume.stored.mutable_state()->set_state_version(volume.get_version() + 1);
+  save_volume(volume);
+  wake_volume(volume);
+}
+
+void ClusterState::wake_group(Group& group) {
+  if (!std::exchange(group.is_woken, true)) woken_groups.push_back(&group);
+  request_round();
+}
+
+void ClusterState::wake_volume(Volume& volume) {
+  volume.needs_reconciliation = true;
+  woken_volumes.insert(volume.get_id());
+  request_round();
+}
+
+uint64_t get_column_bytes(const pb::VolumeExtent& extent) { return extent.column_block_count() * kBlockSize; }
+
+uint64_t get_extent_bytes(const pb::VolumeExtent& extent) {
+  return get_column_bytes(extent) * extent.group_ids_size();
+}
+
+void remember_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count) {
+  if (keys.size() >= max_count) keys.erase(keys.begin());
+  keys.Add(key);
+}
+
+bool contains_key(const google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key) {
+  return key != 0 && std::find(keys.begin(), keys.end(), key) != keys.end();
+}
+
+}  // namespace twinblock::manager

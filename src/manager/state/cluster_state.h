@@ -1,0 +1,138 @@
+// Everything that a leader knows: the stored records, the live sessions and the indexes between them.
+//
+// Components change this state at once and mark what they changed. The leader commits the marked records
+// before it sends any message that was produced with them, so no peer sees uncommitted state.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_map.hpp>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "io/synchronization.h"
+#include "manager/manager.h"
+#include "manager/state/running_clock.h"
+#include "manager/state/volume.h"
+
+namespace twinblock::manager {
+
+// The records to write in the next commit.
+struct ChangeSet {
+  bool has_cluster = false;
+  bool has_revocations = false;
+  bool has_deletion_keys = false;
+  std::set<VolumeId> volumes;
+  std::set<GroupId> groups;
+  std::set<std::string> targets;
+  std::set<std::string> drives;
+};
+
+struct ClusterState {
+  ClusterState(Environment& owner, const ManagerOptions& manager_options)
+      : environment(owner), options(manager_options), clock(owner), work(owner), group_changes(owner) {}
+
+  TimePoint get_time() const { return clock.get_time(); }
+  bool is_suspicious() const { return get_time() < suspicious_until; }
+
+  Target& add_target(const std::string& name);
+  // Returns the drive, after creating it or moving it to `target` if necessary.
+  Drive& add_drive(const std::string& uuid, Target& target);
+  // Precondition: the drive has no session, and no active or pending epoch names it.
+  void remove_drive(Drive& drive);
+  // Call after a change to the capacity, the rack or is_placeable() of the drive.
+  void update_placeability(Drive& drive);
+
+  Group& add_group(GroupId id, uint32_t copy_count);
+  ReplicaAssignment& add_assignment(Group& group, Drive& drive);
+  void remove_assignment(Group& group, const Drive& drive);
+  void set_active_record(Group& group, pb::GroupRecord record);
+  // Charges the group to the drives of its newest record, other than the source of a move.
+  void update_allocations(Group& group);
+  void set_allocations(Group& group, std::vector<Group::DriveAllocation> allocations,
+                       uint64_t provisioned_bytes);
+  void add_provisioned_bytes(Group& group, int64_t size_bytes);
+
+  // Indexes the volume and its attachments. Its groups must exist and be charged separately.
+  Volume& add_volume(pb::StoredVolume stored);
+  void link_groups(Volume& volume);
+  void remove_volume(Volume& volume);
+  Volume::ShardVersions& get_shard_versions(Volume& volume, SessionId id) const;
+  Attachment& index_attachment(Volume& volume, const pb::AttachmentRecord& record);
+
+  Drive* find_drive(const std::string& uuid);
+  Group* find_group(uint32_t id);
+  Volume* find_volume(uint64_t id);
+  Result<std::shared_ptr<Volume>> find_volume_by_name(const std::string& name);
+  Attachment* find_attachment(uint64_t id);
+
+  // Each of these marks a record for the next commit.
+  void save_cluster();
+  void save_target(const Target& target);
+  void save_drive(const Drive& drive);
+  void save_group(Group& group);
+  void save_volume(const Volume& volume);
+  // Raises the state version, saves the volume and sends it to the replicas.
+  void publish_volume(Volume& volume);
+
+  // Each of these schedules a reconciliation.
+  void wake_group(Group& group);
+  void wake_group_at(const Group& group, TimePoint time) { group_timers.emplace(time, group.get_id()); }
+  void wake_volume(Volume& volume);
+  void request_round() {
+    has_work = true;
+    work.notify_one();
+  }
+
+  Environment& environment;
+  const ManagerOptions& options;
+  RunningClock clock;
+  WaitQueue work;
+  WaitQueue group_changes;  // Notified after groups have been reconciled.
+  bool has_work = false;
+
+  pb::StoredCluster cluster;
+  pb::StoredNumbers revoked_serials;
+  pb::StoredNumbers deletion_keys;  // Idempotency keys of recent volume deletions.
+  uint64_t loaded_revision = 0;     // Or that which a removed drive has been sent, if it is higher.
+  std::map<std::string, Target> targets;
+  std::map<std::string, Drive> drives;
+  boost::unordered_map<GroupId, Group> groups;
+  boost::unordered_flat_map<VolumeId, std::shared_ptr<Volume>> volumes;
+  std::map<std::string, Volume*> volumes_by_name;
+  boost::unordered_map<AttachmentId, Attachment> attachments;
+  std::map<SessionId, Shard> shards;
+  std::map<SessionId, Node> nodes;
+
+  std::map<Drive::LoadKey, Drive*> placeable_drives;  // Least provisioned first.
+  uint64_t incoming_copy_count = 0;                   // The sum over all drives.
+  uint64_t capacity_version = 1;                      // Raised by update_placeability().
+  std::set<GroupId> incomplete_groups;                // Those that are not whole, or are changing.
+  std::set<GroupId> short_groups;                     // Those of them that wait for any further target.
+  bool is_starting = true;                            // Targets may not have had time to register.
+  TimePoint suspicious_until;
+
+  ChangeSet changes;
+  std::vector<Group*> woken_groups;
+  std::set<VolumeId> woken_volumes;
+  std::set<std::pair<TimePoint, GroupId>> group_timers;
+  bool should_wake_incomplete_groups = false;
+  bool should_wake_short_groups = false;
+
+  uint64_t activated_epoch_count = 0;
+  uint64_t abandoned_epoch_count = 0;
+  uint64_t fenced_attachment_count = 0;
+};
+
+uint64_t get_column_bytes(const pb::VolumeExtent& extent);
+uint64_t get_extent_bytes(const pb::VolumeExtent& extent);
+
+// Appends `key`, and drops the oldest beyond `max_count`.
+void remember_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count);
+// The key 0 is never contained.
+bool contains_key(const google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key);
+
+}  // namespace twinblock::manager

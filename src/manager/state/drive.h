@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "manager/state/target.h"
+
+namespace twinblock::manager {
+
+// A prepared stop defers copying for this long.
+constexpr Duration kMaxStopTime = 5min;
+
+struct Group;
+
+// In increasing order of preference.
+enum class Availability : uint8_t {
+  kUnknown,      // Its target has not had time to reach this leader. Its groups wait.
+  kDown,         // Disconnected, silent, hung or failed.
+  kExcluded,     // Stopping, stuck, or unreachable for nodes. Kept only as the last in_sync replica.
+  kQuarantined,  // Flapping. Added to a group only if writes would otherwise stall.
+  kUp,
+};
+
+struct Drive {
+  using LoadKey = std::pair<double, uint64_t>;
+
+  pb::StoredDrive stored;
+  Target* target = nullptr;
+  Shard* shard = nullptr;
+  pb::DriveReport report;
+  Availability availability = Availability::kUnknown;
+  bool has_been_reachable = false;  // In this term.
+  uint64_t sent_revision = 0;
+  boost::container::flat_map<GroupId, Group*> groups;  // Those in which it is an assignment.
+  uint64_t provisioned_bytes = 0;
+  uint32_t replica_count = 0;
+  uint32_t incoming_copy_count = 0;
+  std::optional<LoadKey> load_key;  // Its entry in ClusterState::placeable_drives.
+  FailureHistory failure_history;
+  TimePoint quarantined_until;
+  TimePoint excluded_until;
+  TimePoint last_confirmation_time;  // Of an install or an activation.
+  TimePoint stop_deadline;
+  Duration slow_duration{};
+
+  const std::string& get_uuid() const { return stored.uuid(); }
+  bool is_reachable() const { return availability >= Availability::kExcluded; }
+  bool is_placeable() const { return availability == Availability::kUp && !stored.is_draining(); }
+};
+
+}  // namespace twinblock::manager

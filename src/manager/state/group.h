@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "manager/state/drive.h"
+#include "protocol/group_record.h"
+
+namespace twinblock::manager {
+
+struct Volume;
+
+// What one shard session has been told about an assignment, and has confirmed. The numbers are epochs.
+struct AssignmentProgress {
+  uint32_t install_sent = 0;
+  uint32_t install_confirmed = 0;
+  uint32_t activation_sent = 0;
+  uint32_t activation_confirmed = 0;
+  uint32_t copy_permitted = 0;
+  bool has_volume_states = false;
+  TimePoint request_time;  // Of the last install or activation.
+};
+
+struct ReplicaAssignment {
+  pb::StoredAssignment stored;
+  Drive* drive = nullptr;
+  const pb::Replica* replica = nullptr;  // In the active record.
+  AssignmentProgress progress;
+  pb::CopyProgress copy;
+
+  // It is reachable and has stayed up since the active epoch named it.
+  bool is_running() const {
+    return replica != nullptr && drive->is_reachable() &&
+           drive->stored.incarnation() == replica->incarnation() && !stored.is_damaged() &&
+           !stored.is_rolled_back();
+  }
+  // It has received every write of the active epoch, and can supply them in a merge.
+  bool is_merge_source() const {
+    return replica != nullptr && !stored.is_rolled_back() && (is_in_sync(*replica) || !stored.is_damaged());
+  }
+};
+
+enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
+
+struct Group {
+  struct DriveAllocation {
+    Drive* drive = nullptr;
+    bool is_copying = false;
+  };
+  // R6: no replica stayed up, and the group waits for the absent ones.
+  struct ReplicaWait {
+    TimePoint start_time;
+    bool is_cold_start = false;  // Cleared when the wait ends.
+  };
+
+  pb::GroupRecord active;
+  std::string encoded_active;  // Saves a deep copy for each message that carries it.
+  uint32_t last_epoch = 0;
+  std::optional<pb::GroupRecord> pending;
+  bool is_epoch_requested = false;  // The pending epoch, if any, is obsolete too.
+  bool is_salvage_requested = false;
+  bool is_missing = false;
+  bool is_woken = false;
+  // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.
+  bool is_epoch_disputed = false;
+  std::list<ReplicaAssignment> assignments;
+  Drive* move_source = nullptr;
+  Drive* move_destination = nullptr;
+
+  boost::container::flat_map<VolumeId, Volume*> volumes;
+  uint64_t provisioned_bytes = 0;
+  std::vector<DriveAllocation> allocations;  // The drives whose provisioned_bytes include this group.
+
+  Health health = Health::kOk;
+  std::optional<TimePoint> change_start_time;  // Set while the group is not serving.
+  std::optional<ReplicaWait> replica_wait;
+  TimePoint copy_start_time;  // For a replica that has to copy everything.
+  TimePoint last_outage_time;
+  std::vector<pb::LostRange> lost_ranges;  // Of the last salvage in this term. The targets have them too.
+  boost::container::flat_set<uint64_t> volume_ids_with_lost_blocks;
+  std::vector<pb::VersionedRange> unmirrored_writes;
+  boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
+
+  GroupId get_id() const { return GroupId{active.group_id()}; }
+  int get_copy_count() const { return static_cast<int>(active.copy_count()); }
+  bool has_data() const { return !volumes.empty() && (active.epoch() != 0 || is_missing); }
+  bool needs_epoch() const { return is_epoch_requested || last_epoch != active.epoch(); }
+  bool is_waiting_for_cold_start() const { return replica_wait && replica_wait->is_cold_start; }
+  ReplicaAssignment* find_assignment(std::string_view drive_uuid);
+  const ReplicaAssignment* find_assignment(std::string_view drive_uuid) const;
+  // E2: the assignment may be in_sync in the next epoch.
+  bool is_eligible(const ReplicaAssignment& assignment) const;
+  // E4: the assignment may lack an acknowledged write, so it must first merge with an absent replica.
+  bool awaits_merge_source(const ReplicaAssignment& assignment) const;
+  int count_running_copies() const;
+  // A running replica is so slow that its queue can hold a request for seconds.
+  bool has_slow_drive() const;
+  // Every replica of the active epoch is running and has confirmed that it serves it.
+  bool is_serving() const;
+};
+
+}  // namespace twinblock::manager

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "manager/state/target.h"
+
+namespace twinblock::manager {
+
+// Nodes ping every second.
+constexpr Duration kNodeSilenceThreshold = 2s;
+
+struct Volume;
+struct Node;
+
+struct Attachment {
+  AttachmentId id{};
+  Volume* volume = nullptr;
+  pb::AttachmentMode mode{};
+  Node* node = nullptr;
+  bool was_disconnected = false;  // This leader saw its node's connection close.
+  // These two carry the values of its node's previous session over to the next.
+  TimePoint last_session_contact_time;
+  TimePoint last_outage_time;
+  TimePoint last_target_contact_time;
+  TimePoint last_query_time;
+  uint32_t query_count = 0;  // Since its node became silent.
+};
+
+// One registration of a client node.
+struct Node {
+  SessionId id{};
+  std::string name;
+  std::string principal;
+  TimePoint last_contact_time;
+  bool is_silent = false;
+  TimePoint last_outage_time;  // When it returned from a silence.
+  std::set<AttachmentId> attachments;
+  std::vector<pb::HeldAttachment> unknown_attachments;  // Their ids have not been issued.
+
+  // The unsent delta.
+  boost::container::flat_set<GroupId> changed_groups;
+  boost::container::flat_set<VolumeId> changed_volumes;
+  std::vector<AttachmentId> fenced_attachments;
+  bool needs_revocations = false;
+  TimePoint rate_limit_time;
+};
+
+}  // namespace twinblock::manager

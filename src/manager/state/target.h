@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "manager/metadata.pb.h"
+#include "protocol/control.pb.h"
+
+namespace twinblock::manager {
+
+enum class SessionId : uint64_t {};
+
+struct Drive;
+struct Target;
+
+// One registration of a target shard.
+struct Shard {
+  SessionId id{};
+  Target* target = nullptr;
+  uint64_t incarnation = 0;
+  uint32_t index = 0;
+  std::string address;
+  std::vector<Drive*> drives;
+  std::vector<pb::DriveStatus> rejected_drives;
+  TimePoint last_contact_time;
+  bool is_silent = false;
+  pb::ShardHeartbeat heartbeat;  // The latest, for its totals.
+  uint64_t reads_per_second = 0;
+  uint64_t writes_per_second = 0;
+  uint64_t copied_bytes_per_second = 0;
+  pb::ShardHeartbeat rate_sample;
+  TimePoint rate_sample_time;
+  uint64_t sent_revision = 0;
+  pb::TargetUpdate update;      // Unsent.
+  std::string encoded_volumes;  // Further fields of `update`.
+};
+
+// Counts failures that follow each other closely, for exponential backoff.
+struct FailureHistory {
+  uint32_t count = 0;
+  TimePoint last_time;
+};
+
+struct Target {
+  pb::StoredTarget stored;
+  std::map<uint32_t, Shard*> shards;
+  std::map<std::string, Drive*> drives;
+  // Whether its last session ended with a reset, which is evidence about the target and not the manager.
+  bool is_known_dead = false;
+  TimePoint registration_time;
+  TimePoint restart_time;            // When a known drive last registered with a new incarnation.
+  uint32_t incoming_copy_count = 0;  // The sum over its drives.
+  // The longest recent silence that ended without a restart.
+  Duration longest_gap{};
+  TimePoint longest_gap_time;
+  uint64_t sent_revision = 0;
+  std::map<std::string, TimePoint> unreachable_reports;  // By reporter.
+  FailureHistory unreachable_history;
+  TimePoint excluded_until;
+  std::map<std::string, TimePoint> blocked_peers_until;  // Targets that its recovery agent cannot reach.
+
+  const std::string& get_name() const { return stored.name(); }
+};
+
+}  // namespace twinblock::manager

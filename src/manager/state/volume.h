@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/synchronization.h"
+#include "manager/state/group.h"
+#include "manager/state/node.h"
+
+namespace twinblock::manager {
+
+// The progress of one fence (F1) in one group.
+struct GroupFence {
+  uint32_t epoch = 0;
+  boost::container::flat_map<uint64_t, SessionId> repairs;  // Outstanding, by repair id.
+  bool is_out_of_space = false;
+  bool is_complete = false;
+};
+
+struct Volume : std::enable_shared_from_this<Volume> {
+  struct ShardVersions {
+    uint64_t sent = 0;
+    uint64_t confirmed = 0;
+  };
+
+  explicit Volume(Environment& environment) : changes(environment) {}
+
+  pb::StoredVolume stored;
+  std::vector<Group*> groups;
+  std::vector<Attachment*> attachments;  // Parallel to stored.state.attachments.
+  bool is_deleted = false;
+
+  boost::container::flat_map<SessionId, ShardVersions> shard_versions;
+  std::string encoded_state;
+  uint64_t encoded_version = 0;
+  bool needs_reconciliation = false;
+  uint64_t distributed_version = 0;  // Confirmed by every running replica.
+  uint64_t running_fence_version = 0;
+  std::vector<GroupFence> group_fences;  // Parallel to groups.
+  uint64_t completed_fence_version = 0;
+  WaitQueue changes;
+
+  const pb::VolumeState& get_state() const { return stored.state(); }
+  const pb::VolumeRecord& get_record() const { return stored.state().volume(); }
+  const std::string& get_name() const { return get_record().name(); }
+  VolumeId get_id() const { return VolumeId{get_record().volume_id()}; }
+  uint64_t get_version() const { return stored.state().state_version(); }
+  // Precondition: the attachment belongs to this volume.
+  int get_attachment_index(const Attachment& attachment) const;
+  const pb::AttachmentRecord& get_attachment_record(const Attachment& attachment) const {
+    return get_state().attachments(get_attachment_index(attachment));
+  }
+};
+
+}  // namespace twinblock::manager

@@ -1,0 +1,279 @@
+#include "manager/volumes/attachment_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/simulation_hooks.h"
+#include "manager/volumes/reservation.h"
+#include "protocol/control_channel.h"
+#include "protocol/group_record.h"
+#include "protocol/names.h"
+
+namespace twinblock::manager {
+namespace {
+
+// A reader blocks nobody, so this only removes the records of nodes that are gone.
+constexpr Duration kReadOnlySilenceLimit = 10min;
+constexpr uint64_t kMaxIdGap = 1 << 24;
+constexpr Duration kLockAgeLimit = 5s;
+constexpr Duration kQueryLeadTime = 3s;
+constexpr Duration kQueryInterval = 400ms;
+constexpr uint32_t kMinQueryCount = 3;
+// Fewer silent nodes than this say nothing about the manager.
+constexpr size_t kMinMassSilenceCount = 3;
+
+TimePoint get_last_session_contact(const Attachment& attachment) {
+  return attachment.node != nullptr ? attachment.node->last_contact_time
+                                    : attachment.last_session_contact_time;
+}
+
+}  // namespace
+
+bool is_owner(const Node& node, const Attachment& attachment) {
+  const pb::AttachmentRecord& record = attachment.volume->get_attachment_record(attachment);
+  return record.node_name() == node.name && record.principal() == node.principal;
+}
+
+AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& detector,
+                                       VolumeReconciler& reconciler, Outbox& outbox)
+    : state_(state), detector_(detector), reconciler_(reconciler), outbox_(outbox) {
+  for (auto& [id, attachment] : state.attachments) unbind_attachment(attachment);
+  if (state.loaded_revision != 0) id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
+}
+
+Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
+                                         const pb::RegisterNode& registration) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_name("node", registration.node_name()));
+  const auto previous = state_.nodes.find(id);
+  if (previous != state_.nodes.end() && previous->second.name != registration.node_name())
+    unregister_node(previous->second, false);
+  // A repeated registration only adds bindings: it cannot list an attachment whose reply is still on its way.
+  Node& node =
+      state_.nodes
+          .try_emplace(id,
+                       Node{.id = id, .name = registration.node_name(), .principal = format_principal(peer)})
+          .first->second;
+  const TimePoint previous_contact_time = std::exchange(node.last_contact_time, state_.get_time());
+  if (!node.attachments.empty() && node.last_contact_time - previous_contact_time >= kNodeSilenceThreshold)
+    node.last_outage_time = node.last_contact_time;
+  boost::unordered_flat_map<GroupId, uint32_t> known_epochs(registration.groups_size());
+  for (const pb::GroupEpoch& entry : registration.groups()) {
+    known_epochs[GroupId{entry.group_id()}] = entry.epoch();
+    // The metadata may be a backup. A node's claim proves nothing, so it only makes the group await its
+    // replicas.
+    Group* group = state_.find_group(entry.group_id());
+    if (group == nullptr || entry.epoch() <= group->active.epoch()) continue;
+    group->is_epoch_disputed = true;
+    state_.wake_group(*group);
+  }
+  for (const pb::HeldAttachment& held : registration.attachments()) {
+    Attachment* attachment = state_.find_attachment(held.attachment_id());
+    if (attachment == nullptr ||
+        node.last_contact_time - get_last_session_contact(*attachment) >= kNodeSilenceThreshold) {
+      node.last_outage_time = node.last_contact_time;
+    }
+    if (attachment == nullptr || !is_owner(node, *attachment)) {
+      // A higher id can only come from metadata that has been lost, and may be recovered.
+      if (held.attachment_id() <= state_.cluster.last_attachment_id()) {
+        node.fenced_attachments.push_back(AttachmentId{held.attachment_id()});
+      } else {
+        node.unknown_attachments.push_back(held);
+      }
+      continue;
+    }
+    node.last_outage_time =
+        std::max(node.last_outage_time, attachment->node != nullptr ? attachment->node->last_outage_time
+                                                                    : attachment->last_outage_time);
+    bind_attachment(*attachment, node);
+    const Volume& volume = *attachment->volume;
+    if (held.state_version() < volume.stored.announced_version())
+      node.changed_volumes.insert(volume.get_id());
+    for (const Group* group : volume.groups) {
+      if (known_epochs[group->get_id()] < group->active.epoch()) node.changed_groups.insert(group->get_id());
+    }
+  }
+  node.needs_revocations = !state_.revoked_serials.values().empty();
+  outbox_.send_delta(node);
+  return {};
+}
+
+void AttachmentRegistry::unregister_node(Node& node, bool is_closed_by_peer) {
+  while (!node.attachments.empty()) {
+    Attachment& attachment = state_.attachments.at(*node.attachments.begin());
+    const bool is_recent = is_closed_by_peer && !node.is_silent;
+    attachment.last_session_contact_time = is_recent ? state_.get_time() : node.last_contact_time;
+    attachment.last_outage_time = node.last_outage_time;
+    attachment.was_disconnected = is_closed_by_peer;
+    unbind_attachment(attachment);
+  }
+  state_.nodes.erase(SessionId{node.id});
+}
+
+void AttachmentRegistry::bind_attachment(Attachment& attachment, Node& node) {
+  if (attachment.node != nullptr) attachment.node->attachments.erase(attachment.id);
+  unbound_attachments_.erase(attachment.id);
+  attachment.node = &node;
+  attachment.was_disconnected = false;
+  node.attachments.insert(attachment.id);
+}
+
+void AttachmentRegistry::unbind_attachment(Attachment& attachment) {
+  if (Node* node = std::exchange(attachment.node, nullptr)) node->attachments.erase(attachment.id);
+  if (attachment.mode != pb::ATTACHMENT_MODE_EXCLUSIVE) unbound_attachments_.insert(attachment.id);
+}
+
+Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const pb::AttachRequest& request) {
+  const uint64_t id = state_.cluster.last_attachment_id() + 1 + std::exchange(id_gap_, 0);
+  state_.cluster.set_last_attachment_id(id);
+  pb::VolumeState& volume_state = *volume.stored.mutable_state();
+  volume_state.set_last_attachment_id(id);
+  pb::AttachmentRecord& record = *volume_state.add_attachments();
+  record.set_attachment_id(id);
+  record.set_node_name(node.name);
+  record.set_mode(request.mode());
+  record.set_principal(node.principal);
+  update_access(volume_state.reservation(), record);
+  volume.stored.add_attachment_keys()->set_attach_key(request.idempotency_key());
+  state_.publish_volume(volume);
+  notify_if_limited(volume);
+  Attachment& attachment = state_.index_attachment(volume, record);
+  bind_attachment(attachment, node);
+  return attachment;
+}
+
+void AttachmentRegistry::revoke_attachment(Attachment& attachment, std::string_view reason) {
+  Volume& volume = *attachment.volume;
+  const AttachmentId id = attachment.id;
+  spdlog::info("fencing attachment {} of node {} on volume {}: {}", to_integer(id),
+               volume.get_attachment_record(attachment).node_name(), volume.get_name(), reason);
+  if (attachment.node != nullptr) {
+    attachment.node->fenced_attachments.push_back(id);
+    outbox_.send_delta(*attachment.node);
+  }
+  ++state_.fenced_attachment_count;
+  remove_attachment(attachment);
+}
+
+void AttachmentRegistry::remove_attachment(Attachment& attachment) {
+  Volume& volume = *attachment.volume;
+  const AttachmentId id = attachment.id;
+  const int index = volume.get_attachment_index(attachment);
+  volume.stored.mutable_state()->mutable_attachments()->DeleteSubrange(index, 1);
+  volume.stored.mutable_attachment_keys()->DeleteSubrange(index, 1);
+  volume.attachments.erase(volume.attachments.begin() + index);
+  unbind_attachment(attachment);
+  unbound_attachments_.erase(id);
+  state_.attachments.erase(id);
+  reconciler_.start_fence(volume);
+  notify_if_limited(volume);
+}
+
+// The attachments share the limits equally.
+void AttachmentRegistry::notify_if_limited(Volume& volume) {
+  if (volume.get_record().iops_limit() != 0 || volume.get_record().bytes_per_second_limit() != 0) {
+    outbox_.notify_subscribers(volume);
+  }
+}
+
+bool AttachmentRegistry::query_targets(Attachment& attachment) {
+  boost::container::flat_set<SessionId> queried_shards;
+  bool has_live_shard = false;
+  for (const Group* group : attachment.volume->groups) {
+    for (const ReplicaAssignment& assignment : group->assignments) {
+      if (!assignment.is_running() || !queried_shards.insert(assignment.drive->shard->id).second) continue;
+      Shard& shard = *assignment.drive->shard;
+      outbox_.get_update(shard).add_queried_attachment_ids(to_integer(attachment.id));
+      has_live_shard |= shard.last_contact_time > attachment.last_query_time;
+    }
+  }
+  attachment.last_query_time = state_.get_time();
+  return has_live_shard;
+}
+
+bool AttachmentRegistry::poll_silence(Attachment& attachment, Duration limit) {
+  const TimePoint now = state_.get_time();
+  const Duration silence =
+      now - std::max(attachment.last_target_contact_time, get_last_session_contact(attachment));
+  if (silence < limit - kQueryLeadTime) return false;
+  if (now - attachment.last_query_time > kQueryLeadTime) attachment.query_count = 0;
+  if (now - attachment.last_query_time >= kQueryInterval) {
+    attachment.query_count = query_targets(attachment) ? attachment.query_count + 1 : 0;
+  }
+  return silence >= limit && attachment.query_count >= kMinQueryCount && !state_.is_suspicious();
+}
+
+void AttachmentRegistry::handle_update_result(const pb::TargetUpdateResult& result) {
+  for (const pb::AttachmentAge& silence : result.attachment_silences()) {
+    if (Attachment* attachment = state_.find_attachment(silence.attachment_id())) {
+      attachment->last_target_contact_time =
+          std::max(attachment->last_target_contact_time,
+                   state_.get_time() - std::chrono::milliseconds(silence.age_ms()));
+    }
+  }
+}
+
+void AttachmentRegistry::handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat) {
+  const TimePoint now = state_.get_time();
+  // A shard that has just returned may report the locks of replicas whose removal it has not heard of yet.
+  if (state_.is_suspicious() || now - shard.target->registration_time < kLockAgeLimit) return;
+  for (const pb::AttachmentAge& lock : heartbeat.old_locks()) {
+    Attachment* attachment = state_.find_attachment(lock.attachment_id());
+    if (attachment == nullptr || attachment->mode != pb::ATTACHMENT_MODE_SHARED ||
+        std::chrono::milliseconds(lock.age_ms()) < kLockAgeLimit) {
+      continue;
+    }
+    // A lock that an outage, an epoch change or a slow drive has prolonged is not its holder's fault.
+    const auto is_stable = [&](const Group* group) {
+      return group->is_serving() && is_writable(group->active) && !group->pending &&
+             !group->has_slow_drive() && now - group->last_outage_time >= kLockAgeLimit / 2;
+    };
+    const auto has_replica_on_shard = [&](const Group* group) {
+      return std::ranges::any_of(group->assignments, [&](const ReplicaAssignment& assignment) {
+        return assignment.is_running() && assignment.drive->shard == &shard;
+      });
+    };
+    const std::vector<Group*>& groups = attachment->volume->groups;
+    if (!std::ranges::all_of(groups, is_stable) || std::ranges::none_of(groups, has_replica_on_shard))
+      continue;
+    mark_coverage("manager_lock_timeout_fence");
+    revoke_attachment(*attachment, "it has held a block lock for too long");
+  }
+}
+
+// Once the volume serves, its replicas have shown no trace of the attachment, so no recovery can restore it.
+void AttachmentRegistry::reject_unknown_attachments(Node& node) {
+  std::erase_if(node.unknown_attachments, [&](const pb::HeldAttachment& held) {
+    const Volume* volume = state_.find_volume(held.volume_id());
+    if (volume == nullptr || !std::ranges::all_of(volume->groups, &Group::is_serving)) return false;
+    node.fenced_attachments.push_back(AttachmentId{held.attachment_id()});
+    outbox_.send_delta(node);
+    return true;
+  });
+}
+
+void AttachmentRegistry::fence_silent_attachments() {
+  std::vector<AttachmentId> candidates(unbound_attachments_.begin(), unbound_attachments_.end());
+  size_t silent_count = 0;
+  for (auto& [id, node] : state_.nodes) {
+    reject_unknown_attachments(node);
+    node.is_silent = state_.get_time() - node.last_contact_time >= kNodeSilenceThreshold;
+    if (!node.is_silent) continue;
+    ++silent_count;
+    candidates.insert(candidates.end(), node.attachments.begin(), node.attachments.end());
+  }
+  const bool are_most_silent = silent_count >= kMinMassSilenceCount && 2 * silent_count > state_.nodes.size();
+  if (!std::exchange(are_most_nodes_silent_, are_most_silent) && are_most_silent) {
+    detector_.suspect_self("most nodes are silent");
+  }
+  for (const AttachmentId id : candidates) {
+    Attachment& attachment = state_.attachments.at(id);
+    if (attachment.mode == pb::ATTACHMENT_MODE_EXCLUSIVE) continue;
+    const bool is_shared = attachment.mode == pb::ATTACHMENT_MODE_SHARED;
+    if (!poll_silence(attachment, is_shared ? kAttachmentSilenceLimit : kReadOnlySilenceLimit)) continue;
+    mark_coverage("manager_silence_fence");
+    revoke_attachment(attachment, "its node is silent");
+  }
+}
+
+}  // namespace twinblock::manager

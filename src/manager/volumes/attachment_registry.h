@@ -1,0 +1,57 @@
+// The attachments of each volume, the node sessions that hold them, and the automatic fences of F2.
+#pragma once
+
+#include "manager/health/failure_detector.h"
+#include "manager/outbox.h"
+#include "manager/state/cluster_state.h"
+#include "manager/volumes/volume_reconciler.h"
+
+namespace twinblock::manager {
+
+constexpr Duration kAttachmentSilenceLimit = 8s;  // F2
+
+class AttachmentRegistry {
+ public:
+  AttachmentRegistry(ClusterState& state, FailureDetector& detector, VolumeReconciler& reconciler,
+                     Outbox& outbox);
+
+  Status register_node(SessionId id, const PeerIdentity& peer, const pb::RegisterNode& registration);
+  void unregister_node(Node& node, bool is_closed_by_peer);
+
+  Attachment& add_attachment(Volume& volume, Node& node, const pb::AttachRequest& request);
+  void bind_attachment(Attachment& attachment, Node& node);
+  // Removes the attachment and starts its fence.
+  void remove_attachment(Attachment& attachment);
+  // Removes it against the will of its node, and tells the node.
+  void revoke_attachment(Attachment& attachment, std::string_view reason);
+
+  // Whether neither the manager nor any target has heard from the attachment's node for `limit`. It takes
+  // repeated calls, because each may have to query the targets.
+  bool poll_silence(Attachment& attachment, Duration limit);
+  void handle_update_result(const pb::TargetUpdateResult& result);
+  void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
+  // Call about twice a second.
+  void fence_silent_attachments();
+
+ private:
+  void reject_unknown_attachments(Node& node);
+  void unbind_attachment(Attachment& attachment);
+  void notify_if_limited(Volume& volume);
+  // Returns whether any of the queried shards has been heard from since the previous query.
+  bool query_targets(Attachment& attachment);
+
+  ClusterState& state_;
+  FailureDetector& detector_;
+  VolumeReconciler& reconciler_;
+  Outbox& outbox_;
+  std::set<AttachmentId> unbound_attachments_;  // Those that silence can fence.
+  // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas
+  // were down, so a leader on an old backup would otherwise issue that id again.
+  uint64_t id_gap_ = 0;
+  bool are_most_nodes_silent_ = false;
+};
+
+// Whether the node has the name and the credential under which the attachment was made.
+bool is_owner(const Node& node, const Attachment& attachment);
+
+}  // namespace twinblock::manager

@@ -1,0 +1,210 @@
+#include "manager/volumes/node_service.h"
+
+#include "base/simulation_hooks.h"
+#include "manager/volumes/reservation.h"
+#include "protocol/control_channel.h"
+
+namespace twinblock::manager {
+namespace {
+
+// Keeps a volume's record within kMaxMetadataValueBytes.
+constexpr size_t kMaxAttachmentCount = 1536;
+constexpr Duration kConflictPollInterval = 200ms;
+constexpr Duration kConflictTimeout = kAttachmentSilenceLimit + 2s;
+// For a node that asks again for a volume after its previous connection closed: its process has restarted.
+constexpr Duration kRestartSilenceLimit = 1s;
+
+bool are_in_conflict(pb::AttachmentMode first, pb::AttachmentMode second) {
+  return first != pb::ATTACHMENT_MODE_READ_ONLY && second != pb::ATTACHMENT_MODE_READ_ONLY &&
+         (first == pb::ATTACHMENT_MODE_EXCLUSIVE || second == pb::ATTACHMENT_MODE_EXCLUSIVE);
+}
+
+Status validate_request(const Volume& volume, const Node& node, const pb::AttachRequest& request) {
+  if (!pb::AttachmentMode_IsValid(request.mode()) || !pb::ResumeKind_IsValid(request.resume_kind())) {
+    return {ErrorCode::kInvalidArgument, "the attachment mode or the resume kind is unknown"};
+  }
+  const auto& allowed_nodes = volume.get_record().allowed_nodes();
+  if (allowed_nodes.empty() || std::ranges::count(allowed_nodes, node.name) > 0) return {};
+  return make_error(ErrorCode::kPermissionDenied, "node {} is not allowed to attach volume {}", node.name,
+                    volume.get_name());
+}
+
+Attachment* find_earlier_result(const Volume& volume, const Node& node, uint64_t idempotency_key) {
+  for (int index = 0; index < volume.stored.attachment_keys_size() && idempotency_key != 0; ++index) {
+    Attachment* attachment = volume.attachments[index];
+    if (volume.stored.attachment_keys(index).attach_key() == idempotency_key && is_owner(node, *attachment)) {
+      return attachment;
+    }
+  }
+  return nullptr;
+}
+
+Status make_busy_error(const Attachment& attachment) {
+  const bool is_exclusive = attachment.mode == pb::ATTACHMENT_MODE_EXCLUSIVE;
+  return make_error(ErrorCode::kBusy,
+                    "volume {} is attached in {} mode by node {}; use --preempt to fence it",
+                    attachment.volume->get_name(), is_exclusive ? "exclusive" : "shared",
+                    attachment.volume->get_attachment_record(attachment).node_name());
+}
+
+Status make_fenced_error(uint64_t attachment_id) {
+  return make_error(ErrorCode::kFenced, "attachment {} has been fenced", attachment_id);
+}
+
+}  // namespace
+
+Result<Node*> NodeService::find_node(SessionId session_id) {
+  const auto entry = state_.nodes.find(session_id);
+  if (entry == state_.nodes.end())
+    return Status(ErrorCode::kNotLeader, "the node has not registered with this leader");
+  return &entry->second;
+}
+
+Result<Attachment*> NodeService::find_own_attachment(SessionId session_id, uint64_t attachment_id) {
+  const auto node = find_node(session_id);
+  if (!node.is_ok()) return node.get_status();
+  // It may come from metadata that has been lost, so it must not be reported as fenced.
+  if (attachment_id > state_.cluster.last_attachment_id()) {
+    return make_error(ErrorCode::kNotFound, "attachment {} has not been issued", attachment_id);
+  }
+  Attachment* attachment = state_.find_attachment(attachment_id);
+  if (attachment == nullptr || is_owner(**node, *attachment)) return attachment;
+  return make_error(ErrorCode::kPermissionDenied,
+                    "attachment {} does not belong to node {} with credential {}", attachment_id,
+                    (*node)->name, (*node)->principal);
+}
+
+Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::AttachRequest& request,
+                                            bool is_last_attempt) {
+  const auto found_node = find_node(session_id);
+  if (!found_node.is_ok()) return found_node.get_status();
+  const auto found_volume = state_.find_volume_by_name(request.volume_name());
+  if (!found_volume.is_ok()) return found_volume.get_status();
+  Node& node = **found_node;
+  Volume& volume = **found_volume;
+  TWINBLOCK_RETURN_IF_ERROR(validate_request(volume, node, request));
+  if (Attachment* attachment = find_earlier_result(volume, node, request.idempotency_key())) {
+    registry_.bind_attachment(*attachment, node);
+    return attachment;
+  }
+
+  std::vector<std::pair<Attachment*, std::string_view>> revocations;
+  Attachment* resumed_attachment = nullptr;
+  if (request.resume_kind() == pb::RESUME_KIND_REPLACE) {
+    const auto attachment = find_own_attachment(session_id, request.resumed_attachment_id());
+    if (!attachment.is_ok()) return attachment.get_status();
+    resumed_attachment = *attachment;
+    if (resumed_attachment == nullptr || resumed_attachment->volume != &volume) {
+      return make_fenced_error(request.resumed_attachment_id());
+    }
+    revocations.emplace_back(resumed_attachment, "its node resumes with a new attachment");
+  }
+  bool is_undecided = false;
+  for (Attachment* other : volume.attachments) {
+    if (other == resumed_attachment || !are_in_conflict(other->mode, request.mode())) continue;
+    const bool is_restart = other->was_disconnected && is_owner(node, *other);
+    if (request.preempt()) {
+      revocations.emplace_back(other, "another attachment preempts it");
+    } else if (registry_.poll_silence(*other, is_restart ? kRestartSilenceLimit : kAttachmentSilenceLimit)) {
+      revocations.emplace_back(other, "its node is silent and the volume is requested");
+    } else if (is_last_attempt ||
+               (other->node != nullptr &&
+                state_.get_time() - other->node->last_contact_time < kNodeSilenceThreshold)) {
+      return make_busy_error(*other);
+    } else {
+      is_undecided = true;
+    }
+  }
+  if (is_undecided) return nullptr;
+  if (volume.attachments.size() - revocations.size() >= kMaxAttachmentCount) {
+    return make_error(ErrorCode::kBusy, "volume {} has reached the limit of {} attachments",
+                      volume.get_name(), kMaxAttachmentCount);
+  }
+  for (const auto& [attachment, reason] : revocations) registry_.revoke_attachment(*attachment, reason);
+  return &registry_.add_attachment(volume, node, request);
+}
+
+// The attachment is recorded at once, so that it excludes competing requests, but its node learns the id only
+// after the fence of the attachments that it replaces.
+Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id, pb::AttachRequest request) {
+  Environment& environment = state_.environment;
+  const TimePoint deadline =
+      environment.get_time() +
+      (request.timeout_ms() == 0 ? kRequestTimeout : std::chrono::milliseconds(request.timeout_ms()));
+  const TimePoint conflict_deadline = std::min(deadline, environment.get_time() + kConflictTimeout);
+  auto result = try_attach(session_id, request, false);
+  while (result.is_ok() && *result == nullptr) {
+    co_await sleep_for(environment, kConflictPollInterval);
+    result = try_attach(session_id, request, environment.get_time() >= conflict_deadline);
+  }
+  if (!result.is_ok()) co_return result.get_status();
+  const uint64_t attachment_id = to_integer((*result)->id);
+  const std::shared_ptr<Volume> volume = (*result)->volume->shared_from_this();
+
+  Status status;
+  if (request.mode() != pb::ATTACHMENT_MODE_READ_ONLY && is_rule_enabled("f1_wait_before_attach")) {
+    status = co_await reconciler_.wait_for_fence(volume, deadline);
+  }
+  if (status.is_ok()) status = co_await reconciler_.wait_for_distribution(volume, deadline);
+  Attachment* attachment = state_.find_attachment(attachment_id);
+  if (attachment == nullptr) co_return make_fenced_error(attachment_id);
+  if (!status.is_ok()) {
+    // If the node has moved to another session, its repeated request decides.
+    if (attachment->node == nullptr || attachment->node->id == session_id) {
+      registry_.revoke_attachment(*attachment, "the attach request timed out");
+    }
+    co_return status;
+  }
+  co_return make_attach_reply(attachment->id, *volume);
+}
+
+Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id, pb::DetachRequest request) {
+  const auto attachment = find_own_attachment(session_id, request.attachment_id());
+  if (!attachment.is_ok()) co_return attachment.get_status();
+  Volume* volume = *attachment != nullptr ? (*attachment)->volume : state_.find_volume(request.volume_id());
+  if (*attachment != nullptr) registry_.remove_attachment(**attachment);
+  if (volume == nullptr && request.volume_id() < state_.cluster.recovery_base_id()) {
+    mark_coverage("manager_unrecovered_volume");
+    co_return make_error(
+        ErrorCode::kNotFound,
+        "attachment {} cannot be fenced: volume {} has been deleted, or its targets were absent "
+        "during `twinblock cluster recover-metadata`",
+        request.attachment_id(), request.volume_id());
+  }
+  if (volume != nullptr) {
+    const Status status = co_await reconciler_.wait_for_fence(
+        volume->shared_from_this(), state_.environment.get_time() + kRequestTimeout);
+    if (status.get_code() == ErrorCode::kTimeout) co_return status;
+  }
+  co_return pb::ControlMessage();
+}
+
+Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId session_id,
+                                                                 pb::ReservationRequest request) {
+  const auto found_attachment = find_own_attachment(session_id, request.attachment_id());
+  if (!found_attachment.is_ok()) co_return found_attachment.get_status();
+  if (*found_attachment == nullptr) co_return make_fenced_error(request.attachment_id());
+  const Attachment& attachment = **found_attachment;
+  const std::shared_ptr<Volume> volume = attachment.volume->shared_from_this();
+  const int index = volume->get_attachment_index(attachment);
+  pb::VolumeState& volume_state = *volume->stored.mutable_state();
+  auto& keys = *volume_state.mutable_attachments(index)->mutable_reservation_keys();
+  if (request.action() != pb::RESERVATION_ACTION_REPORT && !contains_key(keys, request.idempotency_key())) {
+    if (attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY) {
+      co_return Status(ErrorCode::kReadOnly, "a read-only attachment cannot change reservations");
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        apply_reservation_request(volume_state.attachments(index).node_name(), request, volume_state));
+    remember_key(keys, request.idempotency_key(), kMaxPendingReservationCommandCount);
+    reconciler_.start_fence(*volume);
+    outbox_.notify_subscribers(*volume);
+  }
+  // A report waits too: it must not show a reservation that the targets do not enforce yet.
+  pb::ControlMessage reply;
+  *reply.mutable_reservation_reply() = volume->get_state();
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kRequestTimeout));
+  co_return reply;
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,192 @@
+#include "manager/volumes/volume_reconciler.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::manager {
+
+// Repair ids start at random, because results for an earlier leader can arrive on the same connection.
+VolumeReconciler::VolumeReconciler(ClusterState& state, Outbox& outbox)
+    : state_(state), outbox_(outbox), last_repair_id_(state.environment.get_random()() >> 1) {}
+
+void VolumeReconciler::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
+  for (const pb::VolumeVersion& entry : result.volumes()) {
+    Volume* volume = state_.find_volume(entry.volume_id());
+    if (volume == nullptr) continue;
+    uint64_t& confirmed_version = state_.get_shard_versions(*volume, shard.id).confirmed;
+    confirmed_version = std::max(confirmed_version, entry.state_version());
+    if (volume->needs_reconciliation) state_.wake_volume(*volume);
+  }
+  for (const pb::RepairResult& repair : result.repairs()) {
+    const auto entry = repairs_.find(repair.repair_id());
+    if (entry == repairs_.end()) continue;
+    const auto [volume, group_index] = entry->second;
+    GroupFence& fence = volume->group_fences[group_index];
+    if (fence.repairs.at(repair.repair_id()) != shard.id) continue;
+    if (!repair.is_complete() || fence.epoch != volume->groups[group_index]->active.epoch()) {
+      mark_coverage("manager_fence_repair_restarted");
+      reset_group_fence(fence);
+      retried_volumes_.insert(volume->get_id());
+      continue;
+    }
+    repairs_.erase(entry);
+    fence.repairs.erase(repair.repair_id());
+    fence.is_out_of_space |= repair.is_out_of_space();
+    if (fence.repairs.empty()) finish_repairs(*volume, group_index);
+  }
+}
+
+// Blocks may stay half-written only in an epoch that lists their volume, so the fence starts over in one.
+void VolumeReconciler::finish_repairs(Volume& volume, size_t group_index) {
+  GroupFence& fence = volume.group_fences[group_index];
+  Group& group = *volume.groups[group_index];
+  const uint64_t volume_id = to_integer(volume.get_id());
+  const bool is_changed = fence.is_out_of_space ? group.unrepaired_volume_ids.insert(volume_id).second
+                                                : group.unrepaired_volume_ids.erase(volume_id) > 0;
+  if (is_changed) {
+    mark_coverage(fence.is_out_of_space ? "manager_unrepaired_volume" : "manager_repaired_volume");
+    group.is_epoch_requested = true;
+    state_.wake_group(group);
+  }
+  fence.is_complete =
+      !fence.is_out_of_space ||
+      (!group.needs_epoch() && std::ranges::count(group.active.unrepaired_volume_ids(), volume_id) > 0);
+  if (!fence.is_complete) reset_group_fence(fence);
+  state_.wake_volume(volume);
+}
+
+void VolumeReconciler::restart_repairs(SessionId id) {
+  std::vector<GroupFence*> fences;
+  for (const auto& [repair_id, location] : repairs_) {
+    GroupFence& fence = location.first->group_fences[location.second];
+    if (fence.repairs.at(repair_id) != id) continue;
+    fences.push_back(&fence);
+    state_.wake_volume(*location.first);
+  }
+  for (GroupFence* fence : fences) reset_group_fence(*fence);
+}
+
+void VolumeReconciler::retry_failed_repairs() {
+  for (const VolumeId id : std::exchange(retried_volumes_, {})) {
+    if (Volume* volume = state_.find_volume(to_integer(id))) state_.wake_volume(*volume);
+  }
+}
+
+void VolumeReconciler::reconcile_woken_volumes() {
+  while (!state_.woken_volumes.empty()) {
+    const VolumeId id = state_.woken_volumes.extract(state_.woken_volumes.begin()).value();
+    if (Volume* volume = state_.find_volume(to_integer(id))) reconcile(*volume);
+  }
+}
+
+void VolumeReconciler::reconcile(Volume& volume) {
+  if (volume.stored.is_being_created()) {
+    if (!std::ranges::all_of(volume.groups, &Group::is_serving)) return;
+    volume.stored.set_is_being_created(false);
+    state_.save_volume(volume);
+  }
+  if (volume.running_fence_version == 0 && volume.stored.fence_version() != 0) {
+    volume.running_fence_version = volume.stored.fence_version();
+    // Groups that a later resize adds have never admitted the revoked attachments.
+    volume.group_fences.resize(volume.groups.size());
+  }
+  uint64_t distributed_version = volume.get_version();
+  bool are_groups_serving = true;
+  for (size_t index = 0; index < volume.groups.size(); ++index) {
+    const Group& group = *volume.groups[index];
+    const uint64_t confirmed_version = distribute_state(volume, group);
+    distributed_version = std::min(distributed_version, confirmed_version);
+    are_groups_serving = are_groups_serving && group.is_serving();
+    if (index < volume.group_fences.size()) advance_fence(volume, index, confirmed_version);
+  }
+  volume.distributed_version = std::max(volume.distributed_version, distributed_version);
+  volume.needs_reconciliation =
+      !are_groups_serving || distributed_version < volume.get_version() || volume.running_fence_version != 0;
+  if (volume.running_fence_version != 0 &&
+      std::ranges::all_of(volume.group_fences, &GroupFence::is_complete)) {
+    volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
+    volume.group_fences = std::vector<GroupFence>();
+    if (volume.stored.fence_version() == volume.completed_fence_version) {
+      volume.stored.set_fence_version(0);
+      state_.save_volume(volume);
+    }
+    state_.wake_volume(volume);
+  }
+  volume.changes.notify_all();
+}
+
+uint64_t VolumeReconciler::distribute_state(Volume& volume, const Group& group) {
+  if (group.active.epoch() == 0) return 0;
+  uint64_t confirmed_version = volume.get_version();
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (!assignment.is_running()) continue;
+    Shard& shard = *assignment.drive->shard;
+    outbox_.send_volume(shard, volume);
+    confirmed_version = std::min(confirmed_version, state_.get_shard_versions(volume, shard.id).confirmed);
+  }
+  return confirmed_version;
+}
+
+void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_t confirmed_version) {
+  GroupFence& fence = volume.group_fences[group_index];
+  const Group& group = *volume.groups[group_index];
+  if (fence.is_complete) return;
+  const auto is_session_lost = [&](const auto& repair) { return !state_.shards.contains(repair.second); };
+  if (fence.epoch != group.active.epoch() || std::ranges::any_of(fence.repairs, is_session_lost)) {
+    reset_group_fence(fence);
+  }
+  if (fence.epoch != 0 || !group.is_serving() || confirmed_version < volume.running_fence_version) return;
+  fence.epoch = group.active.epoch();
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.replica == nullptr) continue;
+    pb::RepairRequest& request = *outbox_.get_update(*assignment.drive->shard).add_repairs();
+    request.set_repair_id(++last_repair_id_);
+    request.set_group_id(group.active.group_id());
+    request.set_epoch(fence.epoch);
+    request.set_volume_id(to_integer(volume.get_id()));
+    fence.repairs[last_repair_id_] = assignment.drive->shard->id;
+    repairs_[last_repair_id_] = {&volume, group_index};
+  }
+}
+
+void VolumeReconciler::reset_group_fence(GroupFence& fence) {
+  for (const auto& [repair_id, session_id] : fence.repairs) repairs_.erase(repair_id);
+  fence = {};
+}
+
+void VolumeReconciler::cancel_fence(Volume& volume) {
+  for (GroupFence& fence : volume.group_fences) reset_group_fence(fence);
+}
+
+void VolumeReconciler::start_fence(Volume& volume) {
+  state_.publish_volume(volume);
+  volume.stored.set_fence_version(volume.get_version());
+}
+
+Task<Status> VolumeReconciler::wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline) {
+  const uint64_t version = volume->stored.fence_version();
+  return wait_for_version(std::move(volume), &Volume::completed_fence_version, version, deadline);
+}
+
+Task<Status> VolumeReconciler::wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline) {
+  const uint64_t version = volume->get_version();
+  return wait_for_version(std::move(volume), &Volume::distributed_version, version, deadline);
+}
+
+Task<Status> VolumeReconciler::wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::* field,
+                                                uint64_t version, TimePoint deadline) {
+  if ((*volume).*field < version) state_.wake_volume(*volume);
+  while (!volume->is_deleted) {
+    if ((*volume).*field >= version) co_return Status();
+    if (co_await volume->changes.wait(deadline)) continue;
+    const auto group = std::ranges::find_if_not(volume->groups, &Group::is_serving);
+    co_return make_error(
+        ErrorCode::kTimeout, "the replicas of volume {} have not confirmed the change{}", volume->get_name(),
+        group == volume->groups.end()
+            ? ""
+            : fmt::format(", because group {} is not serving; see `twinblock cluster status`",
+                          (*group)->active.group_id()));
+  }
+  co_return make_error(ErrorCode::kNotFound, "volume {} has been deleted", volume->get_name());
+}
+
+}  // namespace twinblock::manager

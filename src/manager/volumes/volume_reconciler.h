@@ -1,0 +1,53 @@
+// Sends volume states to the replicas and completes fences (F1). In each group of the volume:
+//
+//   every replica of the active epoch confirms the revocation -> each repairs its unsettled blocks
+//
+// and both steps start again if the epoch changes first. An unreachable replica blocks the group until
+// GroupReconciler has removed it. Revocations that arrive during a fence share the next one.
+#pragma once
+
+#include <memory>
+
+#include "manager/outbox.h"
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+class VolumeReconciler {
+ public:
+  VolumeReconciler(ClusterState& state, Outbox& outbox);
+
+  void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
+  // A shard forgets its repairs when it registers.
+  void restart_repairs(SessionId id);
+  void retry_failed_repairs();
+  void reconcile_woken_volumes();
+  // Call before the volume is removed.
+  void cancel_fence(Volume& volume);
+
+  // Publishes the changed state of the volume, and starts a fence for it.
+  void start_fence(Volume& volume);
+  // Both fail with kTimeout, or with kNotFound if the volume is deleted.
+  // Waits for the fences that have been started so far.
+  Task<Status> wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline);
+  // Waits until all groups have had an epoch and the running replicas have confirmed the current state.
+  Task<Status> wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline);
+
+ private:
+  void reconcile(Volume& volume);
+  // Returns the lowest version that the running replicas of the group have confirmed.
+  uint64_t distribute_state(Volume& volume, const Group& group);
+  void advance_fence(Volume& volume, size_t group_index, uint64_t confirmed_version);
+  void finish_repairs(Volume& volume, size_t group_index);
+  void reset_group_fence(GroupFence& fence);
+  Task<Status> wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::* field, uint64_t version,
+                                TimePoint deadline);
+
+  ClusterState& state_;
+  Outbox& outbox_;
+  uint64_t last_repair_id_;
+  boost::unordered_map<uint64_t, std::pair<Volume*, size_t>> repairs_;  // The volume and its group index.
+  std::set<VolumeId> retried_volumes_;
+};
+
+}  // namespace twinblock::manager

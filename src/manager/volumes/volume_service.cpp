@@ -1,0 +1,331 @@
+#include "manager/volumes/volume_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/health/cluster_status.h"
+#include "manager/volumes/node_service.h"
+#include "protocol/names.h"
+#include "protocol/uuid.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr uint64_t kMaxVolumeBytes = uint64_t{256} << 40;
+constexpr uint32_t kDefaultCopyCount = 2;
+constexpr uint32_t kMaxCopyCount = 3;
+constexpr int kMaxAllowedNodeCount = 1024;
+constexpr size_t kMaxVolumeGroupCount = 16384;
+constexpr int kMaxExtentCount = 512;
+constexpr int kMaxDeletionKeyCount = 1024;
+constexpr int kMaxFenceKeyCount = 16;
+constexpr Duration kFenceTimeout = 5min;
+
+Status validate_size(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes % kBlockSize == 0 && size_bytes <= kMaxVolumeBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "volume size {} is invalid: it must be a positive multiple of {} bytes, up to {} TiB",
+                    size_bytes, kBlockSize, kMaxVolumeBytes >> 40);
+}
+
+Status validate_node_names(const google::protobuf::RepeatedPtrField<std::string>& names) {
+  if (names.size() > kMaxAllowedNodeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "{} allowed nodes exceed the limit of {}", names.size(),
+                      kMaxAllowedNodeCount);
+  }
+  for (const std::string& name : names) TWINBLOCK_RETURN_IF_ERROR(validate_name("node", name));
+  return {};
+}
+
+Status validate_update(const Volume& volume, const pb::UpdateVolume& request) {
+  if (request.has_size_bytes()) {
+    TWINBLOCK_RETURN_IF_ERROR(validate_size(request.size_bytes()));
+    if (request.size_bytes() < volume.get_record().size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes",
+                        volume.get_name(), volume.get_record().size_bytes(), request.size_bytes());
+    }
+  }
+  const auto& names = request.allowed_nodes().node_names();
+  TWINBLOCK_RETURN_IF_ERROR(validate_node_names(names));
+  for (const pb::AttachmentRecord& attachment : volume.get_state().attachments()) {
+    if (names.empty() || std::ranges::count(names, attachment.node_name()) > 0) continue;
+    return make_error(ErrorCode::kBusy,
+                      "node {} has volume {} attached; detach or fence it before you exclude it",
+                      attachment.node_name(), volume.get_name());
+  }
+  return {};
+}
+
+pb::AdminReply make_reply(const Volume& volume, std::string message = {}) {
+  pb::AdminReply reply;
+  *reply.mutable_volume() = volume.get_state();
+  for (const Group* group : volume.groups) *reply.add_groups() = group->active;
+  reply.set_message(std::move(message));
+  return reply;
+}
+
+// Names the volumes with lost blocks that the ranges of `listed_groups` omit, so that the list never seems
+// complete when it is not.
+void add_unlisted_volumes(const Volume& volume, const std::vector<Group*>& listed_groups,
+                          pb::AdminReply& reply) {
+  std::set<std::string> names;
+  for (const Group* group : volume.groups) {
+    auto unlisted_ids = group->volume_ids_with_lost_blocks;
+    if (std::ranges::find(listed_groups, group) != listed_groups.end()) {
+      for (const pb::LostRange& range : group->lost_ranges) unlisted_ids.erase(range.volume_id());
+    }
+    for (const auto& [id, member] : group->volumes) {
+      if (unlisted_ids.contains(to_integer(id))) names.insert(member->get_name());
+    }
+  }
+  if (names.empty()) return;
+  reply.mutable_unlisted_volume_names()->Add(names.begin(), names.end());
+  *reply.mutable_message() +=
+      fmt::format("; an earlier salvage lost blocks of {}, which `twinblock volume verify NAME` lists",
+                  fmt::join(names, ", "));
+}
+
+bool is_being_salvaged(const Group* group) {
+  return group->is_salvage_requested || group->active.phase() == pb::GROUP_PHASE_SALVAGING;
+}
+
+}  // namespace
+
+TimePoint VolumeService::get_deadline() const { return state_.environment.get_time() + kRequestTimeout; }
+
+Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idempotency_key) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_name("volume", request.name()));
+  if (const auto entry = state_.volumes_by_name.find(request.name()); entry != state_.volumes_by_name.end()) {
+    if (idempotency_key != 0 && entry->second->stored.creation_key() == idempotency_key) return {};
+    return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", request.name());
+  }
+  TWINBLOCK_RETURN_IF_ERROR(validate_size(request.size_bytes()));
+  TWINBLOCK_RETURN_IF_ERROR(validate_node_names(request.allowed_nodes()));
+  const uint32_t copy_count = request.copy_count() == 0 ? kDefaultCopyCount : request.copy_count();
+  if (copy_count < kDefaultCopyCount || copy_count > kMaxCopyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "copy count {} is invalid: it must be 2 or 3", copy_count);
+  }
+  auto extent = placement_.allocate_extent(request.size_bytes(), copy_count);
+  if (!extent.is_ok()) return extent.get_status();
+  state_.cluster.set_last_volume_id(state_.cluster.last_volume_id() + 1);
+  pb::StoredVolume stored;
+  stored.set_creation_key(idempotency_key);
+  pb::VolumeRecord& record = *stored.mutable_state()->mutable_volume();
+  record.set_volume_id(state_.cluster.last_volume_id());
+  record.set_name(request.name());
+  const auto uuid = generate_uuid(state_.environment.get_random());
+  record.set_uuid(uuid.begin(), uuid.size());
+  record.set_size_bytes(request.size_bytes());
+  record.set_copy_count(copy_count);
+  *record.add_extents() = std::move(*extent);
+  *record.mutable_allowed_nodes() = request.allowed_nodes();
+  Volume& volume = state_.add_volume(std::move(stored));
+  volume.stored.set_is_being_created(!std::ranges::all_of(volume.groups, &Group::is_serving));
+  state_.publish_volume(volume);
+  return {};
+}
+
+Task<Result<pb::AdminReply>> VolumeService::create_volume(pb::CreateVolume request,
+                                                          uint64_t idempotency_key) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(add_volume(request, idempotency_key));
+  const std::shared_ptr<Volume> volume = *state_.find_volume_by_name(request.name());
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
+  co_return make_reply(*volume);
+}
+
+Status VolumeService::extend_volume(Volume& volume, uint64_t size_bytes) {
+  uint64_t allocated_bytes = 0;
+  for (const pb::VolumeExtent& extent : volume.get_record().extents()) {
+    allocated_bytes += get_extent_bytes(extent);
+  }
+  if (size_bytes <= allocated_bytes) return {};
+  if (volume.get_record().extents_size() >= kMaxExtentCount || volume.groups.size() >= kMaxVolumeGroupCount) {
+    return make_error(ErrorCode::kNoSpace, "volume {} has reached the limit of {} extents or {} groups",
+                      volume.get_name(), kMaxExtentCount, kMaxVolumeGroupCount);
+  }
+  auto extent = placement_.allocate_extent(size_bytes - allocated_bytes, volume.get_record().copy_count());
+  if (!extent.is_ok()) return extent.get_status();
+  *volume.stored.mutable_state()->mutable_volume()->add_extents() = std::move(*extent);
+  state_.link_groups(volume);
+  state_.publish_volume(volume);
+  return {};
+}
+
+// Waits until the drives have a record of each group, which metadata recovery relies on.
+Task<Status> VolumeService::wait_for_new_groups(std::shared_ptr<Volume> volume) {
+  std::vector<const Group*> groups;
+  uint64_t offset_bytes = 0;
+  for (const pb::VolumeExtent& extent : volume->get_record().extents()) {
+    for (const uint32_t group_id : extent.group_ids()) {
+      if (offset_bytes >= volume->get_record().size_bytes()) groups.push_back(state_.find_group(group_id));
+    }
+    offset_bytes += get_extent_bytes(extent);
+  }
+  for (const TimePoint deadline = get_deadline(); !std::ranges::all_of(groups, &Group::is_serving);) {
+    if (co_await state_.group_changes.wait(deadline)) continue;
+    co_return make_error(ErrorCode::kTimeout, "the new groups of volume {} are not serving",
+                         volume->get_name());
+  }
+  co_return Status();
+}
+
+Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume request) {
+  const auto found_volume = state_.find_volume_by_name(request.name());
+  if (!found_volume.is_ok()) co_return found_volume.get_status();
+  const std::shared_ptr<Volume>& volume = *found_volume;
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
+  if (request.has_size_bytes()) {
+    // The size grows only after the targets know the new segments, so no node can address one before that.
+    TWINBLOCK_CO_RETURN_IF_ERROR(extend_volume(*volume, request.size_bytes()));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_new_groups(volume));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
+    TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
+    for (const Group* group : volume->groups) outbox_.notify_subscribers(*group, true);
+  }
+  pb::VolumeRecord& record = *volume->stored.mutable_state()->mutable_volume();
+  if (request.has_size_bytes()) record.set_size_bytes(request.size_bytes());
+  if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
+  if (request.has_bytes_per_second_limit())
+    record.set_bytes_per_second_limit(request.bytes_per_second_limit());
+  if (request.has_allowed_nodes()) *record.mutable_allowed_nodes() = request.allowed_nodes().node_names();
+  state_.publish_volume(*volume);
+  outbox_.notify_subscribers(*volume);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
+  co_return make_reply(*volume);
+}
+
+Result<pb::AdminReply> VolumeService::delete_volume(const std::string& name, uint64_t idempotency_key) {
+  const auto found_volume = state_.find_volume_by_name(name);
+  if (!found_volume.is_ok()) {
+    if (contains_key(state_.deletion_keys.values(), idempotency_key)) return pb::AdminReply();
+    return found_volume.get_status();
+  }
+  Volume& volume = **found_volume;
+  if (!volume.attachments.empty()) {
+    return make_error(
+        ErrorCode::kBusy,
+        "volume {} is attached by node {} ({} attachments); detach it, or run `twinblock volume fence`", name,
+        volume.get_state().attachments(0).node_name(), volume.attachments.size());
+  }
+  // A shard that misses this reports the volume when it registers again.
+  boost::container::flat_set<SessionId> shard_ids;
+  for (const auto& [id, versions] : volume.shard_versions) shard_ids.insert(id);
+  for (const Group* group : volume.groups) {
+    for (const ReplicaAssignment& assignment : group->assignments) {
+      if (assignment.drive->shard != nullptr) shard_ids.insert(assignment.drive->shard->id);
+    }
+  }
+  for (const SessionId id : shard_ids) {
+    const auto shard = state_.shards.find(id);
+    if (shard != state_.shards.end())
+      outbox_.get_update(shard->second).add_deleted_volume_ids(to_integer(volume.get_id()));
+  }
+  remember_key(*state_.deletion_keys.mutable_values(), idempotency_key, kMaxDeletionKeyCount);
+  state_.changes.has_deletion_keys = true;
+  reconciler_.cancel_fence(volume);
+  state_.remove_volume(volume);
+  return pb::AdminReply();
+}
+
+Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, uint64_t idempotency_key) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", request.node_name()));
+  const auto found_volume = state_.find_volume_by_name(request.volume_name());
+  if (!found_volume.is_ok()) co_return found_volume.get_status();
+  const std::shared_ptr<Volume>& volume = *found_volume;
+  // A repeated request must not fence an attachment that the node has made since.
+  bool is_fenced = contains_key(volume->stored.fence_keys(), idempotency_key);
+  if (!is_fenced) {
+    for (Attachment* attachment : std::vector(volume->attachments)) {
+      if (volume->get_attachment_record(*attachment).node_name() != request.node_name()) continue;
+      registry_.revoke_attachment(*attachment, "an administrator requested it");
+      is_fenced = true;
+    }
+    if (is_fenced) remember_key(*volume->stored.mutable_fence_keys(), idempotency_key, kMaxFenceKeyCount);
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kFenceTimeout));
+  pb::AdminReply reply;
+  reply.set_message(
+      is_fenced ? fmt::format("node {} is fenced from volume {}", request.node_name(), request.volume_name())
+                : fmt::format("node {} has no attachment of volume {}", request.node_name(),
+                              request.volume_name()));
+  co_return reply;
+}
+
+Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
+  const auto found_volume = state_.find_volume_by_name(name);
+  if (!found_volume.is_ok()) co_return found_volume.get_status();
+  const std::shared_ptr<Volume>& volume = *found_volume;
+  std::vector<Group*> groups = volume->groups;
+  std::erase_if(groups, [](const Group* group) {
+    return !group->has_data() || (group->health != Health::kUnavailable && !is_being_salvaged(group));
+  });
+  if (groups.empty()) {
+    pb::AdminReply reply = make_reply(*volume, fmt::format("volume {} has no unavailable group", name));
+    add_unlisted_volumes(*volume, groups, reply);
+    co_return reply;
+  }
+  if (state_.placeable_drives.empty())
+    co_return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
+  spdlog::warn("salvaging {} groups of volume {}", groups.size(), name);
+  for (Group* group : groups) {
+    if (!is_being_salvaged(group)) group->lost_ranges.clear();
+    group->is_salvage_requested = true;
+    state_.wake_group(*group);
+  }
+  while (std::ranges::any_of(groups, is_being_salvaged)) {
+    co_await state_.group_changes.wait();
+    for (const Group* group : groups) {
+      if (!is_being_salvaged(group) || group->needs_epoch() ||
+          std::ranges::all_of(group->assignments,
+                              [](const ReplicaAssignment& assignment) {
+                                return assignment.replica == nullptr || assignment.drive->is_reachable();
+                              }) ||
+          group->is_salvage_requested) {
+        continue;
+      }
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "a source of the salvage of group {} is down; restart it, or repeat the command to "
+          "continue without it",
+          group->active.group_id());
+    }
+  }
+  pb::AdminReply reply = make_reply(*volume);
+  uint64_t lost_bytes = 0;
+  for (const Group* group : groups) {
+    for (const pb::LostRange& range : group->lost_ranges) {
+      *reply.add_lost_ranges() = range;
+      lost_bytes += range.size_bytes();
+    }
+  }
+  reply.set_message(
+      fmt::format("salvaged {} groups; {} bytes could not be proved current, and reading them fails "
+                  "until they are overwritten",
+                  groups.size(), lost_bytes));
+  add_unlisted_volumes(*volume, groups, reply);
+  co_return reply;
+}
+
+Result<pb::AdminReply> VolumeService::show_volume(const std::string& name) {
+  const auto volume = state_.find_volume_by_name(name);
+  if (!volume.is_ok()) return volume.get_status();
+  return make_reply(**volume);
+}
+
+pb::AdminReply VolumeService::list_volumes() const {
+  pb::AdminReply reply;
+  for (const auto& [name, volume] : state_.volumes_by_name) {
+    pb::VolumeSummary& summary = *reply.add_volumes();
+    summary.set_name(name);
+    summary.set_volume_id(to_integer(volume->get_id()));
+    summary.set_size_bytes(volume->get_record().size_bytes());
+    summary.set_copy_count(volume->get_record().copy_count());
+    summary.set_attachment_count(volume->attachments.size());
+    Health health = Health::kOk;
+    for (const Group* group : volume->groups) health = std::max(health, group->health);
+    summary.set_health(get_health_name(health));
+  }
+  return reply;
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,87 @@
+#include "platform/metadata/etcd_membership.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/base64.h"
+
+namespace twinblock {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kRetryInterval = 50ms;
+// etcd refuses a change until its members have been connected for 5 s.
+constexpr Duration kChangeTimeout = 20s;
+
+Status retry_until(Duration timeout, const std::function<Status()>& attempt) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  for (;;) {
+    Status status = attempt();
+    if (status.is_ok() || std::chrono::steady_clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+Status read_linearizably(EtcdClient& client) {
+  return client.send_request("kv/range", {{"key", encode_base64("health")}}, kRequestTimeout).get_status();
+}
+
+Result<json> list_members(EtcdClient& client) {
+  // The list is local to the member, which the read brings up to date.
+  TWINBLOCK_RETURN_IF_ERROR(read_linearizably(client));
+  const Result<json> reply = client.send_request("cluster/member/list", json::object(), kRequestTimeout);
+  if (!reply.is_ok()) return reply.get_status();
+  return get_etcd_array(*reply, "/members");
+}
+
+std::string get_peer_url(const json& member) { return get_etcd_string(member, "/peerURLs/0"); }
+
+Status change_member(EtcdClient& client, const std::string& action, const json& member) {
+  return client
+      .send_request("cluster/member/" + action, {{"ID", get_etcd_string(member, "/ID")}}, kRequestTimeout)
+      .get_status();
+}
+
+}  // namespace
+
+Status wait_for_etcd_quorum(EtcdClient& client, Duration timeout) {
+  return retry_until(timeout, [&] { return read_linearizably(client); });
+}
+
+Result<std::string> add_etcd_learner(EtcdClient& client, const std::string& name,
+                                     const std::string& peer_url) {
+  std::vector<std::string> peers;
+  TWINBLOCK_RETURN_IF_ERROR(retry_until(kChangeTimeout, [&]() -> Status {
+    const Result<json> members = list_members(client);
+    if (!members.is_ok()) return members.get_status();
+    peers = {name + "=" + peer_url};
+    for (const json& member : *members) {
+      const std::string member_name = get_etcd_string(member, "/name");
+      if (member_name == name || get_peer_url(member) == peer_url) {
+        TWINBLOCK_RETURN_IF_ERROR(change_member(client, "remove", member));
+      } else {
+        peers.push_back(member_name + "=" + get_peer_url(member));
+      }
+    }
+    const json request = {{"peerURLs", json::array({peer_url})}, {"isLearner", true}};
+    return client.send_request("cluster/member/add", request, kRequestTimeout).get_status();
+  }));
+  return fmt::to_string(fmt::join(peers, ","));
+}
+
+Status promote_etcd_learner(EtcdClient& client, const std::string& peer_url, Duration timeout) {
+  return retry_until(timeout, [&]() -> Status {
+    const Result<json> members = list_members(client);
+    if (!members.is_ok()) return members.get_status();
+    for (const json& member : *members) {
+      if (get_peer_url(member) != peer_url) continue;
+      return get_etcd_boolean(member, "/isLearner") ? change_member(client, "promote", member) : Status();
+    }
+    return make_error(ErrorCode::kNotFound, "etcd has no member with the peer URL {}", peer_url);
+  });
+}
+
+}  // namespace twinblock

@@ -1,0 +1,339 @@
+// Keys below the prefix:
+//
+//   leader     "<term> <manager name> <random number>", written by a takeover
+//   heartbeat  rewritten by the leader five times a second, on condition that `leader` is its own
+//   sequence   "<value of leader> <transaction count>"
+//   format     the version of this layout
+//   data/...   the keys of the manager
+//
+// A standby that reads the same revision of `heartbeat` for a second takes over, on condition that the
+// revision is still the same. etcd's leases are not used because the shortest lasts 2 s.
+//
+// Every data transaction compares and advances `sequence`, and a takeover resets it. That rejects a deposed
+// leader, and also a request that timed out, was repeated on another member and arrives after later ones.
+#include "platform/metadata/etcd_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/base64.h"
+#include "io/task_scope.h"
+#include "platform/metadata/etcd_snapshot.h"
+#include "platform/metadata/etcd_worker.h"
+
+namespace twinblock {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using nlohmann::json;
+
+constexpr const char* kFormatVersion = "1";
+constexpr Duration kHeartbeatInterval = 200ms;
+constexpr Duration kHeartbeatTimeout = 500ms;
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kLateLeaderTime = 350ms;
+constexpr Duration kLateLeaderCallbackInterval = 5s;
+constexpr Duration kTakeoverDelay = 1s;
+// Short, because a member drops what it forwards to a dead etcd leader, and the next poll shows the outcome.
+constexpr Duration kTakeoverTimeout = 200ms;
+
+// Heartbeats come from a thread, so that a long computation does not depose the leader, but a hung event loop
+// must.
+constexpr Duration kHungLoopTimeout = 10s;
+
+constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kErrorLogInterval = 10s;
+// etcd keeps at least this much history, which must outlast a complete read of the keys.
+constexpr Duration kCompactionInterval = 30s;
+constexpr Duration kSnapshotInterval = 1s;
+// etcd's defaults are 128 operations and 1.5 MiB per request. One operation advances `sequence`.
+constexpr size_t kMaxMutationCount = 127;
+constexpr size_t kMaxTransactionBytes = 1 << 20;
+
+struct Leadership {
+  uint64_t term = 0;
+  std::string leader_value;
+  uint64_t transaction_count = 0;  // Used by the data worker only.
+  // Set after a failed commit, whose outcome is unknown, and by the next acquire_leadership().
+  std::atomic<bool> is_abandoned = false;
+  std::atomic<bool> is_predecessor_late = false;
+  std::atomic<TimePoint> loop_activity_time = Clock::now();
+
+  std::string format_sequence(uint64_t count) const { return fmt::format("{} {}", leader_value, count); }
+};
+
+Status make_deposed_error(const Leadership& leadership) {
+  return make_error(ErrorCode::kNotLeader, "term {} has ended", leadership.term);
+}
+
+class Election {
+ public:
+  Election(EtcdClient& client, std::string prefix, std::string candidate, uint64_t minimum_term,
+           std::string held_leader_value)
+      : client_(client),
+        prefix_(std::move(prefix)),
+        candidate_(std::move(candidate)),
+        minimum_term_(minimum_term),
+        held_leader_value_(std::move(held_leader_value)) {}
+
+  Status wait_until_elected(const std::stop_token& stop, Leadership& leadership) {
+    TimePoint next_log_time = Clock::now() + kEtcdUnreachableTimeout;
+    while (!stop.stop_requested()) {
+      const Result<bool> is_elected = poll_leader(leadership);
+      if (is_elected.is_ok() && *is_elected) return {};
+      if (is_elected.is_ok()) {
+        next_log_time = Clock::now() + kEtcdUnreachableTimeout;
+      } else if (Clock::now() >= next_log_time) {
+        spdlog::error("cannot take part in the election: {}", is_elected.get_status());
+        next_log_time = Clock::now() + kErrorLogInterval;
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return ErrorCode::kUnavailable;
+  }
+
+ private:
+  Result<bool> poll_leader(Leadership& leadership) {
+    const TimePoint poll_time = Clock::now();
+    // Local reads go on while etcd elects a leader of its own. An old value only makes the takeover fail.
+    const json reads = {make_etcd_local_get(prefix_ + "leader"), make_etcd_local_get(prefix_ + "heartbeat"),
+                        make_etcd_local_get(prefix_ + "format")};
+    const Result<json> reply = client_.send_request("kv/txn", {{"success", reads}}, kHeartbeatTimeout);
+    if (!reply.is_ok()) return reply.get_status();
+    const std::string leader_value = get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value");
+    const uint64_t revision = get_etcd_integer(*reply, "/responses/1/response_range/kvs/0/mod_revision");
+    const std::string format = get_etcd_bytes(*reply, "/responses/2/response_range/kvs/0/value");
+    if (!format.empty() && format != kFormatVersion) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "etcd holds metadata format {:?}; this release supports {}", format, kFormatVersion);
+    }
+    // An earlier takeover succeeded although its reply was lost.
+    if (!leader_value.empty() && leader_value == leadership.leader_value) return true;
+    if (std::exchange(heartbeat_revision_, revision) != revision) heartbeat_time_ = Clock::now();
+    leadership.is_predecessor_late = poll_time - heartbeat_time_ >= kLateLeaderTime;
+    if (revision != 0 && leader_value != held_leader_value_ && poll_time - heartbeat_time_ < kTakeoverDelay)
+      return false;
+
+    leadership.term = std::max<uint64_t>(std::strtoull(leader_value.c_str(), nullptr, 10) + 1, minimum_term_);
+    leadership.leader_value = fmt::format("{} {}", leadership.term, candidate_);
+    const json comparison = {{"key", encode_base64(prefix_ + "heartbeat")},
+                             {"target", "MOD"},
+                             {"result", "EQUAL"},
+                             {"mod_revision", std::to_string(revision)}};
+    const json writes = {make_etcd_put(prefix_ + "leader", leadership.leader_value),
+                         make_etcd_put(prefix_ + "heartbeat", ""),
+                         make_etcd_put(prefix_ + "sequence", leadership.format_sequence(0)),
+                         make_etcd_put(prefix_ + "format", kFormatVersion)};
+    const Result<json> takeover = client_.send_request(
+        "kv/txn", {{"compare", json::array({comparison})}, {"success", writes}}, kTakeoverTimeout);
+    if (!takeover.is_ok()) return takeover.get_status();
+    return get_etcd_boolean(*takeover, "/succeeded");
+  }
+
+  EtcdClient& client_;
+  std::string prefix_;
+  std::string candidate_;
+  uint64_t minimum_term_;
+  std::string held_leader_value_;  // Of this manager's previous term, which it may replace at once.
+  uint64_t heartbeat_revision_ = 0;
+  TimePoint heartbeat_time_;  // When that revision was first read.
+};
+
+// Returns why the term ended.
+Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadership>& leadership,
+                       EtcdClient& client, const std::stop_token& stop) {
+  const json heartbeat = {
+      {"compare", json::array({make_etcd_value_comparison(prefix + "leader", leadership->leader_value)})},
+      {"success", json::array({make_etcd_put(prefix + "heartbeat", "")})}};
+  TimePoint success_time = Clock::now();
+  TimePoint compaction_time = Clock::now();
+  uint64_t compaction_revision = 0;
+  while (!stop.stop_requested() && !leadership->is_abandoned) {
+    const Result<json> reply = client.send_request("kv/txn", heartbeat, kHeartbeatTimeout);
+    if (!reply.is_ok()) {
+      if (Clock::now() - success_time > kEtcdUnreachableTimeout) return reply.get_status();
+      std::this_thread::sleep_for(kRetryInterval);
+      continue;
+    }
+    if (!get_etcd_boolean(*reply, "/succeeded"))
+      return {ErrorCode::kNotLeader, "another manager has taken over"};
+    success_time = Clock::now();
+    std::this_thread::sleep_for(kHeartbeatInterval);
+    if (success_time - leadership->loop_activity_time.load() > kHungLoopTimeout)
+      return {ErrorCode::kTimeout, "the event loop is not running"};
+    if (success_time - compaction_time < kCompactionInterval) continue;
+    // A failure is harmless: etcd may have compacted by itself, and the next interval tries again.
+    if (compaction_revision != 0)
+      (void)client.send_request("kv/compaction", {{"revision", std::to_string(compaction_revision)}},
+                                kHeartbeatInterval);
+    compaction_time = success_time;
+    compaction_revision = get_etcd_integer(*reply, "/header/revision");
+  }
+  return {ErrorCode::kNotLeader, "the manager stepped down"};
+}
+
+// With no operations it only checks the term, which etcd answers without a disk write.
+Status run_transaction(const std::string& prefix, Leadership& leadership, json operations, EtcdClient& client,
+                       const std::stop_token& stop) {
+  if (leadership.is_abandoned || stop.stop_requested()) return make_deposed_error(leadership);
+  const std::string key = prefix + "sequence";
+  const std::string current_value = leadership.format_sequence(leadership.transaction_count);
+  if (!operations.empty()) ++leadership.transaction_count;
+  const std::string next_value = leadership.format_sequence(leadership.transaction_count);
+  if (!operations.empty()) operations.push_back(make_etcd_put(key, next_value));
+  const json request = {{"compare", json::array({make_etcd_value_comparison(key, current_value)})},
+                        {"success", std::move(operations)},
+                        {"failure", json::array({make_etcd_get(key)})}};
+  const Result<json> reply = client.send_with_retries("kv/txn", request, stop);
+  // The next value without success means that an earlier attempt was applied.
+  if (reply.is_ok() && (get_etcd_boolean(*reply, "/succeeded") ||
+                        get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value") == next_value)) {
+    return {};
+  }
+  leadership.is_abandoned = true;
+  return reply.is_ok() ? make_deposed_error(leadership) : reply.get_status();
+}
+
+Status commit_mutations(const std::string& prefix, const std::shared_ptr<Leadership>& leadership,
+                        const std::vector<Mutation>& mutations, EtcdClient& client,
+                        const std::stop_token& stop) {
+  json operations = json::array();
+  size_t size_bytes = 0;
+  for (const Mutation& mutation : mutations) {
+    const std::string key = prefix + "data/" + mutation.key;
+    const size_t mutation_bytes = key.size() + (mutation.value ? mutation.value->size() : 0);
+    if (operations.size() == kMaxMutationCount || size_bytes + mutation_bytes > kMaxTransactionBytes) {
+      TWINBLOCK_RETURN_IF_ERROR(
+          run_transaction(prefix, *leadership, std::exchange(operations, json::array()), client, stop));
+      size_bytes = 0;
+    }
+    operations.push_back(mutation.value ? make_etcd_put(key, *mutation.value) : make_etcd_delete(key));
+    size_bytes += mutation_bytes;
+  }
+  return run_transaction(prefix, *leadership, std::move(operations), client, stop);
+}
+
+using Entries = EtcdSnapshot::Entries;
+
+Status load_entries(const std::string& prefix, const std::shared_ptr<Leadership>& leadership,
+                    const std::shared_ptr<EtcdSnapshot>& snapshot, const std::shared_ptr<Entries>& entries,
+                    EtcdClient& client, const std::stop_token& stop) {
+  TWINBLOCK_RETURN_IF_ERROR(snapshot->update_entries(client, stop));
+  TWINBLOCK_RETURN_IF_ERROR(run_transaction(prefix, *leadership, json::array(), client, stop));
+  *entries = snapshot->take_entries();
+  return {};
+}
+
+class EtcdStore final : public MetadataStore {
+ public:
+  EtcdStore(UringEnvironment& environment, std::string prefix, std::string manager_name,
+            std::unique_ptr<EtcdClient> election_client, std::unique_ptr<EtcdClient> data_client)
+      : environment_(environment),
+        prefix_(std::move(prefix)),
+        manager_name_(std::move(manager_name)),
+        election_worker_(environment, std::move(election_client)),
+        data_worker_(environment, std::move(data_client)) {}
+
+  Task<uint64_t> acquire_leadership(uint64_t minimum_term) override {
+    const std::string held_leader_value = leadership_->leader_value;
+    leadership_->is_abandoned = true;
+    term_tasks_.cancel_all();
+    TaskScope standby_tasks(environment_);
+    const auto leadership = std::make_shared<Leadership>();
+    standby_tasks.spawn(follow_changes(leadership));
+    const std::string candidate = fmt::format("{} {}", manager_name_, environment_.get_random()());
+    const Status status =
+        co_await election_worker_.run_job([=, prefix = prefix_](EtcdClient& client, std::stop_token stop) {
+          return Election(client, prefix, candidate, minimum_term, held_leader_value)
+              .wait_until_elected(stop, *leadership);
+        });
+    TWINBLOCK_CHECK(status.is_ok());
+    leadership_ = leadership;
+    term_tasks_.spawn(report_loop_activity());
+    term_tasks_.spawn(hold_leadership());
+    co_return leadership->term;
+  }
+
+  Task<> wait_until_deposed() override {
+    while (!leadership_->is_abandoned) co_await deposition_.wait();
+  }
+
+  Task<Result<Entries>> load_all() override {
+    const auto entries = std::make_shared<Entries>();
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await data_worker_.run_job(
+        std::bind_front(load_entries, prefix_, leadership_, snapshot_, entries)));
+    co_return std::move(*entries);
+  }
+
+  Task<Status> commit(std::vector<Mutation> mutations) override {
+    return data_worker_.run_job(
+        std::bind_front(commit_mutations, prefix_, leadership_, std::move(mutations)));
+  }
+
+ private:
+  Task<> follow_changes(std::shared_ptr<const Leadership> leadership) {
+    TimePoint next_callback_time;
+    const auto is_callback_due = [&] {
+      return late_leader_callback && leadership->is_predecessor_late && Clock::now() >= next_callback_time;
+    };
+    for (;;) {
+      const bool needs_callback = is_callback_due();
+      // The election reports an unreachable etcd.
+      const Status status =
+          co_await data_worker_.run_job(std::bind_front(&EtcdSnapshot::update_entries, snapshot_));
+      if (needs_callback) {
+        // The data worker has no job until this task gives it the next.
+        if (status.is_ok()) late_leader_callback(snapshot_->get_entries());
+        next_callback_time = Clock::now() + kLateLeaderCallbackInterval;
+      }
+      for (const TimePoint deadline = Clock::now() + kSnapshotInterval;
+           Clock::now() < deadline && !is_callback_due();) {
+        co_await sleep_for(environment_, kPollInterval);
+      }
+    }
+  }
+
+  Task<> report_loop_activity() {
+    while (!leadership_->is_abandoned) {
+      leadership_->loop_activity_time = Clock::now();
+      co_await sleep_for(environment_, 1s);
+    }
+  }
+
+  Task<> hold_leadership() {
+    const Status cause =
+        co_await election_worker_.run_job(std::bind_front(send_heartbeats, prefix_, leadership_));
+    spdlog::warn("term {} ended: {}", leadership_->term, cause);
+    leadership_->is_abandoned = true;
+    deposition_.notify_all();
+  }
+
+  UringEnvironment& environment_;
+  std::string prefix_;
+  std::string manager_name_;
+  std::shared_ptr<Leadership> leadership_ = std::make_shared<Leadership>();
+  std::shared_ptr<EtcdSnapshot> snapshot_ =
+      std::make_shared<EtcdSnapshot>(prefix_);  // Changed by the data worker only.
+  EtcdWorker election_worker_;
+  EtcdWorker data_worker_;
+  WaitQueue deposition_{environment_};
+  TaskScope term_tasks_{environment_};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MetadataStore>> open_etcd_store(UringEnvironment& environment,
+                                                       const EtcdConfig& config,
+                                                       const std::string& manager_name) {
+  auto election_client = EtcdClient::create(config);
+  if (!election_client.is_ok()) return election_client.get_status();
+  auto data_client = EtcdClient::create(config);
+  if (!data_client.is_ok()) return data_client.get_status();
+  (*data_client)->share_member_choice(**election_client);
+  return std::make_unique<EtcdStore>(environment, config.key_prefix, manager_name,
+                                     std::move(*election_client), std::move(*data_client));
+}
+
+}  // namespace twinblock

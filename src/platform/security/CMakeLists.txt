@@ -1,0 +1,1 @@
+twinblock_add_library(security twinblock_protocol twinblock_uring OpenSSL::SSL)

@@ -1,0 +1,129 @@
+#include "platform/security/tls_session.h"
+
+#include <openssl/err.h>
+
+namespace twinblock {
+namespace {
+
+constexpr size_t kMaxRecordPlainTextBytes = 16 << 10;
+constexpr long kMaxCertificateBytes = 8 << 10;
+
+}  // namespace
+
+Result<OpensslPointer<SSL_CTX>> create_tls_context(const Credential& credential) {
+  const auto material = decode_key_material(credential.pem);
+  if (!material.is_ok()) return material.get_status();
+  OpensslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
+  SSL_CTX* const context = owner.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set1_groups_list(context, "X25519:P-256") != 1 ||
+      SSL_CTX_use_certificate(context, material->certificate.get()) != 1 ||
+      SSL_CTX_use_PrivateKey(context, material->key.get()) != 1 ||
+      X509_STORE_add_cert(SSL_CTX_get_cert_store(context), material->authority.get()) != 1) {
+    return take_openssl_error(ErrorCode::kInvalidArgument, "set up TLS for " + credential.identity.name);
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify_depth(context, 0);
+  SSL_CTX_set_max_cert_list(context, kMaxCertificateBytes);
+  // A node with a wrong clock must still reach its data. Credentials end by revocation.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME);
+  // The peer has the authority's certificate, and parsing one is the most expensive step of a handshake.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  return owner;
+}
+
+const BIO_METHOD* TlsSession::get_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "twinblock stream");
+    TWINBLOCK_CHECK(method != nullptr);
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size_bytes) {
+      static_cast<TlsSession*>(BIO_get_data(bio))
+          ->transport_.send(to_bytes({data, static_cast<size_t>(size_bytes)}));
+      return size_bytes;
+    });
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int capacity) {
+      ByteSpan& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const size_t size_bytes = std::min<size_t>(input.size(), capacity);
+      std::memcpy(data, input.data(), size_bytes);
+      input = input.subspan(size_bytes);
+      return static_cast<int>(size_bytes);
+    });
+    BIO_meth_set_ctrl(method,
+                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
+TlsSession::TlsSession(SSL_CTX& context, TlsSide side, Stream& transport, uint64_t max_records_per_key)
+    : transport_(transport), ssl_(SSL_new(&context)), max_records_per_key_(max_records_per_key) {
+  BIO* const bio = BIO_new(get_bio_method());
+  TWINBLOCK_CHECK(ssl_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  (side == TlsSide::kServer ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
+}
+
+Result<bool> TlsSession::continue_handshake(ByteSpan& input) {
+  ERR_clear_error();
+  input_ = input;
+  const int result = SSL_do_handshake(ssl_.get());
+  input = std::exchange(input_, {});
+  if (result == 1) return true;
+  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return false;
+  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the peer's certificate is not from this cluster's authority ({})",
+                      X509_verify_cert_error_string(verdict));
+  }
+  return take_openssl_error(ErrorCode::kPermissionDenied, "TLS");
+}
+
+Result<PeerIdentity> TlsSession::get_peer() const {
+  return get_certificate_identity(SSL_get0_peer_certificate(ssl_.get()));
+}
+
+Status TlsSession::decrypt(ByteSpan input, Buffer& output) {
+  ERR_clear_error();  // SSL_get_error needs an empty error queue.
+  input_ = input;
+  // OpenSSL may hold most of one record from the previous call.
+  output.reserve(output.size() + input.size() + kMaxRecordPlainTextBytes);
+  while (!input_.empty()) {
+    size_t size_bytes = 0;
+    const int result = SSL_read_ex(ssl_.get(), output.end(), output.capacity() - output.size(), &size_bytes);
+    output.resize(output.size() + size_bytes);
+    const int error = SSL_get_error(ssl_.get(), result);
+    if (error == SSL_ERROR_NONE || (error == SSL_ERROR_WANT_READ && input_.empty())) continue;
+    input_ = {};
+    if (error == SSL_ERROR_ZERO_RETURN) return {ErrorCode::kUnavailable, "the peer closed the TLS session"};
+    return take_openssl_error(ErrorCode::kPermissionDenied, "TLS");
+  }
+  return {};
+}
+
+Status TlsSession::encrypt(ByteSpan bytes) {
+  if (bytes.empty()) return {};
+  if (record_count_ >= max_records_per_key_) {
+    // Each end updates its own sending key, so no reply is requested.
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
+      return take_openssl_error(ErrorCode::kUnavailable, "TLS key update");
+    record_count_ = 0;
+  }
+  record_count_ += (bytes.size() + kMaxRecordPlainTextBytes - 1) / kMaxRecordPlainTextBytes;
+  size_t size_bytes = 0;
+  if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &size_bytes) == 1) return {};
+  return take_openssl_error(ErrorCode::kUnavailable, "TLS");
+}
+
+}  // namespace twinblock

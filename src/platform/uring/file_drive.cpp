@@ -1,0 +1,316 @@
+#include "platform/uring/file_drive.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <cerrno>
+#include <fstream>
+
+#include "base/ids.h"
+#include "io/synchronization.h"
+#include "io/task_scope.h"
+
+namespace twinblock {
+namespace {
+
+constexpr uint64_t kMaxRequestsInFlight = 128;
+// By how much inline reads may exceed inline writes between two polls of the loop. It bounds the delay that a
+// scan adds to other requests, and lets reclaim keep up with the log. Writes have no limit: deferring one
+// would only let the loop receive more, and checkpoints pace themselves.
+constexpr size_t kInlineBudgetBytes = 256 << 10;
+constexpr size_t kMinAllocationStepBytes = 16 << 10;
+constexpr size_t kMaxAllocationStepBytes = 1 << 20;
+constexpr Duration kMaxAllocationDeferral = 100us;
+
+struct DriveProperties {
+  uint64_t size_bytes = 0;
+  uint32_t alignment_bytes = kSectorSize;
+  bool is_block_device = false;
+  // io_uring hands all tmpfs IO to a worker thread, and that wake-up costs far more than the copy. Such a
+  // file cannot hang, so the loop's thread does the IO (journal/io-submission.md).
+  bool is_in_memory = false;
+  bool has_unwritten_extents = false;
+  bool is_preallocated = false;
+};
+
+// Awaits one request that refers to the caller's memory.
+class FileOperation final : private Ring::Operation, private Runnable {
+ public:
+  FileOperation(LoopContext& context, const io_uring_sqe& request)
+      : Operation(context.ring), environment_(context.environment) {
+    submit(request);
+  }
+  ~FileOperation() override {
+    while (is_pending()) get_ring().enter(1s);
+  }
+
+  bool await_ready() const { return false; }
+  void await_suspend(std::coroutine_handle<> handle) { handle_ = handle; }
+  int await_resume() const { return result_; }
+
+ private:
+  void on_completion(int result) override {
+    result_ = result;
+    environment_.schedule(*this);
+  }
+  void run() override { handle_.resume(); }
+
+  Environment& environment_;
+  std::coroutine_handle<> handle_;
+  int result_ = 0;
+};
+
+// Lets the other ready tasks run between two inline operations.
+class RunQueueYield final : private Runnable, public std::suspend_always {
+ public:
+  explicit RunQueueYield(Environment& environment) : environment_(environment) {}
+  void await_suspend(std::coroutine_handle<> handle) {
+    handle_ = handle;
+    environment_.schedule(*this);
+  }
+
+ private:
+  void run() override { handle_.resume(); }
+
+  Environment& environment_;
+  std::coroutine_handle<> handle_;
+};
+
+class FileDrive final : public Drive {
+ public:
+  FileDrive(LoopContext& context, std::string path, FileDescriptor file, DriveProperties properties)
+      : context_(context), path_(std::move(path)), file_(std::move(file)), properties_(properties) {}
+
+  const std::string& get_path() const override { return path_; }
+  uint64_t get_size_bytes() const override { return properties_.size_bytes; }
+  uint32_t get_alignment_bytes() const override { return properties_.alignment_bytes; }
+  bool is_inline() const override { return properties_.is_in_memory; }
+  bool has_unwritten_extents() const override { return properties_.has_unwritten_extents; }
+  bool is_preallocated() const override { return properties_.is_preallocated; }
+
+  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
+    return transfer(Transfer::kRead, offset_bytes, data);
+  }
+  Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) override {
+    return transfer(Transfer::kDurableWrite, offset_bytes, data);
+  }
+
+  Task<Status> write(std::span<const DriveWrite> writes) override {
+    Status status;
+    TaskScope writers(context_.environment);
+    // Half of the requests stay available for commits and reads.
+    const size_t writer_count = properties_.is_in_memory ? 1 : kMaxRequestsInFlight / 2;
+    for (size_t count = 0; count < writer_count && !writes.empty(); ++count) {
+      writers.spawn(write_remaining(writes, status));
+    }
+    co_await writers.wait_for_all();
+    co_return status;
+  }
+
+  Task<Status> sync() override {
+    if (properties_.is_in_memory) {
+      co_await RunQueueYield(context_.environment);
+      co_return Status();
+    }
+    io_uring_sqe request{};
+    io_uring_prep_fsync(&request, file_.get(), IORING_FSYNC_DATASYNC);
+    const int result = co_await execute(request);
+    co_return result < 0 ? make_system_error(-result, "sync " + path_) : Status();
+  }
+
+  Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes) override {
+    if (properties_.is_preallocated) co_return Status();
+    co_return co_await change_allocation("allocate", FALLOC_FL_KEEP_SIZE, offset_bytes, size_bytes);
+  }
+  Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes) override {
+    if (properties_.is_preallocated && !properties_.is_block_device) co_return Status();
+    properties_.has_unwritten_extents = !properties_.is_block_device && !properties_.is_in_memory;
+    co_return co_await change_allocation("deallocate", FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
+                                         offset_bytes, size_bytes);
+  }
+
+ private:
+  enum class Transfer : uint8_t { kRead, kWrite, kDurableWrite };
+
+  Task<int> execute(io_uring_sqe request) {
+    const Semaphore::Permit permit = co_await request_permits_.acquire();
+    int result = 0;
+    do {
+      result = co_await FileOperation(context_, request);
+    } while (result == -EINTR || result == -EAGAIN);
+    co_return result;
+  }
+
+  Task<> write_remaining(std::span<const DriveWrite>& writes, Status& status) {
+    while (!writes.empty() && status.is_ok()) {
+      const DriveWrite next = writes.front();
+      writes = writes.subspan(1);
+      if (Status result = co_await transfer(Transfer::kWrite, next.offset_bytes, next.data);
+          !result.is_ok()) {
+        status = std::move(result);
+      }
+    }
+  }
+
+  Task<Status> transfer(Transfer type, uint64_t offset_bytes, ByteSpan data) {
+    const char* const verb = type == Transfer::kRead ? "read" : "write";
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_range(verb, offset_bytes, data.size()));
+    while (!data.empty()) {
+      auto* const address = const_cast<std::byte*>(data.data());
+      ssize_t result = 0;
+      if (properties_.is_in_memory) {
+        const bool is_read = type == Transfer::kRead;
+        if (is_read && context_.inline_read_excess_bytes >= static_cast<int64_t>(kInlineBudgetBytes)) {
+          co_await sleep_until(context_.environment, TimePoint::min());
+        } else if (type != Transfer::kDurableWrite) {
+          co_await RunQueueYield(context_.environment);
+        }
+        const size_t size_bytes = is_read ? std::min(data.size(), kInlineBudgetBytes) : data.size();
+        context_.inline_read_excess_bytes += (is_read ? 1 : -1) * static_cast<int64_t>(size_bytes);
+        if (!is_read) inline_written_bytes_ += size_bytes;
+        result = is_read ? pread(file_.get(), address, size_bytes, offset_bytes)
+                         : pwrite(file_.get(), address, size_bytes, offset_bytes);
+        if (result < 0) result = -errno;
+      } else {
+        io_uring_sqe request{};
+        io_uring_prep_rw(type == Transfer::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request, file_.get(),
+                         address, std::min<size_t>(data.size(), 1 << 30), offset_bytes);
+        std::optional<CountedScope> durable_write;
+        if (type == Transfer::kDurableWrite) {
+          request.rw_flags = RWF_DSYNC;
+          durable_write.emplace(context_.durable_write_count);
+        }
+        result = co_await execute(request);
+      }
+      if (result <= 0) {
+        const std::string operation = describe_operation(verb, offset_bytes, data.size());
+        if (result < 0) co_return make_system_error(static_cast<int>(-result), operation);
+        co_return make_error(ErrorCode::kIoError, "{}: the file was truncated", operation);
+      }
+      offset_bytes += result;
+      data = data.subspan(result);
+    }
+    co_return Status();
+  }
+
+  Task<Status> change_allocation(const char* verb, int mode, uint64_t offset_bytes, uint64_t size_bytes) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_range(verb, offset_bytes, size_bytes));
+    int result = 0;
+    if (properties_.is_in_memory) {
+      // A worker thread would hold the inode lock, and with it the loop's next write, for the whole range.
+      for (uint64_t done_bytes = 0, step_bytes = 0; done_bytes < size_bytes && result == 0;
+           done_bytes += step_bytes) {
+        const uint64_t initial_written_bytes = inline_written_bytes_;
+        co_await yield_at_low_priority(context_.environment,
+                                       step_bytes > kMinAllocationStepBytes ? 0us : kMaxAllocationDeferral);
+        // Keeps up with the writes, and otherwise delays them as little as possible.
+        step_bytes = std::clamp(std::bit_ceil(inline_written_bytes_ - initial_written_bytes),
+                                kMinAllocationStepBytes, kMaxAllocationStepBytes);
+        step_bytes = std::min(step_bytes, size_bytes - done_bytes);
+        do {
+          result = fallocate(file_.get(), mode, offset_bytes + done_bytes, step_bytes) == 0 ? 0 : -errno;
+        } while (result == -EINTR);
+      }
+    } else if (size_bytes > 0) {
+      io_uring_sqe request{};
+      io_uring_prep_fallocate(&request, file_.get(), mode, static_cast<off_t>(offset_bytes),
+                              static_cast<off_t>(size_bytes));
+      result = co_await execute(request);
+    }
+    if (result >= 0 || result == -EOPNOTSUPP) co_return Status();
+    co_return make_system_error(-result, describe_operation(verb, offset_bytes, size_bytes));
+  }
+
+  Status check_range(const char* verb, uint64_t offset_bytes, uint64_t size_bytes) const {
+    if (size_bytes <= get_size_bytes() && offset_bytes <= get_size_bytes() - size_bytes) return {};
+    return make_error(ErrorCode::kOutOfRange, "{}: the drive has {} bytes",
+                      describe_operation(verb, offset_bytes, size_bytes), get_size_bytes());
+  }
+
+  std::string describe_operation(const char* verb, uint64_t offset_bytes, uint64_t size_bytes) const {
+    return fmt::format("{} {} bytes at offset {} of {}", verb, size_bytes, offset_bytes, path_);
+  }
+
+  LoopContext& context_;
+  std::string path_;
+  FileDescriptor file_;
+  DriveProperties properties_;
+  uint64_t inline_written_bytes_ = 0;
+  Semaphore request_permits_{context_.environment, kMaxRequestsInFlight};
+};
+
+// A device rewrites a whole physical sector, so a torn write of a part could damage acknowledged neighbours.
+uint32_t read_physical_sector_bytes(uint32_t device_major, uint32_t device_minor) {
+  for (const char* queue_path : {"queue", "../queue"}) {  // The second is for a partition.
+    std::ifstream file(
+        fmt::format("/sys/dev/block/{}:{}/{}/physical_block_size", device_major, device_minor, queue_path));
+    if (uint32_t size_bytes = 0; file >> size_bytes) return size_bytes;
+  }
+  return kBlockSize;
+}
+
+Result<DriveProperties> get_properties(int file, const std::string& path) {
+  struct statx status{};
+  if (statx(file, "", AT_EMPTY_PATH, STATX_TYPE | STATX_SIZE | STATX_BLOCKS | STATX_DIOALIGN, &status) != 0) {
+    return make_system_error(errno, path);
+  }
+  DriveProperties properties{.size_bytes = status.stx_size, .is_block_device = S_ISBLK(status.stx_mode)};
+  properties.is_preallocated = properties.is_block_device || status.stx_blocks * 512 >= status.stx_size;
+  if (properties.is_block_device) {
+    if (ioctl(file, BLKGETSIZE64, &properties.size_bytes) != 0 ||
+        ioctl(file, BLKSSZGET, &properties.alignment_bytes) != 0) {
+      return make_system_error(errno, path);
+    }
+  } else if (S_ISREG(status.stx_mode)) {
+    struct statfs file_system{};
+    properties.is_in_memory = fstatfs(file, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+    if (!properties.is_in_memory) {
+      properties.has_unwritten_extents = lseek(file, 0, SEEK_HOLE) != static_cast<off_t>(status.stx_size);
+      const bool is_alignment_known =
+          (status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0;
+      properties.alignment_bytes = is_alignment_known ? status.stx_dio_offset_align : kBlockSize;
+    }
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "{} is neither a regular file nor a block device", path);
+  }
+  if (properties.alignment_bytes > kBlockSize) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {}-byte sectors; the maximum is {}", path,
+                      properties.alignment_bytes, kBlockSize);
+  }
+  if (!properties.is_in_memory) {
+    const uint32_t physical_bytes =
+        properties.is_block_device ? read_physical_sector_bytes(status.stx_rdev_major, status.stx_rdev_minor)
+                                   : read_physical_sector_bytes(status.stx_dev_major, status.stx_dev_minor);
+    properties.alignment_bytes = std::max(properties.alignment_bytes, physical_bytes);
+  }
+  properties.alignment_bytes = properties.alignment_bytes > kSectorSize ? kBlockSize : kSectorSize;
+  properties.size_bytes -= properties.size_bytes % properties.alignment_bytes;
+  return properties;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Drive>> open_file_drive(LoopContext& context, const std::string& path,
+                                               DriveOpenOptions options) {
+  // O_EXCL refuses a block device that is mounted or claimed, and has no effect on a regular file.
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_EXCL));
+  const bool is_locked = file.is_valid() && flock(file.get(), LOCK_EX | LOCK_NB) == 0;
+  if (!is_locked) {
+    const int error_number = errno;
+    if (error_number == EWOULDBLOCK)
+      return make_error(ErrorCode::kBusy, "{} is in use by another process", path);
+    return make_system_error(error_number, "open " + path);
+  }
+  const auto properties = get_properties(file.get(), path);
+  if (!properties.is_ok()) return properties.get_status();
+  // A file system without direct IO refuses the flag. Buffered IO gives the same guarantees there.
+  if (!options.is_buffered && !properties->is_in_memory) fcntl(file.get(), F_SETFL, O_DIRECT);
+  return std::make_unique<FileDrive>(context, path, std::move(file), *properties);
+}
+
+}  // namespace twinblock

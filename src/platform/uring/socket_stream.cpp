@@ -1,0 +1,248 @@
+#include "platform/uring/socket_stream.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+#include "base/prefetch.h"
+
+namespace twinblock {
+namespace {
+
+// From this size on, a system call of its own costs less than the copy to the queue.
+constexpr size_t kDirectSendBytes = 32 << 10;
+// A smaller partial message moves to the loop's shared buffer for the next read. A larger one grows in place.
+constexpr size_t kInPlaceInputBytes = 16 << 10;
+constexpr size_t kInPlaceCapacityBytes = 256 << 10;
+constexpr size_t kPrefetchedHandlerBytes = 256;
+constexpr size_t kMinHoldDepth = 4;
+constexpr size_t kMinBacklogDepth = 8;
+constexpr size_t kMaxHeldBytes = 64 << 10;
+constexpr Duration kMaxHoldTime = 200us;
+constexpr size_t kMinOutputCapacity = 8 << 10;
+constexpr size_t kMaxInitialOutputCapacity = 256 << 10;
+
+Status make_connection_error(int error_number) {
+  return make_error(ErrorCode::kUnavailable, "connection lost: {}",
+                    std::generic_category().message(error_number));
+}
+
+}  // namespace
+
+SocketStream::SocketStream(LoopContext& context, FileDescriptor socket, ByteSpan unconsumed_input)
+    : context_(context), socket_(std::move(socket)), input_(unconsumed_input) {}
+
+SocketStream::~SocketStream() {
+  if (!socket_.is_valid()) return;
+  if (get_queued_bytes() > 0) transmit({});
+  // The poll request references the socket until its cancellation is submitted, which would delay the FIN.
+  shutdown(socket_.get(), SHUT_RDWR);
+}
+
+void SocketStream::complete_authentication(PeerIdentity peer) {
+  peer_ = std::move(peer);
+  handler_ = nullptr;
+  is_receiving_ = true;
+}
+
+void SocketStream::set_handler(StreamHandler& handler) {
+  handler_ = &handler;
+  should_present_input_ = true;
+  context_.environment.schedule(receive_call_);
+}
+
+void SocketStream::set_receiving(bool is_receiving) {
+  if (std::exchange(is_receiving_, is_receiving) || !is_receiving) return;
+  should_present_input_ = true;
+  context_.environment.schedule(receive_call_);
+}
+
+void SocketStream::send(ByteSpan bytes) {
+  if (is_closed_ || send_error_number_ != 0) return;
+  stop_reply_polls_after_large_transfer(bytes.size());
+  if (!write_poll_.is_pending()) {
+    context_.environment.schedule_when_idle(flush_call_);
+    if (bytes.size() >= kDirectSendBytes) bytes = transmit(bytes);
+  }
+  if (bytes.empty()) return;
+  if (output_.empty()) {
+    output_.reserve(
+        std::clamp(std::bit_ceil(previous_flush_bytes_), kMinOutputCapacity, kMaxInitialOutputCapacity));
+  } else if (sent_bytes_ > output_.size() / 2) {
+    output_ = Buffer(ByteSpan(output_).subspan(std::exchange(sent_bytes_, 0)));
+  }
+  output_.append(bytes);
+}
+
+// The replies to large IO take so long to handle that the small requests behind them would wait for
+// milliseconds.
+void SocketStream::stop_reply_polls_after_large_transfer(size_t size_bytes) {
+  if (size_bytes >= kDirectSendBytes) context_.remaining_reply_poll_count = 0;
+}
+
+ByteSpan SocketStream::transmit(ByteSpan bytes) {
+  constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  const size_t queued_bytes = get_queued_bytes();
+  ssize_t result = 0;
+  if (bytes.empty()) {
+    result = ::send(socket_.get(), output_.data() + sent_bytes_, queued_bytes, kFlags);
+  } else {
+    std::array<iovec, 2> vectors = {
+        {{output_.data() + sent_bytes_, queued_bytes}, {const_cast<std::byte*>(bytes.data()), bytes.size()}}};
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    result = sendmsg(socket_.get(), &message, kFlags);
+  }
+  if (result < 0) {
+    if (errno == EAGAIN || errno == EINTR) return bytes;
+    // receive() reports the failure, after the bytes that the peer sent before it.
+    send_error_number_ = errno;
+    is_readable_ = true;
+    context_.environment.schedule(receive_call_);
+    result = static_cast<ssize_t>(queued_bytes + bytes.size());
+  }
+  acknowledgement_.unlink();
+  if (static_cast<size_t>(result) < queued_bytes) {
+    sent_bytes_ += result;
+    return bytes;
+  }
+  previous_flush_bytes_ = output_.size();
+  output_ = Buffer();
+  sent_bytes_ = 0;
+  return bytes.subspan(result - queued_bytes);
+}
+
+// A send costs about as much as three 4 KiB writes do otherwise, and a peer with a backlog cannot use the
+// bytes sooner (journal/waiting-and-batching.md).
+bool SocketStream::hold_output() {
+  if (pipeline_depth_ >= kMinHoldDepth && is_awaiting_input_ && !output_.empty() &&
+      output_.size() < kMaxHeldBytes) {
+    if (!std::exchange(is_output_held_, true))
+      context_.environment.arm_timer(hold_timer_, context_.environment.get_time() + kMaxHoldTime);
+    if (pipeline_depth_ >= kMinBacklogDepth && !backlog_) backlog_.emplace(context_.backlogged_stream_count);
+    if (hold_timer_.is_armed()) return true;
+  }
+  if (is_output_held_) end_hold();
+  is_awaiting_input_ = true;
+  return false;
+}
+
+void SocketStream::end_hold() {
+  is_output_held_ = false;
+  hold_timer_.cancel();
+  backlog_.reset();
+}
+
+void SocketStream::flush() {
+  if (hold_output()) return;
+  if (get_queued_bytes() > 0) transmit({});
+  // Replies complete older IO, so they go before the flushes of other streams.
+  if (is_requester_ && context_.remaining_reply_poll_count > 0 && context_.ring.has_events()) {
+    --context_.remaining_reply_poll_count;
+    context_.ring.enter(0ns);
+  }
+  if (get_queued_bytes() > 0) {
+    write_poll_.request_once(socket_.get(), POLLOUT);
+  } else if (handler_ != nullptr && send_error_number_ == 0) {
+    handler_->on_drain();
+  }
+}
+
+void SocketStream::receive() {
+  if (handler_ == nullptr || is_closed_) return;
+  const unsigned events = read_poll_.take_events();
+  read_poll_.request_multishot(socket_.get(), POLLIN | POLLRDHUP);
+  is_readable_ |= events != 0;
+  has_peer_closed_ |= (events & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
+
+  if (is_receiving_ && std::exchange(should_present_input_, false) && !input_.empty() && !deliver(input_))
+    return;
+  if (!is_receiving_) {
+    if (send_error_number_ != 0) return report_close(make_connection_error(send_error_number_));
+    if ((events & POLLERR) != 0) return report_close(make_connection_error(ECONNRESET));
+    return;
+  }
+  if (!is_readable_ || (should_present_input_ && !input_.empty())) return;
+
+  const size_t kept_bytes = input_.size();
+  const bool is_in_place = kept_bytes >= kInPlaceInputBytes;
+  if (is_in_place) input_.reserve(kept_bytes + kInPlaceInputBytes);
+  const MutableByteSpan space =
+      is_in_place ? MutableByteSpan(input_.end(),
+                                    std::min(input_.capacity() - kept_bytes, context_.receive_buffer.size()))
+                  : MutableByteSpan(context_.receive_buffer).subspan(kept_bytes);
+  // With many nearly idle connections the handler is not cached. The system call hides the misses.
+  prefetch_object(handler_, kPrefetchedHandlerBytes);
+  const ssize_t result = recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
+  if (result == 0) return report_close({ErrorCode::kUnavailable, "the peer closed the connection"});
+  if (result < 0) {
+    if (errno != EAGAIN) return report_close(make_connection_error(errno));
+    if (send_error_number_ != 0) return report_close(make_connection_error(send_error_number_));
+    is_readable_ = false;
+    return;
+  }
+  stop_reply_polls_after_large_transfer(result);
+  is_awaiting_input_ = false;
+  context_.acknowledgements.add_socket(acknowledgement_, socket_.get(), context_.environment.get_time());
+  if (is_output_held_) context_.environment.schedule_when_idle(flush_call_);
+  // A short read has emptied the socket. Otherwise the next read waits for one poll of the other streams.
+  is_readable_ = static_cast<size_t>(result) == space.size() || has_peer_closed_ || send_error_number_ != 0;
+  if (is_readable_) context_.environment.arm_timer(receive_timer_, TimePoint::min());
+  if (is_in_place) {
+    input_.resize(kept_bytes + result);
+    deliver(input_);
+  } else {
+    std::ranges::copy(Buffer(std::move(input_)), context_.receive_buffer.data());
+    deliver(ByteSpan(context_.receive_buffer).first(kept_bytes + result));
+  }
+}
+
+bool SocketStream::deliver(ByteSpan bytes) {
+  // The bytes must outlive the stream if the handler destroys it.
+  Buffer input = std::move(input_);
+  size_t consumed_bytes = 0;
+  if (!destruction_flag_.invoke([&] { consumed_bytes = handler_->on_receive(bytes); })) return false;
+  TWINBLOCK_CHECK(consumed_bytes <= bytes.size());
+  if (consumed_bytes == 0 && !input.empty()) {
+    input_ = std::move(input);
+  } else if (consumed_bytes < bytes.size()) {
+    const ByteSpan rest = bytes.subspan(consumed_bytes);
+    if (rest.size() >= kInPlaceInputBytes) input_.reserve(kInPlaceCapacityBytes);
+    input_.append(rest);
+  }
+  return true;
+}
+
+void SocketStream::report_close(const Status& status) {
+  // After a half-close the peer may still read the replies to its last requests.
+  if (get_queued_bytes() > 0) transmit({});
+  is_closed_ = true;
+  read_poll_.cancel();
+  write_poll_.cancel();
+  end_hold();
+  flush_call_.unlink();
+  input_ = Buffer();
+  output_ = Buffer();
+  sent_bytes_ = 0;
+  handler_->on_close(status);
+}
+
+Task<Result<ReleasedSocket>> SocketStream::release(TimePoint deadline) {
+  handler_ = nullptr;
+  read_poll_.cancel();
+  write_poll_.cancel();
+  end_hold();
+  flush_call_.unlink();
+  acknowledgement_.unlink();
+  while (get_queued_bytes() > 0) {
+    if (!co_await wait_for_events(context_, socket_.get(), POLLOUT, deadline)) {
+      co_return make_error(ErrorCode::kTimeout, "the peer left {} bytes unread", get_queued_bytes());
+    }
+    transmit({});
+  }
+  if (is_closed_ || send_error_number_ != 0) co_return make_connection_error(ECONNRESET);
+  co_return ReleasedSocket{std::move(socket_), std::move(input_)};
+}
+
+}  // namespace twinblock

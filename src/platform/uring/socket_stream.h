@@ -1,0 +1,87 @@
+#pragma once
+
+#include <poll.h>
+
+#include "io/network.h"
+#include "platform/uring/destruction_flag.h"
+#include "platform/uring/loop_context.h"
+#include "platform/uring/uring_environment.h"
+
+namespace twinblock {
+
+// A stream on a connected socket. The ring reports readiness, and the transfers are non-blocking system
+// calls, so the kernel never holds a buffer of the stream (journal/io-submission.md).
+class SocketStream final : public Stream {
+ public:
+  SocketStream(LoopContext& context, FileDescriptor socket, ByteSpan unconsumed_input);
+  ~SocketStream() override;
+
+  void set_handler(StreamHandler& handler) override;
+  void send(ByteSpan bytes) override;
+  size_t get_queued_bytes() const override { return output_.size() - sent_bytes_; }
+  void set_pipeline_depth(size_t request_count) override {
+    is_requester_ = true;
+    pipeline_depth_ = request_count;
+  }
+  void set_receiving(bool is_receiving) override;
+  bool has_peer_closed() const override {
+    pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
+    return poll(&state, 1, 0) > 0;
+  }
+  const PeerIdentity& get_peer() const override { return peer_; }
+
+  // Returns the stream to its initial state, without a handler, for the user of an authenticating network.
+  void complete_authentication(PeerIdentity peer);
+  Task<Result<ReleasedSocket>> release(TimePoint deadline);
+
+ private:
+  template <void (SocketStream::*Method)()>
+  struct MethodCall final : Runnable {
+    explicit MethodCall(SocketStream& owner) : stream(owner) {}
+    void run() override { (stream.*Method)(); }
+    SocketStream& stream;
+  };
+
+  void receive();
+  void flush();
+  // Returns whether the queue waits for the next input or for hold_timer_.
+  bool hold_output();
+  void end_hold();
+  void stop_reply_polls_after_large_transfer(size_t size_bytes);
+  // Presents `bytes`, which are input_ if it is not empty, and keeps the rest. Returns false if the handler
+  // destroyed the stream.
+  bool deliver(ByteSpan bytes);
+  // Sends the queue and then `bytes` until the socket is full. Returns the unsent part of `bytes`.
+  ByteSpan transmit(ByteSpan bytes);
+  void report_close(const Status& status);
+
+  LoopContext& context_;
+  FileDescriptor socket_;
+  StreamHandler* handler_ = nullptr;
+  bool is_receiving_ = true;
+  bool is_readable_ = false;
+  bool has_peer_closed_ = false;
+  bool should_present_input_ = false;
+  bool is_closed_ = false;
+  bool is_awaiting_input_ = false;  // Nothing has arrived since the last flush.
+  bool is_output_held_ = false;
+  bool is_requester_ = false;
+  int send_error_number_ = 0;
+  size_t pipeline_depth_ = 0;
+  Buffer input_;
+  Buffer output_;
+  size_t sent_bytes_ = 0;
+  size_t previous_flush_bytes_ = 0;
+  AcknowledgementQueue::Entry acknowledgement_;
+  DestructionFlag destruction_flag_;
+  MethodCall<&SocketStream::receive> receive_call_{*this};
+  MethodCall<&SocketStream::flush> flush_call_{*this};
+  PollOperation read_poll_{context_, receive_call_};
+  PollOperation write_poll_{context_, flush_call_};
+  Timer receive_timer_{receive_call_};
+  std::optional<CountedScope> backlog_;
+  Timer hold_timer_{flush_call_};
+  PeerIdentity peer_;
+};
+
+}  // namespace twinblock

@@ -1,1 +1,0 @@
-twinblock_add_library(recovery twinblock_client twinblock_store twinblock_topology)

@@ -1,1 +1,0 @@
-twinblock_add_library(security twinblock_io twinblock_topology twinblock_files OpenSSL::SSL)

@@ -1,0 +1,93 @@
+#include "server/admin/api_routes.h"
+
+#include <google/protobuf/util/json_util.h>
+
+#include <optional>
+
+#include "protocol/names.h"
+
+namespace twinblock {
+namespace {
+
+constexpr std::string_view kNameSegment = "{name}";
+
+constexpr ApiRoute kRoutes[] = {
+    {"GET", "/v1/status", "get_status", nullptr, "getStatus", "Health, problems, targets and load",
+     "ClusterStatus"},
+    {"GET", "/v1/volumes", "list_volumes", nullptr, "listVolumes", "List the volumes", "VolumeList"},
+    {"POST", "/v1/volumes", "create_volume", nullptr, "createVolume", "Create a volume", "Volume"},
+    {"GET", "/v1/volumes/{name}", "show_volume", "name", "showVolume", "Attachments and replicas of a volume",
+     "Volume"},
+    {"PATCH", "/v1/volumes/{name}", "update_volume", "name", "updateVolume",
+     "Grow a volume, or change its limits or allowed nodes", "Volume"},
+    {"DELETE", "/v1/volumes/{name}", "delete_volume", "name", "deleteVolume",
+     "Delete a volume that is not attached", "Message"},
+    {"POST", "/v1/volumes/{name}/fence", "fence_node", "volume_name", "fenceNode",
+     "Fence a node; answered when the fence is complete", "Message"},
+    {"POST", "/v1/volumes/{name}/salvage", "salvage_volume", "name", "salvageVolume",
+     "Salvage groups whose last complete copy is lost", "Volume"},
+    {"POST", "/v1/targets/{name}/prepare-stop", "change_target", "target_name", "prepareTargetStop",
+     "Move IO off a target so that it can stop", "Message", pb::TARGET_ACTION_PREPARE_STOP},
+    {"POST", "/v1/targets/{name}/drain", "change_target", "target_name", "drainTarget",
+     "Start moving all replicas off a target or one drive", "Message", pb::TARGET_ACTION_DRAIN},
+    {"POST", "/v1/targets/{name}/resume", "change_target", "target_name", "resumeTarget",
+     "End a drain or a prepared stop", "Message", pb::TARGET_ACTION_RESUME},
+    {"POST", "/v1/targets/{name}/remove", "change_target", "target_name", "removeTarget",
+     "Forget a target or one drive that no group depends on", "Message", pb::TARGET_ACTION_REMOVE},
+    {"POST", "/v1/rebalance", "rebalance", nullptr, "rebalance",
+     "Start spreading replicas evenly over the drives", "Message"},
+    {"POST", "/v1/revocations", "revoke_credential", nullptr, "revokeCredential", "Revoke a credential",
+     "Message"},
+    {"POST", "/v1/recover-metadata", "recover_metadata", nullptr, "recoverMetadata",
+     "Rebuild the metadata from the drives", "Message"},
+};
+
+// Returns the value of "{name}", which is empty if the pattern has none.
+std::optional<std::string_view> match_path(std::string_view pattern, std::string_view path) {
+  const size_t name_offset = pattern.find(kNameSegment);
+  if (name_offset == std::string_view::npos) return pattern == path ? std::optional("") : std::nullopt;
+  if (!path.starts_with(pattern.substr(0, name_offset))) return std::nullopt;
+  const std::string_view rest = path.substr(name_offset);
+  const std::string_view name = rest.substr(0, rest.find('/'));
+  if (name.empty() || rest.substr(name.size()) != pattern.substr(name_offset + kNameSegment.size()))
+    return std::nullopt;
+  return name;
+}
+
+Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view name,
+                                       const HttpRequest& http_request) {
+  // A browser cannot send this content type to another origin without asking first, which stops forged
+  // requests.
+  if (route.method == "POST" && !http_request.content_type.starts_with("application/json"))
+    return Status(ErrorCode::kInvalidArgument, "a POST request requires Content-Type: application/json");
+  pb::AdminRequest request;
+  google::protobuf::Message& arguments = *pb::AdminRequest::GetReflection()->MutableMessage(
+      &request, pb::AdminRequest::descriptor()->FindFieldByName(route.command));
+  if (!http_request.body.empty()) {
+    const auto status = google::protobuf::util::JsonStringToMessage(http_request.body, &arguments);
+    if (!status.ok())
+      return make_error(ErrorCode::kInvalidArgument, "invalid request body: {}", status.message().ToString());
+  }
+  if (route.name_field != nullptr) {
+    TWINBLOCK_RETURN_IF_ERROR(validate_name("resource", name));
+    arguments.GetReflection()->SetString(
+        &arguments, arguments.GetDescriptor()->FindFieldByName(route.name_field), std::string(name));
+  }
+  if (request.has_change_target()) request.mutable_change_target()->set_action(route.target_action);
+  return request;
+}
+
+}  // namespace
+
+std::span<const ApiRoute> get_api_routes() { return kRoutes; }
+
+Result<pb::AdminRequest> decode_api_request(const HttpRequest& request) {
+  for (const ApiRoute& route : kRoutes) {
+    const std::optional<std::string_view> name = match_path(route.path, request.path);
+    if (name && route.method == request.method) return build_request(route, *name, request);
+  }
+  return make_error(ErrorCode::kNotFound, "no operation {} {}; see /openapi.json", request.method,
+                    request.path);
+}
+
+}  // namespace twinblock

@@ -1,0 +1,132 @@
+#include "server/admin/api_server.h"
+
+#include "base/files.h"
+#include "config/credential_files.h"
+#include "server/admin/access_token.h"
+#include "server/admin/api_routes.h"
+
+namespace twinblock {
+namespace {
+
+constexpr std::string_view kBearerPrefix = "Bearer ";
+
+struct StaticFile {
+  std::string_view path;
+  const char* content_type;
+  const char* content;
+};
+
+// These hold no cluster data, and need no authentication.
+constexpr StaticFile kStaticFiles[] = {
+    {
+        "/",
+        "text/html; charset=utf-8",
+#include "dashboard/index.html.inc"
+    },
+    {
+        "/dashboard.css",
+        "text/css; charset=utf-8",
+#include "dashboard/dashboard.css.inc"
+    },
+    {
+        "/dashboard.js",
+        "text/javascript; charset=utf-8",
+#include "dashboard/dashboard.js.inc"
+    },
+};
+
+int get_http_status(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kOutOfRange:
+      return 400;
+    case ErrorCode::kPermissionDenied:
+      return 403;
+    case ErrorCode::kNotFound:
+      return 404;
+    case ErrorCode::kAlreadyExists:
+    case ErrorCode::kBusy:
+      return 409;
+    case ErrorCode::kNotLeader:
+    case ErrorCode::kUnavailable:
+      return 503;
+    case ErrorCode::kTimeout:
+      return 504;
+    case ErrorCode::kNoSpace:
+      return 507;
+    default:
+      return 500;
+  }
+}
+
+HttpResponse make_json_response(int status_code, const Json& body) {
+  return {status_code, "application/json", format_json(body) + "\n"};
+}
+
+HttpResponse make_error_response(const Status& status, std::optional<int> status_code = std::nullopt) {
+  return make_json_response(
+      status_code.value_or(get_http_status(status.get_code())),
+      {{"error", get_error_name(status.get_code())}, {"message", status.get_message()}});
+}
+
+}  // namespace
+
+Status ApiServer::listen() {
+  if (config_.api_address.empty()) return {};
+  const Result<std::string> server_pem = config_.api_certificate_path.empty()
+                                             ? config_.credential.pem
+                                             : read_small_file(config_.api_certificate_path);
+  if (!server_pem.is_ok()) return server_pem.get_status();
+  auto server = start_http_server(config_.api_address,
+                                  HttpTlsOptions{*server_pem, get_authority_certificate(config_.credential)},
+                                  std::bind_front(&ApiServer::handle_request, this));
+  if (server.is_ok()) server_ = std::move(*server);
+  return server.get_status();
+}
+
+Result<PeerIdentity> ApiServer::authenticate_peer(const HttpRequest& request) const {
+  if (!request.client_certificate.empty()) return decode_certificate_identity(request.client_certificate);
+  if (!request.authorization.starts_with(kBearerPrefix))
+    return Status(ErrorCode::kPermissionDenied, "a client certificate or a bearer token is required");
+  return verify_access_token(config_.credential, request.authorization.substr(kBearerPrefix.size()),
+                             std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+}
+
+void ApiServer::handle_request(const HttpRequest& request, HttpResponder respond) {
+  if (request.method == "GET") {
+    for (const StaticFile& file : kStaticFiles) {
+      if (request.path == file.path) return respond(HttpResponse{200, file.content_type, file.content});
+    }
+    if (request.path == "/openapi.json") return respond(make_json_response(200, create_openapi_document()));
+    if (request.path == "/leader") {
+      return environment_.post([this, respond] {
+        respond(make_json_response(manager_.is_leader() ? 200 : 503, {{"leader", manager_.is_leader()}}));
+      });
+    }
+  }
+  const Result<PeerIdentity> peer = authenticate_peer(request);
+  if (!peer.is_ok()) return respond(make_error_response(peer.get_status(), 401));
+  const Result<pb::AdminRequest> decoded = decode_api_request(request);
+  if (!decoded.is_ok()) return respond(make_error_response(decoded.get_status()));
+  const bool is_allowed = request.method == "GET" || !request.client_certificate.empty();
+  environment_.post([this, peer, decoded, is_allowed, respond] {
+    tasks_.spawn(execute_request(*peer, *decoded, is_allowed, respond));
+  });
+}
+
+Task<> ApiServer::execute_request(PeerIdentity peer, pb::AdminRequest request, bool is_allowed,
+                                  HttpResponder respond) {
+  if (!is_allowed) {
+    const Status refusal(ErrorCode::kPermissionDenied, "a bearer token allows GET requests only");
+    audit_log_.append_entry(peer, request, refusal);
+    co_return respond(make_error_response(refusal));
+  }
+  request.set_idempotency_key(environment_.get_random()());
+  Result<pb::AdminReply> reply = co_await manager_.execute_admin_request(peer, request);
+  respond([request, reply = std::move(reply)] {
+    return reply.is_ok() ? make_json_response(200, convert_reply_to_json(request, *reply))
+                         : make_error_response(reply.get_status());
+  });
+}
+
+}  // namespace twinblock

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "config/process_config.h"
+#include "manager/manager.h"
+#include "server/admin/audit_log.h"
+#include "server/http/http_server.h"
+
+namespace twinblock {
+
+// Serves the HTTP API, its OpenAPI document and the dashboard over TLS. It authenticates, and the manager
+// authorizes. Create it on the thread of `environment`, and destroy it after that loop has stopped.
+class ApiServer {
+ public:
+  ApiServer(UringEnvironment& environment, const ManagerConfig& config, Manager& manager, AuditLog& audit_log)
+      : environment_(environment),
+        config_(config),
+        manager_(manager),
+        audit_log_(audit_log),
+        tasks_(environment) {}
+
+  // Does nothing if the configuration has no API address.
+  Status listen();
+
+ private:
+  // These two run on the thread of the HTTP server.
+  void handle_request(const HttpRequest& request, HttpResponder respond);
+  Result<PeerIdentity> authenticate_peer(const HttpRequest& request) const;
+  Task<> execute_request(PeerIdentity peer, pb::AdminRequest request, bool is_allowed, HttpResponder respond);
+
+  UringEnvironment& environment_;
+  const ManagerConfig& config_;
+  Manager& manager_;
+  AuditLog& audit_log_;
+  TaskScope tasks_;
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,53 @@
+#include "server/admin/audit_log.h"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include "base/files.h"
+#include "protocol/control_channel.h"
+#include "server/admin/admin_json.h"
+
+namespace twinblock {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 16 << 20;
+constexpr size_t kMaxLoggedRequestBytes = 64 << 10;
+
+}  // namespace
+
+AuditLog::AuditLog(UringEnvironment& environment, std::string path)
+    : environment_(environment), path_(std::move(path)), tasks_(environment) {}
+
+Status AuditLog::check_writable() const { return append_to_file(path_, ""); }
+
+void AuditLog::append_entry(const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result) {
+  if (queued_lines_.size() > kMaxQueuedBytes) {
+    ++dropped_count_;
+    return;
+  }
+  Json entry = {{"time", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))},
+                {"principal", format_principal(peer)},
+                {"serial", std::to_string(peer.certificate_serial)},
+                {"result", get_error_name(result.get_code())}};
+  if (const auto* command = pb::AdminRequest::descriptor()->FindFieldByNumber(request.command_case())) {
+    entry["command"] = command->name();
+    if (request.ByteSizeLong() <= kMaxLoggedRequestBytes)
+      entry["arguments"] = convert_to_json(request)[command->name()];
+  }
+  if (!result.is_ok()) entry["message"] = result.get_message().substr(0, kMaxLoggedRequestBytes);
+  queued_lines_ += format_json(entry) + "\n";
+  if (tasks_.is_empty()) tasks_.spawn(write_queued_entries());
+}
+
+Task<> AuditLog::write_queued_entries() {
+  while (!queued_lines_.empty()) {
+    const std::string lines = std::exchange(queued_lines_, {});
+    Status status;
+    co_await environment_.run_blocking([&] { status = append_to_file(path_, lines); });
+    if (status.is_ok()) continue;
+    dropped_count_ += std::ranges::count(lines, '\n');
+    spdlog::error("{}", status);
+  }
+}
+
+}  // namespace twinblock

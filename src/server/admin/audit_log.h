@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "io/network.h"
+#include "io/task_scope.h"
+#include "platform/uring/uring_environment.h"
+#include "protocol/admin.pb.h"
+
+namespace twinblock {
+
+// Appends one JSON object per line to a file of mode 0600. The file is opened for each batch, so it can be
+// rotated by renaming. Writes run on a worker thread: a slow disk must not delay a failover.
+class AuditLog {
+ public:
+  AuditLog(UringEnvironment& environment, std::string path);
+
+  Status check_writable() const;
+  void append_entry(const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result);
+  Task<> flush_entries() { return tasks_.wait_for_all(); }
+  // Entries that were lost to a write error or a full queue.
+  uint64_t get_dropped_count() const { return dropped_count_; }
+
+ private:
+  Task<> write_queued_entries();
+
+  UringEnvironment& environment_;
+  std::string path_;
+  std::string queued_lines_;
+  uint64_t dropped_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock

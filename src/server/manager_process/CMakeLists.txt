@@ -1,0 +1,1 @@
+twinblock_add_library(manager_process twinblock_admin twinblock_metadata twinblock_metrics twinblock_process)

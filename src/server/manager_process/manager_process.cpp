@@ -1,0 +1,74 @@
+#include "server/manager_process/manager_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include "config/process_config.h"
+#include "manager/manager.h"
+#include "platform/metadata/etcd_store.h"
+#include "platform/metadata/sqlite_store.h"
+#include "server/admin/api_server.h"
+#include "server/metrics/metrics_server.h"
+#include "server/process/process_support.h"
+#include "server/process/server_process.h"
+
+namespace twinblock {
+namespace {
+
+Result<std::unique_ptr<MetadataStore>> open_metadata_store(UringEnvironment& environment,
+                                                           const ManagerConfig& config) {
+  if (config.database_path.empty())
+    return open_etcd_store(environment, config.etcd, config.credential.identity.name);
+  return retry_while_busy([&] { return open_sqlite_store(environment, config.database_path); });
+}
+
+Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
+                   const SignalReceiver& signals) {
+  AuditLog audit_log(environment, config.audit_log_path);
+  TWINBLOCK_RETURN_IF_ERROR(audit_log.check_writable());
+  auto network =
+      create_tls_network(environment, environment.get_network(), config.credential, Encryption::kAlways);
+  if (!network.is_ok()) return network.get_status();
+  auto store = open_metadata_store(environment, config);
+  if (!store.is_ok()) return store.get_status();
+  auto metrics = retry_while_busy([&] { return start_metrics_server(config.metrics_address); });
+  if (!metrics.is_ok()) return metrics.get_status();
+  ManagerOptions options{.manager_name = config.credential.identity.name,
+                         .listen_address = config.listen_address,
+                         .overcommit_ratio = config.overcommit_ratio,
+                         .audit_callback = std::bind_front(&AuditLog::append_entry, &audit_log),
+                         .certificate_serial = config.credential.identity.certificate_serial,
+                         .revocation_callback = exit_process};
+  if (config.target_silence_timeout_ms != 0)
+    options.target_silence_timeout = std::chrono::milliseconds(config.target_silence_timeout_ms);
+  if (config.groups_per_volume != 0) options.groups_per_volume = config.groups_per_volume;
+  auto manager = retry_while_busy([&] { return start_manager(environment, **network, **store, options); });
+  if (!manager.is_ok()) return manager.get_status();
+  ApiServer api_server(environment, config, **manager, audit_log);
+  TWINBLOCK_RETURN_IF_ERROR(retry_while_busy([&] { return api_server.listen(); }));
+  const auto registration = (*metrics)->add_collector(environment, [&](MetricsSink& sink) {
+    (*manager)->collect_metrics(sink);
+    collect_credential_metrics(config.credential, sink);
+    sink.add_counter("twinblock_audit_dropped_entries_total", "Audit entries that could not be written.", {},
+                     audit_log.get_dropped_count());
+  });
+
+  spdlog::info("manager {} of cluster {} listens on {}", options.manager_name, config.credential.cluster_id,
+               config.listen_address);
+  notify_service_manager(kListeningNotification);
+  announce_stop(run_task(environment, signals.wait_for_signal(environment)));
+  environment.run(audit_log.flush_entries());
+  return {};
+}
+
+}  // namespace
+
+Status run_manager_process(const std::string& config_path, bool is_check_only) {
+  const Result<ManagerConfig> config = load_manager_config(config_path);
+  if (!config.is_ok() || is_check_only) return config.get_status();
+  const SignalReceiver signals;
+  // No IO waits for a manager, and the heartbeats of a large cluster would keep it spinning.
+  auto environment = create_uring_environment(PollingMode::kNever);
+  return environment.is_ok() ? run_manager(**environment, *config, signals) : environment.get_status();
+}
+
+}  // namespace twinblock

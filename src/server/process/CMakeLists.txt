@@ -1,0 +1,1 @@
+twinblock_add_library(process twinblock_security)

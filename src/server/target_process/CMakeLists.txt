@@ -1,0 +1,1 @@
+twinblock_add_library(target_process twinblock_metrics twinblock_process twinblock_target twinblock_transport)

@@ -1,0 +1,189 @@
+#include "server/target_process/target_process.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <atomic>
+#include <random>
+
+#include "config/process_config.h"
+#include "io/task_scope.h"
+#include "protocol/manager_connection.h"
+#include "server/metrics/metrics_server.h"
+#include "server/process/process_support.h"
+#include "server/process/server_process.h"
+#include "server/transport/cluster_transport.h"
+#include "target/target_shard.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kRegistrationPollInterval = 10ms;
+constexpr Duration kMaxRegistrationPollInterval = 500ms;
+constexpr Duration kLeaderTimeout = 1s;
+constexpr Duration kPlannedStopTimeout = 10s;
+constexpr Duration kPlannedStopRetryInterval = 200ms;
+
+template <typename Value>
+Value take_value_or_exit(Result<Value> result) {
+  if (!result.is_ok()) exit_process(result.get_status());
+  return std::move(*result);
+}
+
+class TargetProcess {
+ public:
+  explicit TargetProcess(TargetConfig config) : config_(std::move(config)) {}
+
+  // The main thread runs shard 0 and receives the signals.
+  [[noreturn]] void run_shards() {
+    metrics_ =
+        take_value_or_exit(retry_while_busy([&] { return start_metrics_server(config_.metrics_address); }));
+    for (uint32_t shard_index = 1; shard_index < config_.shard_count; ++shard_index)
+      std::thread(&TargetProcess::run_shard, this, shard_index).detach();
+    run_shard(0);
+  }
+
+ private:
+  [[noreturn]] void run_shard(uint32_t shard_index) {
+    if (shard_index != 0) prctl(PR_SET_NAME, fmt::format("shard-{}", shard_index).c_str());
+    const auto environment = take_value_or_exit(create_uring_environment());
+    const auto transport = take_value_or_exit(ClusterTransport::create(*environment, config_.cluster));
+    const auto shard = take_value_or_exit(
+        retry_while_busy([&] { return start_shard(*environment, transport->get_networks(), shard_index); }));
+    const auto registration = metrics_->add_collector(*environment, [&](MetricsSink& sink) {
+      shard->collect_metrics(sink);
+      sink.add_counter("twinblock_target_idle_seconds_total", "Time that the shard has waited for work.",
+                       {{"shard", std::to_string(shard_index)}},
+                       std::chrono::duration<double>(environment->get_total_idle_time()).count());
+      if (shard_index == 0) collect_credential_metrics(config_.cluster.credential, sink);
+    });
+    if (++listening_shard_count_ == config_.shard_count) {
+      spdlog::info("target {} listens on {} with {} shards", get_name(),
+                   format_address(config_.listen_address), config_.shard_count);
+      notify_service_manager(kListeningNotification);
+    }
+    TaskScope tasks(*environment);
+    tasks.spawn(report_registration(*environment, *shard));
+    if (shard_index == 0) tasks.spawn(exit_on_signal(*environment, transport->get_networks().control));
+    environment->run(wait_forever(*environment));
+    std::abort();
+  }
+
+  Result<std::unique_ptr<TargetShard>> start_shard(UringEnvironment& environment, ClusterNetworks networks,
+                                                   uint32_t shard_index) const {
+    HostAndPort address = config_.listen_address;
+    if (address.port != 0) address.port += shard_index;
+    TargetShardOptions options{
+        .target_name = get_name(),
+        .cluster_id = config_.cluster.credential.cluster_id,
+        .rack = config_.rack,
+        .incarnation = incarnation_,
+        .shard_index = shard_index,
+        .shard_count = config_.shard_count,
+        .listen_address = format_address(address),
+        .advertised_host = config_.advertised_host,
+        .manager_addresses = config_.cluster.manager_addresses,
+        .store = {.log_size_bytes = config_.log_size_bytes, .cache_size_bytes = config_.cache_size_bytes},
+        .format_blank_drives = config_.format_blank_drives,
+        .scrub_period = std::chrono::seconds(config_.scrub_period_seconds),
+        .max_recovery_mib_per_second = config_.max_recovery_mib_per_second};
+    std::vector<std::unique_ptr<Drive>> drives;
+    const TimePoint deadline = environment.get_time() + kResourceReleaseTimeout;
+    for (size_t index = shard_index; index < config_.drive_paths.size(); index += config_.shard_count) {
+      const std::string& path = config_.drive_paths[index];
+      auto drive = retry_while_busy(
+          [&] { return environment.open_drive(path, {.is_buffered = config_.is_buffered}); }, deadline);
+      if (drive.is_ok()) {
+        drives.push_back(std::move(*drive));
+      } else {
+        spdlog::error("{}", drive.get_status());
+        options.missing_drives.emplace_back(path, drive.get_status().get_message());
+      }
+    }
+    return start_target_shard(environment, networks, std::move(drives), std::move(options));
+  }
+
+  static Task<> wait_forever(Environment& environment) { co_await sleep_until(environment, kNoDeadline); }
+
+  Task<> report_registration(Environment& environment, const TargetShard& shard) {
+    for (Duration interval = kRegistrationPollInterval; !shard.is_registered();
+         interval = std::min(interval + interval / 8, kMaxRegistrationPollInterval)) {
+      co_await sleep_for(environment, interval);
+    }
+    if (++registered_shard_count_ == config_.shard_count) notify_service_manager(kRegisteredNotification);
+  }
+
+  Task<> exit_on_signal(UringEnvironment& environment, Network& control_network) {
+    const int signal_number = co_await signals_.wait_for_signal(environment);
+    announce_stop(signal_number);
+    if (signal_number == SIGTERM) {
+      TaskScope tasks(environment);
+      tasks.spawn(exit_on_interrupt(environment));
+      const Status status = co_await prepare_stop(environment, control_network);
+      if (status.get_code() == ErrorCode::kBusy) {
+        spdlog::error(
+            "stopping with a last in_sync copy; its data is intact, but unavailable until this target starts "
+            "again: {}",
+            status);
+      } else if (!status.is_ok()) {
+        spdlog::warn("stopping without a planned epoch change: {}", status);
+      }
+    }
+    exit_process({});
+  }
+
+  Task<> exit_on_interrupt(UringEnvironment& environment) {
+    while (co_await signals_.wait_for_signal(environment) != SIGINT) {
+    }
+    exit_process({});
+  }
+
+  // A service manager kills a process that ignores SIGTERM, so a target with a last copy can only delay its
+  // exit. It serves meanwhile, which lets a mirror that has just restarted finish its copy.
+  Task<Status> prepare_stop(Environment& environment, Network& control_network) const {
+    ManagerConnection manager(environment, control_network, config_.cluster.manager_addresses, nullptr);
+    for (const TimePoint deadline = environment.get_time() + kLeaderTimeout; !manager.is_connected();) {
+      if (environment.get_time() > deadline)
+        co_return Status(ErrorCode::kUnavailable, "no leading manager is reachable");
+      co_await sleep_for(environment, kRegistrationPollInterval);
+    }
+    pb::AdminRequest request;
+    request.mutable_change_target()->set_target_name(get_name());
+    request.mutable_change_target()->set_action(pb::TARGET_ACTION_PREPARE_STOP);
+    const TimePoint deadline = environment.get_time() + kPlannedStopTimeout;
+    Status status = (co_await manager.call_admin(request, deadline)).get_status();
+    if (status.get_code() == ErrorCode::kBusy)
+      spdlog::warn("delaying the stop by up to {} s; SIGINT stops at once: {}", kPlannedStopTimeout / 1s,
+                   status);
+    while (status.get_code() == ErrorCode::kBusy && environment.get_time() + kLeaderTimeout < deadline) {
+      co_await sleep_for(environment, kPlannedStopRetryInterval);
+      status = (co_await manager.call_admin(request, deadline)).get_status();
+    }
+    co_return status;
+  }
+
+  const std::string& get_name() const { return config_.cluster.credential.identity.name; }
+
+  // Nonzero, and small enough for any JSON parser to hold exactly.
+  static uint64_t draw_incarnation() {
+    std::random_device random;
+    return std::uniform_int_distribution<uint64_t>(1, uint64_t{1} << 53)(random);
+  }
+
+  const TargetConfig config_;
+  const SignalReceiver signals_;
+  const uint64_t incarnation_ = draw_incarnation();
+  std::unique_ptr<MetricsServer> metrics_;
+  std::atomic<uint32_t> listening_shard_count_ = 0;
+  std::atomic<uint32_t> registered_shard_count_ = 0;
+};
+
+}  // namespace
+
+Status run_target_process(const std::string& config_path, bool is_check_only) {
+  Result<TargetConfig> config = load_target_config(config_path);
+  if (!config.is_ok() || is_check_only) return config.get_status();
+  TargetProcess(std::move(*config)).run_shards();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,1 @@
+twinblock_add_library(transport twinblock_config)

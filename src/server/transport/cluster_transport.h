@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "config/cluster_config.h"
+#include "platform/uring/uring_environment.h"
+
+namespace twinblock {
+
+// Owns the authenticating networks of one event loop. Any number of client nodes may share it.
+class ClusterTransport {
+ public:
+  static Result<std::unique_ptr<ClusterTransport>> create(UringEnvironment& environment,
+                                                          const ClusterConfig& config);
+
+  ClusterNetworks get_networks() const { return {*control_, *data_}; }
+
+ private:
+  std::unique_ptr<Network> bound_network_;
+  std::unique_ptr<Network> control_;
+  std::unique_ptr<Network> data_;
+};
+
+}  // namespace twinblock

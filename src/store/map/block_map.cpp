@@ -1,0 +1,134 @@
+#include "store/map/block_map.h"
+
+namespace twinblock::store {
+namespace {
+
+uint64_t count_extents(const std::vector<Leaf>& leaves) {
+  uint64_t count = 0;
+  for (const Leaf& leaf : leaves) count += leaf.extent_count;
+  return count;
+}
+
+uint64_t get_record_bytes_of(const std::string& key, const std::string& value) {
+  return sizeof(CheckpointRecord) + key.size() + value.size();
+}
+
+}  // namespace
+
+Segment& BlockMap::get_or_create_segment(const SegmentId& id) {
+  Segment*& segment = segments_by_id_[id];
+  if (segment == nullptr) {
+    segment = all_segments_.emplace_back(std::make_unique<Segment>()).get();
+    segments_[{id.group_id, id.volume_id, id.index}] = segment;
+    segment->generation = generation_;
+    segment->id = id;
+  }
+  return *segment;
+}
+
+std::vector<Segment*> BlockMap::list_segments(GroupId group_id, std::optional<VolumeId> volume_id) const {
+  std::vector<Segment*> segments;
+  for (auto entry = segments_.lower_bound({group_id, volume_id.value_or(VolumeId{}), 0});
+       entry != segments_.end(); ++entry) {
+    const auto& [entry_group_id, entry_volume_id, index] = entry->first;
+    if (entry_group_id != group_id || (volume_id && entry_volume_id != *volume_id)) break;
+    segments.push_back(entry->second);
+  }
+  return segments;
+}
+
+void BlockMap::apply_write(Segment& segment, MapEntry extent, TimePoint time, bool is_overwrite) {
+  extent.entry_kind = 0;
+  unsettled_count_ -= segment.unsettled.get_size();
+  if ((extent.flags & kRunUnsettled) != 0) {
+    segment.unsettled.assign({extent.to_run(), time});
+  } else {
+    segment.unsettled.erase(extent.get_first_block(), extent.get_end_block());
+  }
+  unsettled_count_ += segment.unsettled.get_size();
+
+  extent.flags &= ~kRunUnsettled;
+  segment.advance_generation(generation_);
+  segment.active.extents.assign(extent);
+  segment.max_version = std::max(segment.max_version, extent.version);
+  ++active_changes_.write_count;
+  extent_count_bound_ += kMaxEntriesPerWrite;
+  if (!extent.has_data()) {
+    active_changes_.removed_block_count +=
+        std::min<uint64_t>(extent.payload, segment.get_block_count_bound());
+    mark_block_count_inexact();
+  } else if (!is_overwrite) {
+    ++segment.active.added_block_count;
+    ++block_count_bound_;
+  }
+}
+
+bool BlockMap::apply_settle(Segment& segment, const BlockRun& run) {
+  bool has_settled = false;
+  unsettled_count_ -= segment.unsettled.get_size();
+  for (uint32_t block = run.first_block; block < run.get_end_block();) {
+    const auto cursor = segment.unsettled.find(block);
+    if (!cursor.starts_before(run.get_end_block())) break;
+    const uint32_t first_block = std::max(block, cursor->get_first_block());
+    block = std::min(run.get_end_block(), cursor->get_end_block());
+    if (cursor->run.version != run.version) continue;
+    segment.unsettled.erase(first_block, block);
+    has_settled = true;
+  }
+  unsettled_count_ += segment.unsettled.get_size();
+  return has_settled;
+}
+
+void BlockMap::restore_unsettled(Segment& segment, const UnsettledRun& run) {
+  unsettled_count_ -= segment.unsettled.get_size();
+  segment.unsettled.assign(run);
+  unsettled_count_ += segment.unsettled.get_size();
+}
+
+void BlockMap::apply_delete(const SegmentId& id) {
+  auto node = segments_.extract({id.group_id, id.volume_id, id.index});
+  if (node.empty()) return;
+  segments_by_id_.erase(id);
+  Segment& segment = *node.mapped();
+  segment.advance_generation(generation_);
+  segment.deletion_generation = generation_;
+  block_count_bound_ -= segment.get_block_count_bound();
+  active_changes_.removed_block_count += segment.get_block_count_bound() + segment.leaves.size();
+  unsettled_count_ -= segment.unsettled.get_size();
+  segment.active = {};
+}
+
+void BlockMap::apply_record(std::string key, std::optional<std::string> value) {
+  if (const auto node = records_.extract(key)) record_bytes_ -= get_record_bytes_of(key, node.mapped());
+  if (!value) return;
+  record_bytes_ += get_record_bytes_of(key, *value);
+  records_.emplace(std::move(key), std::move(*value));
+}
+
+BlockMap::Snapshot BlockMap::freeze() {
+  is_snapshot_inexact_ = active_changes_.may_lower_block_count;
+  return {++generation_, all_segments_.size(), std::exchange(active_changes_, {})};
+}
+
+void BlockMap::remove_snapshot_segment(size_t index) {
+  install_leaves(*all_segments_[index], {}, 0);
+  all_segments_[index].reset();
+}
+
+void BlockMap::install_leaves(Segment& segment, std::vector<Leaf> leaves, uint32_t block_count) {
+  if (!segment.deletion_generation) block_count_bound_ -= segment.get_block_count_bound();
+  leaf_count_ += leaves.size() - segment.leaves.size();
+  merged_extent_count_ += count_extents(leaves) - count_extents(segment.leaves);
+  segment.leaves = std::move(leaves);
+  segment.merged_block_count = block_count;
+  segment.frozen = {};
+  if (!segment.deletion_generation) block_count_bound_ += segment.get_block_count_bound();
+}
+
+void BlockMap::finish_snapshot() {
+  is_snapshot_inexact_ = false;
+  extent_count_bound_ = merged_extent_count_ + kMaxEntriesPerWrite * active_changes_.write_count;
+  std::erase(all_segments_, nullptr);
+}
+
+}  // namespace twinblock::store

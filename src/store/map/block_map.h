@@ -1,0 +1,92 @@
+// The in-memory state that log entries change, in the same way during operation and during replay.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/map/segment.h"
+
+namespace twinblock::store {
+
+class BlockMap {
+ public:
+  // What the entries since the start of one checkpoint changed.
+  struct ChangeCounters {
+    uint64_t write_count = 0;
+    uint64_t removed_block_count = 0;  // An upper bound of the data blocks that were discarded or deleted.
+    // Whether merging may show that fewer blocks are in use than get_block_count_bound().
+    bool may_lower_block_count = false;
+  };
+  // What one checkpoint merges.
+  struct Snapshot {
+    uint64_t generation = 0;
+    size_t segment_count = 0;
+    ChangeCounters changes;
+  };
+
+  Segment* find_segment(const SegmentId& id) const {
+    const auto found = segments_by_id_.find(id);
+    if (found == segments_by_id_.end()) return nullptr;
+    found->second->prefetch();
+    return found->second;
+  }
+  Segment& get_or_create_segment(const SegmentId& id);
+  // In order of their ids.
+  std::vector<Segment*> list_segments(GroupId group_id, std::optional<VolumeId> volume_id = {}) const;
+  const std::map<std::string, std::string>& get_records() const { return records_; }
+
+  // `is_overwrite`: the block is known to have had data.
+  void apply_write(Segment& segment, MapEntry extent, TimePoint time, bool is_overwrite = false);
+  // Returns whether anything was unsettled with the version of `run`.
+  bool apply_settle(Segment& segment, const BlockRun& run);
+  void apply_delete(const SegmentId& id);
+  void apply_record(std::string key, std::optional<std::string> value);
+  void mark_block_count_inexact() { active_changes_.may_lower_block_count = true; }
+
+  // Begins a new generation of overlays, in constant time. Precondition: the previous snapshot is finished.
+  Snapshot freeze();
+  // For an index below the segment count of the snapshot. Includes deleted segments, until they are removed.
+  Segment* get_snapshot_segment(size_t index) const { return all_segments_[index].get(); }
+  // For a deleted segment whose space is freed.
+  void remove_snapshot_segment(size_t index);
+  // Replaces the map pages of the segment with ones that include its frozen layer.
+  void install_leaves(Segment& segment, std::vector<Leaf> leaves, uint32_t block_count);
+  // Lowers the metadata bounds once the checkpoint of the snapshot is durable.
+  void finish_snapshot();
+  void restore_unsettled(Segment& segment, const UnsettledRun& run);
+
+  const ChangeCounters& get_active_changes() const { return active_changes_; }
+  bool is_block_count_exact() const {
+    return !active_changes_.may_lower_block_count && !is_snapshot_inexact_;
+  }
+  uint64_t get_block_count_bound() const { return block_count_bound_; }
+  uint64_t get_leaf_count() const { return leaf_count_; }
+  uint64_t get_unsettled_count() const { return unsettled_count_; }
+  uint64_t get_record_bytes() const { return record_bytes_; }
+  // Upper bounds for the last durable checkpoint and for each one that the entries so far can lead to.
+  uint64_t get_extent_count_bound() const { return extent_count_bound_; }
+  uint64_t get_segment_count_bound() const { return all_segments_.size(); }
+
+ private:
+  // A write adds its own extent, and may split another in two.
+  static constexpr uint64_t kMaxEntriesPerWrite = 2;
+
+  std::map<std::tuple<GroupId, VolumeId, uint32_t>, Segment*> segments_;
+  boost::unordered_flat_map<SegmentId, Segment*> segments_by_id_;
+  std::vector<std::unique_ptr<Segment>> all_segments_;
+  uint64_t generation_ = 0;
+  std::map<std::string, std::string> records_;
+  ChangeCounters active_changes_;
+  bool is_snapshot_inexact_ = false;
+  uint64_t block_count_bound_ = 0;
+  uint64_t leaf_count_ = 0;
+  uint64_t merged_extent_count_ = 0;
+  uint64_t extent_count_bound_ = 0;
+  uint64_t unsettled_count_ = 0;
+  uint64_t record_bytes_ = 0;
+};
+
+}  // namespace twinblock::store

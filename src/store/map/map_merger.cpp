@@ -1,0 +1,205 @@
+#include "store/map/map_merger.h"
+
+#include "base/checksum.h"
+
+namespace twinblock::store {
+namespace {
+
+// A full page can be written once enough extents follow it for another page of the minimum size.
+constexpr size_t kFullPageThreshold = kEntriesPerPage + kMinEntriesPerPage;
+constexpr size_t kMaxOutputCount = 3 * kEntriesPerPage;
+
+uint32_t get_limit_block(const Segment& segment, size_t leaf_index) {
+  return leaf_index + 1 < segment.leaves.size() ? segment.leaves[leaf_index + 1].first_block
+                                                : kMaxSegmentBlockCount;
+}
+
+bool can_coalesce(const MapEntry& left, const MapEntry& right) {
+  return !right.has_data() && left.flags == right.flags && left.get_end_block() == right.get_first_block() &&
+         left.version == right.version && left.applied_epoch == right.applied_epoch &&
+         left.checksum == right.checksum;
+}
+
+}  // namespace
+
+Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
+  for (size_t index = 0; index < snapshot.segment_count; ++index) {
+    Segment& segment = *state_.map.get_snapshot_segment(index);
+    segment.advance_generation(snapshot.generation);
+    // A segment that was deleted after the snapshot is still part of it: the log tail deletes it.
+    if (segment.deletion_generation.value_or(UINT64_MAX) < snapshot.generation) {
+      co_await free_segment(segment);
+      state_.map.remove_snapshot_segment(index);
+    } else if (is_evacuating_ || !segment.frozen.extents.is_empty()) {
+      co_await merge_segment(segment);
+    }
+    if (!state_.drive.get_failure().is_ok()) co_return;
+    co_await pacer_.add_work(20 * kMapEntryCost);
+  }
+  co_await install_merged_segments();
+}
+
+Task<> MapMerger::free_segment(Segment& segment) {
+  for (size_t index = 0; index < segment.leaves.size(); ++index) {
+    const Leaf& leaf = segment.leaves[index];
+    if (state_.pages.find_page(leaf).empty()) co_await load_pages(segment, index, true);
+    for (const MapEntry& extent : state_.pages.find_page(leaf)) {
+      if (extent.has_data()) state_.zones.remove_reference(extent.get_sector());
+    }
+    free_page(leaf);
+    co_await pacer_.add_work(2 * kPageCost);
+  }
+}
+
+Task<> MapMerger::load_pages(const Segment& segment, size_t leaf_index, bool is_every_page_needed) {
+  const size_t read_ahead_count = state_.drive.is_inline() ? 4 : 32;
+  const size_t end_index =
+      std::min(segment.leaves.size(),
+               leaf_index + std::min<size_t>(read_ahead_count, state_.pages.get_capacity() / 2 + 1));
+  std::vector<Leaf> leaves{segment.leaves[leaf_index]};
+  for (size_t index = leaf_index + 1; index < end_index; ++index) {
+    const Leaf& leaf = segment.leaves[index];
+    const bool is_needed =
+        is_every_page_needed ||
+        segment.frozen.extents.find(leaf.first_block).starts_before(get_limit_block(segment, index));
+    if (is_needed && state_.pages.find_page(leaf).empty()) leaves.push_back(leaf);
+  }
+  co_await pacer_.add_work(leaves.size() * kBlockIoCost);
+  co_await state_.pages.load_pages(segment.id, std::move(leaves));
+}
+
+Task<> MapMerger::merge_segment(Segment& segment) {
+  current_ = {.segment = &segment, .block_count = segment.merged_block_count};
+  current_.leaves.reserve(segment.leaves.size());
+  output_end_block_ = 0;
+  Cursor overlay = segment.frozen.extents.find(0);
+  for (size_t index = 0; index < std::max<size_t>(segment.leaves.size(), 1); ++index) {
+    const uint32_t limit_block = get_limit_block(segment, index);
+    std::span<const MapEntry> page;
+    const Leaf* leaf = index < segment.leaves.size() ? &segment.leaves[index] : nullptr;
+    if (leaf != nullptr) {
+      // Output that is too short for a page of its own absorbs the next page.
+      bool is_changed = overlay.starts_before(limit_block) || output_end_block_ > leaf->first_block ||
+                        (!output_.empty() && output_.size() < kMinEntriesPerPage);
+      if (is_changed || is_evacuating_) {
+        if (state_.pages.find_page(*leaf).empty()) co_await load_pages(segment, index, is_evacuating_);
+        page = state_.pages.find_page(*leaf);
+        is_changed = is_changed || has_evacuating_block(page);
+      }
+      if (!is_changed) {
+        if (!output_.empty()) co_await write_output(1);
+        current_.leaves.push_back(*leaf);
+        co_await pacer_.add_work(is_evacuating_ ? kPageCost : kMapEntryCost);
+        continue;
+      }
+    }
+    while (!merge_extents(page, overlay, limit_block)) {
+      // The cache may drop the page during a suspension.
+      remaining_input_ = std::vector(page.begin(), page.end());
+      page = remaining_input_;
+      co_await write_output(kFullPageThreshold);
+    }
+    if (leaf != nullptr) free_page(*leaf);
+    co_await write_output(kFullPageThreshold);
+    co_await pacer_.add_work(kPageCost);
+  }
+  co_await write_output(1);
+  current_.leaves.shrink_to_fit();
+  uninstalled_.push_back(std::move(current_));
+  if (writer_.is_empty()) co_await install_merged_segments();
+}
+
+bool MapMerger::has_evacuating_block(std::span<const MapEntry> page) const {
+  return std::ranges::any_of(page, [&](const MapEntry& extent) {
+    return extent.has_data() && state_.zones.is_evacuating(extent.get_sector());
+  });
+}
+
+void MapMerger::free_page(const Leaf& leaf) {
+  state_.zones.remove_reference(leaf.get_sector());
+  state_.pages.evict_page(leaf);
+}
+
+bool MapMerger::merge_extents(std::span<const MapEntry>& page, Cursor& overlay, uint32_t limit_block) {
+  while (output_.size() < kMaxOutputCount) {
+    const uint32_t overlay_block = overlay.is_valid() ? overlay->get_first_block() : kMaxSegmentBlockCount;
+    if (!page.empty()) {
+      const MapEntry& old = page.front();
+      const uint32_t first_block = std::max(old.get_first_block(), output_end_block_);
+      if (first_block >= old.get_end_block()) {
+        if (old.has_data()) {
+          state_.zones.remove_reference(old.get_sector());
+          --current_.block_count;
+        }
+        page = page.subspan(1);
+        continue;
+      }
+      if (first_block < overlay_block) {
+        add_output(old.get_slice(first_block, std::min(old.get_end_block(), overlay_block)));
+        if (old.get_end_block() <= overlay_block) page = page.subspan(1);
+        continue;
+      }
+    } else if (overlay_block >= limit_block) {
+      return true;
+    }
+    if (overlay->has_data()) {
+      state_.zones.add_log_reference(overlay->get_sector());
+      ++current_.block_count;
+    }
+    add_output(*overlay);
+    overlay.advance();
+  }
+  return false;
+}
+
+void MapMerger::add_output(const MapEntry& extent) {
+  output_end_block_ = extent.get_end_block();
+  if (extent.is_never_written()) return;
+  if (!output_.empty() && can_coalesce(output_.back(), extent)) {
+    output_.back().payload += extent.payload;
+  } else {
+    output_.push_back(extent);
+  }
+}
+
+Task<> MapMerger::write_output(size_t kept_count) {
+  while (output_.size() >= kept_count) {
+    const bool needs_split = output_.size() > kEntriesPerPage && output_.size() < kFullPageThreshold;
+    const size_t count = needs_split ? output_.size() / 2 : std::min<size_t>(output_.size(), kEntriesPerPage);
+    write_page(std::span(output_).first(count));
+    output_.erase(output_.begin(), output_.begin() + count);
+    if (writer_.is_page_batch_full()) co_await writer_.flush_pages();
+    if (writer_.is_empty() || writer_.is_copy_batch_full()) co_await install_merged_segments();
+    co_await pacer_.add_work(kPageCost);
+  }
+}
+
+void MapMerger::write_page(std::span<MapEntry> extents) {
+  Leaf leaf{.first_block = extents.front().get_first_block(),
+            .end_block = extents.back().get_end_block(),
+            .extent_count = static_cast<uint32_t>(extents.size())};
+  for (MapEntry& extent : extents) {
+    leaf.max_version = std::max(leaf.max_version, extent.version);
+    if (!is_evacuating_ || !extent.has_data() || !state_.zones.is_evacuating(extent.get_sector())) continue;
+    const Sector destination = writer_.allocate_slot(SlotUse::kData);
+    writer_.add_copy(extent.get_sector(), destination);
+    state_.zones.remove_reference(extent.get_sector());
+    extent.payload = to_integer(destination);
+  }
+  leaf.sector = to_integer(writer_.allocate_slot(SlotUse::kMetadata));
+  leaf.checksum = compute_crc32c(std::as_bytes(extents));
+  writer_.add_page(leaf.get_sector(), std::as_bytes(extents));
+  state_.pages.add_written_page(leaf, extents);
+  current_.leaves.push_back(leaf);
+}
+
+Task<> MapMerger::install_merged_segments() {
+  co_await writer_.flush();
+  if (!state_.drive.get_failure().is_ok()) co_return;
+  for (MergedSegment& merged : uninstalled_) {
+    state_.map.install_leaves(*merged.segment, std::move(merged.leaves), merged.block_count);
+  }
+  uninstalled_.clear();
+}
+
+}  // namespace twinblock::store

@@ -1,0 +1,54 @@
+// Merges the frozen overlays into new map pages, and moves the live blocks out of the evacuating zones.
+//
+// Evacuation finds its blocks by scanning the map pages in order. It needs no reverse map, writes no log
+// entries and cannot race with a write, and it leaves neighbouring blocks next to each other on the drive.
+#pragma once
+
+#include <vector>
+
+#include "store/slot_writer.h"
+
+namespace twinblock::store {
+
+class MapMerger {
+ public:
+  MapMerger(StoreState& state, Pacer& pacer, SlotWriter& writer, bool is_evacuating)
+      : state_(state), pacer_(pacer), writer_(writer), is_evacuating_(is_evacuating) {}
+
+  // Stops early if the drive fails.
+  Task<> merge_snapshot(const BlockMap::Snapshot& snapshot);
+
+ private:
+  struct MergedSegment {
+    Segment* segment = nullptr;
+    std::vector<Leaf> leaves;
+    uint32_t block_count = 0;
+  };
+  using Cursor = EntryMap<MapEntry>::Cursor;
+
+  Task<> free_segment(Segment& segment);
+  Task<> merge_segment(Segment& segment);
+  // Reads the page of a leaf, and later pages of the segment that are likely to be needed.
+  Task<> load_pages(const Segment& segment, size_t leaf_index, bool is_every_page_needed);
+  bool has_evacuating_block(std::span<const MapEntry> page) const;
+  void free_page(const Leaf& leaf);
+  // Consumes `page` and the overlay extents before `limit_block`. Returns false if the output filled first.
+  bool merge_extents(std::span<const MapEntry>& page, Cursor& overlay, uint32_t limit_block);
+  void add_output(const MapEntry& extent);
+  // Writes the output until fewer than `kept_count` extents remain.
+  Task<> write_output(size_t kept_count);
+  void write_page(std::span<MapEntry> extents);
+  Task<> install_merged_segments();
+
+  StoreState& state_;
+  Pacer& pacer_;
+  SlotWriter& writer_;
+  const bool is_evacuating_;
+  MergedSegment current_;
+  uint32_t output_end_block_ = 0;
+  std::vector<MapEntry> output_;
+  std::vector<MapEntry> remaining_input_;
+  std::vector<MergedSegment> uninstalled_;  // Their pages or blocks may not be readable yet.
+};
+
+}  // namespace twinblock::store

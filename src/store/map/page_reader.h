@@ -1,0 +1,41 @@
+// Loads and verifies map pages.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "store/map/page_cache.h"
+#include "store/store_drive.h"
+
+namespace twinblock::store {
+
+class PageReader {
+ public:
+  using DamageCallback = std::function<void(const BlockRange&)>;
+
+  PageReader(StoreDrive& drive, const Geometry& geometry, uint64_t cache_size_bytes, DamageCallback on_damage)
+      : drive_(drive), geometry_(geometry), cache_(cache_size_bytes), on_damage_(std::move(on_damage)) {}
+
+  uint64_t get_cache_size_bytes() const { return cache_.get_size_bytes(); }
+  uint64_t get_capacity() const { return cache_.get_capacity(); }
+  // Returns an empty span if the page must be loaded. The result is valid until the next suspension.
+  std::span<const MapEntry> find_page(const Leaf& leaf) { return cache_.find(leaf.get_sector()); }
+  // Reads the pages in parallel. When it returns, the first is cached. A damaged page is reported once, and
+  // reads as one suspect extent.
+  Task<> load_pages(SegmentId segment, std::vector<Leaf> leaves);
+  bool is_damaged(const Leaf& leaf) const { return damaged_sectors_.contains(leaf.get_sector()); }
+
+  void add_written_page(const Leaf& leaf, std::span<const MapEntry> extents);
+  void evict_page(const Leaf& leaf) { cache_.erase(leaf.get_sector()); }
+
+ private:
+  bool is_intact(const Leaf& leaf, std::span<const MapEntry> extents) const;
+
+  StoreDrive& drive_;
+  const Geometry geometry_;
+  PageCache cache_;
+  DamageCallback on_damage_;
+  std::set<Sector> damaged_sectors_;
+};
+
+}  // namespace twinblock::store

@@ -1,0 +1,136 @@
+// The block map of one segment has three layers. From new to old: the extents written since the running or
+// last checkpoint began, those that the running checkpoint is merging, and the map pages.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "base/time.h"
+#include "store/disk_format.h"
+#include "store/map/entry_map.h"
+#include "store/map/page_reader.h"
+
+namespace twinblock::store {
+
+struct UnsettledRun {
+  BlockRun run;
+  TimePoint write_time;
+
+  uint32_t get_first_block() const { return run.first_block; }
+  uint32_t get_end_block() const { return run.get_end_block(); }
+  UnsettledRun get_slice(uint32_t first_block, uint32_t end_block) const {
+    UnsettledRun slice = *this;
+    slice.run.first_block = first_block;
+    slice.run.block_count = end_block - first_block;
+    return slice;
+  }
+};
+
+// Extents that are not yet in the map pages.
+struct Overlay {
+  EntryMap<MapEntry> extents;
+  uint32_t added_block_count = 0;  // An upper bound: a write that reads no metadata may be an overwrite.
+};
+
+// A write or a settle touches only the first three cache lines.
+struct alignas(64) Segment {
+  Version max_version;  // Of all three layers.
+  uint64_t last_record_sequence = 0;
+  uint64_t generation = 0;  // Of the active overlay.
+  Overlay active;
+  EntryMap<UnsettledRun> unsettled;  // The only place that has the unsettled flag.
+  SegmentId id;
+  Overlay frozen;
+  std::vector<Leaf> leaves;
+  uint32_t merged_block_count = 0;  // Data blocks in the map pages.
+  std::optional<uint64_t> deletion_generation;
+
+  // Freezes the active overlay if a checkpoint has begun since it was last changed. Each checkpoint does this
+  // for every segment and empties the frozen layer.
+  void advance_generation(uint64_t current_generation) {
+    if (std::exchange(generation, current_generation) != current_generation) std::swap(active, frozen);
+  }
+  void prefetch() const { prefetch_object(this, 3 * alignof(Segment)); }
+  bool is_empty() const { return leaves.empty() && active.extents.is_empty() && frozen.extents.is_empty(); }
+  uint64_t get_block_count_bound() const {
+    return uint64_t{merged_block_count} + active.added_block_count + frozen.added_block_count;
+  }
+};
+
+// Finds the extents of a block range, as far as the cached map pages allow.
+class SegmentScanner {
+ public:
+  // Skips the map pages that hold only versions below `min_version`, as if they were empty.
+  SegmentScanner(const Segment& segment, PageReader& pages, Version min_version = {})
+      : segment_(segment), pages_(pages), min_version_(min_version) {}
+
+  // Calls `visit` with each extent in order, clipped to the range, until it returns false or a map page is
+  // not cached. Returns the block at which the scan can continue, which is `end_block` if it is complete.
+  template <typename Visitor>
+  uint32_t scan(uint32_t first_block, uint32_t end_block, Visitor&& visit) {
+    return scan_overlay(segment_.active, first_block, end_block, visit, [&](uint32_t first, uint32_t end) {
+      return scan_overlay(segment_.frozen, first, end, visit, [&](uint32_t gap_first, uint32_t gap_end) {
+        return scan_pages(gap_first, gap_end, visit);
+      });
+    });
+  }
+
+  // If the scan stopped at a page that is not cached: its leaf, and some after it that the range needs too.
+  std::vector<Leaf> take_missing_leaves() { return std::move(missing_leaves_); }
+
+ private:
+  static constexpr size_t kMaxReadAheadCount = 8;
+
+  static MapEntry clip(const MapEntry& extent, uint32_t first_block, uint32_t end_block) {
+    return extent.get_slice(std::max(first_block, extent.get_first_block()),
+                            std::min(end_block, extent.get_end_block()));
+  }
+
+  template <typename Visitor, typename GapScanner>
+  static uint32_t scan_overlay(const Overlay& overlay, uint32_t block, uint32_t end_block, Visitor& visit,
+                               GapScanner scan_gap) {
+    for (auto cursor = overlay.extents.find(block); cursor.starts_before(end_block); cursor.advance()) {
+      const MapEntry extent = clip(*cursor, block, end_block);
+      if (block < extent.get_first_block()) block = scan_gap(block, extent.get_first_block());
+      if (block < extent.get_first_block()) return block;
+      if (!extent.is_never_written() && !visit(extent)) return block;
+      block = extent.get_end_block();
+    }
+    return block < end_block ? scan_gap(block, end_block) : end_block;
+  }
+
+  template <typename Visitor>
+  uint32_t scan_pages(uint32_t first_block, uint32_t end_block, Visitor& visit) {
+    const std::vector<Leaf>& leaves = segment_.leaves;
+    auto leaf = std::partition_point(leaves.begin(), leaves.end(), [&](const Leaf& candidate) {
+      return candidate.end_block <= first_block;
+    });
+    for (; leaf != leaves.end() && leaf->first_block < end_block; ++leaf) {
+      if (leaf->max_version < min_version_) continue;
+      const std::span<const MapEntry> page = pages_.find_page(*leaf);
+      if (page.empty()) {
+        const auto limit = leaf + std::min<size_t>(kMaxReadAheadCount, leaves.end() - leaf);
+        missing_leaves_.assign(leaf, std::find_if(leaf, limit, [&](const Leaf& later) {
+                                 return later.first_block >= end_block;
+                               }));
+        return std::max<uint32_t>(first_block, leaf->first_block);
+      }
+      auto extent = std::partition_point(page.begin(), page.end(), [&](const MapEntry& candidate) {
+        return candidate.get_end_block() <= first_block;
+      });
+      for (; extent != page.end() && extent->get_first_block() < end_block; ++extent) {
+        const MapEntry clipped = clip(*extent, first_block, end_block);
+        if (!visit(clipped)) return clipped.get_first_block();
+      }
+    }
+    return end_block;
+  }
+
+  const Segment& segment_;
+  PageReader& pages_;
+  const Version min_version_;
+  std::vector<Leaf> missing_leaves_;
+};
+
+}  // namespace twinblock::store

@@ -1,0 +1,100 @@
+#include "target/recovery/recovery_throttle.h"
+
+#include <algorithm>
+
+namespace twinblock {
+namespace {
+
+constexpr double kInitialBytesPerSecond = 128 << 20;
+constexpr Duration kLatencyGoal = 200us;
+constexpr Duration kWindowDuration = 50ms;
+constexpr Duration kIdleDuration = 1s;
+// Unused budget accumulates for this long, so that a late timer does not lower the rate.
+constexpr Duration kBurstDuration = 500us;
+constexpr double kDecreaseFactor = 0.8;
+constexpr double kIncreaseFactor = 1.1;
+constexpr double kIdleIncreaseFactor = 2;
+
+Task<> hold_start_turn(Environment& environment, [[maybe_unused]] Semaphore::Permit turn) {
+  co_await sleep_for(environment, RecoveryThrottle::kStartInterval);
+}
+
+}  // namespace
+
+RecoveryThrottle::RecoveryThrottle(Environment& environment, uint32_t max_mib_per_second)
+    : environment_(environment),
+      max_bytes_per_second_(max_mib_per_second * 0x1p20),
+      bytes_per_second_(std::min(kInitialBytesPerSecond, max_bytes_per_second_)),
+      slow_latency_(kLatencyGoal),
+      window_start_time_(environment.get_time() - 2 * kIdleDuration),
+      next_grant_time_(window_start_time_) {}
+
+void RecoveryThrottle::update_baseline(Duration p99_latency) {
+  if (environment_.get_time() - next_grant_time_ < kIdleDuration) return;
+  baseline_latency_ += (p99_latency - baseline_latency_) / 4;
+  slow_latency_ = std::max(kLatencyGoal, 2 * baseline_latency_);
+}
+
+Task<> RecoveryThrottle::wait_for_start_turn(TaskScope& copy_scope) {
+  copy_scope.spawn(hold_start_turn(environment_, co_await start_turn_.acquire()));
+}
+
+Task<> RecoveryThrottle::acquire(int64_t cost_bytes, uint32_t priority) {
+  Request request{{}, cost_bytes, priority, WaitQueue(environment_)};
+  auto position = requests_.end();
+  while (position != requests_.begin() && std::prev(position)->priority > priority) --position;
+  requests_.insert(position, request);
+  if (!timer_.is_armed() && !is_linked() && !grant_callback_.is_linked()) arm_timer(environment_.get_time());
+  co_await request.grant.wait();
+}
+
+void RecoveryThrottle::charge(int64_t cost_bytes) {
+  next_grant_time_ +=
+      Duration(static_cast<int64_t>(1e9 * static_cast<double>(cost_bytes) / bytes_per_second_));
+}
+
+void RecoveryThrottle::arm_timer(TimePoint now) {
+  timer_deadline_ = std::max(next_grant_time_, now);
+  environment_.arm_timer(timer_, timer_deadline_);
+}
+
+void RecoveryThrottle::run() {
+  const TimePoint now = environment_.get_time();
+  stall_time_ += std::max(now - timer_deadline_ - slow_latency_, Duration::zero());
+  adapt_rate(now);
+  environment_.schedule_at_low_priority(grant_callback_);
+  environment_.arm_timer(deferral_timer_, now + kMaxDeferral);
+}
+
+void RecoveryThrottle::grant_request() {
+  deferral_timer_.cancel();
+  const TimePoint now = environment_.get_time();
+  next_grant_time_ = std::max(next_grant_time_, now - kBurstDuration);
+  if (!requests_.empty() && next_grant_time_ <= now) {
+    Request& request = requests_.front();
+    request.unlink();
+    charge(request.cost_bytes);
+    request.grant.notify_one();
+  }
+  was_limiting_ |= next_grant_time_ > now;
+  if (!requests_.empty()) arm_timer(now);
+}
+
+void RecoveryThrottle::adapt_rate(TimePoint now) {
+  const Duration window = now - window_start_time_;
+  if (window < kWindowDuration) return;
+  if (window > kIdleDuration) {
+    bytes_per_second_ = kInitialBytesPerSecond;
+  } else if (slow_sample_count_ * 100 > sample_count_ || (sample_count_ > 0 && stall_time_ * 100 > window)) {
+    bytes_per_second_ *= kDecreaseFactor;
+  } else if (was_limiting_) {
+    bytes_per_second_ *= sample_count_ == 0 ? kIdleIncreaseFactor : kIncreaseFactor;
+  }
+  bytes_per_second_ = std::min(std::max(bytes_per_second_, kMinimumBytesPerSecond), max_bytes_per_second_);
+  window_start_time_ = now;
+  sample_count_ = slow_sample_count_ = 0;
+  stall_time_ = {};
+  was_limiting_ = false;
+}
+
+}  // namespace twinblock

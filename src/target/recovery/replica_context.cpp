@@ -1,0 +1,113 @@
+#include "target/recovery/replica_context.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "protocol/group_record.h"
+#include "target/recovery/run_cursor.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+
+}  // namespace
+
+Task<> ReplicaContext::pace_copy(int64_t cost_bytes) {
+  if (is_throttled()) {
+    co_await budget.throttle.acquire(cost_bytes, copy_priority);
+  } else {
+    co_await sleep_for(agent.environment, 0s);
+  }
+}
+
+Task<> ReplicaContext::wait_before_retry(const Status& error) {
+  spdlog::debug("group {} epoch {}: recovery step failed: {}", group.group_id(), group.epoch(), error);
+  co_await sleep_for(agent.environment, agent.environment.get_random().add_jitter(kRetryDelay));
+}
+
+Task<Result<RunBuffer>> ReplicaContext::call_source(int source_index, RequestHeader header) {
+  header.epoch = get_epoch();
+  header.flags = is_throttled() ? kRequestBackground : 0;
+  auto reply = co_await agent.copy_client->call_replica(source_index, header, get_deadline());
+  if (!reply.is_ok()) co_return reply.get_status();
+  RunBuffer& content = reply->content;
+  agent.counters.received_bytes +=
+      sizeof(ReplyHeader) + content.runs.size() * sizeof(BlockRun) + content.data.size();
+  co_return std::move(content);
+}
+
+Task<Result<RunBuffer>> ReplicaContext::read_source(int source_index, BlockRange range, ReadMode mode) {
+  auto content =
+      co_await call_source(source_index, {.opcode = Opcode::kRead, .read_mode = mode, .range = range});
+  if (!content.is_ok()) co_return content;
+  const uint32_t covered_block_count = content->covered_block_count;
+  if (covered_block_count == 0 || covered_block_count > range.block_count) {
+    co_return make_error(ErrorCode::kInvalidArgument, "reply covers {} blocks of a request for {}",
+                         covered_block_count, range.block_count);
+  }
+  range.block_count = covered_block_count;
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_runs(range, to_span(content->runs)));
+  co_return content;
+}
+
+Task<bool> ReplicaContext::is_missing_on_in_sync_replica(SegmentId segment, BlockRun run) {
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    if (index == replica_index || !is_in_sync(group.replicas(index))) continue;
+    const auto other = co_await read_source(index, {segment, run.first_block, 1}, ReadMode::kMetadata);
+    if (!other.is_ok()) continue;
+    const BlockRun other_run = RunCursor(to_span(other->runs)).get_run(run.first_block, run.first_block + 1);
+    if (!other_run.has_flag(kRunSuspect) && other_run.version < run.version) co_return true;
+  }
+  co_return false;
+}
+
+Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data) {
+  if (runs.empty() || is_deleted(segment)) co_return Status();
+  for (BlockRun& run : runs) {
+    run.applied_epoch = group.epoch();
+    if (!is_rule_enabled("r1_unsettled_flag")) run.flags &= ~kRunUnsettled;
+    // Without R1 a copy is a new write, which wins over the live write that it races with.
+    if (!is_rule_enabled("r1")) run.version.major = make_token(get_epoch(), 1U << 30);
+  }
+  copy_observer(segment, runs);
+  // A full drive must not keep its group unavailable, so a merge may use the reserve.
+  const WriteClass write_class = is_throttled() ? WriteClass::kBackground : WriteClass::kRepair;
+  const auto outcome = co_await store.write(segment, runs, data, write_class);
+  if (!outcome.is_ok()) co_return outcome.get_status();
+  if (*outcome == WriteOutcome::kSuperseded) mark_coverage("copy_superseded");
+  agent.counters.copied_bytes += data.size();
+  co_return Status();
+}
+
+Task<Status> ReplicaContext::store_dataless_runs(SegmentId segment, RunList& runs) {
+  for (size_t index = 0; index < runs.size(); index += kMaxRunCount) {
+    const size_t run_count = std::min<size_t>(runs.size() - index, kMaxRunCount);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_runs(segment, {runs.data() + index, run_count}));
+  }
+  co_return Status();
+}
+
+Task<Status> ReplicaContext::copy_data(int source_index, SegmentId segment, RunSpan runs,
+                                       RunList& damaged_runs) {
+  co_await pace_copy(RecoveryThrottle::kRequestCostBytes + static_cast<int64_t>(runs.size()) * kBlockSize);
+  const Semaphore::Permit slot = co_await budget.transfer_slots.acquire();
+  if (is_throttled()) co_await store.wait_for_background_space();
+  BlockRange range{segment, runs.front().first_block, runs.back().get_end_block() - runs.front().first_block};
+  while (range.block_count > 0) {
+    auto content = co_await read_source(source_index, range, ReadMode::kData);
+    if (!content.is_ok()) co_return content.get_status();
+    RunList intact_runs;
+    intact_runs.reserve(content->runs.size());
+    for (const BlockRun& run : content->runs) {
+      if (run.has_flag(kRunSuspect)) continue;
+      (run.has_flag(kRunDamaged) ? damaged_runs : intact_runs).push_back(run);
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await store_runs(segment, {intact_runs.data(), intact_runs.size()}, content->data));
+    remove_prefix(range, content->covered_block_count);
+  }
+  co_return Status();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,109 @@
+// What the recovery tasks of one replica work with. They run within one epoch: the target cancels them when
+// it installs the next, so no copy or repair write crosses an epoch (C3).
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "client/mirror_client.h"
+#include "protocol/volume_layout.h"
+#include "store/block_store.h"
+#include "target/recovery/recovery_throttle.h"
+
+namespace twinblock {
+
+class VolumeCatalog {
+ public:
+  virtual ~VolumeCatalog() = default;
+  // Null once the volume is deleted. Valid until the caller suspends.
+  virtual const VolumeLayout* find_layout(VolumeId volume_id) const = 0;
+  virtual uint64_t get_size_bytes(VolumeId volume_id) const = 0;
+  virtual const std::set<VolumeId>& get_volume_ids(GroupId group_id) const = 0;
+  // The whole range of every segment of the group, written or not.
+  virtual std::vector<BlockRange> list_segments(GroupId group_id) const = 0;
+};
+
+struct RecoveryCounters {
+  uint64_t received_bytes = 0;  // Copy traffic, metadata included.
+  uint64_t copied_bytes = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t repaired_block_count = 0;
+  uint64_t unreadable_block_count = 0;
+};
+
+// The recovery agent of one shard. Repairs have their own connections, so they never wait behind a copy.
+struct RecoveryAgent {
+  Environment& environment;
+  const VolumeCatalog& volumes;
+  std::unique_ptr<MirrorClient> copy_client;
+  std::unique_ptr<MirrorClient> repair_client;
+  RecoveryCounters counters;
+};
+
+struct DriveBudget {
+  static constexpr uint64_t kMaxTransferCount = 8;
+
+  explicit DriveBudget(Environment& environment, uint32_t max_mib_per_second = 4096)
+      : throttle(environment, max_mib_per_second), transfer_slots(environment, kMaxTransferCount) {}
+
+  RecoveryThrottle throttle;
+  Semaphore transfer_slots;  // Bounds the copy data in flight to this drive.
+};
+
+struct ReplicaContext {
+  RecoveryAgent& agent;
+  BlockStore& store;
+  DriveBudget& budget;
+  pb::GroupRecord group;
+  int replica_index = 0;
+  uint32_t copy_priority = 0;
+  std::function<void(const SegmentId&, RunSpan)> copy_observer;  // Called before runs are stored.
+
+  GroupId get_group_id() const { return GroupId{group.group_id()}; }
+  Epoch get_epoch() const { return Epoch{group.epoch()}; }
+  bool is_deleted(const SegmentId& segment) const {
+    return agent.volumes.find_layout(segment.volume_id) == nullptr;
+  }
+  // A group that is merging or salvaging is unavailable until that ends, so its copy is not throttled.
+  bool is_throttled() const { return group.phase() == pb::GROUP_PHASE_SERVING; }
+  TimePoint get_deadline() const { return agent.environment.get_time() + 30s; }
+
+  // Waits for the drive's budget, or only lets the shard poll if the copy is not throttled.
+  Task<> pace_copy(int64_t cost_bytes);
+  Task<> wait_before_retry(const Status& error);
+
+  // Sends a kRead or kDigest to another replica.
+  Task<Result<RunBuffer>> call_source(int source_index, RequestHeader header);
+  Task<Result<RunBuffer>> read_source(int source_index, BlockRange range, ReadMode mode);
+  // Whether another in_sync replica has a lower version of the first block of `run`. If so, that write has
+  // been neither acknowledged nor read.
+  Task<bool> is_missing_on_in_sync_replica(SegmentId segment, BlockRun run);
+  // R1: an ordinary write to this replica. Skipped if the volume has been deleted.
+  Task<Status> store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data = {});
+  // The same for any number of runs.
+  Task<Status> store_dataless_runs(SegmentId segment, RunList& runs);
+  // Reads the blocks of `runs` from the source and stores them, with any other block in between. Appends the
+  // blocks that are damaged on the source to `damaged_runs`.
+  Task<Status> copy_data(int source_index, SegmentId segment, RunSpan runs, RunList& damaged_runs);
+};
+
+// A run that makes the blocks of `run` unreadable until a higher version overwrites them (R5). It is
+// unsettled, so that R3 brings it to the other replicas.
+inline BlockRun make_lost_run(const BlockRun& run, Version version) {
+  return {.first_block = run.first_block,
+          .block_count = run.block_count,
+          .version = version,
+          .flags = kRunLost | kRunUnsettled};
+}
+
+inline BlockRange get_run_range(const SegmentId& segment, const BlockRun& run) {
+  return {segment, run.first_block, run.block_count};
+}
+
+inline void remove_prefix(BlockRange& range, uint32_t block_count) {
+  range.first_block += block_count;
+  range.block_count -= block_count;
+}
+
+}  // namespace twinblock

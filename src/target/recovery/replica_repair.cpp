@@ -1,0 +1,173 @@
+#include "target/recovery/replica_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kUnsettledTimeout = 1s;
+constexpr Duration kSearchInterval = 500ms;
+constexpr size_t kMaxSearchedRangeCount = 4096;
+constexpr size_t kVolumesPerSlice = 16;
+constexpr size_t kWorkerCount = 8;
+// The scrub finds the damaged blocks that exceed this.
+constexpr size_t kMaxDamagedRangeCount = 4096;
+// Ranges this close share one repair.
+constexpr uint32_t kMaxGapBlockCount = 8;
+
+std::vector<BlockRange> join_ranges(std::vector<BlockRange> ranges) {
+  std::ranges::sort(ranges);
+  std::vector<BlockRange> joined;
+  for (const BlockRange& range : ranges) {
+    if (joined.empty() || joined.back().segment != range.segment ||
+        range.first_block > joined.back().get_end_block() + kMaxGapBlockCount) {
+      joined.push_back(range);
+    }
+    BlockRange& last = joined.back();
+    last.block_count = std::max(last.block_count, range.get_end_block() - last.first_block);
+  }
+  return joined;
+}
+
+}  // namespace
+
+ReplicaRepair::ReplicaRepair(ReplicaContext& context, std::function<void()> request_rejoin)
+    : context_(context), request_rejoin_(std::move(request_rejoin)), tasks_(context.agent.environment) {
+  start_watching();
+}
+
+void ReplicaRepair::start_watching() {
+  is_watching_ = true;
+  if (context_.group.phase() == pb::GROUP_PHASE_SERVING && is_rule_enabled("r3")) {
+    tasks_.spawn(watch_unsettled_blocks());
+  }
+}
+
+Task<> ReplicaRepair::watch_unsettled_blocks() {
+  Environment& environment = context_.agent.environment;
+  bool has_backlog = false;
+  while (true) {
+    if (!has_backlog) co_await sleep_for(environment, environment.get_random().add_jitter(kSearchInterval));
+    const uint64_t repaired_block_count = context_.agent.counters.repaired_block_count;
+    std::vector<BlockRange> ranges =
+        co_await find_unsettled_ranges(environment.get_time() - kUnsettledTimeout, kMaxSearchedRangeCount);
+    const bool is_truncated = ranges.size() >= kMaxSearchedRangeCount;
+    if (!ranges.empty()) mark_coverage("r3_repair");
+    std::ignore = co_await repair_ranges(std::move(ranges));  // The next search finds what did not fit.
+    has_backlog = is_truncated && context_.agent.counters.repaired_block_count > repaired_block_count;
+    // Each search visits every segment of the group, so a busy replica does not ask whether it may stop.
+    if (std::exchange(has_new_write_, false)) continue;
+    if ((co_await find_unsettled_ranges(kNoDeadline, 1)).empty() && !has_new_write_) break;
+  }
+  is_watching_ = false;
+}
+
+// In slices, because visiting hundreds of cold segments at once would add to the tail latency.
+Task<std::vector<BlockRange>> ReplicaRepair::find_unsettled_ranges(TimePoint written_before,
+                                                                   size_t max_range_count) {
+  const GroupId group_id = context_.get_group_id();
+  std::vector<BlockRange> ranges;
+  for (VolumeId last_id{};; co_await sleep_for(context_.agent.environment, 0s)) {
+    const std::set<VolumeId>& volume_ids = context_.agent.volumes.get_volume_ids(group_id);
+    auto position = volume_ids.upper_bound(last_id);
+    for (size_t count = 0; count < kVolumesPerSlice; ++count) {
+      if (position == volume_ids.end() || ranges.size() >= max_range_count) co_return ranges;
+      last_id = *position++;
+      const std::vector<BlockRange> volume_ranges =
+          context_.store.list_unsettled({group_id, last_id, written_before, max_range_count - ranges.size()});
+      ranges.insert(ranges.end(), volume_ranges.begin(), volume_ranges.end());
+    }
+  }
+}
+
+Task<Status> ReplicaRepair::repair_volume(VolumeId volume_id) {
+  if (!is_rule_enabled("f1_repair")) co_return Status();
+  std::vector<BlockRange> ranges =
+      context_.store.list_unsettled({.group_id = context_.get_group_id(), .volume_id = volume_id});
+  if (!ranges.empty()) mark_coverage("f1_repair");
+  co_return co_await repair_ranges(std::move(ranges));
+}
+
+Task<Status> ReplicaRepair::repair_ranges(std::vector<BlockRange> ranges) {
+  ranges = join_ranges(std::move(ranges));
+  Status space_error;
+  TaskScope workers(context_.agent.environment);
+  for (size_t index = 0; index < kWorkerCount && !ranges.empty(); ++index) {
+    workers.spawn(run_repair_worker(ranges, space_error));
+  }
+  co_await workers.wait_for_all();
+  co_return space_error;
+}
+
+Task<> ReplicaRepair::run_repair_worker(std::vector<BlockRange>& ranges, Status& space_error) {
+  while (!ranges.empty()) {
+    const BlockRange range = ranges.back();
+    ranges.pop_back();
+    const Status status = co_await repair_range(range, false);
+    if (status.is_ok()) context_.agent.counters.repaired_block_count += range.block_count;
+    if (status.get_code() == ErrorCode::kNoSpace) space_error = status;
+  }
+}
+
+Task<Status> ReplicaRepair::repair_range(BlockRange range, bool verify_data) {
+  while (!context_.is_deleted(range.segment)) {
+    const Status status = co_await context_.agent.repair_client->repair_range(
+        range, context_.get_epoch(), verify_data, context_.get_deadline());
+    if (status.is_ok() || status.get_code() == ErrorCode::kDataLoss) co_return status;
+    // A fence must not wait for space, because it takes an attachment to free some.
+    if (status.get_code() == ErrorCode::kNoSpace) {
+      mark_coverage("repair_without_space");
+      co_return status;
+    }
+    co_await context_.wait_before_retry(status);
+  }
+  co_return ErrorCode::kNotFound;
+}
+
+void ReplicaRepair::restore_damaged_runs(const SegmentId& segment, RunSpan runs) {
+  const bool is_restoring = !damaged_ranges_.empty();
+  for (const BlockRun& run : runs) {
+    if (run.has_flag(kRunDamaged) && damaged_ranges_.size() < kMaxDamagedRangeCount) {
+      damaged_ranges_.insert(get_run_range(segment, run));
+    }
+  }
+  if (!is_restoring && !damaged_ranges_.empty()) tasks_.spawn(restore_damaged_ranges());
+}
+
+Task<bool> ReplicaRepair::is_half_written(BlockRange range) {
+  RunBuffer local;
+  if (!(co_await context_.store.read(range, ReadMode::kUnsettled, local)).is_ok() || local.runs.empty())
+    co_return false;
+  co_return co_await context_.is_missing_on_in_sync_replica(range.segment, local.runs.front());
+}
+
+Task<> ReplicaRepair::restore_damaged_ranges() {
+  while (!damaged_ranges_.empty()) {
+    // The range stays in the set meanwhile, because the repair reads the damaged block again.
+    const BlockRange range = *damaged_ranges_.begin();
+    const Status status = co_await repair_range(range, true);
+    const bool should_rejoin = status.get_code() == ErrorCode::kDataLoss && co_await is_half_written(range);
+    damaged_ranges_.erase(range);
+    const std::string block =
+        fmt::format("volume {} segment {} block {}", to_integer(range.segment.volume_id), range.segment.index,
+                    range.first_block);
+    if (status.is_ok()) {
+      mark_coverage("damaged_block_restored");
+      spdlog::warn("{} failed its checksum and was restored from another replica", block);
+      context_.agent.counters.repaired_block_count += range.block_count;
+    } else if (should_rejoin) {
+      mark_coverage("damaged_half_write");
+      spdlog::warn("{} failed its checksum; its write was never acknowledged, and a rejoin drops it", block);
+      request_rejoin_();
+    } else if (status.get_code() == ErrorCode::kDataLoss) {
+      spdlog::error("{} failed its checksum and has no intact copy", block);
+      context_.agent.counters.unreadable_block_count += range.block_count;
+    }
+  }
+}
+
+}  // namespace twinblock

@@ -1,0 +1,50 @@
+// R3, R4 and the repair step of F1, for one replica in one epoch.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "io/task_scope.h"
+#include "target/recovery/replica_context.h"
+
+namespace twinblock {
+
+class ReplicaRepair {
+ public:
+  // `request_rejoin` asks the manager for a new join epoch, which drops the unsettled blocks (E5).
+  ReplicaRepair(ReplicaContext& context, std::function<void()> request_rejoin);
+
+  // Starts the search for old unsettled blocks, which stops when there are none: an idle replica has no
+  // timer.
+  void note_write() {
+    has_new_write_ = true;
+    if (!is_watching_) start_watching();
+  }
+  // Restores the damaged blocks among `runs` from another replica, in the background.
+  void restore_damaged_runs(const SegmentId& segment, RunSpan runs);
+  // F1: completes when the blocks of the volume that are unsettled now have been repaired. Fails with
+  // kNoSpace if a full drive has refused some.
+  Task<Status> repair_volume(VolumeId volume_id);
+
+ private:
+  void start_watching();
+  Task<> watch_unsettled_blocks();
+  Task<std::vector<BlockRange>> find_unsettled_ranges(TimePoint written_before, size_t max_range_count);
+  Task<> restore_damaged_ranges();
+  Task<Status> repair_ranges(std::vector<BlockRange> ranges);
+  Task<> run_repair_worker(std::vector<BlockRange>& ranges, Status& space_error);
+  // Whether `range` has an unsettled version here that an in_sync replica lacks.
+  Task<bool> is_half_written(BlockRange range);
+  // Retries until the range is repaired, proves beyond repair, does not fit on a drive, or is deleted.
+  Task<Status> repair_range(BlockRange range, bool verify_data);
+
+  ReplicaContext& context_;
+  std::function<void()> request_rejoin_;
+  bool is_watching_ = false;
+  bool has_new_write_ = false;
+  std::set<BlockRange> damaged_ranges_;
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock

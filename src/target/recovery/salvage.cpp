@@ -1,0 +1,270 @@
+#include "target/recovery/salvage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "base/simulation_hooks.h"
+#include "protocol/group_record.h"
+#include "protocol/lost_range_list.h"
+#include "target/recovery/run_cursor.h"
+
+namespace twinblock {
+namespace {
+
+// Each of these functions takes the state of one block on every replica of the salvage epoch.
+
+// A resent write can land on a blank replica although the others hold a higher version. Its author then
+// repairs the block before it settles the write. A version with a token from `since_epoch` or later is above
+// all earlier ones.
+bool may_be_superseded(const BlockRun& run, uint32_t since_epoch) {
+  return run.has_flag(kRunUnsettled) &&
+         get_token_epoch(std::max(run.version.major, run.version.minor)) < Epoch{since_epoch};
+}
+
+// Whether a replica got the current version, by a write or by the copy, while it received every write.
+bool has_continuous_copy(const pb::GroupRecord& group, RunSpan runs) {
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    const uint32_t since_epoch = group.replicas(index).salvage_source().continuous_since_epoch();
+    const BlockRun& run = runs[index];
+    if (since_epoch != 0 && !run.has_flag(kRunSuspect) && run.applied_epoch >= since_epoch &&
+        !may_be_superseded(run, since_epoch)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Whether the replicas together received every acknowledged write.
+bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
+  uint32_t complete_through_epoch = 0;
+  uint32_t continuous_since_epoch = group.epoch();
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    const pb::SalvageSource& source = group.replicas(index).salvage_source();
+    // A resent write may have replaced a suspect block that had a higher, acknowledged version.
+    const bool may_hide_version = runs[index].applied_epoch > source.complete_through_epoch() &&
+                                  may_be_superseded(runs[index], source.complete_through_epoch() + 1);
+    if (!runs[index].has_flag(kRunSuspect) && !may_hide_version) {
+      complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
+    }
+    if (source.continuous_since_epoch() != 0) {
+      continuous_since_epoch = std::min(continuous_since_epoch, source.continuous_since_epoch());
+    }
+  }
+  return complete_through_epoch != 0 && complete_through_epoch + 1 >= continuous_since_epoch;
+}
+
+// An unsettled version on a former replica may have been acknowledged, but the group may as well have dropped
+// it and fenced its author. The same holds for one from before a rejoin, because the replica may have crashed
+// before it marked the block as suspect.
+bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
+  const pb::SalvageSource& source = group.replicas(index).salvage_source();
+  const uint32_t since_epoch = source.continuous_since_epoch();
+  return runs[index].has_flag(kRunUnsettled) &&
+         (since_epoch == 0 || runs[index].applied_epoch < since_epoch) &&
+         source.complete_through_epoch() + 1 < group.epoch();
+}
+
+using UnmirroredRanges = std::vector<const pb::VersionedRange*>;
+
+UnmirroredRanges select_unmirrored_ranges(const pb::GroupRecord& group, const BlockRange& window) {
+  UnmirroredRanges ranges;
+  for (const pb::VersionedRange& range : group.unmirrored_writes()) {
+    const bool is_in_segment = VolumeId{range.volume_id()} == window.segment.volume_id &&
+                               range.segment_index() == window.segment.index;
+    if (range.volume_id() == 0 || (is_in_segment && range.first_block() < window.get_end_block() &&
+                                   range.first_block() + range.block_count() > window.first_block))
+      ranges.push_back(&range);
+  }
+  return ranges;
+}
+
+// Returns the highest version of `block` that a replica may have served alone, and lowers `end_block` to
+// where that changes.
+Version find_unmirrored_version(const UnmirroredRanges& ranges, uint32_t block, uint32_t& end_block) {
+  Version version;
+  for (const pb::VersionedRange* range : ranges) {
+    if (range->volume_id() == 0) return {UINT64_MAX, UINT64_MAX};
+    const uint32_t range_end_block = range->first_block() + range->block_count();
+    if (range_end_block <= block) continue;
+    end_block = std::min(end_block, range->first_block() > block ? range->first_block() : range_end_block);
+    if (range->first_block() <= block)
+      version = std::max(version, Version{range->major_version(), range->minor_version()});
+  }
+  return version;
+}
+
+// Returns the replica that provably has the current version, if there is one.
+std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan runs,
+                                        Version unmirrored_version) {
+  const pb::GroupRecord& group = context.group;
+  std::optional<int> best_index;
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    if (is_possibly_dropped(group, runs, index)) continue;
+    if (!best_index || is_newer(runs[index], runs[*best_index])) best_index = index;
+  }
+  if (!best_index) return std::nullopt;
+  const BlockRun& best = runs[*best_index];
+  // T2 would not let the current version replace a higher one on this replica.
+  if ((best.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 ||
+      is_newer(runs[context.replica_index], best)) {
+    return std::nullopt;
+  }
+  if (has_continuous_copy(group, runs)) return best_index;
+  if (std::ranges::any_of(runs, [&](const BlockRun& run) { return is_newer(run, best); })) {
+    mark_coverage("salvage_unconfirmed_write");
+    return std::nullopt;
+  }
+  // A read may have returned a write that only the lost replica had.
+  if (best.version < unmirrored_version && is_rule_enabled("r5_unmirrored_writes")) {
+    mark_coverage("salvage_unmirrored_write");
+    return std::nullopt;
+  }
+  return has_complete_history(group, runs) ? best_index : std::nullopt;
+}
+
+struct SalvagePlan {
+  RunList dataless_runs;
+  std::vector<RunList> fetched_runs;  // By source.
+  RunList lost_runs;
+};
+
+SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
+                        const std::vector<RunBuffer>& lists) {
+  SalvagePlan plan{.fetched_runs = std::vector<RunList>(lists.size())};
+  std::vector<RunCursor> cursors;
+  cursors.reserve(lists.size());
+  for (const RunBuffer& list : lists) cursors.emplace_back(to_span(list.runs));
+  std::vector<BlockRun> runs(lists.size());
+  const UnmirroredRanges unmirrored_ranges = select_unmirrored_ranges(context.group, window);
+  for (uint32_t block = window.first_block; block < window.get_end_block();) {
+    uint32_t end_block = window.get_end_block();
+    const Version unmirrored_version = find_unmirrored_version(unmirrored_ranges, block, end_block);
+    for (size_t index = 0; index < runs.size(); ++index) {
+      runs[index] = cursors[index].get_run(block, end_block);
+      end_block = runs[index].get_end_block();
+    }
+    for (BlockRun& run : runs) run.block_count = end_block - block;
+    block = end_block;
+    if (const std::optional<int> index = find_current_replica(context, runs, unmirrored_version)) {
+      const BlockRun& current = runs[*index];
+      if (!is_newer(current, runs[context.replica_index])) continue;
+      (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
+    } else {
+      Version version;
+      for (const BlockRun& run : runs)
+        version = run.has_flag(kRunSuspect) ? version : std::max(version, run.version);
+      plan.lost_runs.push_back(make_lost_run(runs.front(), version));
+    }
+  }
+  return plan;
+}
+
+// Salvages a prefix of `window`, and returns its length.
+Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window,
+                                      LostRangeList& lost_ranges) {
+  std::vector<RunBuffer> lists(context.group.replicas_size());
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    auto list = co_await context.read_source(index, window, ReadMode::kMetadata);
+    if (!list.is_ok()) co_return list.get_status();
+    window.block_count = list->covered_block_count;
+    lists[index] = std::move(*list);
+  }
+  SalvagePlan plan = plan_window(context, window, lists);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.lost_runs));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.dataless_runs));
+  // Only adjacent blocks share a fetch: a block in between may be stale on that source.
+  RunList damaged_runs;
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    for (RunSpan runs = to_span(plan.fetched_runs[index]); !runs.empty();) {
+      size_t run_count = 1;
+      while (run_count < std::min<size_t>(runs.size(), kMaxDataBlockCount) &&
+             runs[run_count].first_block == runs[run_count - 1].get_end_block()) {
+        ++run_count;
+      }
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await context.copy_data(index, window.segment, runs.first(run_count), damaged_runs));
+      runs = runs.subspan(run_count);
+    }
+  }
+  // The source's metadata now shows the damage, so planning again finds another copy or marks the block.
+  if (!damaged_runs.empty()) co_return uint32_t{0};
+  if (const VolumeLayout* layout = context.agent.volumes.find_layout(window.segment.volume_id)) {
+    const uint64_t block_count = context.agent.volumes.get_size_bytes(window.segment.volume_id) / kBlockSize;
+    for (const BlockRun& run : plan.lost_runs)
+      lost_ranges.add_blocks(get_run_range(window.segment, run), *layout, block_count);
+  }
+  if (!plan.lost_runs.empty()) mark_coverage("salvage_lost_blocks");
+  co_return window.block_count;
+}
+
+}  // namespace
+
+Task<std::vector<pb::LostRange>> salvage_group(ReplicaContext& context) {
+  LostRangeList lost_ranges;
+  for (BlockRange range : context.agent.volumes.list_segments(context.get_group_id())) {
+    while (range.block_count > 0 && !context.is_deleted(range.segment)) {
+      const auto block_count = co_await salvage_window(context, range, lost_ranges);
+      if (block_count.is_ok()) {
+        remove_prefix(range, *block_count);
+      } else {
+        co_await context.wait_before_retry(block_count.get_status());
+      }
+    }
+  }
+  co_return lost_ranges.take_ranges();
+}
+
+Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId group_id) {
+  pb::UnmirroredWrites writes;
+  writes.set_group_id(to_integer(group_id));
+  writes.set_is_truncated(true);
+  for (BlockRange range :
+       store.list_unsettled({.group_id = group_id, .max_range_count = kMaxUnmirroredWriteCount + 1})) {
+    while (range.block_count > 0) {
+      RunBuffer unsettled;
+      if (!(co_await store.read(range, ReadMode::kUnsettled, unsettled)).is_ok()) co_return writes;
+      for (const BlockRun& run : unsettled.runs) {
+        if (writes.ranges_size() == kMaxUnmirroredWriteCount) co_return writes;
+        pb::VersionedRange& entry = *writes.add_ranges();
+        entry.set_volume_id(to_integer(range.segment.volume_id));
+        entry.set_segment_index(range.segment.index);
+        entry.set_first_block(run.first_block);
+        entry.set_block_count(run.block_count);
+        entry.set_major_version(run.version.major);
+        entry.set_minor_version(run.version.minor);
+      }
+      remove_prefix(range, unsettled.covered_block_count);
+    }
+  }
+  writes.set_is_truncated(false);
+  co_return writes;
+}
+
+Task<Status> mark_suspect_blocks_lost(ReplicaContext& context) {
+  const Version version{make_token(context.get_epoch(), 0), 0};
+  for (BlockRange range : context.agent.volumes.list_segments(context.get_group_id())) {
+    while (range.block_count > 0) {
+      RunBuffer metadata;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.read(range, ReadMode::kMetadata, metadata));
+      RunList lost_runs;
+      for (const BlockRun& run : metadata.runs) {
+        if (!run.has_flag(kRunSuspect)) continue;
+        mark_coverage("suspect_blocks_lost");
+        spdlog::error("volume {} segment {}: blocks [{}, {}) have damaged metadata and no other copy",
+                      to_integer(range.segment.volume_id), range.segment.index, run.first_block,
+                      run.get_end_block());
+        context.agent.counters.unreadable_block_count += run.block_count;
+        lost_runs.push_back(make_lost_run(run, version));
+      }
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, lost_runs));
+      remove_prefix(range, metadata.covered_block_count);
+      co_await sleep_for(context.agent.environment, 0s);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace twinblock

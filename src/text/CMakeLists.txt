@@ -1,1 +1,0 @@
-twinblock_add_library(text twinblock_base OpenSSL::Crypto)

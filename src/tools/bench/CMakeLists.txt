@@ -1,0 +1,1 @@
+twinblock_add_library(bench twinblock_client twinblock_transport nlohmann_json::nlohmann_json)

@@ -1,0 +1,69 @@
+#include "tools/cli/admin_session.h"
+
+#include "tools/cli/output.h"
+
+namespace twinblock {
+namespace {
+
+Task<> wait_for_duration(Environment& environment, Duration duration) {
+  co_await sleep_for(environment, duration);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& cluster_path) {
+  auto config = load_cluster_config(cluster_path);
+  if (!config.is_ok()) return config.get_status();
+  auto environment = create_uring_environment();
+  if (!environment.is_ok()) return environment.get_status();
+  auto transport = ClusterTransport::create(**environment, *config);
+  if (!transport.is_ok()) return transport.get_status();
+  auto session = std::make_unique<AdminSession>();
+  session->config_ = std::move(*config);
+  session->environment_ = std::move(*environment);
+  session->transport_ = std::move(*transport);
+  session->connection_ = std::make_unique<ManagerConnection>(
+      *session->environment_, session->get_networks().control, session->config_.manager_addresses, nullptr);
+  return session;
+}
+
+Result<pb::AdminReply> AdminSession::send_request(const pb::AdminRequest& request, Duration timeout) {
+  // Only a reachable leader gets the long timeout.
+  if (timeout > kAdminTimeout && !connection_->is_connected() && !request.has_recover_metadata())
+    TWINBLOCK_RETURN_IF_ERROR(fetch_status().get_status());
+  return run_task(*environment_, connection_->call_admin(request, environment_->get_time() + timeout));
+}
+
+Result<pb::ClusterStatus> AdminSession::fetch_status(Duration timeout) {
+  pb::AdminRequest request;
+  request.mutable_get_status();
+  auto reply = send_request(request, std::min(timeout, kAdminTimeout));
+  if (!reply.is_ok()) return reply.get_status();
+  return std::move(*reply->mutable_status());
+}
+
+Status AdminSession::revoke_credential(uint64_t serial) {
+  pb::AdminRequest request;
+  request.mutable_revoke_credential()->set_certificate_serial(serial);
+  return send_request(request).get_status();
+}
+
+void AdminSession::sleep_for(Duration duration) {
+  environment_->run(wait_for_duration(*environment_, duration));
+}
+
+CLI::App& add_admin_command(CommandLine& command_line, const std::string& path,
+                            const std::string& description, AdminAction action) {
+  return command_line.add_command(path, description,
+                                  [action = std::move(action)](const GlobalOptions& global) {
+                                    auto session = AdminSession::open(global.cluster_path);
+                                    return session.is_ok() ? action(**session, global) : session.get_status();
+                                  });
+}
+
+void print_message(const GlobalOptions& global, const std::string& text) {
+  if (global.is_json) return print_json({{"message", text}});
+  print_table({{text}});
+}
+
+}  // namespace twinblock

@@ -1,0 +1,95 @@
+// The commands that talk to the compute node's daemon.
+#include <thread>
+
+#include "frontend/daemon/control_socket.h"
+#include "frontend/daemon/saved_state.h"
+#include "tools/cli/export_options.h"
+#include "tools/cli/export_output.h"
+#include "tools/cli/output.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kRestartTimeout = 120s;
+
+struct DaemonCommandOptions {
+  std::string state_directory = get_default_state_directory();
+  std::string volume_name;
+  ExportOptions export_options;
+  bool force = false;
+};
+
+Result<pb::DaemonReply> list_exports(const DaemonCommandOptions& options) {
+  pb::DaemonRequest request;
+  request.set_list(true);
+  return call_daemon(options.state_directory, request);
+}
+
+Status run_attach(const GlobalOptions& global, const DaemonCommandOptions& options) {
+  pb::DaemonRequest request;
+  *request.mutable_attach() = make_attach_request(options.volume_name, options.export_options);
+  const Result<pb::DaemonReply> reply = call_daemon(options.state_directory, request);
+  if (reply.is_ok()) print_endpoints(global, *reply);
+  return reply.get_status();
+}
+
+Status run_detach(const GlobalOptions& global, const DaemonCommandOptions& options) {
+  pb::DaemonRequest request;
+  request.mutable_detach()->set_volume_name(options.volume_name);
+  request.mutable_detach()->set_force(options.force);
+  TWINBLOCK_RETURN_IF_ERROR(call_daemon(options.state_directory, request).get_status());
+  if (global.is_json) print_json({{"volume", options.volume_name}, {"state", "detached"}});
+  return {};
+}
+
+Status run_status(const GlobalOptions& global, const DaemonCommandOptions& options) {
+  const Result<pb::DaemonReply> reply = list_exports(options);
+  if (reply.is_ok()) print_exports(global, *reply);
+  return reply.get_status();
+}
+
+Status run_restart(const GlobalOptions& global, const DaemonCommandOptions& options) {
+  pb::DaemonRequest request;
+  request.set_restart(true);
+  TWINBLOCK_RETURN_IF_ERROR(call_daemon(options.state_directory, request).get_status());
+  const TimePoint deadline = std::chrono::steady_clock::now() + kRestartTimeout;
+  while (list_exports(options).get_code() == ErrorCode::kUnavailable) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kTimeout,
+                        "the daemon has not answered for {} s since its restart; see its log",
+                        kRestartTimeout / 1s);
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return run_status(global, options);
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  auto options = std::make_shared<DaemonCommandOptions>();
+  const auto add_command = [&](const std::string& path, const std::string& description,
+                               auto run) -> CLI::App& {
+    CLI::App& command = command_line.add_command(
+        path, description, [options, run](const GlobalOptions& global) { return run(global, *options); });
+    command.add_option("--state-directory", options->state_directory, "The state directory of the daemon")
+        ->capture_default_str();
+    return command;
+  };
+  CLI::App& attach = add_command(
+      "attach", "Export a volume through this node's daemon, and print its device or address", run_attach);
+  CLI::App& detach = add_command("detach", "Remove an export from this node's daemon", run_detach);
+  for (CLI::App* command : {&attach, &detach}) {
+    command->add_option("volume", options->volume_name, "Volume name")
+        ->required()
+        ->check(make_name_validator("volume"));
+  }
+  add_export_options(attach, options->export_options);
+  detach.add_flag("--force", options->force, "Also if the device is mounted, whose IO then fails");
+  command_line.get_group("daemon").description("Inspect or restart this node's daemon");
+  add_command("daemon status", "List the exports of this node's daemon", run_status);
+  add_command("daemon restart", "Restart the daemon from its executable file, without an IO error",
+              run_restart);
+});
+
+}  // namespace
+
+}  // namespace twinblock

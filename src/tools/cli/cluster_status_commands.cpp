@@ -1,0 +1,204 @@
+#include <fmt/format.h>
+
+#include "base/size.h"
+#include "config/local_cluster.h"
+#include "config/process_config.h"
+#include "server/admin/admin_json.h"
+#include "tools/cli/cluster_status.h"
+#include "tools/cli/output.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kStatusTimeout = 5s;
+
+Json& find_or_append(Json& array, const char* key, const std::string& value, Json initial_element) {
+  for (Json& element : array) {
+    if (element[key] == value) return element;
+  }
+  initial_element[key] = value;
+  return array.emplace_back(std::move(initial_element));
+}
+
+void add_local_manager(const LocalProcess& process, const std::string& leader, Json& manager) {
+  manager["state"] = process.is_running ? "up" : "down";
+  manager["leader"] = process.id == leader;
+  const Result<ManagerConfig> config = load_manager_config(process.directory / kProcessConfigFileName);
+  if (!config.is_ok()) return;
+  manager["address"] = config->listen_address;
+  manager["host"] = parse_address(config->listen_address)->host;
+  manager["metrics_address"] = config->metrics_address;
+  manager["api_address"] = config->api_address;
+}
+
+void add_local_target(const LocalProcess& process, Json& target) {
+  const Result<TargetConfig> config = load_target_config(process.directory / kProcessConfigFileName);
+  if (!config.is_ok()) return;
+  target["host"] = config->listen_address.host;
+  target["metrics_address"] = config->metrics_address;
+  // The manager does not know the drives of a target that has not registered.
+  for (const std::string& path : config->drive_paths)
+    find_or_append(target["drives"], "path", path, {{"state", "unknown"}});
+}
+
+// Adds what only this machine knows.
+void add_local_processes(const std::vector<LocalProcess>& processes, bool has_leader, Json& status) {
+  status["etcd_members"] = Json::array();
+  for (const LocalProcess& process : processes) {
+    pb::TargetStatus unregistered_target;
+    unregistered_target.set_state(process.is_running ? (has_leader ? "unregistered" : "unknown") : "down");
+    Json& entry =
+        process.kind == ProcessKind::kTarget
+            ? find_or_append(status["targets"], "id", process.id, convert_to_json(unregistered_target))
+            : find_or_append(status[process.kind == ProcessKind::kManager ? "managers" : "etcd_members"],
+                             "id", process.id, {});
+    entry["pid"] = process.pid;
+    entry["running"] = process.is_running;
+    if (process.kind == ProcessKind::kManager) add_local_manager(process, status["leader"], entry);
+    if (process.kind == ProcessKind::kTarget) add_local_target(process, entry);
+    if (process.kind == ProcessKind::kEtcd) entry["host"] = get_loopback_host(process);
+  }
+}
+
+void print_status_summary(const pb::ClusterStatus& status, const Json& managers) {
+  std::vector<std::string> manager_states;
+  for (const Json& manager : managers) {
+    manager_states.push_back(fmt::format("{} ({})", manager.value("id", ""),
+                                         manager["leader"] == true  ? "leader"
+                                         : manager["state"] == "up" ? "standby"
+                                                                    : "down"));
+  }
+  std::vector<std::vector<std::string>> rows = {
+      {"health:", status.health()}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};
+  if (!status.leader().empty()) {
+    rows.push_back(
+        {"capacity:", fmt::format("{} used and {} provisioned of {}, counting every copy",
+                                  format_size(status.used_bytes()), format_size(status.provisioned_bytes()),
+                                  format_size(status.capacity_bytes()))});
+    rows.push_back({"volumes:", fmt::format("{}, with {} attachments on {} nodes", status.volume_count(),
+                                            status.attachment_count(), status.node_count())});
+    rows.push_back(
+        {"groups:", fmt::format("{}, of which {} degraded and {} unavailable", status.group_count(),
+                                status.degraded_group_count(), status.unavailable_group_count())});
+    rows.push_back(
+        {"replica IO:", fmt::format("{} reads/s, {} writes/s, p99 {} us", status.replica_reads_per_second(),
+                                    status.replica_writes_per_second(), status.p99_latency_us())});
+  }
+  if (status.rebuild().group_count() != 0) rows.push_back({"rebuild:", describe_rebuild(status.rebuild())});
+  if (status.pending_move_count() != 0)
+    rows.push_back({"moves:", fmt::format("{} replicas pending", status.pending_move_count())});
+  print_table(rows);
+}
+
+void print_problems(const pb::ClusterStatus& status) {
+  for (const pb::Problem& problem : status.problems()) {
+    print_table({{""}, {"problem:", problem.description()}});
+    if (problem.volume_count() != 0) {
+      const int unlisted_count = static_cast<int>(problem.volume_count()) - problem.volumes_size();
+      print_table(
+          {{"volumes:", fmt::format("{}{}", fmt::join(problem.volumes(), ", "),
+                                    unlisted_count > 0 ? fmt::format(" and {} more", unlisted_count) : "")}});
+    }
+    print_table({{"action: ", problem.action()}});
+  }
+}
+
+void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
+  std::vector<std::vector<std::string>> rows = {{""},
+                                                {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY"}};
+  if (lists_drives) rows.back() = {"TARGET", "DRIVE", "STATE", "REPLICAS", "USED", "CAPACITY", "UUID"};
+  for (const pb::TargetStatus& target : status.targets()) {
+    uint64_t used_bytes = 0;
+    uint64_t capacity_bytes = 0;
+    for (const pb::DriveStatus& drive : target.drives()) {
+      used_bytes += drive.used_bytes();
+      capacity_bytes += drive.capacity_bytes();
+      if (!lists_drives) continue;
+      rows.push_back({target.id(), drive.path(), drive.state(), std::to_string(drive.replica_count()),
+                      format_size(drive.used_bytes()), format_size(drive.capacity_bytes()), drive.uuid()});
+    }
+    if (lists_drives) continue;
+    rows.push_back({target.id(), target.state(), target.rack().empty() ? "-" : target.rack(),
+                    fmt::format("{}/{}", std::ranges::count(target.drives(), "up", &pb::DriveStatus::state),
+                                target.drives_size()),
+                    format_size(used_bytes), format_size(capacity_bytes)});
+  }
+  if (!status.targets().empty()) print_table(rows);
+}
+
+Result<pb::ClusterStatus> fetch_status_if_managed(AdminSession& session,
+                                                  const std::vector<LocalProcess>& processes) {
+  const auto is_running_manager = [](const LocalProcess& process) {
+    return process.kind == ProcessKind::kManager && process.is_running;
+  };
+  if (!processes.empty() && std::ranges::none_of(processes, is_running_manager))
+    return Status(ErrorCode::kUnavailable, "no manager is running");
+  return session.fetch_status(kStatusTimeout);
+}
+
+Status show_status(AdminSession& session, const GlobalOptions& global, bool lists_drives) {
+  const std::vector<LocalProcess> processes = list_local_processes(session.get_config().local_directory);
+  const Result<pb::ClusterStatus> fetched = fetch_status_if_managed(session, processes);
+  pb::ClusterStatus status;
+  if (fetched.is_ok()) {
+    status = *fetched;
+  } else if (fetched.get_code() == ErrorCode::kPermissionDenied ||
+             fetched.get_code() == ErrorCode::kUnsupportedVersion) {
+    return fetched.get_status();
+  } else {
+    status.set_health("unavailable");
+    pb::Problem& problem = *status.add_problems();
+    problem.set_description(std::string(fetched.get_status().get_message()));
+    problem.set_action(
+        "Start the managers and read their logs. Attached volumes keep working until a target fails.");
+  }
+  status.mutable_rebuild();
+  // target-2 goes before target-10.
+  std::ranges::sort(*status.mutable_targets(),
+                    [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
+                      return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
+                    });
+
+  Json output = convert_to_json(status);
+  output["managers"] = Json::array();
+  if (processes.empty()) {
+    for (const auto& [address, name] : probe_managers(session)) {
+      output["managers"].push_back({{"id", name.empty() ? address : name},
+                                    {"address", address},
+                                    {"state", name.empty() ? "down" : "up"},
+                                    {"leader", !name.empty() && name == status.leader()}});
+    }
+  } else {
+    add_local_processes(processes, fetched.is_ok(), output);
+  }
+  if (global.is_json) {
+    print_json(output);
+  } else {
+    print_status_summary(status, output["managers"]);
+    print_targets(status, lists_drives);
+    print_problems(status);
+  }
+  return fetched.get_status();
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  auto lists_drives = std::make_shared<bool>();
+  add_admin_command(command_line, "cluster status", "Show the health, what is wrong and what to do",
+                    [lists_drives](AdminSession& session, const GlobalOptions& global) {
+                      return show_status(session, global, *lists_drives);
+                    })
+      .add_flag("--drives", *lists_drives, "List every drive");
+
+  auto timeout = std::make_shared<std::optional<Duration>>();
+  CLI::App& wait = add_admin_command(command_line, "cluster wait", "Wait until every copy is in sync",
+                                     [timeout](AdminSession& session, const GlobalOptions& global) -> Status {
+                                       TWINBLOCK_RETURN_IF_ERROR(wait_until_healthy(session, *timeout));
+                                       global.is_json ? print_json({{"health", "ok"}})
+                                                      : print_message(global, "health: ok");
+                                       return {};
+                                     });
+  add_timeout_option(wait, *timeout);
+});
+
+}  // namespace
+}  // namespace twinblock

@@ -1,0 +1,124 @@
+#include "tools/cli/command.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "base/size.h"
+#include "config/toml_reader.h"
+#include "protocol/names.h"
+
+namespace twinblock {
+namespace {
+
+constexpr int kFailureExitStatus = 1;
+constexpr int kUsageExitStatus = 2;
+
+std::vector<void (*)(CommandLine&)>& get_registrations() {
+  static std::vector<void (*)(CommandLine&)> registrations;
+  return registrations;
+}
+
+void configure_logging(const std::string& level) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("twinblock"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::set_level(spdlog::level::from_str(level));
+}
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(void (*register_commands)(CommandLine&)) {
+  get_registrations().push_back(register_commands);
+}
+
+CLI::App& CommandLine::get_group(const std::string& name) {
+  const auto groups = root_.get_subcommands([&](CLI::App* group) { return group->get_name() == name; });
+  if (!groups.empty()) return *groups.front();
+  CLI::App& group = *root_.add_subcommand(name)->require_subcommand(1);
+  add_global_options(group);
+  return group;
+}
+
+CLI::App& CommandLine::add_command(const std::string& path, const std::string& description, Action action) {
+  const size_t space_index = path.find(' ');
+  CLI::App& parent = space_index == std::string::npos ? root_ : get_group(path.substr(0, space_index));
+  CLI::App& command = *parent.add_subcommand(path.substr(space_index + 1), description);
+  add_global_options(command);
+  command.callback([this, action = std::move(action)] { selected_action_ = action; });
+  return command;
+}
+
+void CommandLine::add_global_options(CLI::App& command) {
+  command
+      .add_option("--cluster", global_options_.cluster_path,
+                  "Local cluster directory or client configuration file (default: $TWINBLOCK_CLUSTER)")
+      ->type_name("PATH")
+      ->group(kGlobalOptionGroup);
+  command.add_flag("--json", global_options_.is_json, "Print the result as JSON")->group(kGlobalOptionGroup);
+  command.add_option("--log-level", log_level_, "Lowest level of log messages (default: info)")
+      ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error"}))
+      ->envname(&command == &root_ ? "TWINBLOCK_LOG_LEVEL" : "")
+      ->group(kGlobalOptionGroup);
+}
+
+int CommandLine::run_command(int argument_count, char** arguments) {
+  root_.require_subcommand(1);
+  add_global_options(root_);
+  for (const auto register_commands : get_registrations()) register_commands(*this);
+  try {
+    root_.parse(argument_count, arguments);
+    configure_logging(log_level_);
+    const Status status = selected_action_(global_options_);
+    if (status.is_ok()) return 0;
+    std::fflush(stdout);
+    fmt::print(stderr, "error: {}\n", status);
+    return kFailureExitStatus;
+  } catch (const CLI::RequiredError& error) {
+    // CLI11 reports a mistyped subcommand as a missing one.
+    const std::vector<std::string> unknown_arguments = root_.remaining(true);
+    unknown_arguments.empty() ? root_.exit(error)
+                              : root_.exit(CLI::ExtrasError(std::vector{unknown_arguments.front()}));
+    return kUsageExitStatus;
+  } catch (const CLI::ParseError& error) {
+    return root_.exit(error) == 0 ? 0 : kUsageExitStatus;
+  }
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
+                             const std::string& description) {
+  const auto store_size = [&size_bytes, name](const std::string& text) {
+    const Result<uint64_t> size = parse_size(text);
+    if (!size.is_ok()) throw CLI::ValidationError(name, std::string(size.get_status().get_message()));
+    size_bytes = *size;
+  };
+  CLI::Option* option =
+      command.add_option_function<std::string>(name, store_size, description)->type_name("SIZE");
+  return size_bytes == 0 ? option : option->default_str(format_size(size_bytes));
+}
+
+void add_metrics_option(CLI::App& command, std::string& address) {
+  command.add_option("--metrics", address, "Serve Prometheus metrics at this address")
+      ->type_name("ADDRESS:PORT")
+      ->check(make_address_validator());
+}
+
+CLI::Validator make_validator(std::function<Status(const std::string&)> validate) {
+  const auto get_error_message = [validate = std::move(validate)](const std::string& text) {
+    const Status status = validate(text);
+    return status.is_ok() ? "" : std::string(status.get_message());
+  };
+  return {get_error_message, ""};
+}
+
+CLI::Validator make_address_validator() { return make_validator(validate_address); }
+
+CLI::Validator make_nonempty_validator() {
+  return make_validator([](const std::string& text) {
+    return text.empty() ? Status(ErrorCode::kInvalidArgument, "must not be empty") : Status();
+  });
+}
+
+CLI::Validator make_name_validator(const std::string& kind) {
+  return make_validator(std::bind_front(validate_name, kind));
+}
+
+}  // namespace twinblock

@@ -1,0 +1,295 @@
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "config/process_config.h"
+#include "config/toml_reader.h"
+#include "protocol/uuid.h"
+#include "store/block_store.h"
+#include "tools/cli/maintenance.h"
+#include "tools/cli/output.h"
+#include "tools/local_cluster/provisioning.h"
+
+namespace twinblock {
+namespace {
+
+constexpr const char* kDefaultTargetConfigPath = "/etc/twinblock/target.toml";
+
+struct DriveOptions : MaintenanceOptions {
+  std::string config_path;
+  std::vector<std::string> paths;
+  uint64_t file_size_bytes = 0;
+  bool overwrites_data = false;
+  bool skips_last_copy_check = false;
+};
+
+struct TargetFile {
+  std::string path;
+  TargetConfig config;
+};
+
+std::string normalize_path(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::absolute(path, error).lexically_normal();
+}
+
+Result<TargetFile> load_target_file(const DriveOptions& options, const GlobalOptions& global) {
+  std::string path = options.config_path;
+  if (path.empty() && !options.target_name.empty()) {
+    const Result<ClusterConfig> cluster = load_cluster_config(global.cluster_path);
+    const auto local =
+        find_local_process(cluster.is_ok() ? cluster->local_directory : "", options.target_name);
+    if (local) path = local->directory / kProcessConfigFileName;
+  }
+  path = normalize_path(path.empty() ? kDefaultTargetConfigPath : path);
+  Result<TargetConfig> config = load_target_config(path);
+  if (!config.is_ok()) return config.get_status();
+  const std::string& name = config->cluster.credential.identity.name;
+  if (!options.target_name.empty() && name != options.target_name)
+    return make_error(ErrorCode::kInvalidArgument, "{} configures {}, not {}", path, name,
+                      options.target_name);
+  return TargetFile{path, std::move(*config)};
+}
+
+bool is_same_drive(const std::string& left_path, const std::string& right_path) {
+  std::error_code error;
+  return std::filesystem::weakly_canonical(normalize_path(left_path), error) ==
+         std::filesystem::weakly_canonical(normalize_path(right_path), error);
+}
+
+// The caller has the drive open, so no target serves it. A group whose last in_sync copy is on the drive is
+// then unavailable, or only degraded if the manager still considers the drive up.
+Status check_no_last_copy(const std::string& drive_uuid, const GlobalOptions& global) {
+  auto session = AdminSession::open(global.cluster_path);
+  if (!session.is_ok()) return session.get_status();
+  const Result<pb::ClusterStatus> status = (*session)->fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  for (const pb::TargetStatus& target : status->targets()) {
+    const auto drive = std::ranges::find(target.drives(), drive_uuid, &pb::DriveStatus::uuid);
+    if (drive == target.drives().end()) continue;
+    if (status->health() == "unavailable" || (status->health() != "ok" && drive->state() == "up")) {
+      return make_error(ErrorCode::kBusy, "it is a drive of target {}, and the cluster is {}", target.id(),
+                        status->health());
+    }
+  }
+  return {};
+}
+
+// Refuses to destroy what may be a last in_sync copy. Otherwise prints what --force destroys.
+Status check_overwrite(UringEnvironment& environment, Drive& drive, const TargetConfig& config,
+                       const DriveOptions& options, const GlobalOptions& global) {
+  const Result<DriveIdentity> identity = run_task(environment, read_drive_identity(drive));
+  if (identity.get_code() == ErrorCode::kNotFound) return {};
+  std::string content = "not a readable Twinblock drive";
+  if (identity.is_ok()) {
+    const bool is_own_cluster = identity->cluster_id == config.cluster.credential.cluster_id;
+    content =
+        fmt::format("drive {} of {} cluster", identity->drive_uuid, is_own_cluster ? "this" : "another");
+    const Status status = is_own_cluster && !options.skips_last_copy_check
+                              ? check_no_last_copy(identity->drive_uuid, global)
+                              : Status();
+    if (!status.is_ok()) {
+      return make_error(
+          status.get_code(),
+          "{} may hold the last in_sync copy of a group: {}; --skip-last-copy-check destroys it "
+          "regardless",
+          drive.get_path(), status);
+    }
+  }
+  fmt::print(stderr, "destroying all data on {} ({})\n", drive.get_path(),
+             escape_control_characters(content));
+  return {};
+}
+
+Status format_path(const TargetConfig& config, const std::string& path, const DriveOptions& options,
+                   const GlobalOptions& global) {
+  if (options.file_size_bytes != 0)
+    TWINBLOCK_RETURN_IF_ERROR(create_drive_file(path, options.file_size_bytes));
+  auto environment = create_uring_environment();
+  if (!environment.is_ok()) return environment.get_status();
+  auto drive = (*environment)->open_drive(path, {.is_buffered = config.is_buffered});
+  if (!drive.is_ok()) return drive.get_status();
+  if (options.overwrites_data)
+    TWINBLOCK_RETURN_IF_ERROR(check_overwrite(**environment, **drive, config, options, global));
+  const DriveIdentity identity{to_string(generate_uuid((*environment)->get_random())),
+                               config.cluster.credential.cluster_id};
+  Status status = run_task(
+      **environment, format_drive(**environment, **drive, identity, {.log_size_bytes = config.log_size_bytes},
+                                  options.overwrites_data));
+  if (status.get_code() == ErrorCode::kAlreadyExists)
+    return make_error(status.get_code(), "{}; --force destroys its data", status);
+  if (!status.is_ok() && options.file_size_bytes != 0) std::remove(path.c_str());
+  return status;
+}
+
+Status check_unlisted(const TargetFile& target, const std::string& path) {
+  if (std::ranges::none_of(target.config.drive_paths, std::bind_front(is_same_drive, path))) return {};
+  return make_error(ErrorCode::kAlreadyExists, "{} already lists {}", target.path, path);
+}
+
+Status save_drive_list(const TargetFile& target) {
+  if (target.config.drive_paths.empty())
+    return make_error(ErrorCode::kInvalidArgument, "{} would list no drive; use `twinblock target remove`",
+                      target.path);
+  // Files beside the configuration keep their relative paths.
+  std::vector<std::string> paths = target.config.drive_paths;
+  for (std::string& path : paths) {
+    const std::filesystem::path drive_path = path;
+    if (drive_path.parent_path() == std::filesystem::path(target.path).parent_path())
+      path = drive_path.filename();
+  }
+  return replace_toml_strings(target.path, "drives", paths);
+}
+
+struct DriveSelection {
+  pb::DriveStatus drive;
+  bool has_successor = false;  // Another drive has taken over its path.
+};
+
+Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& options) {
+  const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
+  if (!target.is_ok()) return target.get_status();
+  std::vector<pb::DriveStatus> matches;
+  std::ranges::copy_if(target->drives(), std::back_inserter(matches), [&](const pb::DriveStatus& drive) {
+    return !drive.uuid().empty() && (drive.uuid() == options.drive || drive.path() == options.drive);
+  });
+  if (matches.size() != 1) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} has {} drives that match {:?}; `twinblock cluster status --drives` lists the UUIDs",
+                      options.target_name, matches.size(), options.drive);
+  }
+  const pb::DriveStatus& drive = matches.front();
+  const auto is_successor = [&](const pb::DriveStatus& other) {
+    return other.path() == drive.path() && other.uuid() != drive.uuid() && other.state() != "down";
+  };
+  return DriveSelection{drive, std::ranges::any_of(target->drives(), is_successor)};
+}
+
+// The manager forgets only a drive that its target no longer has open.
+Status release_drive(AdminSession& session, const MaintenanceOptions& options, TargetFile& target,
+                     const std::string& path) {
+  if (std::erase_if(target.config.drive_paths, std::bind_front(is_same_drive, path)) == 0) return {};
+  TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, options.target_name));
+  TWINBLOCK_RETURN_IF_ERROR(save_drive_list(target));
+  return restart_target(session, options);
+}
+
+Status format_drives(const DriveOptions& options, const GlobalOptions& global) {
+  const Result<TargetFile> target = load_target_file(options, global);
+  if (!target.is_ok()) return target.get_status();
+  for (const std::string& path : options.paths)
+    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, path, options, global));
+  print_message(global, fmt::format("formatted {}", fmt::join(options.paths, ", ")));
+  return {};
+}
+
+Status add_drives(const DriveOptions& options, const GlobalOptions& global) {
+  Result<TargetFile> target = load_target_file(options, global);
+  if (!target.is_ok()) return target.get_status();
+  for (const std::string& path : options.paths) {
+    TWINBLOCK_RETURN_IF_ERROR(check_unlisted(*target, path));
+    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, path, options, global));
+    target->config.drive_paths.push_back(normalize_path(path));
+    TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
+  }
+  print_message(global, fmt::format("added to {}; restart {} to put the drives into service", target->path,
+                                    options.target_name));
+  return {};
+}
+
+Status remove_drive(const DriveOptions& options, const GlobalOptions& global) {
+  auto session = AdminSession::open(global.cluster_path);
+  if (!session.is_ok()) return session.get_status();
+  Result<TargetFile> target = load_target_file(options, global);
+  if (!target.is_ok() && !options.config_path.empty()) return target.get_status();
+  const Result<DriveSelection> selection = select_drive(**session, options);
+  if (!selection.is_ok()) return selection.get_status();
+  const pb::DriveStatus& drive = selection->drive;
+  const bool is_unused = drive.replica_count() == 0 && drive.state() != "draining" && drive.state() != "up";
+  if (target.is_ok() && is_unused && !selection->has_successor)
+    TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, options, *target, drive.path()));
+  TWINBLOCK_RETURN_IF_ERROR(change_target(
+      **session, {.target_name = options.target_name, .drive = drive.uuid()}, pb::TARGET_ACTION_REMOVE));
+  print_message(global, describe_subject(options) + " is removed");
+  return {};
+}
+
+// The new drive joins before the old one is drained, so the replicas have somewhere to go.
+Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
+  auto session = AdminSession::open(global.cluster_path);
+  if (!session.is_ok()) return session.get_status();
+  Result<TargetFile> target = load_target_file(options, global);
+  if (!target.is_ok()) return target.get_status();
+  const Result<DriveSelection> old_drive = select_drive(**session, options);
+  if (!old_drive.is_ok()) return old_drive.get_status();
+  const std::string& new_path = options.paths.front();
+  const std::string& old_path = old_drive->drive.path();
+  const bool is_same_path = is_same_drive(new_path, old_path);
+  if (!is_same_path) TWINBLOCK_RETURN_IF_ERROR(check_unlisted(*target, new_path));
+  TWINBLOCK_RETURN_IF_ERROR(check_restartable(**session, options, options.target_name));
+
+  TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
+  if (!is_same_path) target->config.drive_paths.push_back(normalize_path(new_path));
+  TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
+  MaintenanceOptions step = options;
+  step.drive = old_drive->drive.uuid();
+  TWINBLOCK_RETURN_IF_ERROR(restart_target(**session, step));
+  TWINBLOCK_RETURN_IF_ERROR(drain_replicas(**session, step));
+  if (!is_same_path && !old_drive->has_successor)
+    TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, step, *target, old_path));
+  TWINBLOCK_RETURN_IF_ERROR(change_target(**session, step, pb::TARGET_ACTION_REMOVE));
+  print_message(global, fmt::format("{} has replaced {}; `twinblock cluster rebalance` fills it", new_path,
+                                    describe_subject(options)));
+  return {};
+}
+
+void add_format_options(CLI::App& command, DriveOptions& options, const std::string& argument_name) {
+  command.add_option(argument_name, options.paths, "Block device or file")
+      ->required()
+      ->check(make_nonempty_validator());
+  add_size_option(command, "--size", options.file_size_bytes, "Create a sparse file of this size");
+  command.add_flag("--force", options.overwrites_data,
+                   "Format even if the drive holds data, which is destroyed");
+  command.add_flag(
+      "--skip-last-copy-check", options.skips_last_copy_check,
+      "With --force, do not ask the manager whether the drive may hold a group's last in_sync copy");
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  command_line.get_group("drive").description("Format, add, drain, replace and remove drives");
+  auto options = std::make_shared<DriveOptions>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto action) -> CLI::App& {
+    CLI::App& command = command_line.add_command(
+        "drive " + name, description,
+        [options, action](const GlobalOptions& global) { return action(*options, global); });
+    command
+        .add_option("--config", options->config_path,
+                    fmt::format("Configuration file of the target (default: {})", kDefaultTargetConfigPath))
+        ->type_name("FILE");
+    if (name != "format") add_target_argument(command, *options);
+    return command;
+  };
+  add_format_options(
+      add_command("format", "Format blank drives; run it on the target's server", format_drives), *options,
+      "PATH");
+  add_format_options(
+      add_command("add", "Format drives and list them in the configuration; run it on the target's server",
+                  add_drives),
+      *options, "PATH");
+  CLI::App& remove = add_command(
+      "remove", "Release and forget a drive that is drained or has failed; run it on the target's server",
+      remove_drive);
+  add_drive_argument(remove, *options);
+  add_exec_option(remove, *options, "restart");
+  CLI::App& replace = add_command(
+      "replace", "Add a new drive, then drain and remove the old one; run it on the target's server",
+      replace_drive);
+  add_drive_argument(replace, *options);
+  add_format_options(replace, *options, "NEW_PATH");
+  replace.get_option("NEW_PATH")->expected(1);
+  add_exec_option(replace, *options, "restart");
+  add_timeout_option(replace, options->timeout);
+});
+
+}  // namespace
+}  // namespace twinblock

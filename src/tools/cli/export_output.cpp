@@ -1,0 +1,77 @@
+#include "tools/cli/export_output.h"
+
+#include "base/address.h"
+#include "base/size.h"
+#include "tools/cli/export_options.h"
+#include "tools/cli/output.h"
+
+namespace twinblock {
+namespace {
+
+// One line for each front end: what an application opens, or the command that creates the device.
+std::vector<std::string> format_endpoints(const pb::ExportDescription& description) {
+  std::vector<std::string> endpoints;
+  if (!description.device_path().empty()) endpoints.push_back(description.device_path());
+  if (!description.nbd_socket_path().empty()) {
+    endpoints.push_back(
+        fmt::format("nbd+unix:///{}?socket={}", description.volume_name(), description.nbd_socket_path()));
+  }
+  if (const Result<HostAndPort> address = parse_address(description.nvme_address()); address.is_ok()) {
+    endpoints.push_back(
+        fmt::format("nvme connect --transport tcp --traddr {} --trsvcid {} --nqn {} --hostnqn {}",
+                    address->host, address->port, description.subsystem_nqn(), description.host_nqn()));
+  }
+  return endpoints;
+}
+
+nlohmann::ordered_json to_json(const pb::ExportDescription& description) {
+  nlohmann::ordered_json value{{"volume", description.volume_name()},
+                               {"mode", get_mode_name(description.mode())},
+                               {"size_bytes", description.size_bytes()},
+                               {"state", description.failure().empty() ? "ok" : "failed"}};
+  const std::pair<const char*, const std::string&> optional_fields[] = {
+      {"failure", description.failure()},
+      {"device", description.device_path()},
+      {"nbd_socket", description.nbd_socket_path()},
+      {"nvme_address", description.nvme_address()},
+      {"subsystem_nqn", description.subsystem_nqn()},
+      {"host_nqn", description.host_nqn()}};
+  for (const auto& [name, text] : optional_fields) {
+    if (!text.empty()) value[name] = text;
+  }
+  return value;
+}
+
+}  // namespace
+
+void print_exports(const GlobalOptions& global, const pb::DaemonReply& reply) {
+  nlohmann::ordered_json exports = nlohmann::ordered_json::array();
+  std::vector<std::vector<std::string>> rows{{"VOLUME", "MODE", "SIZE", "STATE", "ENDPOINT"}};
+  for (const pb::ExportDescription& description : reply.exports()) {
+    exports.push_back(to_json(description));
+    const bool has_failed = !description.failure().empty();
+    for (const std::string& detail :
+         has_failed ? std::vector{description.failure()} : format_endpoints(description)) {
+      rows.push_back({description.volume_name(), get_mode_name(description.mode()),
+                      format_size(description.size_bytes()), has_failed ? "failed" : "ok", detail});
+    }
+  }
+  if (global.is_json) {
+    print_json({{"node", reply.node_name()}, {"exports", exports}});
+  } else {
+    print_table(rows);
+  }
+}
+
+void print_endpoints(const GlobalOptions& global, const pb::DaemonReply& reply) {
+  for (const pb::ExportDescription& description : reply.exports()) {
+    if (global.is_json) {
+      print_json(to_json(description));
+    } else {
+      for (const std::string& endpoint : format_endpoints(description)) fmt::print("{}\n", endpoint);
+    }
+  }
+  std::fflush(stdout);
+}
+
+}  // namespace twinblock

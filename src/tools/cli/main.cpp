@@ -1,0 +1,12 @@
+#include <csignal>
+
+#include "platform/uring/uring_environment.h"
+#include "tools/cli/command.h"
+
+int main(int argument_count, char** arguments) {
+  std::signal(SIGPIPE, SIG_IGN);
+  twinblock::raise_open_file_limit();
+  CLI::App root("Twinblock: mirrored block storage", "twinblock");
+  root.set_version_flag("--version", "twinblock " TWINBLOCK_VERSION);
+  return twinblock::CommandLine(root).run_command(argument_count, arguments);
+}

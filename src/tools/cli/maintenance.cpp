@@ -1,0 +1,225 @@
+#include "tools/cli/maintenance.h"
+
+#include <csignal>
+
+#include "base/address.h"
+#include "tools/cli/output.h"
+#include "tools/local_cluster/local_etcd.h"
+#include "tools/local_cluster/process_control.h"
+
+namespace twinblock {
+namespace {
+
+// A process that has not returned by then has failed to start; catching up afterwards may take any time.
+constexpr Duration kReturnTimeout = 300s;
+constexpr Duration kProbeInterval = 100ms;
+
+struct ServerProcess {
+  std::string role;
+  std::string id;
+  std::string address;
+};
+
+// The values come from the cluster, so they reach the shell as variables and never as command text.
+Status run_shell_command(const std::string& command, const ServerProcess& process) {
+  const Result<HostAndPort> address = parse_address(process.address);
+  if (!address.is_ok())
+    return make_error(ErrorCode::kUnavailable, "the address of {} is unknown", process.id);
+  setenv("TWINBLOCK_ROLE", process.role.c_str(), 1);
+  setenv("TWINBLOCK_ID", process.id.c_str(), 1);
+  setenv("TWINBLOCK_HOST", address->host.c_str(), 1);
+  // Standard output is reserved for the result.
+  // NOLINTNEXTLINE(bugprone-command-processor): `command` is the shell command of --exec.
+  if (std::system(("exec >&2\n" + command).c_str()) == 0) return {};
+  return make_error(ErrorCode::kIoError, "the --exec command failed for {}", process.id);
+}
+
+Status restart_process(AdminSession& session, const MaintenanceOptions& options,
+                       const ServerProcess& process) {
+  TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, process.id));
+  if (!options.shell_command.empty()) return run_shell_command(options.shell_command, process);
+  const LocalProcess local = *find_local_process(session.get_config().local_directory, process.id);
+  TWINBLOCK_RETURN_IF_ERROR(stop_processes({local}, SIGINT));
+  return local.kind == ProcessKind::kEtcd ? start_local_etcd({local}) : start_processes({local}, false);
+}
+
+ServerProcess describe_target(const pb::TargetStatus& target) {
+  return {"target", target.id(), target.addresses().empty() ? "" : target.addresses(0)};
+}
+
+// Ends the prepared stop if the process could not be stopped, so that its replicas are not left behind.
+Status resume_on_failure(AdminSession& session, const MaintenanceOptions& options, Status status) {
+  if (!status.is_ok()) (void)change_target(session, options, pb::TARGET_ACTION_RESUME);
+  return status;
+}
+
+Status wait_for_manager(AdminSession& session, const std::string& name) {
+  const TimePoint deadline = session.get_environment().get_time() + kReturnTimeout;
+  while (std::ranges::count(probe_managers(session), name, &ManagerProbe::name) == 0) {
+    if (session.get_environment().get_time() > deadline)
+      return make_error(ErrorCode::kTimeout, "{} did not return", name);
+    session.sleep_for(kProbeInterval);
+  }
+  return {};
+}
+
+// Standby managers go before the leader, so that the leadership changes once. Stopped targets stay stopped.
+Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const MaintenanceOptions& options) {
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  if (status->health() != "ok")
+    return make_error(ErrorCode::kBusy, "a rolling restart requires full health, but {}",
+                      describe_health(*status));
+  std::vector<ServerProcess> plan;
+  for (const LocalProcess& process : list_local_processes(session.get_config().local_directory)) {
+    if (process.kind == ProcessKind::kEtcd && options.shell_command.empty())
+      plan.push_back({"etcd", process.id});
+  }
+  std::vector<ManagerProbe> managers = probe_managers(session);
+  std::ranges::sort(managers, {},
+                    [&](const ManagerProbe& manager) { return manager.name == status->leader(); });
+  for (const auto& [address, name] : managers) {
+    if (name.empty())
+      return make_error(ErrorCode::kUnavailable, "the manager at {} does not answer; start it first",
+                        address);
+    plan.push_back({"manager", name, address});
+  }
+  for (const pb::TargetStatus& target : status->targets()) {
+    if (target.state() != "down" && target.state() != "stopping") plan.push_back(describe_target(target));
+  }
+  for (const ServerProcess& process : plan)
+    TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, process.id));
+  return plan;
+}
+
+}  // namespace
+
+void add_target_argument(CLI::App& command, MaintenanceOptions& options) {
+  command.add_option("TARGET", options.target_name, "Target name")
+      ->required()
+      ->check(make_name_validator("target"));
+}
+
+void add_drive_argument(CLI::App& command, MaintenanceOptions& options) {
+  command.add_option("DRIVE", options.drive, "Path or UUID")->required()->check(make_nonempty_validator());
+}
+
+void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::string& verb) {
+  command
+      .add_option("--exec", options.shell_command,
+                  fmt::format("Shell command to {0} a process on another machine, such as 'ssh "
+                              "$TWINBLOCK_HOST systemctl {0} twinblock-$TWINBLOCK_ROLE'",
+                              verb))
+      ->type_name("COMMAND");
+}
+
+void add_wait_options(CLI::App& command, MaintenanceOptions& options) {
+  command.add_flag("--no-wait", options.skips_wait, "Return once the work has started");
+  add_timeout_option(command, options.timeout);
+}
+
+std::optional<LocalProcess> find_local_process(const std::string& local_directory, const std::string& id) {
+  for (const LocalProcess& process : list_local_processes(local_directory)) {
+    if (process.id == id) return process;
+  }
+  return std::nullopt;
+}
+
+std::string describe_subject(const MaintenanceOptions& options) {
+  return options.drive.empty() ? options.target_name
+                               : fmt::format("drive {} of {}", options.drive, options.target_name);
+}
+
+Result<pb::TargetStatus> fetch_target_status(AdminSession& session, const std::string& name) {
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  if (const pb::TargetStatus* target = find_target_status(*status, name)) return *target;
+  return make_error(ErrorCode::kNotFound, "the cluster has no target {:?}", name);
+}
+
+Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action) {
+  pb::AdminRequest request;
+  pb::ChangeTarget& change = *request.mutable_change_target();
+  change.set_target_name(options.target_name);
+  change.set_drive(options.drive);
+  change.set_action(action);
+  return session.send_request(request, kLongAdminTimeout).get_status();
+}
+
+Status drain_replicas(AdminSession& session, const MaintenanceOptions& options) {
+  TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_DRAIN));
+  if (options.skips_wait) return {};
+  return wait_for_status(session, "draining", options.timeout, [&](const pb::ClusterStatus& status) {
+    const pb::TargetStatus* target = find_target_status(status, options.target_name);
+    const auto is_occupied = [&](const pb::DriveStatus& drive) {
+      if (!options.drive.empty() && options.drive != drive.path() && options.drive != drive.uuid())
+        return false;
+      if (drive.state() == "drained" || drive.state() == "draining") return drive.state() == "draining";
+      // The state of an unhealthy drive hides the drain, and a replica leaves the count when its move starts.
+      return drive.replica_count() != 0 || status.rebuild().group_count() != 0;
+    };
+    if (target == nullptr || std::ranges::none_of(target->drives(), is_occupied)) return std::string();
+    return fmt::format("{} replicas have still to move", status.pending_move_count());
+  });
+}
+
+Status check_restartable(AdminSession& session, const MaintenanceOptions& options, const std::string& id) {
+  if (!options.shell_command.empty() || find_local_process(session.get_config().local_directory, id))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is not in a local cluster, so --exec must say how to restart it", id);
+}
+
+Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options) {
+  const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
+  if (!target.is_ok()) return target.get_status();
+  TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_PREPARE_STOP));
+  const std::optional<LocalProcess> local =
+      find_local_process(session.get_config().local_directory, options.target_name);
+  if (options.shell_command.empty() && !local) return false;
+  TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
+      session, options,
+      options.shell_command.empty() ? stop_processes({*local}, SIGINT)
+                                    : run_shell_command(options.shell_command, describe_target(*target))));
+  return true;
+}
+
+Status restart_target(AdminSession& session, const MaintenanceOptions& options) {
+  const Result<pb::TargetStatus> before = fetch_target_status(session, options.target_name);
+  if (!before.is_ok()) return before.get_status();
+  TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, options.target_name));
+  const MaintenanceOptions whole_target{.target_name = options.target_name};
+  if (before->state() != "down")
+    TWINBLOCK_RETURN_IF_ERROR(change_target(session, whole_target, pb::TARGET_ACTION_PREPARE_STOP));
+  TWINBLOCK_RETURN_IF_ERROR(
+      resume_on_failure(session, whole_target, restart_process(session, options, describe_target(*before))));
+  TWINBLOCK_RETURN_IF_ERROR(
+      wait_for_status(session, "starting", kReturnTimeout, [&](const pb::ClusterStatus& status) {
+        const pb::TargetStatus* target = find_target_status(status, options.target_name);
+        const bool has_returned =
+            target != nullptr && target->incarnation() != before->incarnation() && target->state() != "down";
+        return has_returned ? "" : options.target_name + " has not returned";
+      }));
+  return options.skips_wait ? Status() : wait_until_healthy(session, options.timeout);
+}
+
+Status restart_cluster(AdminSession& session, const MaintenanceOptions& options) {
+  const Result<std::vector<ServerProcess>> plan = plan_restarts(session, options);
+  if (!plan.is_ok()) return plan.get_status();
+  MaintenanceOptions step_options = options;
+  for (size_t index = 0; index < plan->size(); ++index) {
+    const ServerProcess& process = (*plan)[index];
+    print_progress_step("restarting " + process.id, index, plan->size());
+    if (process.role == "target") {
+      step_options.target_name = process.id;
+      TWINBLOCK_RETURN_IF_ERROR(restart_target(session, step_options));
+      continue;
+    }
+    TWINBLOCK_RETURN_IF_ERROR(restart_process(session, options, process));
+    if (process.role == "manager") TWINBLOCK_RETURN_IF_ERROR(wait_for_manager(session, process.id));
+    TWINBLOCK_RETURN_IF_ERROR(wait_until_healthy(session, options.timeout));
+  }
+  return {};
+}
+
+}  // namespace twinblock

@@ -1,0 +1,39 @@
+// The steps that the target, drive and rolling-restart commands share.
+#pragma once
+
+#include "config/local_cluster.h"
+#include "tools/cli/cluster_status.h"
+
+namespace twinblock {
+
+struct MaintenanceOptions {
+  std::string target_name;
+  std::string drive;  // Path or UUID. Empty selects the whole target.
+  // A shell command that stops or restarts a process on another machine. Not needed for a local cluster.
+  std::string shell_command;
+  bool skips_wait = false;
+  std::optional<Duration> timeout;
+};
+
+void add_target_argument(CLI::App& command, MaintenanceOptions& options);
+void add_drive_argument(CLI::App& command, MaintenanceOptions& options);
+// `verb` is "stop" or "restart".
+void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::string& verb);
+void add_wait_options(CLI::App& command, MaintenanceOptions& options);
+
+std::optional<LocalProcess> find_local_process(const std::string& local_directory, const std::string& id);
+// Returns the target or drive as text.
+std::string describe_subject(const MaintenanceOptions& options);
+
+Result<pb::TargetStatus> fetch_target_status(AdminSession& session, const std::string& name);
+Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action);
+Status drain_replicas(AdminSession& session, const MaintenanceOptions& options);
+
+Status check_restartable(AdminSession& session, const MaintenanceOptions& options, const std::string& id);
+// Both move the epochs first. stop_target() returns whether it could also end the process.
+Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options);
+Status restart_target(AdminSession& session, const MaintenanceOptions& options);
+// Restarts every process in turn, and waits for full health between them.
+Status restart_cluster(AdminSession& session, const MaintenanceOptions& options);
+
+}  // namespace twinblock

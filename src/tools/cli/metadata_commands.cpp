@@ -1,0 +1,111 @@
+#include <spdlog/spdlog.h>
+
+#include "platform/metadata/etcd_membership.h"
+#include "server/transport/revocation_list.h"
+#include "tools/cli/cluster_status.h"
+#include "tools/cli/output.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 600s;
+constexpr Duration kUnlimitedTimeout = 365 * 24h;
+
+struct MetadataOptions {
+  bool allows_missing_targets = false;
+  std::string config_path = "/etc/twinblock/manager.toml";
+  std::string member_name;
+  std::string peer_url;
+  std::optional<Duration> timeout;
+};
+
+// A leader that refuses to revoke its own credential does not keep the other credentials valid.
+Status restore_revocations(AdminSession& session, const std::string& cluster_directory) {
+  Status refusal;
+  for (const uint64_t serial : list_recorded_revocations(cluster_directory)) {
+    Status status = session.revoke_credential(serial);
+    if (status.is_ok()) continue;
+    if (status.get_code() != ErrorCode::kBusy) return status;
+    refusal = std::move(status);
+  }
+  return refusal;
+}
+
+Status recover_metadata(const MetadataOptions& options, AdminSession& session, const GlobalOptions& global) {
+  pb::AdminRequest request;
+  request.mutable_recover_metadata()->set_allow_missing_targets(options.allows_missing_targets);
+  print_progress_step("rebuilding the metadata from the drives", 0, 2);
+  const Result<pb::AdminReply> reply = session.send_request(request, kRecoveryTimeout);
+  if (!reply.is_ok()) return reply.get_status();
+  const std::string& directory = session.get_config().local_directory;
+  if (directory.empty()) {
+    spdlog::warn(
+        "revocations may be lost; run this command again with --cluster naming the directory of `cluster "
+        "init`");
+  } else {
+    print_progress_step("restoring the revocations", 1, 2);
+    TWINBLOCK_RETURN_IF_ERROR(restore_revocations(session, directory));
+  }
+  print_message(global, reply->message());
+  return {};
+}
+
+void print_member_settings(const MetadataOptions& options, const std::string& peers,
+                           const GlobalOptions& global) {
+  const std::vector<std::pair<std::string, std::string>> settings = {
+      {"ETCD_NAME", options.member_name},
+      {"ETCD_INITIAL_ADVERTISE_PEER_URLS", options.peer_url},
+      {"ETCD_INITIAL_CLUSTER", peers},
+      {"ETCD_INITIAL_CLUSTER_STATE", "existing"}};
+  if (global.is_json) return print_json(std::map(settings.begin(), settings.end()));
+  print_table({{"Start the new member on an empty data directory, with these settings:"}});
+  for (const auto& [name, value] : settings) print_table({{fmt::format("{}={}", name, value)}});
+  print_table({{"Waiting until it has caught up."}});
+  std::fflush(stdout);
+}
+
+Status replace_etcd_member(const MetadataOptions& options, const GlobalOptions& global) {
+  const Result<ManagerConfig> config = load_manager_config(options.config_path);
+  if (!config.is_ok()) return config.get_status();
+  if (config->etcd.endpoints.empty())
+    return make_error(ErrorCode::kInvalidArgument, "{} has no table [etcd]", options.config_path);
+  auto client = EtcdClient::create(config->etcd);
+  if (!client.is_ok()) return client.get_status();
+  const Result<std::string> peers = add_etcd_learner(**client, options.member_name, options.peer_url);
+  if (!peers.is_ok()) return peers.get_status();
+  print_member_settings(options, *peers, global);
+  TWINBLOCK_RETURN_IF_ERROR(
+      promote_etcd_learner(**client, options.peer_url, options.timeout.value_or(kUnlimitedTimeout)));
+  if (!global.is_json) print_message(global, options.member_name + " has caught up and votes");
+  return {};
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  auto options = std::make_shared<MetadataOptions>();
+  add_admin_command(command_line, "cluster recover-metadata",
+                    "Rebuild lost or outdated manager metadata from the drives",
+                    [options](AdminSession& session, const GlobalOptions& global) {
+                      return recover_metadata(*options, session, global);
+                    })
+      .add_flag("--allow-missing-targets", options->allows_missing_targets,
+                "Proceed although some targets have not registered");
+
+  CLI::App& replace = command_line.add_command(
+      "cluster replace-etcd-member",
+      "Replace an etcd member with one that catches up before it votes; run it on a manager's server",
+      [options](const GlobalOptions& global) { return replace_etcd_member(*options, global); });
+  replace.add_option("NAME", options->member_name, "Name of the member")
+      ->required()
+      ->check(make_name_validator("member"));
+  replace.add_option("--peer-url", options->peer_url, "Peer URL of the new member")
+      ->type_name("URL")
+      ->required()
+      ->check(make_validator(validate_etcd_url));
+  replace.add_option("--config", options->config_path, "Configuration file of a manager")
+      ->type_name("FILE")
+      ->capture_default_str();
+  add_timeout_option(replace, options->timeout);
+});
+
+}  // namespace
+}  // namespace twinblock

@@ -1,0 +1,245 @@
+#include <fmt/format.h>
+
+#include "base/ids.h"
+#include "base/size.h"
+#include "io/task_scope.h"
+#include "server/admin/admin_json.h"
+#include "tools/cli/admin_session.h"
+#include "tools/cli/output.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kSalvageTimeout = 168h;
+constexpr Duration kSalvagePollInterval = 250ms;
+
+struct VolumeOptions {
+  std::string name;
+  uint64_t size_bytes = 0;
+  uint32_t copy_count = 2;
+  std::string node_name;
+  std::vector<std::string> allowed_nodes;
+  bool allows_all_nodes = false;
+  uint64_t iops_limit = 0;
+  uint64_t bytes_per_second_limit = 0;
+};
+
+using RequestBuilder = std::function<void(const VolumeOptions&, const CLI::App&, pb::AdminRequest&)>;
+
+void print_volume(const pb::AdminReply& reply) {
+  const pb::VolumeRecord& volume = reply.volume().volume();
+  print_table(
+      {{"name:", volume.name()},
+       {"size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes()), volume.size_bytes())},
+       {"copies:", std::to_string(volume.copy_count())},
+       {"allowed nodes:",
+        volume.allowed_nodes().empty() ? "all" : fmt::to_string(fmt::join(volume.allowed_nodes(), ", "))},
+       {"IOPS limit:", volume.iops_limit() == 0 ? "none" : std::to_string(volume.iops_limit())},
+       {"bandwidth limit:", volume.bytes_per_second_limit() == 0
+                                ? "none"
+                                : format_size(volume.bytes_per_second_limit()) + "/s"}});
+  const Json details = convert_volume_to_json(reply);
+  std::vector<std::vector<std::string>> rows = {{""}, {"ATTACHMENT", "NODE", "MODE"}};
+  for (const Json& attachment : details["attachments"])
+    rows.push_back({attachment["attachment_id"].dump(), attachment["node"], attachment["mode"]});
+  if (!details["attachments"].empty()) print_table(rows);
+  rows = {{""}, {"GROUP", "EPOCH", "REPLICAS"}};
+  for (const Json& group : details["groups"]) {
+    rows.push_back({group["group_id"].dump(), group["epoch"].dump()});
+    for (const Json& replica : group["replicas"])
+      rows.back().push_back(fmt::format("{} ({})", replica.value("target", ""), replica.value("state", "")));
+  }
+  print_table(rows);
+}
+
+void print_volume_list(const pb::AdminReply& reply) {
+  std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "COPIES", "ATTACHMENTS", "HEALTH"}};
+  for (const pb::VolumeSummary& volume : reply.volumes()) {
+    rows.push_back({volume.name(), format_size(volume.size_bytes()), std::to_string(volume.copy_count()),
+                    std::to_string(volume.attachment_count()), volume.health()});
+  }
+  print_table(rows);
+}
+
+void print_salvage_result(const pb::AdminReply& reply) {
+  print_table({{reply.message()}});
+  if (reply.lost_ranges().empty()) return;
+  std::vector<std::vector<std::string>> rows = {{"VOLUME ID", "OFFSET", "BYTES"}};
+  for (const pb::LostRange& range : reply.lost_ranges())
+    rows.push_back({std::to_string(range.volume_id()), std::to_string(range.offset_bytes()),
+                    std::to_string(range.size_bytes())});
+  print_table(rows);
+}
+
+void print_reply(const VolumeOptions& options, const pb::AdminRequest& request, const pb::AdminReply& reply) {
+  const std::string size = format_size(reply.volume().volume().size_bytes());
+  switch (request.command_case()) {
+    case pb::AdminRequest::kListVolumes:
+      return print_volume_list(reply);
+    case pb::AdminRequest::kShowVolume:
+      return print_volume(reply);
+    case pb::AdminRequest::kSalvageVolume:
+      return print_salvage_result(reply);
+    case pb::AdminRequest::kCreateVolume:
+      return print_table({{fmt::format("created volume {} of {}", options.name, size)}});
+    case pb::AdminRequest::kDeleteVolume:
+      return print_table({{fmt::format("deleted volume {}", options.name)}});
+    case pb::AdminRequest::kFenceNode:
+      return print_table({{reply.message()}});
+    default:
+      return print_table({{fmt::format("updated volume {} of {}", options.name, size)}});
+  }
+}
+
+void build_update_request(const VolumeOptions& options, const CLI::App& command, pb::AdminRequest& request) {
+  pb::UpdateVolume& update = *request.mutable_update_volume();
+  if (command.count("--iops-limit") != 0) update.set_iops_limit(options.iops_limit);
+  if (command.count("--bandwidth-limit") != 0)
+    update.set_bytes_per_second_limit(options.bytes_per_second_limit);
+  if (options.allows_all_nodes || !options.allowed_nodes.empty())
+    update.mutable_allowed_nodes()->mutable_node_names()->Assign(options.allowed_nodes.begin(),
+                                                                 options.allowed_nodes.end());
+  if (update.ByteSizeLong() == 0)
+    throw CLI::RequiredError("--iops-limit, --bandwidth-limit, --allow-nodes or --allow-all-nodes");
+  // A number without a unit was probably meant as MB/s, and would make all IO time out.
+  if (options.bytes_per_second_limit != 0 && options.bytes_per_second_limit < kBlockSize) {
+    throw CLI::ValidationError(
+        "--bandwidth-limit",
+        fmt::format("{0} bytes per second is less than one block; add a unit, such as {0}M",
+                    options.bytes_per_second_limit));
+  }
+  update.set_name(options.name);
+}
+
+Task<> show_salvage_progress(AdminSession& session, std::string volume_name) {
+  Environment& environment = session.get_environment();
+  ProgressBar progress("salvaging");
+  pb::AdminRequest request;
+  request.mutable_show_volume()->set_name(volume_name);
+  for (std::ptrdiff_t group_count = 0;;) {
+    co_await sleep_for(environment, kSalvagePollInterval);
+    const auto reply =
+        co_await session.get_connection().call_admin(request, environment.get_time() + kAdminTimeout);
+    if (!reply.is_ok()) continue;
+    const auto remaining_count =
+        std::ranges::count(reply->groups(), pb::GROUP_PHASE_SALVAGING, &pb::GroupRecord::phase);
+    group_count = std::max(group_count, remaining_count);
+    if (group_count == 0) continue;
+    progress.update_progress(1 - static_cast<double>(remaining_count) / group_count,
+                             fmt::format("{} groups remain", remaining_count));
+  }
+}
+
+Result<pb::AdminReply> salvage_volume(AdminSession& session, const pb::AdminRequest& request) {
+  TaskScope tasks(session.get_environment());
+  tasks.spawn(show_salvage_progress(session, request.salvage_volume().name()));
+  return session.send_request(request, kSalvageTimeout);
+}
+
+class VolumeCommands {
+ public:
+  explicit VolumeCommands(CommandLine& command_line) : command_line_(command_line) {
+    command_line.get_group("volume").description("Create, change and inspect volumes");
+    add_lifecycle_commands();
+    add_update_commands();
+  }
+
+ private:
+  CLI::App& add_command(const std::string& name, const std::string& description,
+                        RequestBuilder build_request) {
+    const CLI::App& group = command_line_.get_group("volume");
+    CLI::App& command = add_admin_command(
+        command_line_, "volume " + name, description,
+        [options = options_, &group, name, build_request](AdminSession& session,
+                                                          const GlobalOptions& global) -> Status {
+          pb::AdminRequest request;
+          build_request(*options, *group.get_subcommand(name), request);
+          const Result<pb::AdminReply> reply = request.has_salvage_volume()
+                                                   ? salvage_volume(session, request)
+                                                   : session.send_request(request, kLongAdminTimeout);
+          if (!reply.is_ok()) return reply.get_status();
+          global.is_json ? print_json(convert_reply_to_json(request, *reply))
+                         : print_reply(*options, request, *reply);
+          return {};
+        });
+    if (name != "list")
+      command.add_option("NAME", options_->name, "Volume name")
+          ->required()
+          ->check(make_name_validator("volume"));
+    return command;
+  }
+
+  CLI::Option* add_allowed_nodes_option(CLI::App& command) {
+    return command
+        .add_option("--allow-nodes", options_->allowed_nodes, "Only these nodes may attach the volume")
+        ->type_name("NODE,...")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->check(make_name_validator("node"));
+  }
+
+  void add_lifecycle_commands() {
+    CLI::App& create =
+        add_command("create", "Create a mirrored volume", [](auto& options, auto&, auto& request) {
+          pb::CreateVolume& volume = *request.mutable_create_volume();
+          volume.set_name(options.name);
+          volume.set_size_bytes(options.size_bytes);
+          volume.set_copy_count(options.copy_count);
+          volume.mutable_allowed_nodes()->Assign(options.allowed_nodes.begin(), options.allowed_nodes.end());
+        });
+    add_size_option(create, "--size", options_->size_bytes, "Size, a multiple of 4 KiB")->required();
+    create.add_option("--copies", options_->copy_count, "Number of copies")
+        ->check(CLI::Range(2, 3))
+        ->capture_default_str();
+    add_allowed_nodes_option(create);
+    add_command("list", "List the volumes",
+                [](auto&, auto&, auto& request) { request.mutable_list_volumes(); });
+    add_command(
+        "show", "Show the attachments and replicas of a volume",
+        [](auto& options, auto&, auto& request) { request.mutable_show_volume()->set_name(options.name); });
+    add_command(
+        "delete", "Delete a volume that is not attached, and free its space",
+        [](auto& options, auto&, auto& request) { request.mutable_delete_volume()->set_name(options.name); });
+    add_command("salvage", "Recover what remains of groups whose last complete copy is lost for good",
+                [](auto& options, auto&, auto& request) {
+                  request.mutable_salvage_volume()->set_name(options.name);
+                });
+  }
+
+  void add_update_commands() {
+    CLI::App& resize = add_command("resize", "Grow a volume", [](auto& options, auto&, auto& request) {
+      request.mutable_update_volume()->set_name(options.name);
+      request.mutable_update_volume()->set_size_bytes(options.size_bytes);
+    });
+    add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB")->required();
+
+    CLI::App& update =
+        add_command("update", "Change the limits or the allowed nodes of a volume", build_update_request);
+    update.add_option("--iops-limit", options_->iops_limit, "Operations per second; 0 removes the limit")
+        ->check(CLI::Range(0, INT32_MAX));
+    add_size_option(update, "--bandwidth-limit", options_->bytes_per_second_limit,
+                    "Bytes per second; 0 removes the limit");
+    update.add_flag("--allow-all-nodes", options_->allows_all_nodes, "Remove the restriction to named nodes")
+        ->excludes(add_allowed_nodes_option(update));
+
+    CLI::App& fence =
+        add_command("fence", "Revoke the attachments of a node, and wait until targets reject it",
+                    [](auto& options, auto&, auto& request) {
+                      request.mutable_fence_node()->set_volume_name(options.name);
+                      request.mutable_fence_node()->set_node_name(options.node_name);
+                    });
+    fence.add_option("--node", options_->node_name, "Node name")
+        ->required()
+        ->check(make_name_validator("node"));
+  }
+
+  CommandLine& command_line_;
+  std::shared_ptr<VolumeOptions> options_ = std::make_shared<VolumeOptions>();
+};
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  const VolumeCommands commands(command_line);
+});
+
+}  // namespace
+}  // namespace twinblock

@@ -1,0 +1,71 @@
+#include "client/mirror_client.h"
+#include "client/volume_verifier.h"
+#include "tools/cli/admin_session.h"
+#include "tools/cli/output.h"
+
+namespace twinblock {
+namespace {
+
+void print_report(const VerificationReport& report, const GlobalOptions& global) {
+  nlohmann::ordered_json differences = nlohmann::ordered_json::array();
+  std::vector<std::vector<std::string>> rows = {{"OFFSET", "BLOCKS", "COPIES"}};
+  for (const auto& [offset_bytes, block_count, description] : report.differences) {
+    differences.push_back(
+        {{"offset_bytes", offset_bytes}, {"block_count", block_count}, {"description", description}});
+    rows.push_back({std::to_string(offset_bytes), std::to_string(block_count), description});
+  }
+  if (global.is_json) {
+    nlohmann::ordered_json lost_ranges = nlohmann::ordered_json::array();
+    for (const pb::LostRange& range : report.lost_ranges)
+      lost_ranges.push_back({{"offset_bytes", range.offset_bytes()}, {"size_bytes", range.size_bytes()}});
+    return print_json({{"identical", report.differing_block_count == 0},
+                       {"compared_block_count", report.compared_block_count},
+                       {"differing_block_count", report.differing_block_count},
+                       {"lost_block_count", report.lost_block_count},
+                       {"lost_ranges", lost_ranges},
+                       {"differences", differences}});
+  }
+  if (!differences.empty()) print_table(rows);
+  std::vector<std::vector<std::string>> lost_rows = {{"LOST OFFSET", "BYTES"}};
+  for (const pb::LostRange& range : report.lost_ranges)
+    lost_rows.push_back({std::to_string(range.offset_bytes()), std::to_string(range.size_bytes())});
+  if (!report.lost_ranges.empty()) print_table(lost_rows);
+  print_message(global, fmt::format("{} blocks compared, {} differ, {} lost", report.compared_block_count,
+                                    report.differing_block_count, report.lost_block_count));
+}
+
+Result<VerificationReport> read_copies(const std::string& name, AdminSession& session) {
+  pb::AdminRequest request;
+  request.mutable_show_volume()->set_name(name);
+  const Result<pb::AdminReply> layout = session.send_request(request);
+  if (!layout.is_ok()) return layout.get_status();
+  UringEnvironment& environment = session.get_environment();
+  const auto mirror_client = create_mirror_client(environment, session.get_networks().data);
+  ProgressBar progress("verifying");
+  return run_task(environment,
+                  verify_volume(environment, session.get_networks().data, *layout,
+                                [&](double fraction) { progress.update_progress(fraction, name); }));
+}
+
+Status verify_copies(const std::string& name, AdminSession& session, const GlobalOptions& global) {
+  const Result<VerificationReport> report = read_copies(name, session);
+  if (!report.is_ok()) return report.get_status();
+  print_report(*report, global);
+  if (report->differing_block_count == 0) return {};
+  return make_error(ErrorCode::kDataLoss, "the copies of volume {} differ in {} blocks", name,
+                    report->differing_block_count);
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  auto name = std::make_shared<std::string>();
+  add_admin_command(command_line, "volume verify", "Read and compare every copy, without repairing",
+                    [name](AdminSession& session, const GlobalOptions& global) {
+                      return verify_copies(*name, session, global);
+                    })
+      .add_option("NAME", *name, "Volume name")
+      ->required()
+      ->check(make_name_validator("volume"));
+});
+
+}  // namespace
+}  // namespace twinblock

@@ -1,0 +1,185 @@
+#include "tools/history/checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace twinblock::history {
+namespace {
+
+constexpr size_t kContextOperationCount = 16;
+constexpr uint64_t kQuickBacktrackLimit = 20'000;
+
+struct FenceInterval {
+  int64_t report_ns = 0;
+  int64_t end_ns = kNever;
+};
+using FenceTimes = std::multimap<uint64_t, FenceInterval>;  // By attachment id.
+
+int64_t add_tolerance(int64_t time_ns, const CheckOptions& options) {
+  return time_ns == kNever ? kNever : time_ns + options.clock_tolerance_ns;
+}
+
+bool do_modes_conflict(AccessMode earlier, AccessMode later) {
+  if (earlier == AccessMode::kReadOnly || later == AccessMode::kReadOnly) return false;
+  return earlier == AccessMode::kExclusive || later == AccessMode::kExclusive;
+}
+
+FenceTimes compute_fence_times(const History& history, const CheckOptions& options) {
+  FenceTimes fence_times;
+  const auto record_fence = [&](uint64_t attachment_id, int64_t report_ns, int64_t end_ns = kNever) {
+    fence_times.emplace(attachment_id, FenceInterval{add_tolerance(report_ns, options), end_ns});
+  };
+  std::map<uint64_t, std::vector<const AttachEvent*>> attaches_by_volume;
+  for (const AttachEvent& attach : history.attaches) attaches_by_volume[attach.volume_id].push_back(&attach);
+
+  for (const FenceEvent& fence : history.fences) {
+    if (fence.attachment_id != 0) {
+      record_fence(fence.attachment_id, fence.response_ns, fence.end_ns);
+      continue;
+    }
+    for (const AttachEvent* attach : attaches_by_volume[fence.volume_id]) {
+      if (attach->node == fence.node && add_tolerance(attach->response_ns, options) < fence.invoke_ns) {
+        record_fence(attach->attachment_id, fence.response_ns, fence.end_ns);
+      }
+    }
+  }
+  for (const AttachEvent& later : history.attaches) {
+    for (const AttachEvent* earlier : attaches_by_volume[later.volume_id]) {
+      if (do_modes_conflict(earlier->mode, later.mode) && earlier->attachment_id != later.attachment_id &&
+          add_tolerance(earlier->response_ns, options) < later.invoke_ns) {
+        record_fence(earlier->attachment_id, later.response_ns);
+      }
+    }
+  }
+  return fence_times;
+}
+
+TimedOperation compute_interval(const Operation& operation, const FenceTimes& fence_times,
+                                const CheckOptions& options) {
+  TimedOperation timed{&operation, operation.invoke_ns};
+  if (operation.outcome == Outcome::kFailed) {
+    timed.failure_ns = add_tolerance(operation.response_ns, options);
+  } else if (operation.outcome != Outcome::kPending) {
+    timed.deadline_ns = add_tolerance(operation.response_ns, options);
+  }
+  if (operation.kind == OperationKind::kRead || operation.outcome == Outcome::kMiscompare) return timed;
+  for (auto [fence, end] = fence_times.equal_range(operation.attachment_id); fence != end; ++fence) {
+    if (add_tolerance(operation.invoke_ns, options) < fence->second.end_ns) {
+      timed.deadline_ns = std::min(timed.deadline_ns, fence->second.report_ns);
+    }
+  }
+  return timed;
+}
+
+// Lists the operations invoked around `subject`, and the writes and readers of the values that it involves.
+std::string describe_anomaly(const Anomaly& anomaly, std::span<const TimedOperation> operations) {
+  const Operation& subject = *anomaly.operation;
+  const auto subject_index = static_cast<size_t>(
+      std::ranges::find(operations, &subject, &TimedOperation::operation) - operations.begin());
+  std::string description = anomaly.reason;
+  size_t reader_count = 0;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const Operation& operation = *operations[index].operation;
+    const auto observes = [](const Operation& reader, const Operation& writer) {
+      return writer.write_id != kZeroValue && std::ranges::count(reader.value, writer.write_id) > 0;
+    };
+    const bool is_near =
+        index + kContextOperationCount >= subject_index && index <= subject_index + kContextOperationCount;
+    if (!is_near && !observes(subject, operation) &&
+        !(observes(operation, subject) && ++reader_count <= kContextOperationCount)) {
+      continue;
+    }
+    description += fmt::format("\n{} {}", index == subject_index ? '>' : ' ', format_operation(operation));
+    if (operations[index].deadline_ns != kNever &&
+        (operation.outcome == Outcome::kFailed || operations[index].deadline_ns < operation.response_ns)) {
+      description +=
+          fmt::format(" (fenced at {:.9f})", static_cast<double>(operations[index].deadline_ns) / 1e9);
+    }
+  }
+  return description;
+}
+
+std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> operations,
+                                              AmbiguousObservations mode, const SearchOptions& options) {
+  const BlockConstraints constraints = build_constraints(operations, mode);
+  if (constraints.anomaly) return {Verdict::kViolation, *constraints.anomaly};
+  const SearchResult result = search_order(constraints, options);
+  if (result.verdict == Verdict::kOk) return {};
+  return {result.verdict,
+          {result.verdict == Verdict::kViolation ? "no linearization includes the marked operation"
+                                                 : "the search reached its limit at the marked operation",
+           result.blocked_operation}};
+}
+
+// The cost of a search depends heavily on its order, so several short ones precede the long one.
+std::pair<Verdict, Anomaly> decide_block(std::span<const TimedOperation> operations,
+                                         const CheckOptions& options) {
+  for (const bool is_greedy : {false, true}) {
+    for (const bool tries_failed_writes_first : {false, true}) {
+      auto result = check_constraints(operations, AmbiguousObservations::kInclude,
+                                      {kQuickBacktrackLimit, tries_failed_writes_first, is_greedy});
+      if (result.first != Verdict::kUndecided) return result;
+    }
+  }
+  auto relaxed = check_constraints(operations, AmbiguousObservations::kIgnore, {options.backtrack_limit});
+  if (relaxed.first == Verdict::kViolation) return relaxed;
+  return check_constraints(operations, AmbiguousObservations::kInclude, {options.backtrack_limit});
+}
+
+void check_block(std::span<const TimedOperation> operations, const CheckOptions& options,
+                 CheckReport& report) {
+  ++report.block_count;
+  const auto [verdict, anomaly] = decide_block(operations, options);
+  if (verdict == Verdict::kOk) return;
+  ++(verdict == Verdict::kViolation ? report.violating_block_count : report.undecided_block_count);
+  report.verdict = std::max(report.verdict, verdict);
+  if (report.findings.size() < options.max_finding_count) {
+    report.findings.push_back({verdict, anomaly.operation->volume_id, anomaly.operation->block_index,
+                               describe_anomaly(anomaly, operations)});
+  }
+}
+
+}  // namespace
+
+CheckReport check_history(const History& history, const CheckOptions& options) {
+  const FenceTimes fence_times = compute_fence_times(history, options);
+  struct SortEntry {
+    std::pair<uint64_t, uint64_t> block;
+    int64_t invoke_ns;
+    const Operation* operation;
+    auto operator<=>(const SortEntry&) const = default;
+  };
+  std::vector<SortEntry> entries;
+  entries.reserve(history.operations.size());
+  for (const Operation& operation : history.operations) {
+    entries.push_back({{operation.volume_id, operation.block_index}, operation.invoke_ns, &operation});
+  }
+  std::sort(entries.begin(), entries.end());
+
+  CheckReport report{.operation_count = entries.size()};
+  for (auto fence = fence_times.begin(); fence != fence_times.end();
+       fence = fence_times.upper_bound(fence->first)) {
+    ++report.fenced_attachment_count;
+  }
+  std::vector<TimedOperation> block_operations;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    block_operations.push_back(compute_interval(*entries[index].operation, fence_times, options));
+    if (index + 1 < entries.size() && entries[index + 1].block == entries[index].block) continue;
+    check_block(block_operations, options, report);
+    block_operations.clear();
+  }
+  return report;
+}
+
+const char* get_verdict_name(Verdict verdict) {
+  return std::array{"ok", "undecided", "violation"}.at(static_cast<size_t>(verdict));
+}
+
+std::string format_finding(const Finding& finding) {
+  return fmt::format("{}: volume {} block {}: {}", get_verdict_name(finding.verdict), finding.volume_id,
+                     finding.block_index, finding.description);
+}
+
+}  // namespace twinblock::history

@@ -1,0 +1,1 @@
+twinblock_add_library(local_cluster twinblock_metadata twinblock_process)

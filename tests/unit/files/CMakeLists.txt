@@ -1,1 +1,0 @@
-twinblock_add_test(files twinblock_files)

@@ -1,1 +1,0 @@
-twinblock_add_test(monitoring twinblock_monitoring)

@@ -1,0 +1,181 @@
+#include "platform/security/tls_network.h"
+
+#include <deque>
+
+#include "io/task_scope.h"
+#include "platform/security/tls_session.h"
+#include "unit/platform/uring/loop_fixture.h"
+
+namespace twinblock {
+namespace {
+
+// Copies one direction of a connection, and can corrupt it.
+struct RelayHandler : RecordingHandler {
+  size_t on_receive(ByteSpan bytes) override {
+    Buffer copy(bytes);
+    if (is_corrupting) copy.data()[copy.size() - 1] ^= std::byte{1};
+    output->send(copy);
+    return RecordingHandler::on_receive(bytes);
+  }
+  Stream* output = nullptr;
+  bool is_corrupting = false;
+};
+
+class TlsNetworkTest : public LoopFixture {
+ public:
+  std::unique_ptr<Network> create_network(const Credential& issuer, Role role, Encryption encryption) {
+    return take_value(
+        create_tls_network(*loop, sockets, take_value(issue_credential(issuer, role, "name")), encryption));
+  }
+  std::unique_ptr<Stream> connect_unauthenticated(RecordingHandler& handler) {
+    auto stream = take_value(connect(sockets, listener->get_address()));
+    stream->set_handler(handler);
+    return stream;
+  }
+  // Runs a handshake that create_tls_network() would not start.
+  void expect_refusal(SSL_CTX& context) {
+    RecordingHandler handler;
+    const auto stream = connect_unauthenticated(handler);
+    TlsSession session(context, TlsSide::kClient, *stream);
+    bool is_complete = false;
+    EXPECT_TRUE(run_until(
+        [&] {
+          ByteSpan input = to_bytes(handler.received);
+          if (!is_complete) {
+            const auto result = session.continue_handshake(input);
+            is_complete = !result.is_ok() || *result;
+            if (is_complete) std::ignore = session.encrypt(to_bytes("P"));
+          }
+          handler.received.clear();
+          return handler.close_code.has_value();
+        },
+        kHandshakeTimeout / 2));
+    EXPECT_TRUE(accepted.empty());
+  }
+
+  Network& sockets = loop->get_network();
+  Credential authority = take_value(create_certificate_authority());
+  std::unique_ptr<Network> server = create_network(authority, Role::kTarget, Encryption::kHandshakeOnly);
+  std::unique_ptr<Network> client = create_network(authority, Role::kClient, Encryption::kHandshakeOnly);
+  std::unique_ptr<Listener> listener = listen(*server);
+};
+
+TEST_F(TlsNetworkTest, TellsEachEndTheOthersIdentity) {
+  const auto stream = take_value(connect(*client, listener->get_address()));
+  ASSERT_TRUE(run_until([&] { return !accepted.empty(); }));
+  EXPECT_EQ(stream->get_peer().role, Role::kTarget);
+  EXPECT_EQ(accepted[0]->get_peer().role, Role::kClient);
+  EXPECT_EQ(accepted[0]->get_peer().name, "name");
+  EXPECT_NE(accepted[0]->get_peer().certificate_serial, stream->get_peer().certificate_serial);
+}
+
+TEST_F(TlsNetworkTest, EncryptsIfEitherEndRequiresItAndDetectsTampering) {
+  for (int mask = 0; mask < 4; ++mask) {
+    const auto select = [&](int bit) {
+      return (mask & bit) != 0 ? Encryption::kAlways : Encryption::kHandshakeOnly;
+    };
+    const auto target = create_network(authority, Role::kTarget, select(1));
+    const auto node = create_network(authority, Role::kClient, select(2));
+    const auto target_listener = listen(*target);
+    const auto upstream = take_value(connect(sockets, target_listener->get_address()));
+    std::unique_ptr<Stream> downstream;
+    RelayHandler requests;
+    RelayHandler replies;
+    const auto relay = take_value(sockets.listen("127.0.0.1:0", [&](std::unique_ptr<Stream> stream) {
+      downstream = std::move(stream);
+      requests.output = upstream.get();
+      replies.output = downstream.get();
+      downstream->set_handler(requests);
+      upstream->set_handler(replies);
+    }));
+    const auto stream = take_value(connect(*node, relay->get_address()));
+    ASSERT_TRUE(run_until([&] { return !accepted.empty(); }));
+    RecordingHandler handler;
+    accepted[0]->set_handler(handler);
+    stream->send(to_bytes("block data"));
+    ASSERT_TRUE(run_until([&] { return handler.received == "block data"; }));
+    EXPECT_EQ(requests.received.ends_with("block data"), mask == 0);
+    if (mask != 0) {
+      requests.is_corrupting = true;
+      stream->send(to_bytes("more"));
+      ASSERT_TRUE(run_until([&] { return handler.close_code.has_value(); }));
+      EXPECT_EQ(handler.received, "block data");
+    }
+    accepted.clear();
+  }
+}
+
+TEST_F(TlsNetworkTest, RefusesAServerOfAnotherCluster) {
+  const auto foreign =
+      create_network(take_value(create_certificate_authority()), Role::kClient, Encryption::kAlways);
+  EXPECT_EQ(connect(*foreign, listener->get_address()).get_code(), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(TlsNetworkTest, RefusesAClientOfAnotherCluster) {
+  const auto credential =
+      take_value(issue_credential(take_value(create_certificate_authority()), Role::kClient, "c"));
+  const auto context = take_value(create_tls_context(credential));
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_NONE, nullptr);
+  expect_refusal(*context);
+}
+
+TEST_F(TlsNetworkTest, RefusesAClientWithoutACertificate) {
+  expect_refusal(*OpensslPointer<SSL_CTX>(SSL_CTX_new(TLS_method())));
+}
+
+TEST_F(TlsNetworkTest, RefusesTheAuthorityAsAPeer) {
+  EXPECT_EQ(create_tls_network(*loop, sockets, authority, Encryption::kAlways).get_code(),
+            ErrorCode::kPermissionDenied);
+  expect_refusal(*take_value(create_tls_context(authority)));
+}
+
+TEST_F(TlsNetworkTest, RefusesTls12) {
+  const auto context =
+      take_value(create_tls_context(take_value(issue_credential(authority, Role::kClient, "c"))));
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_max_proto_version(context.get(), TLS1_2_VERSION);
+  expect_refusal(*context);
+}
+
+TEST_F(TlsNetworkTest, ClosesMalformedAndOversizedHandshakesAtOnce) {
+  for (const std::string& input : {std::string("GET / HTTP/1.1\r\n"), std::string("\x16\x03\x01\xff\xff"),
+                                   std::string("\x16\x03\x01\x01\x01") + make_random_text(257)}) {
+    RecordingHandler handler;
+    const auto stream = connect_unauthenticated(handler);
+    stream->send(to_bytes(input));
+    EXPECT_TRUE(run_until([&] { return handler.close_code.has_value(); }, kHandshakeTimeout / 2));
+  }
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(TlsNetworkTest, BoundsSilentPeersInNumberAndTimeAndStillAdmitsClients) {
+  ASSERT_GT(raise_open_file_limit(), 2 * kMaxUnfinishedHandshakeCount + 100);
+  std::deque<RecordingHandler> handlers(kMaxUnfinishedHandshakeCount + 1);
+  std::vector<std::unique_ptr<Stream>> streams;
+  streams.reserve(handlers.size());
+  for (RecordingHandler& handler : handlers) streams.push_back(connect_unauthenticated(handler));
+  EXPECT_TRUE(run_until([&] { return handlers.front().close_code.has_value(); }, 2s));
+  EXPECT_FALSE(handlers.back().close_code.has_value());
+  EXPECT_TRUE(connect(*client, listener->get_address()).is_ok());
+  EXPECT_TRUE(run_until([&] { return handlers.back().close_code.has_value(); }, 2 * kHandshakeTimeout));
+}
+
+TEST_F(TlsNetworkTest, TimesOutOnASilentServer) {
+  const auto silent_listener = listen(sockets);
+  EXPECT_EQ(connect(*client, silent_listener->get_address(), 50ms).get_code(), ErrorCode::kTimeout);
+}
+
+Task<> expect_connection(Network& network, std::string address) {
+  EXPECT_TRUE((co_await network.connect(address, kNoDeadline)).is_ok());
+}
+
+TEST_F(TlsNetworkTest, CompletesABurstOfHandshakes) {
+  TaskScope scope(*loop);
+  for (int index = 0; index < 300; ++index) scope.spawn(expect_connection(*client, listener->get_address()));
+  loop->run(scope.wait_for_all());
+  EXPECT_EQ(accepted.size(), 300U);
+}
+
+}  // namespace
+}  // namespace twinblock

@@ -1,0 +1,106 @@
+#include <ctime>
+#include <thread>
+
+#include "io/task_scope.h"
+#include "platform/uring/polling_policy.h"
+#include "unit/platform/uring/loop_fixture.h"
+
+namespace twinblock {
+namespace {
+
+using EventLoopTest = LoopFixture;
+
+TEST_F(EventLoopTest, SleepsWhileIdle) {
+  const std::clock_t start = std::clock();
+  run_for(500ms);
+  EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC / 20);
+}
+
+TEST_F(EventLoopTest, RunsEveryPostedFunction) {
+  int count = 0;
+  std::vector<std::jthread> threads(4);
+  for (auto& thread : threads) {
+    thread = std::jthread([&] {
+      for (int index = 0; index < 10'000; ++index) loop->post([&] { ++count; });
+    });
+  }
+  EXPECT_TRUE(run_until([&] { return count == 40'000; }));
+}
+
+TEST_F(EventLoopTest, WaitsForABlockingFunctionOnCompletionAndOnCancellation) {
+  int count = 0;
+  const auto increment_slowly = [&] {
+    std::this_thread::sleep_for(20ms);
+    ++count;
+  };
+  loop->run(loop->run_blocking(increment_slowly));
+  EXPECT_EQ(count, 1);
+  TaskScope(*loop).spawn(loop->run_blocking(increment_slowly));
+  EXPECT_EQ(count, 2);
+  run_for(1ms);
+}
+
+TEST_F(EventLoopTest, WaitsUntilADescriptorIsReadable) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const FileDescriptor reader(ends[0]);
+  const FileDescriptor writer(ends[1]);
+  TaskScope(*loop).spawn(loop->wait_until_readable(reader.get()));
+  TaskScope scope(*loop);
+  scope.spawn(loop->wait_until_readable(reader.get()));
+  run_for(10ms);
+  EXPECT_FALSE(scope.is_empty());
+  ASSERT_EQ(write(writer.get(), "x", 1), 1);
+  EXPECT_TRUE(run_until([&] { return scope.is_empty(); }));
+}
+
+TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
+  PollingPolicy policy(PollingMode::kAdaptive);
+  TimePoint now(1h);
+  const auto record_idle_periods = [&](Duration duration) {
+    for (int index = 0; index < 100; ++index) {
+      const TimePoint start = now + 20us;
+      now = start + duration;
+      policy.record_idle_period(start, now);
+    }
+  };
+  EXPECT_EQ(policy.get_spin_time(now), 0ns);
+  record_idle_periods(2us);
+  EXPECT_FALSE(policy.should_coalesce_events());
+  record_idle_periods(20us);
+  EXPECT_TRUE(policy.should_coalesce_events());
+  EXPECT_GT(policy.get_spin_time(now), 0ns);
+  policy.record_preemption(now, 10ms, false);
+  EXPECT_GT(policy.get_spin_time(now), 0ns);
+  policy.record_preemption(now, 10ms, true);
+  EXPECT_EQ(policy.get_spin_time(now), 0ns);
+  EXPECT_GT(policy.get_spin_time(now + 2s), 0ns);
+  record_idle_periods(600us);
+  EXPECT_EQ(policy.get_spin_time(now + 2s), 0ns);
+  EXPECT_GT(policy.get_spin_time(now + 20s), 0ns);
+  record_idle_periods(10ms);
+  EXPECT_EQ(policy.get_spin_time(now + 20s), 0ns);
+}
+
+TEST(PollingPolicyTest, BacksOffOnlyFromACompetitorThatStays) {
+  PollingPolicy policy(PollingMode::kAdaptive);
+  TimePoint now(1h);
+  for (; now < TimePoint(1h + 1s); now += 10ms) {
+    policy.record_preemption(now, 500us, true);
+    ASSERT_GT(policy.get_spin_time(now, true), 0ns);
+  }
+  policy.record_preemption(now, 4ms, true);
+  EXPECT_EQ(policy.get_spin_time(now + 10ms, true), 0ns);
+  EXPECT_GT(policy.get_spin_time(now + 20ms, true), 0ns);
+  int spinning_count = 0;
+  for (; now < TimePoint(1h + 11s); now += 4ms) {
+    if (policy.get_spin_time(now, true) == 0ns) continue;
+    ++spinning_count;
+    policy.record_preemption(now, 4ms, true);
+  }
+  EXPECT_LT(spinning_count, 15);
+  EXPECT_GT(policy.get_spin_time(now + 2s, true), 0ns);
+}
+
+}  // namespace
+}  // namespace twinblock

@@ -1,1 +1,0 @@
-twinblock_add_test(recovery twinblock_target_support)

@@ -1,0 +1,79 @@
+#include "store/disk_format.h"
+#include "unit/target/recovery/recovery_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+// Epoch 2 is active, and the map page of the first blocks is damaged on target 0, which has not yet read it.
+class MetadataDamageTest : public RecoveryTest {
+ protected:
+  MetadataDamageTest() {
+    write({0, 1}, stale_write);
+    fill_blocks({0, 1}, 1024, 'a');
+    simulation.run_for(10s);
+    crash_target(0);
+    sim::Disk& disk = *targets[0]->disks[0];
+    for (const uint64_t offset_bytes : disk.list_written_pages()) {
+      store::MapEntry extent;
+      disk.read_bytes(offset_bytes, std::as_writable_bytes(std::span(&extent, 1)));
+      if (extent.version.major == stale_write.runs[0].version.major && extent.first_block == 0) {
+        disk.flip_bit(offset_bytes + 100);
+      }
+    }
+    start_target(0);
+    activate_epoch({{0}, {1}});
+  }
+  ErrorCode resend_stale_write() {
+    stale_write.header.epoch = Epoch{record.epoch()};
+    return call(0, stale_write).header.code;
+  }
+  void expect_epoch_request() {
+    simulation.run_for(300ms);
+    ASSERT_EQ(targets[0]->heartbeat.epoch_requests_size(), 1);
+    const pb::EpochRequest& request = targets[0]->heartbeat.epoch_requests(0);
+    EXPECT_TRUE(request.is_damaged() && request.epoch() == record.epoch());
+    EXPECT_EQ(read_block(0, 1000), "not ready");
+  }
+
+  RawRequest stale_write = make_write(0, take_version(), 's');
+};
+
+TEST_F(MetadataDamageTest, StopsServingUntilItRejoins) {
+  EXPECT_EQ(read_block(0, 0), "not ready");
+  expect_epoch_request();
+  // The manager planned this epoch before it knew of the damage.
+  activate_epoch({{1}, {0}});
+  expect_epoch_request();
+  activate_epoch({{1}, {0, 4}});
+  copy_replica(0);
+  activate_epoch({{1}, {0}});
+  EXPECT_EQ(read_block(0, 0), "a");
+  EXPECT_EQ(read_digest(0), read_digest(1));
+}
+
+TEST_F(MetadataDamageTest, MergeRestoresTheBlocksAfterARestart) {
+  EXPECT_EQ(resend_stale_write(), ErrorCode::kNotReady);
+  simulation.run_for(100ms);
+  start_target(0);
+  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(0) && wait_for_copy(1));
+  activate_epoch({{0}, {1}});
+  EXPECT_EQ(read_block(0, 0), "a");
+}
+
+TEST_F(MetadataDamageTest, OnlyCopyLosesTheBlocksAndRefusesStaleRetries) {
+  EXPECT_EQ(resend_stale_write(), ErrorCode::kNotReady);
+  simulation.run_for(100ms);
+  start_target(0);
+  activate_epoch({{0}, {2, 3}});
+  EXPECT_EQ(resend_stale_write(), ErrorCode::kDataLoss);
+  EXPECT_EQ(read_block(0, 0), "lost");
+  EXPECT_EQ(read_block(0, 1000), "a");
+  write({0, 2}, make_write(0, {make_token(Epoch{3}, 1), 0}, 'n'));
+  EXPECT_EQ(read_block(0, 0), "n");
+  copy_replica(2);
+  EXPECT_EQ(read_digest(2), read_digest(0));
+}
+
+}  // namespace
+}  // namespace twinblock::test
