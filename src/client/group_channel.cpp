@@ -48,7 +48,7 @@ Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentI
 
 Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
   if (!io_state_.is_exclusive) return shared_writer_.write_blocks(io, range, data);
-  return write_exclusively(io, range, data, is_rule_enabled("exclusive_local_lock"));
+  return write_exclusively(io, range, data, is_rule_enabled(ProtocolRule::kExclusiveLocalLock));
 }
 
 Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange range, ByteSpan data,
@@ -89,7 +89,8 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
   Buffer block = io_state_.written_blocks.take_block(update.range);
   if (block.empty() || !apply_update(update, block)) {
-    const ReadKind kind = is_rule_enabled("exclusive_read") ? ReadKind::kGrant : ReadKind::kProbed;
+    const ReadKind kind =
+        is_rule_enabled(ProtocolRule::kExclusiveRead) ? ReadKind::kGrant : ReadKind::kProbed;
     RunBuffer base;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, *group_, update.range, kind, base));
     TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));

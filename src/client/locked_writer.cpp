@@ -64,7 +64,7 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
   Environment& environment = context.io.get_environment();
   const int owner = context.members.get_lock_owner();
   const ReadMode version_mode =
-      is_rule_enabled("l2_exact_version") ? ReadMode::kMetadata : ReadMode::kUnsettled;
+      is_rule_enabled(ProtocolRule::kL2ExactVersion) ? ReadMode::kMetadata : ReadMode::kUnsettled;
   const bool is_owner_first =
       environment.get_time() < contended_until_ || should_inject_fault("client_lock_owner_first");
 
@@ -102,7 +102,7 @@ Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const B
   fan_out.send_write(Opcode::kLockedWrite);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   if (const ReplicaMask refused_mask = fan_out.get_refused_mask(); refused_mask != 0) {
-    if (refused_mask == context.members.all && is_rule_enabled("l4_continuity"))
+    if (refused_mask == context.members.all && is_rule_enabled(ProtocolRule::kL4Continuity))
       co_return ErrorCode::kLockNotHeld;
     mark_coverage("l4_resend");
     fan_out.send(refused_mask, Opcode::kRepairWrite);

@@ -81,11 +81,11 @@ Task<Status> write_batch(const EpochContext& context, BlockRange range, const Re
     mark_coverage("client_repair_write");
     ReplicaFanOut fan_out(context, range);
     fan_out.set_payload(to_span(batch.written_runs), batch.data);
-    fan_out.send(
-        batch.mask & (is_rule_enabled("repair_to_syncing") ? context.members.all : context.members.in_sync),
-        Opcode::kRepairWrite);
+    fan_out.send(batch.mask & (is_rule_enabled(ProtocolRule::kRepairToSyncing) ? context.members.all
+                                                                               : context.members.in_sync),
+                 Opcode::kRepairWrite);
     const Status status = co_await fan_out;
-    if (status.get_code() == ErrorCode::kStaleEpoch && !is_rule_enabled("c3")) {
+    if (status.get_code() == ErrorCode::kStaleEpoch && !is_rule_enabled(ProtocolRule::kC3)) {
       const EpochContext next_epoch(context.io, context.group);
       RepairBatch resent{batch.written_runs, batch.settled_runs, Buffer(ByteSpan(batch.data)),
                          next_epoch.members.all};
@@ -201,7 +201,7 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
     ReplicaFanOut fan_out(context, range, &views);
     if (kind == ReadKind::kGrant) fan_out.get_header().flags |= kRequestCountsAsGrant;
     fan_out.send(primary, Opcode::kRead, ReadMode::kData);
-    if (kind == ReadKind::kGrant || is_rule_enabled("read_probe")) {
+    if (kind == ReadKind::kGrant || is_rule_enabled(ProtocolRule::kReadProbe)) {
       fan_out.send(context.members.all & ~primary, Opcode::kRead,
                    kind == ReadKind::kGrant || context.members.needs_exact_reads ? ReadMode::kMetadata
                                                                                  : ReadMode::kUnsettled);

@@ -22,12 +22,12 @@ ReplicaMask select_replies(const ReplicaFanOut& fan_out, ReplicaMask mask, Reply
 // L8, for a write that every replica has refused. Succeeds if the write must keep its version.
 Status resolve_refused_write(const ReplicaFanOut& fan_out, const Membership& members) {
   if (select_replies(fan_out, members.all, kReplyVersionReceived) != 0 &&
-      is_rule_enabled("l8_keep_version")) {
+      is_rule_enabled(ProtocolRule::kL8KeepVersion)) {
     mark_coverage("l8_keep_version");
     return {};
   }
   if (select_replies(fan_out, members.in_sync, kReplyVersionNeverHeld) != 0 ||
-      !is_rule_enabled("l8_keep_version")) {
+      !is_rule_enabled(ProtocolRule::kL8KeepVersion)) {
     mark_coverage("l8_new_token");
     return ErrorCode::kLockNotHeld;
   }
@@ -66,7 +66,7 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
     if (status.is_ok()) settle_runs(context, write.range, to_span(write.runs));
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
     mark_coverage("client_write_crosses_epoch");
-    if (!is_rule_enabled("c2_keep_version")) co_return ErrorCode::kLockNotHeld;
+    if (!is_rule_enabled(ProtocolRule::kC2KeepVersion)) co_return ErrorCode::kLockNotHeld;
     flags &= ~kRequestRangeLock;
   }
 }

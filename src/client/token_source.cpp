@@ -46,7 +46,8 @@ Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context,
   const Membership& members = context.members;
   if (!members.is_serving) co_return co_await wait_for_next_epoch(context, range);
   const int owner = members.get_lock_owner();
-  const ReplicaMask probe_mask = is_rule_enabled("token_probe") ? members.all & ~to_mask(owner) : 0;
+  const ReplicaMask probe_mask =
+      is_rule_enabled(ProtocolRule::kTokenProbe) ? members.all & ~to_mask(owner) : 0;
   ReplicaFanOut fan_out(context, range);
   if (range_locks_ != nullptr) {
     range_locks_->remove_locks(range);
@@ -67,7 +68,7 @@ Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context,
         return has_replica(probe_mask, index) &&
                fan_out.get_reply(index).range_lock_token < reply.range_lock_token;
       });
-  if (has_early_probe && is_rule_enabled("l6_second_probe")) {
+  if (has_early_probe && is_rule_enabled(ProtocolRule::kL6SecondProbe)) {
     mark_coverage("l6_second_probe");
     fan_out.get_header().lock_id = LockId{reply.range_lock_token};
     fan_out.send(probe_mask, Opcode::kProbe);

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "protocol/target_control.pb.h"
+#include "protocol/topology.pb.h"
 #include "protocol/volume_layout.h"
 
 namespace twinblock {

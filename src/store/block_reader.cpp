@@ -62,7 +62,7 @@ std::vector<MapEntry> BlockReader::verify_data(const SectorList& sectors, RunBuf
   for (BlockRun& run : result.runs) {
     if (!run.has_data()) continue;
     const ByteSpan block = ByteSpan(result.data).subspan(index * kBlockSize, kBlockSize);
-    if (compute_crc32c(block) != run.checksum && is_rule_enabled("R4")) {
+    if (compute_crc32c(block) != run.checksum && is_rule_enabled(ProtocolRule::kR4)) {
       damaged.push_back(MapEntry::from_run(run, sectors[index]));
       run.flags |= kRunDamaged;
       run.checksum = 0;

@@ -74,7 +74,7 @@ class BlockWriter::PlannedWrite {
   }
 
   void add_piece(const BlockRun& run, uint32_t data_offset, const BlockRun& stored) {
-    if (run.block_count == 0 || (is_rule_enabled("T2") && !is_newer(run, stored))) return;
+    if (run.block_count == 0 || (is_rule_enabled(ProtocolRule::kT2) && !is_newer(run, stored))) return;
     if (!pieces_.empty() && !run.has_data() && is_run_continued_ &&
         pieces_.back().run.get_end_block() == run.first_block) {
       pieces_.back().run.block_count += run.block_count;

@@ -188,7 +188,7 @@ Task<> LogWriter::write_records() {
     Record& record = *records_.front();
     if (&record == open_record_) close_record();
     const TimePoint start = environment_.get_time();
-    if (is_rule_enabled("sync")) {
+    if (is_rule_enabled(ProtocolRule::kSync)) {
       if (!(co_await drive_.write_durably(record.offset_bytes, record.bytes)).is_ok()) co_return;
     } else {
       const DriveWrite write{record.offset_bytes, record.bytes};

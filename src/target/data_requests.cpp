@@ -76,12 +76,12 @@ void DataConnection::handle_request(DataRequest& request) {
 void DataConnection::handle_write(DataRequest& request, Replica& replica) {
   const RequestHeader& header = request.header;
   LockTable& locks = replica.get_locks();
-  if (header.opcode == Opcode::kLockedWrite && is_rule_enabled("l3") &&
+  if (header.opcode == Opcode::kLockedWrite && is_rule_enabled(ProtocolRule::kL3) &&
       !locks.find_token(header.range, get_holder(header))) {
     return send_error(header, &replica, ErrorCode::kLockNotHeld);
   }
   if (header.opcode == Opcode::kWrite && !check_range_lock(request, replica)) return;
-  if (header.opcode == Opcode::kWrite && is_rule_enabled("t6") &&
+  if (header.opcode == Opcode::kWrite && is_rule_enabled(ProtocolRule::kT6) &&
       locks.has_grant_after(header.range, header.grant_count)) {
     return tasks_.spawn(answer_write_after_grant(header, replica, request.runs));
   }

@@ -99,7 +99,7 @@ LockTable::Outcome LockTable::request_lock(const BlockRange& block, QueueEntry& 
   if (is_locked && position->second.holder == holder) return Outcome::kGranted;
 
   AttachmentLocks& attachment = attachments_[holder.attachment_id];
-  if (is_rule_enabled("late_lock_request") &&
+  if (is_rule_enabled(ProtocolRule::kLateLockRequest) &&
       boost::icl::contains(attachment.released_ids, to_integer(holder.lock_id))) {
     mark_coverage("late_lock_request");
     return Outcome::kRefused;

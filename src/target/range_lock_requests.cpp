@@ -70,7 +70,7 @@ bool DataConnection::check_range_lock(DataRequest& request, Replica& replica) {
        !range_locks.install_lock(header.range, header.attachment_id, version.major))) {
     header.flags &= ~kRequestRangeLock;
   }
-  if ((header.flags & kRequestUnderRangeLock) == 0 || !is_rule_enabled("l7") ||
+  if ((header.flags & kRequestUnderRangeLock) == 0 || !is_rule_enabled(ProtocolRule::kL7) ||
       range_locks.is_lock_held(header.range, header.attachment_id, version.major)) {
     return true;
   }

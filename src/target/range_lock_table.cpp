@@ -54,7 +54,7 @@ uint64_t RangeLockTable::revoke_for_token(const BlockRange& range, AttachmentId 
 
 uint64_t RangeLockTable::revoke_for_probe(const BlockRange& range, uint64_t lock_token) {
   const auto entry = segments_.find(range.segment);
-  if (entry != segments_.end() && is_rule_enabled("l6_revocation")) {
+  if (entry != segments_.end() && is_rule_enabled(ProtocolRule::kL6Revocation)) {
     std::vector<Unit>& units = entry->second;
     const size_t end_index = std::min<size_t>(units.size(), get_last_lock_unit(range) + 1);
     for (size_t index = get_first_lock_unit(range); index < end_index; ++index) units[index].is_held = false;

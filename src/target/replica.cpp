@@ -172,8 +172,8 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
     mark_coverage("replica_joined");
     copy_.reset();
     is_damage_unhandled_ = false;
-    if (is_rule_enabled("rejoin_drops_locks")) locks_.release_all();
-    if (is_rule_enabled("e5") &&
+    if (is_rule_enabled(ProtocolRule::kRejoinDropsLocks)) locks_.release_all();
+    if (is_rule_enabled(ProtocolRule::kE5) &&
         !co_await drive_.commit_change([&] { return context.store.mark_unsettled_suspect(group_id_); })) {
       is_damage_unhandled_ = true;
     } else {
@@ -324,7 +324,7 @@ Task<> Replica::run_copy() {
 Task<> Replica::run_merge() {
   ReplicaContext& context = service_->context;
   for (int source_index = 0; source_index < context.group.replicas_size(); ++source_index) {
-    if (source_index == context.replica_index || !is_rule_enabled("e4_merge")) continue;
+    if (source_index == context.replica_index || !is_rule_enabled(ProtocolRule::kE4Merge)) continue;
     mark_coverage("replicas_merged");
     copy_ = std::make_unique<ReplicaCopy>(shard_.volumes.list_segments(group_id_));
     co_await copy_->run(context, std::vector<int>(1, source_index));

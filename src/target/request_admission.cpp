@@ -36,7 +36,7 @@ Access get_required_access(const RequestHeader& header) {
 Status check_epoch(const RequestHeader& header, const Replica* replica) {
   if (replica == nullptr) return ErrorCode::kNotReady;
   if (replica->is_serving(header.epoch)) return {};
-  if (!is_rule_enabled("epoch_check") && replica->is_serving()) return {};
+  if (!is_rule_enabled(ProtocolRule::kEpochCheck) && replica->is_serving()) return {};
   const Epoch active_epoch{replica->get_active_record().epoch()};
   const bool is_stale =
       header.epoch < replica->get_installed_epoch() || (!replica->is_member() && header.epoch < active_epoch);
@@ -100,7 +100,7 @@ Status check_access(const RequestHeader& header, const AttachmentEntry& attachme
   if (access == Access::kNone) return {};
   // The client has seen a reservation change that is still on its way to this target.
   if (header.access_generation > attachment.access_generation) return ErrorCode::kNotReady;
-  if (!is_rule_enabled("reservation_check")) return {};
+  if (!is_rule_enabled(ProtocolRule::kReservationCheck)) return {};
   const bool is_allowed = access == Access::kRead ? attachment.can_read
                                                   : attachment.can_write && header.access_generation ==
                                                                                 attachment.access_generation;
@@ -112,7 +112,8 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
   AttachmentEntry* attachment = shard.volumes.find_attachment(header.attachment_id);
   if (attachment == nullptr) {
     const Status refusal = refuse_unknown_attachment(shard, header);
-    const bool is_ignored = !is_rule_enabled("fence_check") && refusal.get_code() == ErrorCode::kFenced;
+    const bool is_ignored =
+        !is_rule_enabled(ProtocolRule::kFenceCheck) && refusal.get_code() == ErrorCode::kFenced;
     return is_ignored ? Status() : refusal;
   }
   const bool is_known_connection = attachment->connection_id == peer.connection_id;

@@ -77,7 +77,7 @@ void ManagerSession::apply_volume_state(const pb::VolumeState& state) {
       if (!needs_drain || replica == nullptr || !replica->is_member()) continue;
       if (change.is_descriptor_changed) replica->get_drive().store_descriptor(volume->descriptor);
       if (change.is_attachment_list_changed) replica->get_drive().store_metadata_revision();
-      if (!is_rule_enabled("f1_drain")) continue;
+      if (!is_rule_enabled(ProtocolRule::kF1Drain)) continue;
       drain_states_[replica->get_drive().get_index()].started_id = last_drain_id_;
       pending.replicas.push_back(replica);
     }

@@ -73,7 +73,8 @@ void WriteCombiner::note_settled_runs(const SegmentId& segment, RunSpan runs) {
     const bool is_contended = slot.waiter_count + 1 >= kMinimumWriterCount;
     // The next leader is answered first, so that its write overlaps with the other replies.
     if (is_leader_done && is_contended) promote_last_waiter(slot, token);
-    while (!slot.waiters.empty() && (slot.waiters.front().token_ < token || !is_rule_enabled("t7"))) {
+    while (!slot.waiters.empty() &&
+           (slot.waiters.front().token_ < token || !is_rule_enabled(ProtocolRule::kT7))) {
       mark_coverage("t7_superseded");
       slot.waiters.front().assign_role(Role::kSuperseded);
     }

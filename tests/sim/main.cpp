@@ -80,8 +80,10 @@ int run_main(int argument_count, char** arguments) {
       ->delimiter(',')
       ->check(CLI::IsMember(fault_names));
   app.add_flag("--destroy-data", run.destroys_data, "Let every run destroy data on any target");
-  app.add_option("--disable-rule", run.disabled_rules, "Disable protocol rules; seeds should then fail")
-      ->delimiter(',');
+  std::vector<std::string> disabled_rule_names;
+  app.add_option("--disable-rule", disabled_rule_names, "Disable protocol rules; seeds should then fail")
+      ->delimiter(',')
+      ->check(CLI::IsMember(list_rule_names()));
   app.add_option("--check-rules", checked_rules,
                  "Disable each rule in turn; fail unless some seed then fails")
       ->check(CLI::IsMember({"core", "all"}));
@@ -92,6 +94,10 @@ int run_main(int argument_count, char** arguments) {
     return app.exit(error) == 0 ? 0 : 2;
   }
 
+  for (const std::string& name : disabled_rule_names) {
+    run.disabled_rules.insert(
+        static_cast<ProtocolRule>(std::ranges::find(list_rule_names(), name) - list_rule_names().begin()));
+  }
   run.trace_level = spdlog::level::from_str(trace_level);
   if (seed) return replay_seed(*seed, run, prints_coverage);
   if (!checked_rules.empty()) return check_rules(runner, checked_rules == "all") ? 0 : 1;

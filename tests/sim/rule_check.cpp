@@ -14,7 +14,7 @@ enum class Search : uint8_t {
 };
 
 struct Rule {
-  const char* name;  // The argument of is_rule_enabled().
+  ProtocolRule id;
   const char* description;
   // Only these faults, where all faults together expose the rule in under one seed of a few hundred.
   std::vector<std::string> faults;
@@ -23,47 +23,53 @@ struct Rule {
 
 std::vector<Rule> list_rules() {
   return {
-      {"epoch_check", "T1: the epoch check"},
-      {"fence_check", "T1: the fence check"},
-      {"reservation_check", "T1: the reservation check"},
-      {"T2", "T2: version order"},
-      {"sync", "T3: the sync before an acknowledgement"},
-      {"t6", "T6: grant counts", {"late_write"}},
-      {"exclusive_read", "T6: an exclusive read counts as a grant", {"late_write"}},
-      {"t7", "T7: only a higher version supersedes"},
-      {"token_probe", "C1: the token probe", {"minority", "half_write", "partition"}},
-      {"read_probe", "C1: the read probe", {"minority", "half_write", "partition"}},
-      {"repair_to_syncing",
+      {ProtocolRule::kEpochCheck, "T1: the epoch check"},
+      {ProtocolRule::kFenceCheck, "T1: the fence check"},
+      {ProtocolRule::kReservationCheck, "T1: the reservation check"},
+      {ProtocolRule::kT2, "T2: version order"},
+      {ProtocolRule::kSync, "T3: the sync before an acknowledgement"},
+      {ProtocolRule::kT6, "T6: grant counts", {"late_write"}},
+      {ProtocolRule::kExclusiveRead, "T6: an exclusive read counts as a grant", {"late_write"}},
+      {ProtocolRule::kT7, "T7: only a higher version supersedes"},
+      {ProtocolRule::kTokenProbe, "C1: the token probe", {"minority", "half_write", "partition"}},
+      {ProtocolRule::kReadProbe, "C1: the read probe", {"minority", "half_write", "partition"}},
+      {ProtocolRule::kRepairToSyncing,
        "C1: repair includes syncing replicas",
        {"half_write", "half_repair", "target_crash"}},
-      {"c2_keep_version", "C2: a retry keeps its version"},
-      {"c3", "C3: repair stays in its epoch", {"half_repair"}},
-      {"exclusive_local_lock", "The local lock of an exclusive attachment"},
-      {"l2_exact_version", "L2: exact versions", {"half_write", "target_crash"}},
-      {"l3", "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
-      {"l4_continuity", "L4: the lock was held throughout", {"locked_rejoin"}},
-      {"l6_revocation", "L6: a probe revokes range locks"},
-      {"l7", "L7: a write needs its range lock"},
-      {"l8_keep_version", "L8: a received write keeps its version", {}, Search::kSlow},
-      {"e4_rollback", "E4: a rolled-back drive is not in_sync", {"rollback"}, Search::kDestructive},
-      {"e4_merge", "E4: restarted replicas merge", {"last_commit_rot", "rollback"}, Search::kDestructive},
-      {"e4_merge_syncing",
+      {ProtocolRule::kC2KeepVersion, "C2: a retry keeps its version"},
+      {ProtocolRule::kC3, "C3: repair stays in its epoch", {"half_repair"}},
+      {ProtocolRule::kExclusiveLocalLock, "The local lock of an exclusive attachment"},
+      {ProtocolRule::kL2ExactVersion, "L2: exact versions", {"half_write", "target_crash"}},
+      {ProtocolRule::kL3, "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
+      {ProtocolRule::kL4Continuity, "L4: the lock was held throughout", {"locked_rejoin"}},
+      {ProtocolRule::kL6Revocation, "L6: a probe revokes range locks"},
+      {ProtocolRule::kL7, "L7: a write needs its range lock"},
+      {ProtocolRule::kL8KeepVersion, "L8: a received write keeps its version", {}, Search::kSlow},
+      {ProtocolRule::kE4Rollback,
+       "E4: a rolled-back drive is not in_sync",
+       {"rollback"},
+       Search::kDestructive},
+      {ProtocolRule::kE4Merge,
+       "E4: restarted replicas merge",
+       {"last_commit_rot", "rollback"},
+       Search::kDestructive},
+      {ProtocolRule::kE4MergeSyncing,
        "E4: the merge includes syncing replicas",
        {"last_commit_rot", "rollback", "target_crash"},
        Search::kDestructive},
-      {"e4_last_commit",
+      {ProtocolRule::kE4LastCommit,
        "E4: a damaged last commit awaits a mirror",
        {"last_commit_rot"},
        Search::kDestructive},
-      {"e5", "E5: suspect blocks", {"half_write", "half_repair"}},
-      {"rejoin_drops_locks", "E5: a rejoin drops locks", {"locked_rejoin"}},
-      {"f1_repair", "F1: repair before the report"},
-      {"f1_wait_before_attach", "F1: fence before a conflicting attach", {}, Search::kSlow},
-      {"r1", "R1: a copy keeps its version"},
-      {"r1_unsettled_flag", "R1: a copy keeps its unsettled flag", {"half_copy"}},
-      {"r3", "R3: background repair", {"partition", "minority", "isolation"}},
-      {"R4", "R4: checksums"},
-      {"r5_unmirrored_writes",
+      {ProtocolRule::kE5, "E5: suspect blocks", {"half_write", "half_repair"}},
+      {ProtocolRule::kRejoinDropsLocks, "E5: a rejoin drops locks", {"locked_rejoin"}},
+      {ProtocolRule::kF1Repair, "F1: repair before the report"},
+      {ProtocolRule::kF1WaitBeforeAttach, "F1: fence before a conflicting attach", {}, Search::kSlow},
+      {ProtocolRule::kR1, "R1: a copy keeps its version"},
+      {ProtocolRule::kR1UnsettledFlag, "R1: a copy keeps its unsettled flag", {"half_copy"}},
+      {ProtocolRule::kR3, "R3: background repair", {"partition", "minority", "isolation"}},
+      {ProtocolRule::kR4, "R4: checksums"},
+      {ProtocolRule::kR5UnmirroredWrites,
        "R5: salvage undoes no write that was read",
        {"blank_only_copy"},
        Search::kDestructive},
@@ -74,7 +80,7 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
   const RunOptions intact_options{.allowed_faults = {rule.faults.begin(), rule.faults.end()},
                                   .destroys_data = rule.search == Search::kDestructive};
   RunOptions run_options = intact_options;
-  run_options.disabled_rules = {rule.name};
+  run_options.disabled_rules = {rule.id};
   const uint64_t first_seed = options.first_seed;
   while (options.first_seed - first_seed < kMaxSeedCount) {
     options.seed_count = kMaxSeedCount - (options.first_seed - first_seed);

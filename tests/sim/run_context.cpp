@@ -4,10 +4,19 @@
 
 namespace twinblock::sim {
 
+const std::vector<std::string>& list_rule_names() {
+  static const std::vector<std::string> kNames = {
+#define TWINBLOCK_PROTOCOL_RULE(enumerator, name) name,
+#include "base/protocol_rules.inc"
+#undef TWINBLOCK_PROTOCOL_RULE
+  };
+  return kNames;
+}
+
 std::string format_flags(const RunOptions& options) {
   std::string flags;
-  if (!options.disabled_rules.empty())
-    flags += fmt::format(" --disable-rule {}", fmt::join(options.disabled_rules, ","));
+  for (const ProtocolRule rule : options.disabled_rules)
+    flags += " --disable-rule " + list_rule_names()[to_integer(rule)];
   if (!options.allowed_faults.empty())
     flags += fmt::format(" --faults {}", fmt::join(options.allowed_faults, ","));
   return options.destroys_data ? flags + " --destroy-data" : flags;

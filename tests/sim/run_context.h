@@ -16,11 +16,14 @@ namespace twinblock::sim {
 inline constexpr uint64_t kFirstWriteId = 0xb10c0000;
 
 struct RunOptions {
-  std::set<std::string, std::less<>> disabled_rules;
+  std::set<ProtocolRule> disabled_rules;
   std::set<std::string, std::less<>> allowed_faults;  // Empty allows all.
   bool destroys_data = false;                         // Every run may destroy data on any target.
   spdlog::level::level_enum trace_level = spdlog::level::off;
 };
+
+// The values of --disable-rule, indexed by ProtocolRule.
+const std::vector<std::string>& list_rule_names();
 
 // The command-line flags that select `options`, each after a space.
 std::string format_flags(const RunOptions& options);
@@ -75,7 +78,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   const std::vector<history::AttachEvent>& get_attaches() const { return attaches_; }
   history::History copy_history() const;
 
-  bool is_rule_enabled(std::string_view rule) override { return !options.disabled_rules.contains(rule); }
+  bool is_rule_enabled(ProtocolRule rule) override { return !options.disabled_rules.contains(rule); }
   void mark_coverage(std::string_view mark) override;
   bool should_inject_fault(std::string_view fault_point) override;
 

@@ -137,7 +137,8 @@ class EpochPlanner {
         if (needs_every_source) add_replica(*assignment->drive, pb::REPLICA_STATE_IN_SYNC);
       } else if (needs_every_source || (assignment->drive->availability >= Availability::kQuarantined &&
                                         can_add(*assignment->drive))) {
-        if (is_rule_enabled("e4_merge_syncing")) add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
+        if (is_rule_enabled(ProtocolRule::kE4MergeSyncing))
+          add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
       }
     }
     if (members_.size() == 1) record_.set_phase(pb::GROUP_PHASE_SERVING);

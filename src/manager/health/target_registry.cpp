@@ -220,7 +220,8 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
     return reject_drive(shard, report, "failed");
   }
   const bool is_restarted = known_drive == nullptr || known_drive->stored.incarnation() != shard.incarnation;
-  const bool is_rolled_back = known_drive != nullptr && is_restarted && is_rule_enabled("e4_rollback") &&
+  const bool is_rolled_back = known_drive != nullptr && is_restarted &&
+                              is_rule_enabled(ProtocolRule::kE4Rollback) &&
                               inventory.opened_commit_sequence() < known_drive->stored.commit_sequence();
   if (known_drive != nullptr &&
       (known_drive->shard != nullptr || (is_rolled_back && known_drive->target != shard.target))) {
@@ -265,7 +266,7 @@ void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& i
     state_.add_assignment(group, drive);
     reports[group.get_id()] = &report;
   }
-  is_rolled_back |= is_rule_enabled("e4_rollback") && lacks_active_epoch(drive, inventory);
+  is_rolled_back |= is_rule_enabled(ProtocolRule::kE4Rollback) && lacks_active_epoch(drive, inventory);
   if (is_rolled_back) {
     mark_coverage("manager_rolled_back_drive");
     spdlog::warn("drive {:?} of target {} has been rolled back; its replicas are no longer in_sync",

@@ -60,7 +60,8 @@ bool Group::is_eligible(const ReplicaAssignment& assignment) const {
 }
 
 bool Group::awaits_merge_source(const ReplicaAssignment& assignment) const {
-  if (!assignment.stored.may_lack_last_commit() || !is_rule_enabled("e4_last_commit")) return false;
+  if (!assignment.stored.may_lack_last_commit() || !is_rule_enabled(ProtocolRule::kE4LastCommit))
+    return false;
   bool has_absent_source = false;
   for (const ReplicaAssignment& other : assignments) {
     if (other.replica == nullptr) continue;

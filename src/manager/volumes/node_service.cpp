@@ -142,7 +142,7 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
   const std::shared_ptr<Volume> volume = (*result)->volume->shared_from_this();
 
   Status status;
-  if (request.mode() != pb::ATTACHMENT_MODE_READ_ONLY && is_rule_enabled("f1_wait_before_attach")) {
+  if (request.mode() != pb::ATTACHMENT_MODE_READ_ONLY && is_rule_enabled(ProtocolRule::kF1WaitBeforeAttach)) {
     status = co_await reconciler_.wait_for_fence(volume, deadline);
   }
   if (status.is_ok()) status = co_await reconciler_.wait_for_distribution(volume, deadline);

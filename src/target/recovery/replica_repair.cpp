@@ -42,7 +42,7 @@ ReplicaRepair::ReplicaRepair(ReplicaContext& context, std::function<void()> requ
 
 void ReplicaRepair::start_watching() {
   is_watching_ = true;
-  if (context_.group.phase() == pb::GROUP_PHASE_SERVING && is_rule_enabled("r3")) {
+  if (context_.group.phase() == pb::GROUP_PHASE_SERVING && is_rule_enabled(ProtocolRule::kR3)) {
     tasks_.spawn(watch_unsettled_blocks());
   }
 }
@@ -85,7 +85,7 @@ Task<std::vector<BlockRange>> ReplicaRepair::find_unsettled_ranges(TimePoint wri
 }
 
 Task<Status> ReplicaRepair::repair_volume(VolumeId volume_id) {
-  if (!is_rule_enabled("f1_repair")) co_return Status();
+  if (!is_rule_enabled(ProtocolRule::kF1Repair)) co_return Status();
   std::vector<BlockRange> ranges =
       context_.store.list_unsettled({.group_id = context_.get_group_id(), .volume_id = volume_id});
   if (!ranges.empty()) mark_coverage("f1_repair");

@@ -118,7 +118,7 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
     return std::nullopt;
   }
   // A read may have returned a write that only the lost replica had.
-  if (best.version < unmirrored_version && is_rule_enabled("r5_unmirrored_writes")) {
+  if (best.version < unmirrored_version && is_rule_enabled(ProtocolRule::kR5UnmirroredWrites)) {
     mark_coverage("salvage_unmirrored_write");
     return std::nullopt;
   }
