@@ -1,6 +1,6 @@
 # The simulator needs the hooks of the simulation preset. Other builds only compile it, for the linter.
 find_package(CLI11 REQUIRED)
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 if(TWINBLOCK_SIMULATION)
   add_executable(simulator ${sources})
   add_test(NAME simulator.fixed_seeds COMMAND simulator --first-seed 1 --seeds-per-job 1000)

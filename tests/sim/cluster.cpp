@@ -141,6 +141,7 @@ Task<> Cluster::recover_metadata() {
   request.mutable_get_status();
   const Result<pb::AdminReply> reply = co_await call_admin(request);
   if (!reply.is_ok() || !requests_metadata_recovery(reply->status())) co_return;
+  context_.count_operator_action("recover_metadata");
   request.mutable_recover_metadata();
   const Status status = (co_await call_admin(request, 5s)).get_status();
   spdlog::info("ADMIN recover_metadata: {}", status);

@@ -13,21 +13,35 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
       audit_(audit),
       lost_commits_(lost_commits),
       admin_tasks_(cluster.get_administrator()) {
+  for (const auto& [name, type] : get_extension_types())
+    extensions_.push_back(type.create({context, cluster, clients, *this}));
+  select_faults();
+}
+
+void FaultInjector::select_faults() {
   // A small subset repeats the same kinds, which reaches deeper states than a uniform mix does.
   const double selection_probability = choose_value(random_, {0.15, 0.3, 1.0});
-  const DamageScope scope = context.scenario.damage_scope;
-  const auto& allowed = context.options.allowed_faults;
-  for (int attempt = 0; attempt < 10 && selected_kinds_.empty(); ++attempt) {
-    for (const FaultKind& kind : get_fault_kinds()) {
-      const bool is_destructive = kind.effect == Effect::kDestroysData;
-      if ((is_destructive && scope == DamageScope::kNone) ||
-          (kind.effect == Effect::kDisablesManager && scope == DamageScope::kOneTarget)) {
-        continue;
-      }
-      if ((allowed.empty() || allowed.contains(kind.name)) &&
-          draw_boolean(random_, is_destructive ? 0.6 : selection_probability)) {
-        selected_kinds_.insert(selected_kinds_.end(), kind.weight, &kind);
-      }
+  const DamageScope scope = context_.scenario.damage_scope;
+  const auto& allowed = context_.options.allowed_faults;
+  const auto offer_fault = [&](const SelectedFault& fault, uint32_t weight) {
+    const bool is_destructive = fault.effect == Effect::kDestroysData;
+    if ((is_destructive && scope == DamageScope::kNone) ||
+        (fault.effect == Effect::kDisablesManager && scope == DamageScope::kOneTarget)) {
+      return;
+    }
+    if ((allowed.empty() || allowed.contains(fault.name)) &&
+        draw_boolean(random_, is_destructive ? 0.6 : selection_probability)) {
+      selected_faults_.insert(selected_faults_.end(), weight, fault);
+    }
+  };
+  for (int attempt = 0; attempt < 10 && selected_faults_.empty(); ++attempt) {
+    for (const FaultKind& kind : get_fault_kinds())
+      offer_fault({kind.name, std::bind_front(kind.inject, this), kind.effect}, kind.weight);
+    auto extension = extensions_.begin();
+    for (const auto& [name, type] : get_extension_types()) {
+      for (const ExtensionFault& fault : type.faults)
+        offer_fault({fault.name, std::bind_front(fault.inject, std::ref(**extension))}, fault.weight);
+      ++extension;
     }
   }
 }
@@ -35,6 +49,9 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
 std::vector<std::string> FaultInjector::list_fault_names() {
   std::vector<std::string> names;
   for (const FaultKind& kind : get_fault_kinds()) names.emplace_back(kind.name);
+  for (const auto& [name, type] : get_extension_types()) {
+    for (const ExtensionFault& fault : type.faults) names.emplace_back(fault.name);
+  }
   return names;
 }
 
@@ -101,8 +118,7 @@ void FaultInjector::wait_until_faults_end() {
 void FaultInjector::run_faults() {
   const Scenario& scenario = context_.scenario;
   // Targets without replicas learn within about 2 s that the new cluster has metadata.
-  if (std::ranges::count(selected_kinds_, &FaultInjector::erase_metadata, &FaultKind::inject) > 0)
-    run_for(3s);
+  if (std::ranges::count(selected_faults_, "metadata_loss", &SelectedFault::name) > 0) run_for(3s);
   metadata_backup_ = cluster_.metadata.content;
   context_.are_faults_active = true;
   fabric_.options = scenario.fabric;
@@ -114,11 +130,11 @@ void FaultInjector::run_faults() {
     if (index == 0 || !draw_boolean(random_, 0.2)) wait_for_trigger();
     if (scenario.damage_scope != DamageScope::kNone) take_snapshot();
     if (draw_boolean(random_, 0.1)) metadata_backup_ = cluster_.metadata.content;
-    if (selected_kinds_.empty()) continue;
-    const FaultKind& kind = *choose_element(random_, selected_kinds_);
-    context_.count_event(fmt::format("fault.{}", kind.name));
-    has_destroyed_data_ |= kind.effect == Effect::kDestroysData;
-    (this->*kind.inject)();
+    if (selected_faults_.empty()) continue;
+    const SelectedFault& fault = choose_element(random_, selected_faults_);
+    context_.count_event(fmt::format("fault.{}", fault.name));
+    has_destroyed_data_ |= fault.effect == Effect::kDestroysData;
+    fault.inject();
   }
   context_.request_observer = nullptr;
   wait_until_faults_end();

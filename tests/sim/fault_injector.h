@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/client_machine.h"
+#include "sim/extension.h"
 #include "sim/write_audit.h"
 
 namespace twinblock::sim {
@@ -21,22 +21,10 @@ class FaultInjector {
 
   static std::vector<std::string> list_fault_names();
 
- private:
-  enum class Effect : uint8_t {
-    kNone,
-    kDestroysData,
-    kDisablesManager,  // A new leader may give up on a healthy target before that has reconnected.
-  };
-  struct FaultKind {
-    const char* name;
-    void (FaultInjector::*inject)();
-    uint32_t weight;
-    Effect effect = Effect::kNone;
-  };
-  static std::span<const FaultKind> get_fault_kinds();
+  const std::vector<std::unique_ptr<Extension>>& get_extensions() const { return extensions_; }
 
+  // The operations from which faults are composed.
   void run_for(Duration duration);
-  void wait_for_trigger();
   // Starts bursts, and focuses on the ends of the next such message. Returns false if there is none.
   bool provoke_trigger(Trigger trigger);
   // Returns false if `client` sends no such request within `timeout`.
@@ -61,6 +49,30 @@ class FaultInjector {
                    bool is_one_way, Duration duration = {});  // By default, for a random time.
   void exclude_time(Node& node, Duration duration);
   void pause_node(Node& node, Duration duration);
+  // The fault phase lasts until `task`, which runs on the administrator's process, has completed.
+  void spawn_admin_task(Task<> task) { admin_tasks_.spawn(std::move(task)); }
+
+ private:
+  enum class Effect : uint8_t {
+    kNone,
+    kDestroysData,
+    kDisablesManager,  // A new leader may give up on a healthy target before that has reconnected.
+  };
+  struct FaultKind {
+    const char* name;
+    void (FaultInjector::*inject)();
+    uint32_t weight;
+    Effect effect = Effect::kNone;
+  };
+  struct SelectedFault {
+    std::string_view name;
+    std::function<void()> inject;
+    Effect effect = Effect::kNone;
+  };
+  static std::span<const FaultKind> get_fault_kinds();
+
+  void select_faults();
+  void wait_for_trigger();
   Task<> call_admin(pb::AdminRequest request);
   Task<> fence_node(const VolumeScenario& volume, std::string node_name);
   Task<> restart_target_as_planned(TargetNode& target);
@@ -120,7 +132,7 @@ class FaultInjector {
   std::deque<ClientMachine>& clients_;
   const WriteAudit& audit_;
   LostCommits& lost_commits_;
-  std::vector<const FaultKind*> selected_kinds_;  // Each is repeated by its weight.
+  std::vector<SelectedFault> selected_faults_;  // Each is repeated by its weight.
   // Consecutive faults often hit the same nodes, as the deep counterexamples require.
   ClientMachine* focused_client_ = nullptr;
   TargetNode* focused_target_ = nullptr;
@@ -132,6 +144,7 @@ class FaultInjector {
   std::map<std::string, std::string> metadata_backup_;
   bool is_metadata_replaced_ = false;
   std::set<std::string> drained_targets_;
+  std::vector<std::unique_ptr<Extension>> extensions_;
   TaskScope admin_tasks_;
 };
 

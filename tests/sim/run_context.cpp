@@ -50,6 +50,10 @@ void RunContext::count_event(std::string_view name, uint64_t count) {
   counter->second += count;
 }
 
+void RunContext::count_operator_action(std::string_view action) {
+  counters[fmt::format("operator.{}", action)] = counters["operator.any"] = 1;
+}
+
 history::History RunContext::copy_history() const {
   return {{operations_.begin(), operations_.end()}, attaches_, fences_};
 }

@@ -71,6 +71,8 @@ class RunContext final : public SimulationHooks, public history::Recorder {
 
   void report_violation(std::string check, std::string description);
   void count_event(std::string_view name, uint64_t count = 1);
+  // Counts this run once under "operator.<action>", and once under "operator.any".
+  void count_operator_action(std::string_view action);
   void fire_trigger(Trigger trigger, const Process* destination = nullptr);
   bool may_lack_space() const { return scenario.has_small_drives || counters.contains("fault.full_drive"); }
   Duration get_elapsed_time() const { return simulation.get_elapsed_time(); }

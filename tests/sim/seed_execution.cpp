@@ -28,13 +28,14 @@ class SeedExecution {
     constexpr std::array kPhases = {&SeedExecution::create_volumes,    &SeedExecution::inject_faults,
                                     &SeedExecution::free_space,        &SeedExecution::wait_for_healing,
                                     &SeedExecution::check_convergence, &SeedExecution::check_service,
-                                    &SeedExecution::read_volumes};
+                                    &SeedExecution::check_extensions,  &SeedExecution::read_volumes};
     for (const auto phase : kPhases) {
       if (!context_.violation) (this->*phase)();
     }
     // A safety violation is the more useful report.
     std::optional<Violation> earlier_violation = std::exchange(context_.violation, std::nullopt);
     check_history();
+    call_extensions(&Extension::check_history);
     check_latencies();
     audit_.check_samples();
     context_.count_event("total.operations", context_.get_operations().size());
@@ -55,6 +56,12 @@ class SeedExecution {
     if (!status.is_ok()) context_.report_violation(check, fmt::format("{}: {}", subject, status));
     return status.is_ok();
   }
+
+  void call_extensions(void (Extension::*method)()) {
+    for (const std::unique_ptr<Extension>& extension : injector_.get_extensions()) (*extension.*method)();
+  }
+
+  void check_extensions() { call_extensions(&Extension::check_healthy_cluster); }
 
   void create_volumes() {
     const auto are_drives_up = [this](const pb::ClusterStatus& status) {
@@ -77,8 +84,10 @@ class SeedExecution {
 
   void inject_faults() {
     for (ClientMachine& client : clients_) client.start();
+    call_extensions(&Extension::start_workload);
     injector_.run_faults();
     injector_.restore_targets();
+    call_extensions(&Extension::stop_workload);
     // Some runs end with blocks that no client reads or repairs again.
     for (ClientMachine& client : clients_) {
       client.hold_attachments();
@@ -99,6 +108,7 @@ class SeedExecution {
             !replaced_paths_.insert(drive.path()).second)
           continue;
         spdlog::info("replacing the failed drive {}", drive.path());
+        context_.count_operator_action("replace_drive");
         target.crash();
         (*disk)->erase_content();
         target.start();
@@ -136,6 +146,7 @@ class SeedExecution {
     // A drive whose rot is found during the first salvage can make a second one necessary.
     for (int attempt = 0; attempt < 2 && may_lose_data(); ++attempt) {
       if (wait_for_health(kSalvageDelay).is_ok()) return;
+      context_.count_operator_action("salvage");
       salvage_volumes();
     }
     expect_ok("healing", "the cluster is not healthy", wait_for_health(kHealingTimeout));
