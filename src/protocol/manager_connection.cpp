@@ -47,6 +47,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   void send_hello() {
     pb::ControlMessage message;
     message.mutable_hello()->set_protocol_version(kControlProtocolVersion);
+    message.mutable_hello()->set_maximum_protocol_version(kMaxControlProtocolVersion);
     message.mutable_hello()->set_highest_term(owner_.highest_term_);
     message.mutable_hello()->set_instance_id(owner_.instance_id_);
     send(message);
@@ -165,18 +166,22 @@ void ManagerConnection::set_leader(Link* link) {
   }
 }
 
-void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) {
-  if (message.has_leadership()) {
-    const uint64_t term = message.leadership().term();
-    if (term != 0 && term >= highest_term_) {
-      const bool is_new_session = leader_ != &link || term > highest_term_;
-      highest_term_ = term;
-      if (is_new_session) set_leader(&link);
-    } else if (leader_ == &link) {
-      set_leader(nullptr);
-    }
+void ManagerConnection::handle_leadership(Link& link, const pb::Leadership& leadership) {
+  const uint64_t term = leadership.term();
+  if (term == 0 || term < highest_term_) {
+    if (leader_ == &link) set_leader(nullptr);
     return;
   }
+  const bool is_new_session = leader_ != &link || term > highest_term_;
+  highest_term_ = term;
+  leader_protocol_version_ = std::max(leadership.protocol_version(), kControlProtocolVersion);
+  feature_level_ = std::max(feature_level_, decode_feature_level(leadership.feature_level()));
+  if (handler_ != nullptr) handler_->on_feature_level(feature_level_);
+  if (is_new_session) set_leader(&link);
+}
+
+void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) {
+  if (message.has_leadership()) return handle_leadership(link, message.leadership());
   if (leader_ != &link) return;
   last_contact_time_ = environment_.get_time();
   if (message.request_id() == 0) {

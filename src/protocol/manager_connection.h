@@ -10,6 +10,7 @@
 #include "io/network.h"
 #include "io/synchronization.h"
 #include "protocol/control_channel.h"
+#include "protocol/feature_level.h"
 
 namespace twinblock {
 
@@ -26,6 +27,8 @@ class ManagerConnection {
     // A new session has begun: register before anything else. Waiting calls are sent afterwards.
     virtual void on_leader_connected() {}
     virtual void on_leader_disconnected() {}
+    // Precedes on_leader_connected(), and is repeated when the leader raises the level.
+    virtual void on_feature_level(FeatureLevel /*level*/) {}
     // A message that is not the reply to a call.
     virtual void on_leader_message(pb::ControlMessage& /*message*/) {}
   };
@@ -36,6 +39,10 @@ class ManagerConnection {
   ~ManagerConnection();
 
   bool is_connected() const { return leader_ != nullptr; }
+  // The highest that a leader has announced.
+  FeatureLevel get_feature_level() const { return feature_level_; }
+  // Negotiated with the current or last leader. 0 before the first.
+  uint32_t get_leader_protocol_version() const { return leader_protocol_version_; }
   // When the leader last sent anything, or the time of construction. Pings are answered every second.
   TimePoint get_last_contact_time() const { return last_contact_time_; }
   // Drops the message if there is no leader.
@@ -51,6 +58,7 @@ class ManagerConnection {
   struct PendingCall;
 
   void handle_message(Link& link, pb::ControlMessage& message);
+  void handle_leadership(Link& link, const pb::Leadership& leadership);
   void set_leader(Link* link);
   void record_revocations(const pb::ControlMessage& message);
   Status check_manager(const PeerIdentity& peer) const;
@@ -64,6 +72,8 @@ class ManagerConnection {
   Link* leader_ = nullptr;
   uint64_t instance_id_ = environment_.get_random()();
   uint64_t highest_term_ = 0;
+  FeatureLevel feature_level_ = FeatureLevel::kUnknown;
+  uint32_t leader_protocol_version_ = 0;
   uint64_t last_request_id_ = 0;
   TimePoint last_contact_time_;
   std::map<uint64_t, PendingCall*> pending_calls_;

@@ -38,6 +38,9 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
     uint64_t finished_id = 0;
   };
 
+  void on_feature_level(FeatureLevel level) override {
+    shard_.feature_level = std::max(shard_.feature_level, level);
+  }
   void on_leader_connected() override { send_registration(); }
   void on_leader_message(pb::ControlMessage& message) override;
   Task<> send_heartbeats();

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "protocol/feature_level.h"
 #include "protocol/target_control.pb.h"
 #include "target/recovery/replica_context.h"
 #include "target/target_shard.h"
@@ -27,6 +28,7 @@ struct ShardContext {
   VolumeTable volumes;
   RecoveryAgent agent;
   ManagerReporter* reporter = nullptr;
+  FeatureLevel feature_level = FeatureLevel::kUnknown;
   uint64_t metadata_revision = 0;
   // For each group, the replica with the highest installed epoch. Other drives may hold former ones.
   boost::unordered_flat_map<GroupId, Replica*> replicas;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace twinblock {
+
+// What every manager and target of a cluster supports. Nodes may be older. The leader stores the level and
+// raises it when a rolling upgrade is complete. New stored formats and new obligations of targets wait for
+// it.
+enum class FeatureLevel : uint8_t {
+  kUnknown = 0,  // No leader has announced it to this process yet.
+  kLevel1 = 1,   // A manager or a target may run release 1.0.0.
+  kLevel2 = 2,
+};
+
+constexpr FeatureLevel kHighestFeatureLevel = FeatureLevel::kLevel2;
+
+// `field` is from a message or a stored record. Release 1.0.0 leaves it 0.
+constexpr FeatureLevel decode_feature_level(uint32_t field) {
+  return static_cast<FeatureLevel>(std::clamp(field, 1U, static_cast<uint32_t>(kHighestFeatureLevel)));
+}
+
+}  // namespace twinblock
