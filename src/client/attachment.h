@@ -18,6 +18,9 @@ constexpr size_t kMaxIoSizeBytes = 32 << 20;
 //
 // Any operation may be cancelled, which counts as a failure. Complete or cancel all operations before
 // destroying the attachment. Destroying it without detach() leaves it attached, as a crash does.
+//
+// C4: a failed write never replaces a later one, provided that it is stopped before anyone is told of the
+// failure. Destroying its task stops one operation, and abort_io() stops all of them.
 class Attachment {
  public:
   virtual ~Attachment() = default;
@@ -28,6 +31,14 @@ class Attachment {
   virtual bool is_fenced() const = 0;
   // Called after a resize, a reservation change or the fence. It must not destroy the attachment.
   virtual void set_change_callback(std::function<void()> callback) = 0;
+  // Rises when a reservation takes write access away or aborts this node's commands. An operation is bound to
+  // the generation at its start. A caller that starts it later than its command arrived records the
+  // generation at the arrival, and fails the command if it differs at the start.
+  virtual uint32_t get_access_generation() const = 0;
+  // Fails all started and future IO with kFenced. From this call on, no chunk of it takes a token or is sent
+  // or resent. A shared attachment is then released at the manager, which drops its locks; any other stays
+  // attached there until detach(). The change callback is not called.
+  virtual void abort_io() = 0;
 
   virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
   // Durable on every replica when it succeeds (G1).

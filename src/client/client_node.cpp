@@ -48,6 +48,9 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
   Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) override;
   Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id) override;
+  void start_release(AttachmentId attachment_id, VolumeId volume_id) override {
+    tasks_.spawn(release_attachment(attachment_id, volume_id));
+  }
   void remove_attachment(const VolumeAttachment& attachment) override;
 
   void on_leader_connected() override;
@@ -223,7 +226,7 @@ void Node::handle_pause(Duration gap) {
     if (attachment->get_mode() != pb::ATTACHMENT_MODE_SHARED || attachment->is_fenced()) continue;
     mark_coverage("client_self_fence");
     attachment->fence(fmt::format("fenced itself after a pause of {} ms", gap_ms));
-    tasks_.spawn(release_attachment(id, attachment->get_volume_id()));
+    start_release(id, attachment->get_volume_id());
   }
 }
 

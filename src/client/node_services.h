@@ -26,6 +26,8 @@ class NodeServices {
   virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;
   // Returns once the fence of F1 is complete.
   virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id) = 0;
+  // Repeats detach() in the background until a manager answers.
+  virtual void start_release(AttachmentId attachment_id, VolumeId volume_id) = 0;
   virtual void remove_attachment(const VolumeAttachment& attachment) = 0;
 };
 

@@ -148,14 +148,24 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   }
 }
 
-void VolumeAttachment::fence(std::string_view reason) {
-  if (is_fenced()) return;
+void VolumeAttachment::stop_io(std::string_view reason) {
   io_state_.requester.fence_status =
       make_error(ErrorCode::kFenced, "attachment {} of volume {} {}", to_integer(get_id()),
                  state_.volume().name(), is_detaching_ ? "is detached" : reason);
   for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(io_state_.requester);
   fence_notification_.notify_all();
   environment_.schedule(group_release_);
+}
+
+void VolumeAttachment::abort_io() {
+  if (is_fenced()) return;
+  stop_io("was aborted");
+  if (mode_ == pb::ATTACHMENT_MODE_SHARED) node_.start_release(get_id(), get_volume_id());
+}
+
+void VolumeAttachment::fence(std::string_view reason) {
+  if (is_fenced()) return;
+  stop_io(reason);
   if (is_detaching_) return;
   spdlog::warn("{}; all of its IO fails", io_state_.requester.fence_status);
   environment_.schedule(change_notification_);

@@ -24,6 +24,8 @@ class VolumeAttachment final : public Attachment {
   void set_change_callback(std::function<void()> callback) override {
     change_callback_ = std::move(callback);
   }
+  uint32_t get_access_generation() const override { return io_state_.requester.access_generation; }
+  void abort_io() override;
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
   Task<Status> write(uint64_t offset_bytes, ByteSpan data) override;
@@ -48,6 +50,7 @@ class VolumeAttachment final : public Attachment {
   class Io;
   struct Chunk;
 
+  void stop_io(std::string_view reason);
   Status check_usable() const;
   Status check_request(uint64_t offset_bytes, uint64_t size_bytes, uint64_t max_size_bytes,
                        bool is_write) const;

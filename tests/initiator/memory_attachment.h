@@ -37,6 +37,8 @@ class MemoryAttachment final : public Attachment {
   void set_change_callback(std::function<void()> callback) override {
     change_callback_ = std::move(callback);
   }
+  uint32_t get_access_generation() const override { return access_generation; }
+  void abort_io() override { is_fenced_ = true; }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     co_await sleep_for(environment_, latency);
@@ -47,6 +49,7 @@ class MemoryAttachment final : public Attachment {
     const Buffer copy(data);
     ++started_write_count;
     co_await sleep_for(environment_, latency);
+    if (is_fenced_) co_return ErrorCode::kFenced;
     std::ranges::copy(copy, get_range(offset_bytes, copy.size()).begin());
     co_return {};
   }
@@ -69,6 +72,7 @@ class MemoryAttachment final : public Attachment {
   std::vector<std::byte> content;
   Duration latency = 100us;
   size_t started_write_count = 0;
+  uint32_t access_generation = 0;
   pb::Reservation reservation;
   pb::ReservationRequest last_reservation_request;
 
