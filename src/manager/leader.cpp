@@ -35,13 +35,13 @@ class Leader final : public TermHandler {
       : context_(context),
         owned_state_(std::move(state)),
         state_(*owned_state_),
-        revoked_serials_(state_.revoked_serials.values().begin(), state_.revoked_serials.values().end()) {}
+        revoked_serials_(state_.revoked_serials->values().begin(), state_.revoked_serials->values().end()) {}
 
   Task<Status> run() override {
     tasks_.spawn(run_ticks());
     for (;;) {
       while (!std::exchange(state_.has_work, false)) co_await state_.work.wait();
-      if (state_.cluster.is_stale()) co_return co_await save_staleness();
+      if (state_.cluster->is_stale()) co_return co_await save_staleness();
       if (!is_collecting_registrations()) {
         groups_.reconcile_woken_groups();
         registration_end_.notify_all();
@@ -117,7 +117,7 @@ class Leader final : public TermHandler {
   }
 
   Task<Status> save_staleness() {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, state_.cluster));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, *state_.cluster));
     co_return Status(ErrorCode::kDataLoss, "the metadata is older than the drives");
   }
 
@@ -268,13 +268,12 @@ class Leader final : public TermHandler {
           "it with a new credential",
           state_.options.manager_name, serial);
     }
-    if (state_.revoked_serials.values_size() >= kMaxRevokedSerialCount) {
+    if (state_.revoked_serials->values_size() >= kMaxRevokedSerialCount) {
       return make_error(ErrorCode::kNoSpace, "the limit of {} revoked credentials is reached",
                         kMaxRevokedSerialCount);
     }
     if (revoked_serials_.insert(serial).second) {
-      state_.revoked_serials.add_values(serial);
-      state_.changes.has_revocations = true;
+      state_.edit_revoked_serials().add_values(serial);
       for (auto& [id, shard] : state_.shards) outbox_.send_revocations(shard);
       for (auto& [id, node] : state_.nodes) {
         node.needs_revocations = true;

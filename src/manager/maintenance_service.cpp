@@ -17,12 +17,12 @@ constexpr uint32_t kMaxMovesPerDrive = 2;
 constexpr double kBalanceTolerance = 0.05;
 
 bool is_named(const Group& group, const Drive& drive) {
-  return find_replica(group.active, drive.get_uuid()) != nullptr ||
+  return find_replica(group.get_active(), drive.get_uuid()) != nullptr ||
          (group.pending && find_replica(*group.pending, drive.get_uuid()) != nullptr);
 }
 
 std::string describe_group(const Group& group) {
-  return fmt::format("group {} (volume {})", group.active.group_id(),
+  return fmt::format("group {} (volume {})", group.get_active().group_id(),
                      group.volumes.begin()->second->get_name());
 }
 
@@ -30,13 +30,13 @@ std::string describe_group(const Group& group) {
 Status check_last_copies(const DriveList& drives) {
   const auto is_survivor = [&](const ReplicaAssignment& assignment) {
     return assignment.is_running() && is_in_sync(*assignment.replica) &&
-           !assignment.drive->stored.is_stopping() && std::ranges::count(drives, assignment.drive) == 0;
+           !assignment.drive->stored->is_stopping() && std::ranges::count(drives, assignment.drive) == 0;
   };
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
       const ReplicaAssignment& assignment = *group->find_assignment(drive->get_uuid());
       if (!group->has_data() || !drive->is_reachable() || !group->is_eligible(assignment)) continue;
-      if (group->active.phase() == pb::GROUP_PHASE_SERVING &&
+      if (group->get_active().phase() == pb::GROUP_PHASE_SERVING &&
           std::ranges::any_of(group->assignments, is_survivor))
         continue;
       return make_error(
@@ -64,8 +64,8 @@ bool shares_rack_with_mirror(const Group& group, const Drive& drive) {
 }
 
 uint32_t count_running_moves(const Drive& source) {
-  return std::ranges::count_if(source.groups,
-                               [&](const auto& entry) { return entry.second->move_source == &source; });
+  return std::ranges::count_if(
+      source.groups, [&](const auto& entry) { return entry.second->stored->move_source == &source; });
 }
 
 }  // namespace
@@ -84,7 +84,7 @@ Result<DriveList> MaintenanceService::select_drives(const pb::ChangeTarget& requ
   }
   DriveList drives;
   for (const auto& [uuid, drive] : target->second.drives) {
-    if (request.drive().empty() || request.drive() == uuid || request.drive() == drive->stored.path()) {
+    if (request.drive().empty() || request.drive() == uuid || request.drive() == drive->stored->path()) {
       drives.push_back(drive);
     }
   }
@@ -122,11 +122,6 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
   co_return reply;
 }
 
-void MaintenanceService::update_drive(Drive& drive) {
-  state_.save_drive(drive);
-  detector_.update_availability(drive);
-}
-
 Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget request) {
   const TimePoint deadline = state_.environment.get_time() + kRequestTimeout;
   for (bool is_first_pass = true;; is_first_pass = false) {
@@ -139,10 +134,10 @@ Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget requ
                           request.target_name());
     }
     for (Drive* drive : *drives) {
-      if (status.is_ok() ? !is_first_pass : !drive->stored.is_stopping() || !drive->is_reachable()) continue;
-      drive->stored.set_is_stopping(status.is_ok());
+      if (status.is_ok() ? !is_first_pass : !drive->stored->is_stopping() || !drive->is_reachable()) continue;
+      state_.edit_drive(*drive).set_is_stopping(status.is_ok());
       drive->stop_deadline = state_.get_time() + kMaxStopTime;
-      update_drive(*drive);
+      detector_.update_availability(*drive);
     }
     if (!status.is_ok()) co_return status;
     if (std::ranges::all_of(*drives, is_vacated)) {
@@ -182,8 +177,8 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
                       std::ceil(-free_bytes / (1 << 20)));
   }
   for (Drive* drive : drives) {
-    drive->stored.set_is_draining(true);
-    update_drive(*drive);
+    state_.edit_drive(*drive).set_is_draining(true);
+    detector_.update_availability(*drive);
     state_.should_wake_incomplete_groups = true;  // They may be waiting for this drive (R6).
   }
   return fmt::format("draining {} replicas from {} drives", replica_count, drives.size());
@@ -191,12 +186,12 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
 
 void MaintenanceService::resume_drives(const DriveList& drives) {
   for (Drive* drive : drives) {
-    drive->stored.set_is_draining(false);
-    drive->stored.set_is_slow(false);
-    drive->stored.set_is_stopping(false);
+    state_.edit_drive(*drive).set_is_draining(false);
+    state_.edit_drive(*drive).set_is_slow(false);
+    state_.edit_drive(*drive).set_is_stopping(false);
     drive->failure_history = {};
     drive->quarantined_until = drive->excluded_until = drive->target->excluded_until = {};
-    update_drive(*drive);
+    detector_.update_availability(*drive);
   }
   state_.should_wake_incomplete_groups = true;
 }
@@ -209,7 +204,7 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
       if (group->volumes.empty() || (!is_named(*group, *drive) && group->health != Health::kUnavailable))
         continue;
       return make_error(ErrorCode::kBusy, "{} depends on drive {:?} of target {}; {}", describe_group(*group),
-                        drive->stored.path(), target.get_name(),
+                        drive->stored->path(), target.get_name(),
                         group->health == Health::kUnavailable ? "bring the drive back, or salvage the volume"
                                                               : "drain it first");
     }
@@ -224,30 +219,28 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
     // Only empty groups can still name the drive. They get a new epoch when a target is up.
     for (const auto& [id, group] : drive->groups) {
       if (!is_named(*group, *drive)) continue;
-      pb::GroupRecord record = group->active;
+      pb::GroupRecord record = group->get_active();
       record.clear_replicas();
       state_.set_active_record(*group, std::move(record));
       group->pending.reset();
-      group->last_epoch += 1;
+      state_.edit_group(*group).last_epoch += 1;
       state_.wake_group(*group);
     }
     state_.remove_drive(*drive);
   }
   state_.should_wake_incomplete_groups = true;
   if (is_whole_target) {
-    state_.save_target(target);
-    state_.targets.erase(request.target_name());
+    state_.remove_target(target);
     return fmt::format("target {} is removed", request.target_name());
   }
   return fmt::format("drive {:?} of target {} is removed", request.drive(), request.target_name());
 }
 
 pb::AdminReply MaintenanceService::start_rebalance() {
-  state_.cluster.set_is_rebalancing(true);
-  state_.save_cluster();
+  state_.edit_cluster().set_is_rebalancing(true);
   start_moves();
   pb::AdminReply reply;
-  reply.set_message(state_.cluster.is_rebalancing()
+  reply.set_message(state_.cluster->is_rebalancing()
                         ? fmt::format("moving about {} replicas", count_pending_moves())
                         : "the drives are balanced");
   return reply;
@@ -256,12 +249,11 @@ pb::AdminReply MaintenanceService::start_rebalance() {
 void MaintenanceService::start_moves() {
   if (state_.is_starting) return;
   for (auto& [uuid, drive] : state_.drives) {
-    if (!drive.stored.is_draining() || drive.replica_count == 0) continue;
+    if (!drive.stored->is_draining() || drive.replica_count == 0) continue;
     move_groups(drive, [](const Group& /*group*/, const Drive& /*destination*/) { return true; });
   }
-  if (state_.cluster.is_rebalancing() && !continue_rebalance()) {
-    state_.cluster.set_is_rebalancing(false);
-    state_.save_cluster();
+  if (state_.cluster->is_rebalancing() && !continue_rebalance()) {
+    state_.edit_cluster().set_is_rebalancing(false);
   }
 }
 
@@ -271,8 +263,8 @@ bool MaintenanceService::move_groups(
   bool is_waiting = false;
   for (const auto& [id, group] : source.groups) {
     if (move_count >= kMaxMovesPerDrive) break;
-    if (!group->has_data() || group->move_source != nullptr || state_.incomplete_groups.contains(id) ||
-        !is_named(*group, source) || !group->is_serving()) {
+    if (!group->has_data() || group->stored->move_source != nullptr ||
+        state_.incomplete_groups.contains(id) || !is_named(*group, source) || !group->is_serving()) {
       continue;
     }
     Drive* destination = placement_.choose_move_destination(*group, source);
@@ -282,8 +274,9 @@ bool MaintenanceService::move_groups(
       continue;
     }
     mark_coverage("manager_move");
-    group->move_source = &source;
-    group->move_destination = destination;
+    GroupMetadata& metadata = state_.edit_group(*group);
+    metadata.move_source = &source;
+    metadata.move_destination = destination;
     state_.add_assignment(*group, *destination);
     // Charged now, so that the next choice sees it.
     std::vector<Group::DriveAllocation> allocations = group->allocations;
@@ -297,7 +290,7 @@ bool MaintenanceService::move_groups(
 
 double MaintenanceService::get_load(const Drive& drive, uint64_t size_bytes) const {
   return static_cast<double>(size_bytes) /
-         (static_cast<double>(drive.stored.capacity_bytes()) * state_.options.overcommit_ratio);
+         (static_cast<double>(drive.stored->capacity_bytes()) * state_.options.overcommit_ratio);
 }
 
 double MaintenanceService::get_mean_load() const {
@@ -319,7 +312,7 @@ bool MaintenanceService::continue_rebalance() {
           std::max(get_load(source, group.provisioned_bytes), get_load(destination, group.provisioned_bytes));
       return source.load_key->first - destination.load_key->first > std::max(1.5 * group_load, tolerance) ||
              (shares_rack_with_mirror(group, source) &&
-              placement_.has_enough_racks(group.active.copy_count()));
+              placement_.has_enough_racks(group.get_active().copy_count()));
     };
     const bool is_overloaded =
         source.load_key->first - state_.placeable_drives.begin()->first.first > tolerance;
@@ -335,17 +328,17 @@ uint32_t MaintenanceService::count_pending_moves() const {
   const double mean_load = get_mean_load();
   double move_count = 0;
   for (const auto& [uuid, drive] : state_.drives) {
-    if (drive.stored.is_draining()) {
+    if (drive.stored->is_draining()) {
       move_count += static_cast<double>(std::ranges::count_if(drive.groups, [&](const auto& entry) {
         return !entry.second->volumes.empty() && is_named(*entry.second, drive);
       }));
-    } else if (state_.cluster.is_rebalancing() && drive.load_key) {
+    } else if (state_.cluster->is_rebalancing() && drive.load_key) {
       const double load = drive.load_key->first;
       move_count +=
           count_running_moves(drive) + (load > mean_load ? drive.replica_count * (1 - mean_load / load) : 0);
     }
   }
-  return std::max<uint32_t>(static_cast<uint32_t>(move_count), state_.cluster.is_rebalancing() ? 1 : 0);
+  return std::max<uint32_t>(static_cast<uint32_t>(move_count), state_.cluster->is_rebalancing() ? 1 : 0);
 }
 
 }  // namespace twinblock::manager

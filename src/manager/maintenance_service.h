@@ -26,7 +26,6 @@ class MaintenanceService {
   Result<std::string> drain_drives(const DriveList& drives);
   void resume_drives(const DriveList& drives);
   Result<std::string> remove_drives(const pb::ChangeTarget& request, const DriveList& drives);
-  void update_drive(Drive& drive);
 
   // Starts moves from `source` to destinations that `is_useful` accepts. Returns whether it has any running.
   bool move_groups(Drive& source,

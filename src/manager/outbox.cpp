@@ -75,7 +75,7 @@ pb::TargetUpdate& Outbox::get_update(Shard& shard) {
 }
 
 void Outbox::send_volume(Shard& shard, Volume& volume) {
-  if (volume.stored.is_being_created()) return;
+  if (volume.stored->is_being_created()) return;
   uint64_t& sent_version = state_.get_shard_versions(volume, shard.id).sent;
   if (sent_version == volume.get_version()) return;
   sent_version = volume.get_version();
@@ -84,11 +84,11 @@ void Outbox::send_volume(Shard& shard, Volume& volume) {
 }
 
 void Outbox::send_revocations(Shard& shard) {
-  if (!state_.revoked_serials.values().empty()) fill_revocations(*get_update(shard).mutable_revocations());
+  if (!state_.revoked_serials->values().empty()) fill_revocations(*get_update(shard).mutable_revocations());
 }
 
 void Outbox::fill_revocations(pb::CredentialRevocations& revocations) const {
-  *revocations.mutable_certificate_serials() = state_.revoked_serials.values();
+  *revocations.mutable_certificate_serials() = state_.revoked_serials->values();
 }
 
 void Outbox::send_delta(Node& node) {
@@ -113,7 +113,7 @@ void Outbox::notify_subscribers(const Group& group, bool is_urgent) {
 }
 
 void Outbox::notify_subscribers(Volume& volume) {
-  volume.stored.set_announced_version(volume.get_version());
+  state_.edit_volume(volume).set_announced_version(volume.get_version());
   for (const Attachment* attachment : volume.attachments) {
     Node* node = attachment->node;
     if (node != nullptr && node->changed_volumes.insert(volume.get_id()).second) send_delta(*node);
@@ -130,7 +130,7 @@ pb::ControlMessage Outbox::take_delta(Node& node) {
   pb::TopologyDelta& delta = *message.mutable_topology_delta();
   std::string fields;
   for (const GroupId id : std::exchange(node.changed_groups, {})) {
-    if (const Group& group = state_.groups.at(id); group.active.epoch() != 0)
+    if (const Group& group = state_.groups.at(id); group.get_active().epoch() != 0)
       append_field(fields, pb::TopologyDelta::kGroupsFieldNumber, group.encoded_active);
   }
   for (const VolumeId id : std::exchange(node.changed_volumes, {})) {
@@ -145,7 +145,7 @@ pb::ControlMessage Outbox::take_delta(Node& node) {
 }
 
 MessageBatch Outbox::take_batch() {
-  const uint64_t revision = state_.cluster.revision();
+  const uint64_t revision = state_.cluster->revision();
   for (const SessionId id : std::exchange(pending_shards_, {})) {
     const auto entry = state_.shards.find(id);
     if (entry == state_.shards.end()) continue;

@@ -18,18 +18,18 @@ class EpochPlanner {
  public:
   EpochPlanner(const Group& group, ClusterState& state, Placement& placement, bool ignores_node_reports)
       : group_(group), state_(state), placement_(placement), ignores_node_reports_(ignores_node_reports) {
-    record_.set_group_id(group.active.group_id());
-    record_.set_epoch(group.last_epoch + 1);
-    record_.set_copy_count(group.active.copy_count());
+    record_.set_group_id(group.get_active().group_id());
+    record_.set_epoch(group.stored->last_epoch + 1);
+    record_.set_copy_count(group.get_active().copy_count());
     for (const uint64_t id : group.unrepaired_volume_ids) {
       if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
     }
-    for (const pb::Replica& replica : group.active.replicas()) {
+    for (const pb::Replica& replica : group.get_active().replicas()) {
       current_assignments_.push_back(group.find_assignment(replica.drive_uuid()));
     }
     for (const ReplicaAssignment& assignment : group.assignments) ranked_assignments_.push_back(&assignment);
     std::ranges::sort(ranked_assignments_, std::greater(), [](const ReplicaAssignment* assignment) {
-      return std::pair(assignment->stored.complete_through_epoch(), assignment->stored.was_in_sync());
+      return std::pair(assignment->stored->complete_through_epoch(), assignment->stored->was_in_sync());
     });
   }
 
@@ -48,7 +48,7 @@ class EpochPlanner {
  private:
   Availability get_availability(const Drive& drive) const {
     const bool is_only_reported = drive.availability == Availability::kExcluded &&
-                                  !drive.stored.is_stopping() && state_.get_time() >= drive.excluded_until;
+                                  !drive.stored->is_stopping() && state_.get_time() >= drive.excluded_until;
     return ignores_node_reports_ && is_only_reported ? Availability::kQuarantined : drive.availability;
   }
 
@@ -66,7 +66,7 @@ class EpochPlanner {
     pb::Replica& replica = *record_.add_replicas();
     replica.set_drive_uuid(drive.get_uuid());
     replica.set_target_name(drive.target->get_name());
-    replica.set_incarnation(drive.stored.incarnation());
+    replica.set_incarnation(drive.stored->incarnation());
     replica.set_address(drive.shard->address);
     replica.set_state(replica_state);
     // E5: the join epoch is renewed when a replica is added, or restarts as syncing.
@@ -74,7 +74,7 @@ class EpochPlanner {
     const bool continues = assignment != nullptr && assignment->replica != nullptr &&
                            (is_in_sync(replica) || record_.phase() == pb::GROUP_PHASE_MERGING ||
                             (assignment->is_running() && !is_in_sync(*assignment->replica) &&
-                             !assignment->stored.is_rejoin_due()));
+                             !assignment->stored->is_rejoin_due()));
     replica.set_join_epoch(continues ? assignment->replica->join_epoch() : record_.epoch());
     return &replica;
   }
@@ -101,9 +101,9 @@ class EpochPlanner {
   // E2 and E4. Returns false if no eligible replica is reachable.
   bool add_in_sync_replicas() {
     const bool is_merge_incomplete =
-        group_.active.phase() == pb::GROUP_PHASE_MERGING &&
+        group_.get_active().phase() == pb::GROUP_PHASE_MERGING &&
         std::ranges::any_of(current_assignments_, [](const ReplicaAssignment* assignment) {
-          return is_in_sync(*assignment->replica) && !assignment->stored.is_copy_complete();
+          return is_in_sync(*assignment->replica) && !assignment->stored->is_copy_complete();
         });
     for (const bool must_be_running : {true, false}) {
       if (must_be_running && is_merge_incomplete) continue;
@@ -130,7 +130,7 @@ class EpochPlanner {
     record_.set_phase(pb::GROUP_PHASE_MERGING);
     const bool needs_every_source = std::ranges::any_of(
         in_sync_assignments,
-        [](const ReplicaAssignment* assignment) { return assignment->stored.may_lack_last_commit(); });
+        [](const ReplicaAssignment* assignment) { return assignment->stored->may_lack_last_commit(); });
     for (const ReplicaAssignment* assignment : current_assignments_) {
       if (!assignment->is_merge_source() || !assignment->drive->is_reachable()) continue;
       if (group_.is_eligible(*assignment)) {
@@ -146,7 +146,7 @@ class EpochPlanner {
 
   static void remove_rejoining_assignments(std::vector<const ReplicaAssignment*>& assignments) {
     const auto is_rejoining = [](const ReplicaAssignment* assignment) {
-      return assignment->stored.is_rejoin_due();
+      return assignment->stored->is_rejoin_due();
     };
     if (std::ranges::all_of(assignments, is_rejoining)) {
       assignments.resize(1);
@@ -159,22 +159,23 @@ class EpochPlanner {
   bool would_lose_damaged_blocks(const std::vector<const ReplicaAssignment*>& assignments) const {
     return std::ranges::all_of(
                assignments,
-               [](const ReplicaAssignment* assignment) { return assignment->stored.is_damaged(); }) &&
+               [](const ReplicaAssignment* assignment) { return assignment->stored->is_damaged(); }) &&
            assignments.size() < select_eligible_assignments(false, Availability::kUnknown).size();
   }
 
   void remove_surplus(std::vector<const ReplicaAssignment*>& assignments) const {
     while (std::ssize(assignments) > group_.get_copy_count()) {
-      const auto leaving = std::ranges::find(assignments, group_.move_source, &ReplicaAssignment::drive);
+      const auto leaving =
+          std::ranges::find(assignments, group_.stored->move_source, &ReplicaAssignment::drive);
       assignments.erase(leaving != assignments.end() ? leaving : std::prev(assignments.end()));
     }
   }
 
   void add_syncing_replicas() {
     if (!is_short()) {
-      Drive* destination = group_.move_destination;
+      Drive* destination = group_.stored->move_destination;
       if (destination != nullptr && destination->is_placeable() && can_add(*destination) &&
-          std::ranges::count(members_, group_.move_source) > 0) {
+          std::ranges::count(members_, group_.stored->move_source) > 0) {
         add_replica(*destination, pb::REPLICA_STATE_SYNCING);
       }
       return;
@@ -186,14 +187,14 @@ class EpochPlanner {
       const Availability minimum = assignment->is_running() ? Availability::kQuarantined : Availability::kUp;
       if (get_availability(*assignment->drive) < minimum || !can_add(*assignment->drive)) continue;
       add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
-      if (assignment->stored.was_in_sync() || is_nearly_complete(assignment->copy)) --missing_count;
+      if (assignment->stored->was_in_sync() || is_nearly_complete(assignment->copy)) --missing_count;
     }
     // R6: an original that returns has less to catch up than a blank replacement.
     for (const ReplicaAssignment* assignment : ranked_assignments_) {
-      const bool is_useful = is_short() || (missing_count > 0 && assignment->stored.was_in_sync());
+      const bool is_useful = is_short() || (missing_count > 0 && assignment->stored->was_in_sync());
       if (!is_useful || !assignment->drive->is_placeable() || !can_add(*assignment->drive)) continue;
       add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
-      if (assignment->stored.was_in_sync()) --missing_count;
+      if (assignment->stored->was_in_sync()) --missing_count;
     }
     add_replacements(pb::REPLICA_STATE_SYNCING);
   }
@@ -222,7 +223,7 @@ class EpochPlanner {
 
   // Without a new request, an interrupted salvage waits for all of its sources.
   bool can_continue_salvage() const {
-    return group_.active.phase() == pb::GROUP_PHASE_SALVAGING &&
+    return group_.get_active().phase() == pb::GROUP_PHASE_SALVAGING &&
            std::ranges::all_of(current_assignments_, [](const ReplicaAssignment* assignment) {
              return assignment->drive->is_reachable();
            });
@@ -231,8 +232,8 @@ class EpochPlanner {
   // R5
   void plan_salvage() {
     record_.set_phase(pb::GROUP_PHASE_SALVAGING);
-    record_.mutable_unmirrored_writes()->Add(group_.unmirrored_writes.begin(),
-                                             group_.unmirrored_writes.end());
+    record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
+                                             group_.stored->unmirrored_writes.end());
     for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);
     if (group_.is_salvage_requested) {
       for (const ReplicaAssignment* assignment : ranked_assignments_) add_salvage_source(*assignment);
@@ -249,10 +250,11 @@ class EpochPlanner {
     if (replica == nullptr) return;
     pb::SalvageSource& source = *replica->mutable_salvage_source();
     source.set_complete_through_epoch(
-        group_.is_eligible(assignment) ? record_.epoch() - 1 : assignment.stored.complete_through_epoch());
-    if (assignment.replica == nullptr || assignment.stored.is_rolled_back() || assignment.stored.is_damaged())
+        group_.is_eligible(assignment) ? record_.epoch() - 1 : assignment.stored->complete_through_epoch());
+    if (assignment.replica == nullptr || assignment.stored->is_rolled_back() ||
+        assignment.stored->is_damaged())
       return;
-    source.set_continuous_since_epoch(group_.active.phase() == pb::GROUP_PHASE_SALVAGING
+    source.set_continuous_since_epoch(group_.get_active().phase() == pb::GROUP_PHASE_SALVAGING
                                           ? assignment.replica->salvage_source().continuous_since_epoch()
                                           : assignment.replica->join_epoch());
   }
@@ -273,8 +275,8 @@ std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& stat
   const auto is_unknown = [](const ReplicaAssignment& assignment) {
     return assignment.replica != nullptr && assignment.drive->availability == Availability::kUnknown;
   };
-  if (std::ranges::any_of(group.assignments, is_unknown) || group.last_epoch >= kMaxEpoch ||
-      (group.is_missing && group.volumes.empty()))
+  if (std::ranges::any_of(group.assignments, is_unknown) || group.stored->last_epoch >= kMaxEpoch ||
+      (group.stored->is_missing && group.volumes.empty()))
     return std::nullopt;
   std::optional<pb::GroupRecord> record = EpochPlanner(group, state, placement, false).plan();
   if (!record || record->phase() != pb::GROUP_PHASE_SERVING || is_writable(*record)) return record;

@@ -7,8 +7,9 @@
 
 namespace twinblock::manager {
 
-// Returns the record that the group should have, numbered group.last_epoch + 1 (E2 to E5, R5), or nothing if
-// it has to wait for a replica. The record may describe the same replicas as the active one. Changes nothing.
+// Returns the record that the group should have, numbered group.stored->last_epoch + 1 (E2 to E5, R5), or
+// nothing if it has to wait for a replica. The record may describe the same replicas as the active one.
+// Changes nothing.
 std::optional<pb::GroupRecord> plan_epoch(const Group& group, ClusterState& state, Placement& placement);
 
 }  // namespace twinblock::manager

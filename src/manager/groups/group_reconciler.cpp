@@ -44,7 +44,7 @@ bool is_pending_epoch_valid(const Group& group) {
   return group.pending && !group.is_epoch_requested && !group.is_epoch_disputed &&
          std::ranges::all_of(group.pending->replicas(), [&](const pb::Replica& replica) {
            const Drive& drive = *group.find_assignment(replica.drive_uuid())->drive;
-           return drive.is_reachable() && drive.stored.incarnation() == replica.incarnation();
+           return drive.is_reachable() && drive.stored->incarnation() == replica.incarnation();
          });
 }
 
@@ -72,14 +72,14 @@ void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) 
 }
 
 bool is_fully_replicated(const Group& group) {
-  return !group.needs_epoch() && group.count_running_copies() == group.active.replicas_size() &&
-         group.active.replicas_size() >= group.get_copy_count();
+  return !group.needs_epoch() && group.count_running_copies() == group.get_active().replicas_size() &&
+         group.get_active().replicas_size() >= group.get_copy_count();
 }
 
 // Most events concern such a group, whose plan is its active record.
 bool is_steady(const Group& group) {
-  return is_fully_replicated(group) && group.active.replicas_size() == group.get_copy_count() &&
-         group.move_source == nullptr && !group.is_salvage_requested &&
+  return is_fully_replicated(group) && group.get_active().replicas_size() == group.get_copy_count() &&
+         group.stored->move_source == nullptr && !group.is_salvage_requested &&
          std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
            return assignment.drive->is_placeable();
          });
@@ -87,33 +87,33 @@ bool is_steady(const Group& group) {
 
 // A replica reports damage until it receives an activation that resynchronizes it.
 bool is_resynchronization_in_flight(const Group& group, const ReplicaAssignment& assignment) {
-  return assignment.progress.activation_sent == group.active.epoch() &&
-         assignment.progress.activation_confirmed != group.active.epoch() &&
-         (assignment.replica->join_epoch() == group.active.epoch() || group.count_running_copies() <= 1);
+  return assignment.progress.activation_sent == group.get_active().epoch() &&
+         assignment.progress.activation_confirmed != group.get_active().epoch() &&
+         (assignment.replica->join_epoch() == group.get_active().epoch() ||
+          group.count_running_copies() <= 1);
 }
 
-// The volume ids are stored with the next epoch. Until then a new leader receives `completion` again.
-void record_lost_ranges(Group& group, const pb::CopyComplete& completion) {
+void record_lost_ranges(ClusterState& state, Group& group, const pb::CopyComplete& completion) {
   group.lost_ranges.assign(completion.lost_ranges().begin(), completion.lost_ranges().end());
-  for (const uint64_t id : std::exchange(group.volume_ids_with_lost_blocks, {})) {
-    if (group.volumes.contains(VolumeId{id})) group.volume_ids_with_lost_blocks.insert(id);
+  auto& volume_ids = state.edit_group(group).volume_ids_with_lost_blocks;
+  for (const uint64_t id : std::exchange(volume_ids, {})) {
+    if (group.volumes.contains(VolumeId{id})) volume_ids.insert(id);
   }
-  for (const pb::LostRange& range : group.lost_ranges)
-    group.volume_ids_with_lost_blocks.insert(range.volume_id());
+  for (const pb::LostRange& range : group.lost_ranges) volume_ids.insert(range.volume_id());
 }
 
 // Updates what salvage may assume about an assignment when `next` replaces the active record.
-void update_history(const Group& group, const pb::GroupRecord& next, ReplicaAssignment& assignment) {
-  pb::StoredAssignment& stored = assignment.stored;
+void update_history(const Group& group, const pb::GroupRecord& next, const ReplicaAssignment& assignment,
+                    pb::StoredAssignment& stored) {
   const bool acknowledged_writes =
-      group.active.phase() == pb::GROUP_PHASE_SERVING && is_writable(group.active);
+      group.get_active().phase() == pb::GROUP_PHASE_SERVING && is_writable(group.get_active());
   if (group.is_eligible(assignment)) {
     stored.set_was_in_sync(true);
     stored.set_complete_through_epoch(next.epoch() - 1);
-  } else if (group.active.phase() == pb::GROUP_PHASE_SALVAGING) {
+  } else if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING) {
     if (next.phase() != pb::GROUP_PHASE_SALVAGING) stored.set_complete_through_epoch(0);
   } else if (!acknowledged_writes && stored.complete_through_epoch() != 0 &&
-             stored.complete_through_epoch() + 1 == group.active.epoch()) {
+             stored.complete_through_epoch() + 1 == group.get_active().epoch()) {
     stored.set_complete_through_epoch(next.epoch() - 1);
   }
   const bool is_merge = next.phase() == pb::GROUP_PHASE_MERGING;
@@ -127,15 +127,14 @@ void update_history(const Group& group, const pb::GroupRecord& next, ReplicaAssi
 }
 
 // R5: the former replicas miss no acknowledged write in an epoch with one replica, but they may lack these.
-void add_unmirrored_writes(Group& group, const pb::UnmirroredWrites& writes) {
+void add_unmirrored_writes(std::vector<pb::VersionedRange>& ranges, const pb::UnmirroredWrites& writes) {
   std::set<std::string> known_ranges;
-  for (const pb::VersionedRange& range : group.unmirrored_writes)
-    known_ranges.insert(range.SerializeAsString());
+  for (const pb::VersionedRange& range : ranges) known_ranges.insert(range.SerializeAsString());
   for (const pb::VersionedRange& range : writes.ranges()) {
-    if (!known_ranges.contains(range.SerializeAsString())) group.unmirrored_writes.push_back(range);
+    if (!known_ranges.contains(range.SerializeAsString())) ranges.push_back(range);
   }
-  if (!writes.is_truncated() && std::ssize(group.unmirrored_writes) <= kMaxUnmirroredWriteCount) return;
-  group.unmirrored_writes.assign(1, pb::VersionedRange());
+  if (!writes.is_truncated() && std::ssize(ranges) <= kMaxUnmirroredWriteCount) return;
+  ranges.assign(1, pb::VersionedRange());
 }
 
 std::string describe_record(const pb::GroupRecord& record) {
@@ -168,8 +167,7 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
   for (const pb::UnmirroredWrites& writes : result.unmirrored_writes()) {
     visit_assignments(shard, writes.group_id(), [&](Group& group, ReplicaAssignment& /*assignment*/) {
       if (!group.pending || group.pending->epoch() != writes.epoch()) return;
-      add_unmirrored_writes(group, writes);
-      state_.save_group(group);
+      add_unmirrored_writes(state_.edit_group(group).unmirrored_writes, writes);
     });
   }
   for (const pb::GroupEpoch& entry : result.installs())
@@ -186,30 +184,32 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
   }
   for (const pb::CopyComplete& completion : heartbeat.completed_copies()) {
     visit_assignments(shard, completion.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
-      if (completion.epoch() != group.active.epoch() || !assignment.is_running() ||
-          assignment.stored.is_copy_complete()) {
+      if (completion.epoch() != group.get_active().epoch() || !assignment.is_running() ||
+          assignment.stored->is_copy_complete()) {
         return;
       }
-      assignment.stored.set_is_copy_complete(true);
-      assignment.stored.set_may_lack_last_commit(false);
-      if (group.active.phase() == pb::GROUP_PHASE_SALVAGING) record_lost_ranges(group, completion);
+      state_.edit_assignment(group, assignment).set_is_copy_complete(true);
+      state_.edit_assignment(group, assignment).set_may_lack_last_commit(false);
+      if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING)
+        record_lost_ranges(state_, group, completion);
       state_.wake_group(group);
     });
   }
   for (const pb::EpochRequest& request : heartbeat.epoch_requests()) {
     visit_assignments(shard, request.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
-      if (request.epoch() < group.active.epoch() || assignment.replica == nullptr) return;
+      if (request.epoch() < group.get_active().epoch() || assignment.replica == nullptr) return;
       if (request.is_damaged() && is_resynchronization_in_flight(group, assignment)) return;
-      if (request.is_damaged() ? assignment.stored.is_damaged() : group.needs_epoch()) return;
+      if (request.is_damaged() ? assignment.stored->is_damaged() : group.needs_epoch()) return;
       if (request.is_damaged()) {
         mark_coverage("manager_damaged_replica");
-        assignment.stored.set_is_damaged(true);
-        if (!is_in_sync(*assignment.replica)) assignment.stored.set_is_copy_complete(false);
-        state_.save_group(group);
+        state_.edit_assignment(group, assignment).set_is_damaged(true);
+        if (!is_in_sync(*assignment.replica))
+          state_.edit_assignment(group, assignment).set_is_copy_complete(false);
       } else if (request.is_rejoin_requested()) {
         mark_coverage("manager_requested_rejoin");
-        assignment.stored.set_is_rejoin_due(true);
-        if (!is_in_sync(*assignment.replica)) assignment.stored.set_is_copy_complete(false);
+        state_.edit_assignment(group, assignment).set_is_rejoin_due(true);
+        if (!is_in_sync(*assignment.replica))
+          state_.edit_assignment(group, assignment).set_is_copy_complete(false);
       }
       group.is_epoch_requested = true;
       state_.wake_group(group);
@@ -248,7 +248,7 @@ void GroupReconciler::reconcile(Group& group) {
   check_confirmation_timeouts(group);
   if (is_pending_epoch_valid(group) && install_pending_epoch(group)) activate_pending_epoch(group);
   if (!is_pending_epoch_valid(group) && !is_steady(group)) update_plan(group);
-  if (!group.needs_epoch() && group.active.epoch() != 0) {
+  if (!group.needs_epoch() && group.get_active().epoch() != 0) {
     publish_active_epoch(group);
     permit_copies(group);
     if (is_fully_replicated(group) && group.is_serving()) delete_former_replicas(group);
@@ -287,7 +287,7 @@ bool GroupReconciler::should_wait_for_replicas(Group& group) {
     if (assignment.is_running()) return false;
     has_restarted_replica |= assignment.drive->is_reachable();
     // An administrator ends the wait by draining the absent drive.
-    has_absent_replica |= !assignment.drive->is_reachable() && !assignment.drive->stored.is_draining();
+    has_absent_replica |= !assignment.drive->is_reachable() && !assignment.drive->stored->is_draining();
   }
   // Any target that has yet to register could prove the metadata stale.
   if (has_restarted_replica && state_.is_starting) return true;
@@ -317,14 +317,14 @@ void GroupReconciler::update_plan(Group& group) {
   if (group.is_epoch_disputed || should_wait_for_replicas(group)) return;
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
   if (!record) return;
-  if (group.move_source != nullptr && (find_replica(*record, group.move_source->get_uuid()) == nullptr ||
-                                       find_replica(*record, group.move_destination->get_uuid()) == nullptr ||
-                                       record->replicas_size() <= group.get_copy_count())) {
-    group.move_source = group.move_destination = nullptr;
-    state_.save_group(group);
+  if (group.stored->move_source != nullptr &&
+      (find_replica(*record, group.stored->move_source->get_uuid()) == nullptr ||
+       find_replica(*record, group.stored->move_destination->get_uuid()) == nullptr ||
+       record->replicas_size() <= group.get_copy_count())) {
+    state_.edit_group(group).cancel_move();
     state_.update_allocations(group);
   }
-  if (group.needs_epoch() || !have_same_replicas(*record, group.active)) {
+  if (group.needs_epoch() || !have_same_replicas(*record, group.get_active())) {
     propose_epoch(group, std::move(*record));
   } else {
     group.is_salvage_requested = false;
@@ -339,11 +339,10 @@ void GroupReconciler::propose_epoch(Group& group, pb::GroupRecord record) {
   if (has_lost_replica(group)) {
     group.copy_start_time = std::max(group.copy_start_time, state_.get_time() + kCopyDelay);
   }
-  group.last_epoch = record.epoch();
+  state_.edit_group(group).last_epoch = record.epoch();
   group.pending = std::move(record);
   group.is_epoch_requested = false;
   state_.update_allocations(group);
-  state_.save_group(group);
   install_pending_epoch(group);
 }
 
@@ -367,13 +366,13 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
   if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
   if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
-  if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.active) ||
+  if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.get_active()) ||
       group.has_slow_drive()) {
     group.last_outage_time = state_.get_time();
   }
   for (ReplicaAssignment& assignment : group.assignments) {
-    update_history(group, record, assignment);
-    const pb::Replica* replica = find_replica(record, assignment.stored.drive_uuid());
+    update_history(group, record, assignment, state_.edit_assignment(group, assignment));
+    const pb::Replica* replica = find_replica(record, assignment.stored->drive_uuid());
     if (replica != nullptr && assignment.replica != nullptr &&
         replica->join_epoch() == assignment.replica->join_epoch()) {
       continue;
@@ -384,17 +383,17 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
     for (const auto& [id, volume] : group.volumes)
       state_.get_shard_versions(*volume, assignment.drive->shard->id).sent = 0;
   }
-  const bool is_urgent = !is_promotion(group.active, record);
+  const bool is_urgent = !is_promotion(group.get_active(), record);
   state_.set_active_record(group, std::move(record));
-  group.is_missing = group.is_salvage_requested = false;
+  state_.edit_group(group).is_missing = false;
+  group.is_salvage_requested = false;
   group.replica_wait.reset();
   ++state_.activated_epoch_count;
-  state_.save_group(group);
   outbox_.notify_subscribers(group, is_urgent);
 }
 
 void GroupReconciler::publish_active_epoch(Group& group) {
-  const uint32_t epoch = group.active.epoch();
+  const uint32_t epoch = group.get_active().epoch();
   for (ReplicaAssignment& assignment : group.assignments) {
     Shard* shard = assignment.drive->shard;
     if (shard == nullptr || (assignment.replica != nullptr && !assignment.is_running())) continue;
@@ -405,7 +404,7 @@ void GroupReconciler::publish_active_epoch(Group& group) {
       for (const auto& [id, volume] : group.volumes) outbox_.send_volume(*shard, *volume);
     }
     if (!needs_activation) continue;
-    *outbox_.get_update(*shard).add_activations() = group.active;
+    *outbox_.get_update(*shard).add_activations() = group.get_active();
     start_confirmation_timer(group, assignment);
   }
 }
@@ -421,8 +420,8 @@ void GroupReconciler::permit_copies(Group& group) {
   for (ReplicaAssignment& assignment : group.assignments) {
     if (assignment.is_running() && !is_in_sync(*assignment.replica))
       syncing_assignments.push_back(&assignment);
-    is_original_stopping |= assignment.replica == nullptr && assignment.stored.was_in_sync() &&
-                            assignment.drive->stored.is_stopping();
+    is_original_stopping |= assignment.replica == nullptr && assignment.stored->was_in_sync() &&
+                            assignment.drive->stored->is_stopping();
   }
   const int copy_count = group.count_running_copies();
   if (syncing_assignments.empty() || copy_count == 0) return;
@@ -432,22 +431,23 @@ void GroupReconciler::permit_copies(Group& group) {
   }
   // Only as many copy as the group lacks, originals first. The others just receive writes.
   std::ranges::sort(syncing_assignments, std::greater(),
-                    [](const ReplicaAssignment* assignment) { return assignment->stored.was_in_sync(); });
+                    [](const ReplicaAssignment* assignment) { return assignment->stored->was_in_sync(); });
   const size_t missing_count = std::max(group.get_copy_count() - copy_count, 1);
   if (syncing_assignments.size() > missing_count) syncing_assignments.resize(missing_count);
   for (ReplicaAssignment* assignment : syncing_assignments) {
-    if (!assignment->stored.was_in_sync() && group.move_source == nullptr) {
+    if (!assignment->stored->was_in_sync() && group.stored->move_source == nullptr) {
       if (is_original_stopping) continue;
       if (state_.get_time() < group.copy_start_time) {
         state_.wake_group_at(group, group.copy_start_time);
         continue;
       }
     }
-    if (std::exchange(assignment->progress.copy_permitted, group.active.epoch()) == group.active.epoch())
+    if (std::exchange(assignment->progress.copy_permitted, group.get_active().epoch()) ==
+        group.get_active().epoch())
       continue;
     pb::CopyPermission& permission = *outbox_.get_update(*assignment->drive->shard).add_copy_permissions();
-    permission.set_group_id(group.active.group_id());
-    permission.set_epoch(group.active.epoch());
+    permission.set_group_id(group.get_active().group_id());
+    permission.set_epoch(group.get_active().epoch());
     permission.set_priority(copy_count < group.get_copy_count() ? copy_count : kMovePriority);
   }
 }
@@ -455,18 +455,17 @@ void GroupReconciler::permit_copies(Group& group) {
 // A drive that misses the deletion reports the replica when it registers again, and so becomes an assignment
 // again.
 void GroupReconciler::delete_former_replicas(Group& group) {
-  if (!group.unmirrored_writes.empty()) {
-    group.unmirrored_writes.clear();
-    state_.save_group(group);
+  if (!group.stored->unmirrored_writes.empty()) {
+    state_.edit_group(group).unmirrored_writes.clear();
   }
   for (auto next = group.assignments.begin(); next != group.assignments.end();) {
     const ReplicaAssignment& assignment = *next++;
     if (assignment.replica != nullptr) continue;
     if (Shard* shard = assignment.drive->shard) {
       pb::ReplicaDeletion& deletion = *outbox_.get_update(*shard).add_replica_deletions();
-      deletion.set_group_id(group.active.group_id());
-      deletion.set_drive_uuid(assignment.stored.drive_uuid());
-      deletion.set_epoch(group.active.epoch());
+      deletion.set_group_id(group.get_active().group_id());
+      deletion.set_drive_uuid(assignment.stored->drive_uuid());
+      deletion.set_epoch(group.get_active().epoch());
     }
     state_.remove_assignment(group, *assignment.drive);
   }
@@ -476,7 +475,7 @@ void GroupReconciler::update_health(Group& group) {
   const auto is_available = [&](const ReplicaAssignment& assignment) {
     return group.is_eligible(assignment) && assignment.drive->is_reachable() &&
            !group.awaits_merge_source(assignment) && !group.is_epoch_disputed &&
-           (!assignment.stored.is_damaged() || group.pending);
+           (!assignment.stored->is_damaged() || group.pending);
   };
   if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
     group.health = Health::kOk;
@@ -498,7 +497,7 @@ void GroupReconciler::update_health(Group& group) {
   }
   set_membership(state_.incomplete_groups, group, !is_fully_replicated(group) || group.health != Health::kOk);
   const bool has_full_record =
-      (group.pending ? *group.pending : group.active).replicas_size() >= group.get_copy_count();
+      (group.pending ? *group.pending : group.get_active()).replicas_size() >= group.get_copy_count();
   set_membership(
       state_.short_groups, group,
       !has_full_record || (!group.has_data() && !is_fully_replicated(group)) || group.is_salvage_requested);

@@ -32,7 +32,7 @@ bool shares_rack_with_any(const Drive& drive, const DriveList& members) {
 
 bool has_physical_space(const Drive& drive, uint64_t size_bytes) {
   return static_cast<double>(drive.report.used_bytes() + size_bytes) <
-         kFullFraction * static_cast<double>(drive.stored.capacity_bytes());
+         kFullFraction * static_cast<double>(drive.stored->capacity_bytes());
 }
 
 // Drives report only their total, so this assumes that their groups are equally full.
@@ -64,20 +64,20 @@ double get_copy_score(const Drive& drive) {
 }
 
 bool accepts_volumes(const Group& group) {
-  if (group.is_missing || group.move_source != nullptr ||
+  if (group.stored->is_missing || group.stored->move_source != nullptr ||
       std::ssize(group.allocations) != group.get_copy_count()) {
     return false;
   }
   // The pending epoch of an empty group may call blank drives in_sync, so data must wait for its activation.
-  return group.active.epoch() == 0 ||
+  return group.get_active().epoch() == 0 ||
          (!group.needs_epoch() && group.count_running_copies() == group.get_copy_count());
 }
 
 }  // namespace
 
 bool share_rack(const Drive& first, const Drive& second) {
-  const std::string& rack = first.target->stored.rack();
-  return first.target == second.target || (!rack.empty() && rack == second.target->stored.rack());
+  const std::string& rack = first.target->stored->rack();
+  return first.target == second.target || (!rack.empty() && rack == second.target->stored->rack());
 }
 
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {
@@ -97,18 +97,14 @@ class Placement::ExtentBuilder {
         state_(placement.state_),
         column_bytes_(column_bytes),
         copy_count_(copy_count),
-        last_group_id_(state_.cluster.last_group_id()) {}
+        last_group_id_(state_.cluster->last_group_id()) {}
   ExtentBuilder(const ExtentBuilder&) = delete;
   ExtentBuilder& operator=(const ExtentBuilder&) = delete;
 
   ~ExtentBuilder() {
     for (Group* group : columns_) {
       state_.add_provisioned_bytes(*group, -static_cast<int64_t>(column_bytes_));
-      if (!is_new(*group)) continue;
-      state_.set_allocations(*group, {}, 0);
-      for (const ReplicaAssignment& assignment : group->assignments)
-        assignment.drive->groups.erase(group->get_id());
-      state_.groups.erase(group->get_id());
+      if (is_new(*group)) state_.discard_new_group(*group);
     }
   }
 
@@ -131,11 +127,9 @@ class Placement::ExtentBuilder {
     extent.set_column_block_count(column_bytes_ / kBlockSize);
     for (Group* group : columns_) {
       extent.add_group_ids(to_integer(group->get_id()));
-      if (!is_new(*group)) continue;
-      state_.save_group(*group);
-      state_.wake_group(*group);
+      if (is_new(*group)) state_.wake_group(*group);
     }
-    state_.cluster.set_last_group_id(last_group_id_);
+    state_.edit_cluster().set_last_group_id(last_group_id_);
     columns_.clear();
     return extent;
   }
@@ -150,7 +144,7 @@ class Placement::ExtentBuilder {
   }
 
   bool is_new(const Group& group) const {
-    return to_integer(group.get_id()) > state_.cluster.last_group_id();
+    return to_integer(group.get_id()) > state_.cluster->last_group_id();
   }
 
   bool has_free_space(const Drive& drive) const {
@@ -165,7 +159,7 @@ class Placement::ExtentBuilder {
 
   bool can_hold_column(const Group& group) const {
     return group.provisioned_bytes + column_bytes_ <= placement_.get_group_limit_bytes() &&
-           group.active.copy_count() == copy_count_ && !used_groups_.contains(group.get_id()) &&
+           group.get_active().copy_count() == copy_count_ && !used_groups_.contains(group.get_id()) &&
            std::ranges::all_of(
                group.allocations,
                [&](const Group::DriveAllocation& allocation) { return has_free_space(*allocation.drive); }) &&
@@ -278,7 +272,7 @@ const Placement::Capacity& Placement::get_capacity() {
     }
     if (target_bytes == 0) continue;
     ++capacity_.target_count;
-    if (target.stored.rack().empty() || racks.insert(target.stored.rack()).second) ++capacity_.rack_count;
+    if (target.stored->rack().empty() || racks.insert(target.stored->rack()).second) ++capacity_.rack_count;
     total_bytes += target_bytes;
     largest_target_bytes = std::max(largest_target_bytes, target_bytes);
   }
@@ -296,8 +290,8 @@ uint64_t Placement::get_group_limit_bytes() { return get_capacity().group_limit_
 bool Placement::has_enough_racks(uint32_t copy_count) { return get_capacity().rack_count >= copy_count; }
 
 uint64_t Placement::get_provisionable_bytes(const Drive& drive) const {
-  return static_cast<uint64_t>(
-      std::min(static_cast<double>(drive.stored.capacity_bytes()) * state_.options.overcommit_ratio, 0x1p62));
+  return static_cast<uint64_t>(std::min(
+      static_cast<double>(drive.stored->capacity_bytes()) * state_.options.overcommit_ratio, 0x1p62));
 }
 
 uint64_t Placement::get_limit_bytes(const Drive& drive, uint32_t copy_count) {
@@ -385,7 +379,7 @@ Drive* Placement::choose_move_destination(const Group& group, const Drive& sourc
     if (allocation.drive != &source) remaining_members.push_back(allocation.drive);
   }
   const uint64_t used_bytes = estimate_used_bytes(group, source);
-  const bool needs_distinct_rack = has_enough_racks(group.active.copy_count());
+  const bool needs_distinct_rack = has_enough_racks(group.get_active().copy_count());
   return choose_drive(
       state_,
       [&](const Drive& candidate) {

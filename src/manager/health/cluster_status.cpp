@@ -20,8 +20,8 @@ std::string get_drive_state(const Drive& drive, TimePoint now) {
   if (drive.shard == nullptr || drive.shard->is_silent) return "down";
   if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return "hung";
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return "failed";
-  if (drive.stored.is_slow()) return "slow";
-  if (drive.stored.is_draining()) return has_replicas(drive) ? "draining" : "drained";
+  if (drive.stored->is_slow()) return "slow";
+  if (drive.stored->is_draining()) return has_replicas(drive) ? "draining" : "drained";
   return "up";
 }
 
@@ -33,14 +33,14 @@ std::string get_target_state(const Target& target, TimePoint now) {
     if (drive->shard != nullptr) drives.push_back(drive);
   }
   if (drives.empty()) return "up";
-  if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_stopping(); }))
+  if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_stopping(); }))
     return "stopping";
   if (now < target.excluded_until ||
       std::ranges::all_of(
           drives, [](const Drive* drive) { return drive->availability == Availability::kQuarantined; })) {
     return "quarantined";
   }
-  if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored.is_draining(); }))
+  if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_draining(); }))
     return "up";
   return std::ranges::any_of(drives, [](const Drive* drive) { return has_replicas(*drive); }) ? "draining"
                                                                                               : "drained";
@@ -92,7 +92,7 @@ class StatusBuilder {
     const pb::CopyProgress* best_copy = nullptr;
     for (const ReplicaAssignment& assignment : group.assignments) {
       if (!assignment.is_running() || is_in_sync(*assignment.replica)) continue;
-      if (best_copy == nullptr || assignment.progress.copy_permitted == group.active.epoch())
+      if (best_copy == nullptr || assignment.progress.copy_permitted == group.get_active().epoch())
         best_copy = &assignment.copy;
     }
     if (best_copy == nullptr) return;
@@ -116,7 +116,7 @@ class StatusBuilder {
     for (const GroupId id : state_.incomplete_groups) {
       const Group& group = state_.groups.at(id);
       add_copy_progress(group);
-      const pb::GroupRecord& record = group.pending ? *group.pending : group.active;
+      const pb::GroupRecord& record = group.pending ? *group.pending : group.get_active();
       if (group.health == Health::kOk) continue;
       if (group.is_waiting_for_cold_start()) {
         cold_start_groups.push_back(&group);
@@ -213,9 +213,9 @@ class StatusBuilder {
   void add_drive(Drive& drive, pb::TargetStatus& target_status) {
     pb::DriveStatus& status = *target_status.add_drives();
     status.set_uuid(drive.get_uuid());
-    status.set_path(drive.stored.path());
+    status.set_path(drive.stored->path());
     status.set_state(get_drive_state(drive, state_.get_time()));
-    status.set_capacity_bytes(drive.stored.capacity_bytes());
+    status.set_capacity_bytes(drive.stored->capacity_bytes());
     status.set_used_bytes(drive.report.used_bytes());
     status.set_provisioned_bytes(drive.provisioned_bytes);
     status.set_replica_count(drive.replica_count);
@@ -266,12 +266,12 @@ class StatusBuilder {
     pb::TargetStatus& status = *status_.add_targets();
     status.set_id(target.get_name());
     status.set_state(get_target_state(target, state_.get_time()));
-    status.set_rack(target.stored.rack());
+    status.set_rack(target.stored->rack());
     DriveList drives;
     for (const auto& [uuid, drive] : target.drives) drives.push_back(drive);
     // Of two drives with one path, the present one comes first.
     std::ranges::sort(drives, {}, [](const Drive* drive) {
-      return std::pair(std::string_view(drive->stored.path()), drive->shard == nullptr);
+      return std::pair(std::string_view(drive->stored->path()), drive->shard == nullptr);
     });
     if (status.state() == "down") {
       add_problem(fmt::format("target {} is down", status.id()),

@@ -67,7 +67,7 @@ Availability FailureDetector::compute_availability(const Drive& drive) const {
     return is_expected ? Availability::kUnknown : Availability::kDown;
   }
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return Availability::kDown;
-  if (drive.stored.is_stopping() || now < std::max(drive.excluded_until, drive.target->excluded_until)) {
+  if (drive.stored->is_stopping() || now < std::max(drive.excluded_until, drive.target->excluded_until)) {
     return Availability::kExcluded;
   }
   return now < drive.quarantined_until ? Availability::kQuarantined : Availability::kUp;
@@ -78,12 +78,12 @@ void FailureDetector::update_availability(Drive& drive) {
   Availability availability = compute_availability(drive);
   const bool is_reachable = availability >= Availability::kExcluded;
   if (drive.is_reachable() && !is_reachable) {
-    if (!drive.stored.is_stopping() && !isolation_start_time_ && now >= return_deadline_ &&
+    if (!drive.stored->is_stopping() && !isolation_start_time_ && now >= return_deadline_ &&
         !is_timeout_stretched_) {
       record_failure(drive.failure_history, now);
     }
     // E4: a later leader needs the last commit sequence to detect a rollback.
-    state_.save_drive(drive);
+    state_.edit_drive(drive);
   } else if (!drive.is_reachable() && is_reachable && drive.failure_history.count > kToleratedFailureCount &&
              now - drive.failure_history.last_time < kFailureWindow) {
     mark_coverage("manager_flapping_drive");
@@ -168,7 +168,7 @@ void FailureDetector::handle_confirmation_timeout(Drive& drive) {
   const TimePoint now = state_.get_time();
   if (now < drive.excluded_until) return;
   mark_coverage("manager_confirmation_timeout");
-  spdlog::warn("drive {:?} of target {} does not confirm epoch changes", drive.stored.path(),
+  spdlog::warn("drive {:?} of target {} does not confirm epoch changes", drive.stored->path(),
                drive.target->get_name());
   record_failure(drive.failure_history, now);
   drive.excluded_until = now + get_backoff(drive.failure_history.count + 2);
@@ -202,7 +202,7 @@ void FailureDetector::check_unreachable_reports() {
       suspects.push_back(&target);
   }
   const auto is_in_first_rack = [&](const Target* target) {
-    return !target->stored.rack().empty() && target->stored.rack() == suspects.front()->stored.rack();
+    return !target->stored->rack().empty() && target->stored->rack() == suspects.front()->stored->rack();
   };
   const bool is_one_rack =
       std::ranges::all_of(suspects, is_in_first_rack) && 2 * suspects.size() <= state_.targets.size();
@@ -348,9 +348,8 @@ void FailureDetector::check_drives(Duration interval) {
   check_isolation();
   check_slow_drives(interval);
   for (auto& [uuid, drive] : state_.drives) {
-    if (drive.stored.is_stopping() && now >= drive.stop_deadline) {
-      drive.stored.set_is_stopping(false);
-      state_.save_drive(drive);
+    if (drive.stored->is_stopping() && now >= drive.stop_deadline) {
+      state_.edit_drive(drive).set_is_stopping(false);
       state_.should_wake_incomplete_groups = true;
     }
     update_availability(drive);
@@ -371,7 +370,7 @@ void FailureDetector::check_slow_drives(Duration interval) {
   std::vector<uint32_t> latencies_us;
   bool is_draining_slow_drive = false;
   for (const auto& [uuid, drive] : state_.drives) {
-    is_draining_slow_drive |= drive.stored.is_slow() && drive.replica_count > 0;
+    is_draining_slow_drive |= drive.stored->is_slow() && drive.replica_count > 0;
     if (drive.is_placeable() && drive.report.mean_commit_latency_us() > 0) {
       latencies_us.push_back(drive.report.mean_commit_latency_us());
     }
@@ -388,11 +387,10 @@ void FailureDetector::check_slow_drives(Duration interval) {
     if (drive.slow_duration < kSlowTime || std::exchange(is_draining_slow_drive, true)) continue;
     mark_coverage("manager_slow_drive");
     spdlog::warn("draining drive {:?} of target {}: its commits take {} us, against a median of {} us",
-                 drive.stored.path(), drive.target->get_name(), latency_us, *median);
+                 drive.stored->path(), drive.target->get_name(), latency_us, *median);
     drive.slow_duration = {};
-    drive.stored.set_is_draining(true);
-    drive.stored.set_is_slow(true);
-    state_.save_drive(drive);
+    state_.edit_drive(drive).set_is_draining(true);
+    state_.edit_drive(drive).set_is_slow(true);
   }
 }
 

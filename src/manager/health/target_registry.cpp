@@ -73,15 +73,15 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
     }
     for (const pb::ReplicaReport& replica : inventory.replicas()) {
       const Group* group = state_.find_group(replica.group_id());
-      if (group == nullptr || replica.installed_epoch() > group->last_epoch ||
-          replica.active_record().epoch() > group->active.epoch()) {
+      if (group == nullptr || replica.installed_epoch() > group->stored->last_epoch ||
+          replica.active_record().epoch() > group->get_active().epoch()) {
         return fmt::format("epoch {} of group {}", replica.installed_epoch(), replica.group_id());
       }
     }
   }
   for (const pb::VolumeVersion& entry : registration.volumes()) {
     const Volume* volume = state_.find_volume(entry.volume_id());
-    if (entry.volume_id() > state_.cluster.last_volume_id() ||
+    if (entry.volume_id() > state_.cluster->last_volume_id() ||
         (volume != nullptr && entry.state_version() > volume->get_version())) {
       return fmt::format("version {} of volume {}", entry.state_version(), entry.volume_id());
     }
@@ -99,8 +99,8 @@ bool TargetRegistry::lacks_active_epoch(const Drive& drive, const pb::DriveInven
   }
   for (const auto& [id, group] : drive.groups) {
     const ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
-    if (assignment.replica != nullptr && !assignment.stored.is_rolled_back() &&
-        installed_epochs[id] < group->active.epoch())
+    if (assignment.replica != nullptr && !assignment.stored->is_rolled_back() &&
+        installed_epochs[id] < group->get_active().epoch())
       return true;
   }
   return false;
@@ -115,8 +115,8 @@ Status TargetRegistry::confirm_rollbacks(const pb::RegisterShard& registration) 
     if (drive == nullptr || inventory.report().health() != pb::DRIVE_HEALTH_OK ||
         inventory.report().capacity_bytes() == 0)
       continue;
-    const bool is_behind = drive->stored.incarnation() != registration.incarnation() &&
-                           inventory.opened_commit_sequence() < drive->stored.commit_sequence();
+    const bool is_behind = drive->stored->incarnation() != registration.incarnation() &&
+                           inventory.opened_commit_sequence() < drive->stored->commit_sequence();
     if (!is_behind && !lacks_active_epoch(*drive, inventory)) {
       suspected_incarnations_.erase(drive->get_uuid());
       continue;
@@ -138,9 +138,8 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
   if (const std::string evidence = find_staleness(target_name, registration); !evidence.empty()) {
     mark_coverage("manager_stale_metadata");
     spdlog::error("target {} has seen {}, which the metadata lacks", target_name, evidence);
-    state_.cluster.set_is_stale(true);
-    if (registration.volumes_size() > 0) state_.cluster.add_awaited_targets(target_name);
-    state_.save_cluster();
+    state_.edit_cluster().set_is_stale(true);
+    if (registration.volumes_size() > 0) state_.edit_cluster().add_awaited_targets(target_name);
     return {};
   }
   TWINBLOCK_RETURN_IF_ERROR(confirm_rollbacks(registration));
@@ -157,9 +156,8 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
   }
   const Status status = replace_earlier_sessions(target, registration, previous_drives);
   if (status.is_ok()) {
-    if (is_new_target || target.stored.rack() != registration.rack()) {
-      target.stored.set_rack(registration.rack());
-      state_.save_target(target);
+    if (is_new_target || target.stored->rack() != registration.rack()) {
+      state_.edit_target(target).set_rack(registration.rack());
     }
     state_.shards[id].update = std::move(unsent_update);
     state_.shards[id].encoded_volumes = std::move(unsent_volumes);
@@ -219,10 +217,10 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
       report.capacity_bytes() == 0) {
     return reject_drive(shard, report, "failed");
   }
-  const bool is_restarted = known_drive == nullptr || known_drive->stored.incarnation() != shard.incarnation;
+  const bool is_restarted = known_drive == nullptr || known_drive->stored->incarnation() != shard.incarnation;
   const bool is_rolled_back = known_drive != nullptr && is_restarted &&
                               is_rule_enabled(ProtocolRule::kE4Rollback) &&
-                              inventory.opened_commit_sequence() < known_drive->stored.commit_sequence();
+                              inventory.opened_commit_sequence() < known_drive->stored->commit_sequence();
   if (known_drive != nullptr &&
       (known_drive->shard != nullptr || (is_rolled_back && known_drive->target != shard.target))) {
     mark_coverage("manager_duplicate_drive");
@@ -234,24 +232,21 @@ void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inve
   shard.drives.push_back(&drive);
   if (is_restarted) {
     if (known_drive != nullptr) shard.target->restart_time = state_.get_time();
-    drive.stored.set_incarnation(shard.incarnation);
-    drive.stored.set_commit_sequence(0);
-    drive.stored.set_is_stopping(false);
-    drive.stored.set_path(report.path());
-    drive.stored.set_capacity_bytes(report.capacity_bytes());
-    state_.save_drive(drive);
+    state_.edit_drive(drive).set_incarnation(shard.incarnation);
+    state_.edit_drive(drive).set_commit_sequence(0);
+    state_.edit_drive(drive).set_is_stopping(false);
+    state_.edit_drive(drive).set_path(report.path());
+    state_.edit_drive(drive).set_capacity_bytes(report.capacity_bytes());
     state_.update_placeability(drive);
   }
-  if (inventory.discarded_record_count() != drive.stored.discarded_record_count()) {
-    drive.stored.set_discarded_record_count(inventory.discarded_record_count());
-    state_.save_drive(drive);
+  if (inventory.discarded_record_count() != drive.stored->discarded_record_count()) {
+    state_.edit_drive(drive).set_discarded_record_count(inventory.discarded_record_count());
     // After a metadata recovery the stored count is missing, but a running replica has already merged.
     for (const auto& [id, group] : drive.groups) {
       ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
       if (assignment.replica == nullptr || assignment.replica->incarnation() == shard.incarnation) continue;
       mark_coverage("manager_discarded_commit");
-      assignment.stored.set_may_lack_last_commit(true);
-      state_.save_group(*group);
+      state_.edit_assignment(*group, assignment).set_may_lack_last_commit(true);
     }
   }
   advance_commit_sequence(drive);
@@ -270,7 +265,7 @@ void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& i
   if (is_rolled_back) {
     mark_coverage("manager_rolled_back_drive");
     spdlog::warn("drive {:?} of target {} has been rolled back; its replicas are no longer in_sync",
-                 drive.stored.path(), drive.target->get_name());
+                 drive.stored->path(), drive.target->get_name());
   }
   for (const auto& [id, group] : drive.groups) {
     ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
@@ -281,9 +276,8 @@ void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& i
           report->second->installed_epoch();
     }
     if (is_rolled_back) {
-      assignment.stored.set_is_rolled_back(true);
-      assignment.stored.set_complete_through_epoch(0);
-      state_.save_group(*group);
+      state_.edit_assignment(*group, assignment).set_is_rolled_back(true);
+      state_.edit_assignment(*group, assignment).set_complete_through_epoch(0);
     }
     state_.wake_group(*group);
   }
@@ -297,7 +291,7 @@ void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& reg
     } else {
       // During a fence the state is sent again, because only its confirmation proves that admitted IO is
       // done. The entry itself makes sure that the shard hears of a deletion.
-      const uint64_t version = volume->stored.fence_version() == 0 ? entry.state_version() : 0;
+      const uint64_t version = volume->stored->fence_version() == 0 ? entry.state_version() : 0;
       state_.get_shard_versions(*volume, shard.id) = {version, version};
     }
   }
@@ -321,8 +315,8 @@ void TargetRegistry::unregister_shard(Shard& shard, bool is_closed_by_peer) {
 }
 
 void TargetRegistry::advance_commit_sequence(Drive& drive) {
-  if (drive.report.commit_sequence() <= drive.stored.commit_sequence()) return;
-  drive.stored.set_commit_sequence(drive.report.commit_sequence());
+  if (drive.report.commit_sequence() <= drive.stored->commit_sequence()) return;
+  ClusterState::raise_commit_sequence(drive, drive.report.commit_sequence());
   advanced_drives_.insert(drive.get_uuid());
 }
 
@@ -354,10 +348,10 @@ void TargetRegistry::save_progress() {
     auto next = advanced_drives_.upper_bound(last_saved_uuid_);
     last_saved_uuid_ =
         advanced_drives_.extract(next == advanced_drives_.end() ? advanced_drives_.begin() : next).value();
-    if (const Drive* drive = state_.find_drive(last_saved_uuid_)) state_.save_drive(*drive);
+    if (Drive* drive = state_.find_drive(last_saved_uuid_)) state_.edit_drive(*drive);
   }
   for (auto& [id, shard] : state_.shards) {
-    if (!shard.is_silent && shard.sent_revision < state_.cluster.revision()) outbox_.get_update(shard);
+    if (!shard.is_silent && shard.sent_revision < state_.cluster->revision()) outbox_.get_update(shard);
   }
 }
 

@@ -44,22 +44,23 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   }
   for (pb::StoredAssignment& assignment : *record.mutable_assignments()) {
     if (Drive* drive = state.find_drive(assignment.drive_uuid())) {
-      state.add_assignment(group, *drive).stored = std::move(assignment);
+      state.edit_assignment(group, state.add_assignment(group, *drive)) = std::move(assignment);
     }
   }
   state.set_active_record(group, std::move(*record.mutable_active()));
-  group.last_epoch = record.last_epoch();
-  group.is_missing = record.is_missing();
-  group.unrepaired_volume_ids.insert(group.active.unrepaired_volume_ids().begin(),
-                                     group.active.unrepaired_volume_ids().end());
-  group.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
-  group.volume_ids_with_lost_blocks.insert(record.volume_ids_with_lost_blocks().begin(),
-                                           record.volume_ids_with_lost_blocks().end());
+  GroupMetadata& metadata = state.edit_group(group);
+  metadata.last_epoch = record.last_epoch();
+  metadata.is_missing = record.is_missing();
+  group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
+                                     group.get_active().unrepaired_volume_ids().end());
+  metadata.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
+  metadata.volume_ids_with_lost_blocks.insert(record.volume_ids_with_lost_blocks().begin(),
+                                              record.volume_ids_with_lost_blocks().end());
   const ReplicaAssignment* source = group.find_assignment(record.move_source_uuid());
   const ReplicaAssignment* destination = group.find_assignment(record.move_destination_uuid());
   if (source != nullptr && destination != nullptr) {
-    group.move_source = source->drive;
-    group.move_destination = destination->drive;
+    metadata.move_source = source->drive;
+    metadata.move_destination = destination->drive;
   }
   state.update_allocations(group);
   state.wake_group(group);
@@ -75,22 +76,24 @@ bool load_volume(pb::StoredVolume& record, ClusterState& state) {
     }
   }
   Volume& volume = state.add_volume(std::move(record));
-  if (volume.stored.fence_version() != 0 || volume.stored.is_being_created()) state.wake_volume(volume);
+  if (volume.stored->fence_version() != 0 || volume.stored->is_being_created()) state.wake_volume(volume);
   return true;
 }
 
 pb::StoredGroup make_stored_group(const Group& group) {
   pb::StoredGroup record;
-  *record.mutable_active() = group.active;
-  record.set_last_epoch(group.last_epoch);
-  record.set_is_missing(group.is_missing);
-  record.mutable_unmirrored_writes()->Add(group.unmirrored_writes.begin(), group.unmirrored_writes.end());
-  record.mutable_volume_ids_with_lost_blocks()->Add(group.volume_ids_with_lost_blocks.begin(),
-                                                    group.volume_ids_with_lost_blocks.end());
-  for (const ReplicaAssignment& assignment : group.assignments) *record.add_assignments() = assignment.stored;
-  if (group.move_source != nullptr) {
-    record.set_move_source_uuid(group.move_source->get_uuid());
-    record.set_move_destination_uuid(group.move_destination->get_uuid());
+  *record.mutable_active() = group.get_active();
+  record.set_last_epoch(group.stored->last_epoch);
+  record.set_is_missing(group.stored->is_missing);
+  record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
+                                          group.stored->unmirrored_writes.end());
+  record.mutable_volume_ids_with_lost_blocks()->Add(group.stored->volume_ids_with_lost_blocks.begin(),
+                                                    group.stored->volume_ids_with_lost_blocks.end());
+  for (const ReplicaAssignment& assignment : group.assignments)
+    *record.add_assignments() = *assignment.stored;
+  if (group.stored->move_source != nullptr) {
+    record.set_move_source_uuid(group.stored->move_source->get_uuid());
+    record.set_move_destination_uuid(group.stored->move_destination->get_uuid());
   }
   return record;
 }
@@ -101,7 +104,7 @@ void encode_named_records(std::string_view prefix, const std::set<std::string>& 
   for (const std::string& name : names) {
     Mutation& mutation = mutations.emplace_back(Mutation{make_key(prefix, name), std::nullopt});
     if (const auto entry = entries.find(name); entry != entries.end()) {
-      mutation.value = entry->second.stored.SerializeAsString();
+      mutation.value = entry->second.stored->SerializeAsString();
     }
   }
 }
@@ -149,18 +152,18 @@ std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot) {
 Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
   auto cluster = decode_cluster(snapshot);
   if (!cluster.is_ok()) return cluster.get_status();
-  state.cluster = *cluster;
+  state.edit_cluster() = *cluster;
   state.loaded_revision = cluster->revision();
-  TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kRevocationsKey, state.revoked_serials));
-  TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kDeletionsKey, state.deletion_keys));
+  TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kRevocationsKey, state.edit_revoked_serials()));
+  TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kDeletionsKey, state.edit_deletion_keys()));
   TWINBLOCK_RETURN_IF_ERROR(
       decode_records<pb::StoredTarget>(snapshot, kTargetPrefix, [&](const pb::StoredTarget& record) {
-        state.add_target(record.name()).stored = record;
+        state.edit_target(state.add_target(record.name())) = record;
         return true;
       }));
   TWINBLOCK_RETURN_IF_ERROR(
       decode_records<pb::StoredDrive>(snapshot, kDrivePrefix, [&](const pb::StoredDrive& record) {
-        state.add_drive(record.uuid(), state.add_target(record.target_name())).stored = record;
+        state.edit_drive(state.add_drive(record.uuid(), state.add_target(record.target_name()))) = record;
         return true;
       }));
   TWINBLOCK_RETURN_IF_ERROR(
@@ -168,22 +171,24 @@ Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
         load_group(record, state);
         return true;
       }));
-  return decode_records<pb::StoredVolume>(
-      snapshot, kVolumePrefix, [&](pb::StoredVolume& record) { return load_volume(record, state); });
+  TWINBLOCK_RETURN_IF_ERROR(decode_records<pb::StoredVolume>(
+      snapshot, kVolumePrefix, [&](pb::StoredVolume& record) { return load_volume(record, state); }));
+  state.take_changes();  // The store has these records already.
+  return {};
 }
 
 std::vector<Mutation> take_mutations(ClusterState& state) {
-  const ChangeSet changes = std::exchange(state.changes, {});
+  const ChangeSet changes = state.take_changes();
   std::vector<Mutation> mutations;
   if (changes.has_cluster || changes.has_revocations || !changes.groups.empty() || !changes.volumes.empty()) {
-    state.cluster.set_revision(state.cluster.revision() + 1);
-    mutations.push_back(encode_cluster(state.cluster));
+    state.raise_revision();
+    mutations.push_back(encode_cluster(*state.cluster));
   }
   if (changes.has_revocations) {
-    mutations.push_back({std::string(kRevocationsKey), state.revoked_serials.SerializeAsString()});
+    mutations.push_back({std::string(kRevocationsKey), state.revoked_serials->SerializeAsString()});
   }
   if (changes.has_deletion_keys) {
-    mutations.push_back({std::string(kDeletionsKey), state.deletion_keys.SerializeAsString()});
+    mutations.push_back({std::string(kDeletionsKey), state.deletion_keys->SerializeAsString()});
   }
   for (const VolumeId id : changes.volumes) {
     if (!state.volumes.contains(id))
@@ -193,7 +198,7 @@ std::vector<Mutation> take_mutations(ClusterState& state) {
     mutations.push_back(encode_group(make_stored_group(state.groups.at(id))));
   for (const VolumeId id : changes.volumes) {
     if (const Volume* volume = state.find_volume(to_integer(id)))
-      mutations.push_back(encode_volume(volume->stored));
+      mutations.push_back(encode_volume(*volume->stored));
   }
   encode_named_records(kTargetPrefix, changes.targets, state.targets, mutations);
   encode_named_records(kDrivePrefix, changes.drives, state.drives, mutations);

@@ -26,10 +26,10 @@ double get_shard_weight(const Drive& drive) {
 void reindex_drive(ClusterState& state, Drive& drive) {
   if (drive.load_key) state.placeable_drives.erase(*drive.load_key);
   drive.load_key.reset();
-  if (!drive.is_placeable() || drive.stored.capacity_bytes() == 0) return;
+  if (!drive.is_placeable() || drive.stored->capacity_bytes() == 0) return;
   const double fraction =
       static_cast<double>(drive.provisioned_bytes) /
-      (static_cast<double>(drive.stored.capacity_bytes()) * state.options.overcommit_ratio);
+      (static_cast<double>(drive.stored->capacity_bytes()) * state.options.overcommit_ratio);
   // A shard's core saturates before its drives do, so nearly empty drives are balanced by shard. The weight
   // fades as they fill, so no capacity is lost (journal/placement.md).
   const double load = fraction * std::pow(get_shard_weight(drive), std::max(1 - fraction, 0.0));
@@ -46,28 +46,28 @@ ReplicaAssignment* Group::find_assignment(std::string_view drive_uuid) {
 
 const ReplicaAssignment* Group::find_assignment(std::string_view drive_uuid) const {
   for (const ReplicaAssignment& assignment : assignments) {
-    if (assignment.stored.drive_uuid() == drive_uuid) return &assignment;
+    if (assignment.stored->drive_uuid() == drive_uuid) return &assignment;
   }
   return nullptr;
 }
 
 bool Group::is_eligible(const ReplicaAssignment& assignment) const {
-  if (assignment.replica == nullptr || assignment.stored.is_rolled_back()) return false;
-  if (active.phase() == pb::GROUP_PHASE_SALVAGING) {
-    return assignment.replica == &active.replicas(0) && assignment.stored.is_copy_complete();
+  if (assignment.replica == nullptr || assignment.stored->is_rolled_back()) return false;
+  if (get_active().phase() == pb::GROUP_PHASE_SALVAGING) {
+    return assignment.replica == &get_active().replicas(0) && assignment.stored->is_copy_complete();
   }
-  return is_in_sync(*assignment.replica) || assignment.stored.is_copy_complete();
+  return is_in_sync(*assignment.replica) || assignment.stored->is_copy_complete();
 }
 
 bool Group::awaits_merge_source(const ReplicaAssignment& assignment) const {
-  if (!assignment.stored.may_lack_last_commit() || !is_rule_enabled(ProtocolRule::kE4LastCommit))
+  if (!assignment.stored->may_lack_last_commit() || !is_rule_enabled(ProtocolRule::kE4LastCommit))
     return false;
   bool has_absent_source = false;
   for (const ReplicaAssignment& other : assignments) {
     if (other.replica == nullptr) continue;
     if (!other.is_merge_source() || !other.drive->is_reachable()) {
       has_absent_source = true;
-    } else if (!other.stored.may_lack_last_commit() && !other.stored.is_damaged()) {
+    } else if (!other.stored->may_lack_last_commit() && !other.stored->is_damaged()) {
       return false;
     }
   }
@@ -79,22 +79,23 @@ bool Group::has_slow_drive() const {
   return std::ranges::any_of(assignments, [](const ReplicaAssignment& assignment) {
     const Drive& drive = *assignment.drive;
     return assignment.is_running() &&
-           (drive.stored.is_slow() || drive.report.mean_commit_latency_us() >= kSlowCommitLatencyUs);
+           (drive.stored->is_slow() || drive.report.mean_commit_latency_us() >= kSlowCommitLatencyUs);
   });
 }
 
 int Group::count_running_copies() const {
-  if (active.phase() != pb::GROUP_PHASE_SERVING) return 0;
+  if (get_active().phase() != pb::GROUP_PHASE_SERVING) return 0;
   return static_cast<int>(std::ranges::count_if(assignments, [](const ReplicaAssignment& assignment) {
     return assignment.is_running() && is_in_sync(*assignment.replica);
   }));
 }
 
 bool Group::is_serving() const {
-  if (active.epoch() == 0 || active.phase() != pb::GROUP_PHASE_SERVING || needs_epoch()) return false;
+  if (get_active().epoch() == 0 || get_active().phase() != pb::GROUP_PHASE_SERVING || needs_epoch())
+    return false;
   return std::ranges::all_of(assignments, [&](const ReplicaAssignment& assignment) {
     return assignment.replica == nullptr ||
-           (assignment.is_running() && assignment.progress.activation_confirmed == active.epoch());
+           (assignment.is_running() && assignment.progress.activation_confirmed == get_active().epoch());
   });
 }
 
@@ -106,8 +107,14 @@ int Volume::get_attachment_index(const Attachment& attachment) const {
 
 Target& ClusterState::add_target(const std::string& name) {
   Target& target = targets[name];
-  target.stored.set_name(name);
+  target.stored.record_.set_name(name);
   return target;
+}
+
+void ClusterState::remove_target(Target& target) {
+  TWINBLOCK_CHECK(target.drives.empty() && target.shards.empty());
+  edit_target(target);
+  targets.erase(std::string(target.get_name()));
 }
 
 Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
@@ -117,8 +124,8 @@ Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
     drive.target->incoming_copy_count -= drive.incoming_copy_count;
   }
   target.incoming_copy_count += drive.incoming_copy_count;
-  drive.stored.set_uuid(uuid);
-  drive.stored.set_target_name(target.get_name());
+  drive.stored.record_.set_uuid(uuid);
+  if (drive.target != &target) edit_drive(drive).set_target_name(target.get_name());
   drive.target = &target;
   target.drives[uuid] = &drive;
   return drive;
@@ -127,7 +134,7 @@ Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
 void ClusterState::remove_drive(Drive& drive) {
   TWINBLOCK_CHECK(drive.shard == nullptr && !drive.load_key);
   while (!drive.groups.empty()) remove_assignment(*drive.groups.begin()->second, drive);
-  save_drive(drive);
+  edit_drive(drive);
   loaded_revision = std::max(loaded_revision, drive.target->sent_revision);
   const std::string uuid = drive.get_uuid();
   drive.target->drives.erase(uuid);
@@ -141,25 +148,33 @@ void ClusterState::update_placeability(Drive& drive) {
 
 Group& ClusterState::add_group(GroupId id, uint32_t copy_count) {
   Group& group = groups[id];
-  group.active.set_group_id(to_integer(id));
-  group.active.set_copy_count(copy_count);
-  group.encoded_active = group.active.SerializeAsString();
+  group.stored.record_.active.set_group_id(to_integer(id));
+  edit_group(group).active.set_copy_count(copy_count);
+  group.encoded_active = group.get_active().SerializeAsString();
   return group;
+}
+
+void ClusterState::discard_new_group(Group& group) {
+  const GroupId id = group.get_id();
+  TWINBLOCK_CHECK(group.volumes.empty() && changes_.groups.contains(id));
+  set_allocations(group, {}, 0);
+  for (const ReplicaAssignment& assignment : group.assignments) assignment.drive->groups.erase(id);
+  changes_.groups.erase(id);
+  groups.erase(id);
 }
 
 ReplicaAssignment& ClusterState::add_assignment(Group& group, Drive& drive) {
   if (ReplicaAssignment* assignment = group.find_assignment(drive.get_uuid())) return *assignment;
   ReplicaAssignment& assignment = group.assignments.emplace_back();
-  assignment.stored.set_drive_uuid(drive.get_uuid());
+  edit_assignment(group, assignment).set_drive_uuid(drive.get_uuid());
   assignment.drive = &drive;
   drive.groups[group.get_id()] = &group;
   return assignment;
 }
 
 void ClusterState::remove_assignment(Group& group, const Drive& drive) {
-  if (group.move_source == &drive || group.move_destination == &drive) {
-    group.move_source = group.move_destination = nullptr;
-  }
+  GroupMetadata& metadata = edit_group(group);
+  if (metadata.move_source == &drive || metadata.move_destination == &drive) metadata.cancel_move();
   std::vector<Group::DriveAllocation> allocations = group.allocations;
   std::erase_if(allocations,
                 [&](const Group::DriveAllocation& allocation) { return allocation.drive == &drive; });
@@ -167,21 +182,20 @@ void ClusterState::remove_assignment(Group& group, const Drive& drive) {
   group.find_assignment(drive.get_uuid())->drive->groups.erase(group.get_id());
   group.assignments.remove_if(
       [&](const ReplicaAssignment& assignment) { return assignment.drive == &drive; });
-  save_group(group);
 }
 
 void ClusterState::set_active_record(Group& group, pb::GroupRecord record) {
-  group.active = std::move(record);
-  group.encoded_active = group.active.SerializeAsString();
+  edit_group(group).active = std::move(record);
+  group.encoded_active = group.get_active().SerializeAsString();
   for (ReplicaAssignment& assignment : group.assignments)
-    assignment.replica = find_replica(group.active, assignment.stored.drive_uuid());
+    assignment.replica = find_replica(group.get_active(), assignment.stored->drive_uuid());
 }
 
 void ClusterState::update_allocations(Group& group) {
   std::vector<Group::DriveAllocation> allocations;
-  for (const pb::Replica& replica : (group.pending ? *group.pending : group.active).replicas()) {
+  for (const pb::Replica& replica : (group.pending ? *group.pending : group.get_active()).replicas()) {
     Drive* drive = group.find_assignment(replica.drive_uuid())->drive;
-    if (drive != group.move_source) allocations.push_back({drive, !is_in_sync(replica)});
+    if (drive != group.stored->move_source) allocations.push_back({drive, !is_in_sync(replica)});
   }
   set_allocations(group, std::move(allocations), group.provisioned_bytes);
 }
@@ -216,7 +230,8 @@ void ClusterState::add_provisioned_bytes(Group& group, int64_t size_bytes) {
 
 Volume& ClusterState::add_volume(pb::StoredVolume stored) {
   auto volume = std::make_shared<Volume>(environment);
-  volume->stored = std::move(stored);
+  volume->stored.record_ = std::move(stored);
+  edit_volume(*volume);
   volumes[volume->get_id()] = volume;
   volumes_by_name[volume->get_name()] = volume.get();
   link_groups(*volume);
@@ -247,7 +262,7 @@ void ClusterState::remove_volume(Volume& volume) {
     group->volumes.erase(volume.get_id());
     if (group->volumes.empty()) wake_group(*group);
   }
-  save_volume(volume);
+  edit_volume(volume);
   volume.is_deleted = true;
   volume.changes.notify_all();
   volumes_by_name.erase(volume.get_name());
@@ -290,34 +305,60 @@ Result<std::shared_ptr<Volume>> ClusterState::find_volume_by_name(const std::str
 
 Attachment* ClusterState::find_attachment(uint64_t id) { return find_value(attachments, AttachmentId{id}); }
 
-void ClusterState::save_cluster() {
-  changes.has_cluster = true;
+pb::StoredCluster& ClusterState::edit_cluster() {
+  changes_.has_cluster = true;
   request_round();
+  return cluster.record_;
 }
 
-void ClusterState::save_target(const Target& target) {
-  changes.targets.insert(target.get_name());
+pb::StoredNumbers& ClusterState::edit_revoked_serials() {
+  changes_.has_revocations = true;
   request_round();
+  return revoked_serials.record_;
 }
 
-void ClusterState::save_drive(const Drive& drive) {
-  changes.drives.insert(drive.get_uuid());
+pb::StoredNumbers& ClusterState::edit_deletion_keys() {
+  changes_.has_deletion_keys = true;
   request_round();
+  return deletion_keys.record_;
 }
 
-void ClusterState::save_group(Group& group) {
-  changes.groups.insert(group.get_id());
+pb::StoredTarget& ClusterState::edit_target(Target& target) {
+  changes_.targets.insert(target.get_name());
   request_round();
+  return target.stored.record_;
 }
 
-void ClusterState::save_volume(const Volume& volume) {
-  changes.volumes.insert(volume.get_id());
+pb::StoredDrive& ClusterState::edit_drive(Drive& drive) {
+  changes_.drives.insert(drive.get_uuid());
   request_round();
+  return drive.stored.record_;
+}
+
+GroupMetadata& ClusterState::edit_group(Group& group) {
+  changes_.groups.insert(group.get_id());
+  request_round();
+  return group.stored.record_;
+}
+
+pb::StoredAssignment& ClusterState::edit_assignment(Group& group, ReplicaAssignment& assignment) {
+  edit_group(group);
+  return assignment.stored.record_;
+}
+
+pb::StoredVolume& ClusterState::edit_volume(Volume& volume) {
+  changes_.volumes.insert(volume.get_id());
+  request_round();
+  return volume.stored.record_;
+}
+
+void ClusterState::raise_commit_sequence(Drive& drive, uint64_t commit_sequence) {
+  TWINBLOCK_CHECK(commit_sequence > drive.stored->commit_sequence());
+  drive.stored.record_.set_commit_sequence(commit_sequence);
 }
 
 void ClusterState::publish_volume(Volume& volume) {
-  volume.stored.mutable_state()->set_state_version(volume.get_version() + 1);
-  save_volume(volume);
+  edit_volume(volume).mutable_state()->set_state_version(volume.get_version() + 1);
   wake_volume(volume);
 }
 

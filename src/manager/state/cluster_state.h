@@ -1,6 +1,6 @@
 // Everything that a leader knows: the stored records, the live sessions and the indexes between them.
 //
-// Components change this state at once and mark what they changed. The leader commits the marked records
+// Components change a durable record at once, through an edit function. The leader commits the edited records
 // before it sends any message that was produced with them, so no peer sees uncommitted state.
 #pragma once
 
@@ -10,6 +10,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "io/network.h"
@@ -39,6 +40,8 @@ struct ClusterState {
   bool is_suspicious() const { return get_time() < suspicious_until; }
 
   Target& add_target(const std::string& name);
+  // Precondition: the target has no drive and no session.
+  void remove_target(Target& target);
   // Returns the drive, after creating it or moving it to `target` if necessary.
   Drive& add_drive(const std::string& uuid, Target& target);
   // Precondition: the drive has no session, and no active or pending epoch names it.
@@ -47,6 +50,8 @@ struct ClusterState {
   void update_placeability(Drive& drive);
 
   Group& add_group(GroupId id, uint32_t copy_count);
+  // Precondition: the group was added since the last commit, and has no volume.
+  void discard_new_group(Group& group);
   ReplicaAssignment& add_assignment(Group& group, Drive& drive);
   void remove_assignment(Group& group, const Drive& drive);
   void set_active_record(Group& group, pb::GroupRecord record);
@@ -69,12 +74,20 @@ struct ClusterState {
   Result<std::shared_ptr<Volume>> find_volume_by_name(const std::string& name);
   Attachment* find_attachment(uint64_t id);
 
-  // Each of these marks a record for the next commit.
-  void save_cluster();
-  void save_target(const Target& target);
-  void save_drive(const Drive& drive);
-  void save_group(Group& group);
-  void save_volume(const Volume& volume);
+  // Each of these marks a record for the next commit. The reference must not be kept across a co_await.
+  pb::StoredCluster& edit_cluster();
+  pb::StoredNumbers& edit_revoked_serials();
+  pb::StoredNumbers& edit_deletion_keys();
+  pb::StoredTarget& edit_target(Target& target);
+  pb::StoredDrive& edit_drive(Drive& drive);
+  GroupMetadata& edit_group(Group& group);
+  pb::StoredAssignment& edit_assignment(Group& group, ReplicaAssignment& assignment);
+  pb::StoredVolume& edit_volume(Volume& volume);
+  // Causes no commit, because every heartbeat calls it. The next edit_drive() stores the value.
+  static void raise_commit_sequence(Drive& drive, uint64_t commit_sequence);
+  // These two are for the encoder of a commit.
+  ChangeSet take_changes() { return std::exchange(changes_, {}); }
+  void raise_revision() { cluster.record_.set_revision(cluster->revision() + 1); }
   // Raises the state version, saves the volume and sends it to the replicas.
   void publish_volume(Volume& volume);
 
@@ -90,18 +103,18 @@ struct ClusterState {
   Environment& environment;
   const ManagerOptions& options;
   RunningClock clock;
-  WaitQueue work;
-  WaitQueue group_changes;  // Notified after groups have been reconciled.
-  bool has_work = false;
 
-  pb::StoredCluster cluster;
-  pb::StoredNumbers revoked_serials;
-  pb::StoredNumbers deletion_keys;  // Idempotency keys of recent volume deletions.
-  uint64_t loaded_revision = 0;     // Or that which a removed drive has been sent, if it is higher.
+  // Durable: these records, and the `stored` member of each target, drive, group, assignment and volume.
+  Durable<pb::StoredCluster> cluster;
+  Durable<pb::StoredNumbers> revoked_serials;
+  Durable<pb::StoredNumbers> deletion_keys;  // Idempotency keys of recent volume deletions.
   std::map<std::string, Target> targets;
   std::map<std::string, Drive> drives;
   boost::unordered_map<GroupId, Group> groups;
   boost::unordered_flat_map<VolumeId, std::shared_ptr<Volume>> volumes;
+
+  // Derived from the records and the sessions.
+  uint64_t loaded_revision = 0;  // Or that which a removed drive has been sent, if it is higher.
   std::map<std::string, Volume*> volumes_by_name;
   boost::unordered_map<AttachmentId, Attachment> attachments;
   std::map<SessionId, Shard> shards;
@@ -115,16 +128,23 @@ struct ClusterState {
   bool is_starting = true;                            // Targets may not have had time to register.
   TimePoint suspicious_until;
 
-  ChangeSet changes;
+  // Scheduling.
+  WaitQueue work;
+  WaitQueue group_changes;  // Notified after groups have been reconciled.
+  bool has_work = false;
   std::vector<Group*> woken_groups;
   std::set<VolumeId> woken_volumes;
   std::set<std::pair<TimePoint, GroupId>> group_timers;
   bool should_wake_incomplete_groups = false;
   bool should_wake_short_groups = false;
 
+  // Metrics of this term.
   uint64_t activated_epoch_count = 0;
   uint64_t abandoned_epoch_count = 0;
   uint64_t fenced_attachment_count = 0;
+
+ private:
+  ChangeSet changes_;
 };
 
 uint64_t get_column_bytes(const pb::VolumeExtent& extent);

@@ -26,7 +26,7 @@ enum class Availability : uint8_t {
 struct Drive {
   using LoadKey = std::pair<double, uint64_t>;
 
-  pb::StoredDrive stored;
+  Durable<pb::StoredDrive> stored;
   Target* target = nullptr;
   Shard* shard = nullptr;
   pb::DriveReport report;
@@ -45,9 +45,9 @@ struct Drive {
   TimePoint stop_deadline;
   Duration slow_duration{};
 
-  const std::string& get_uuid() const { return stored.uuid(); }
+  const std::string& get_uuid() const { return stored->uuid(); }
   bool is_reachable() const { return availability >= Availability::kExcluded; }
-  bool is_placeable() const { return availability == Availability::kUp && !stored.is_draining(); }
+  bool is_placeable() const { return availability == Availability::kUp && !stored->is_draining(); }
 };
 
 }  // namespace twinblock::manager

@@ -25,7 +25,7 @@ struct AssignmentProgress {
 };
 
 struct ReplicaAssignment {
-  pb::StoredAssignment stored;
+  Durable<pb::StoredAssignment> stored;
   Drive* drive = nullptr;
   const pb::Replica* replica = nullptr;  // In the active record.
   AssignmentProgress progress;
@@ -34,16 +34,29 @@ struct ReplicaAssignment {
   // It is reachable and has stayed up since the active epoch named it.
   bool is_running() const {
     return replica != nullptr && drive->is_reachable() &&
-           drive->stored.incarnation() == replica->incarnation() && !stored.is_damaged() &&
-           !stored.is_rolled_back();
+           drive->stored->incarnation() == replica->incarnation() && !stored->is_damaged() &&
+           !stored->is_rolled_back();
   }
   // It has received every write of the active epoch, and can supply them in a merge.
   bool is_merge_source() const {
-    return replica != nullptr && !stored.is_rolled_back() && (is_in_sync(*replica) || !stored.is_damaged());
+    return replica != nullptr && !stored->is_rolled_back() && (is_in_sync(*replica) || !stored->is_damaged());
   }
 };
 
 enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
+
+// The decoded form of pb::StoredGroup, without its assignments.
+struct GroupMetadata {
+  pb::GroupRecord active;
+  uint32_t last_epoch = 0;
+  bool is_missing = false;
+  Drive* move_source = nullptr;
+  Drive* move_destination = nullptr;
+  boost::container::flat_set<uint64_t> volume_ids_with_lost_blocks;
+  std::vector<pb::VersionedRange> unmirrored_writes;
+
+  void cancel_move() { move_source = move_destination = nullptr; }
+};
 
 struct Group {
   struct DriveAllocation {
@@ -56,38 +69,36 @@ struct Group {
     bool is_cold_start = false;  // Cleared when the wait ends.
   };
 
-  pb::GroupRecord active;
-  std::string encoded_active;  // Saves a deep copy for each message that carries it.
-  uint32_t last_epoch = 0;
-  std::optional<pb::GroupRecord> pending;
-  bool is_epoch_requested = false;  // The pending epoch, if any, is obsolete too.
-  bool is_salvage_requested = false;
-  bool is_missing = false;
-  bool is_woken = false;
-  // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.
-  bool is_epoch_disputed = false;
+  // Durable.
+  Durable<GroupMetadata> stored;
   std::list<ReplicaAssignment> assignments;
-  Drive* move_source = nullptr;
-  Drive* move_destination = nullptr;
 
+  // Derived from the records and the targets' reports.
+  std::string encoded_active;  // Saves a deep copy for each message that carries it.
   boost::container::flat_map<VolumeId, Volume*> volumes;
   uint64_t provisioned_bytes = 0;
   std::vector<DriveAllocation> allocations;  // The drives whose provisioned_bytes include this group.
-
   Health health = Health::kOk;
+  // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.
+  bool is_epoch_disputed = false;
+  std::vector<pb::LostRange> lost_ranges;  // Of the last salvage in this term. The targets have them too.
+  boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
+
+  // Scheduling.
+  std::optional<pb::GroupRecord> pending;
+  bool is_epoch_requested = false;  // The pending epoch, if any, is obsolete too.
+  bool is_salvage_requested = false;
+  bool is_woken = false;
   std::optional<TimePoint> change_start_time;  // Set while the group is not serving.
   std::optional<ReplicaWait> replica_wait;
   TimePoint copy_start_time;  // For a replica that has to copy everything.
   TimePoint last_outage_time;
-  std::vector<pb::LostRange> lost_ranges;  // Of the last salvage in this term. The targets have them too.
-  boost::container::flat_set<uint64_t> volume_ids_with_lost_blocks;
-  std::vector<pb::VersionedRange> unmirrored_writes;
-  boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
 
-  GroupId get_id() const { return GroupId{active.group_id()}; }
-  int get_copy_count() const { return static_cast<int>(active.copy_count()); }
-  bool has_data() const { return !volumes.empty() && (active.epoch() != 0 || is_missing); }
-  bool needs_epoch() const { return is_epoch_requested || last_epoch != active.epoch(); }
+  const pb::GroupRecord& get_active() const { return stored->active; }
+  GroupId get_id() const { return GroupId{get_active().group_id()}; }
+  int get_copy_count() const { return static_cast<int>(get_active().copy_count()); }
+  bool has_data() const { return !volumes.empty() && (get_active().epoch() != 0 || stored->is_missing); }
+  bool needs_epoch() const { return is_epoch_requested || stored->last_epoch != get_active().epoch(); }
   bool is_waiting_for_cold_start() const { return replica_wait && replica_wait->is_cold_start; }
   ReplicaAssignment* find_assignment(std::string_view drive_uuid);
   const ReplicaAssignment* find_assignment(std::string_view drive_uuid) const;

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "manager/metadata.pb.h"
+#include "manager/state/durable.h"
 #include "protocol/control.pb.h"
 
 namespace twinblock::manager {
@@ -44,7 +45,7 @@ struct FailureHistory {
 };
 
 struct Target {
-  pb::StoredTarget stored;
+  Durable<pb::StoredTarget> stored;
   std::map<uint32_t, Shard*> shards;
   std::map<std::string, Drive*> drives;
   // Whether its last session ended with a reset, which is evidence about the target and not the manager.
@@ -61,7 +62,7 @@ struct Target {
   TimePoint excluded_until;
   std::map<std::string, TimePoint> blocked_peers_until;  // Targets that its recovery agent cannot reach.
 
-  const std::string& get_name() const { return stored.name(); }
+  const std::string& get_name() const { return stored->name(); }
 };
 
 }  // namespace twinblock::manager

@@ -27,7 +27,7 @@ struct Volume : std::enable_shared_from_this<Volume> {
 
   explicit Volume(Environment& environment) : changes(environment) {}
 
-  pb::StoredVolume stored;
+  Durable<pb::StoredVolume> stored;
   std::vector<Group*> groups;
   std::vector<Attachment*> attachments;  // Parallel to stored.state.attachments.
   bool is_deleted = false;
@@ -42,11 +42,11 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t completed_fence_version = 0;
   WaitQueue changes;
 
-  const pb::VolumeState& get_state() const { return stored.state(); }
-  const pb::VolumeRecord& get_record() const { return stored.state().volume(); }
+  const pb::VolumeState& get_state() const { return stored->state(); }
+  const pb::VolumeRecord& get_record() const { return stored->state().volume(); }
   const std::string& get_name() const { return get_record().name(); }
   VolumeId get_id() const { return VolumeId{get_record().volume_id()}; }
-  uint64_t get_version() const { return stored.state().state_version(); }
+  uint64_t get_version() const { return stored->state().state_version(); }
   // Precondition: the attachment belongs to this volume.
   int get_attachment_index(const Attachment& attachment) const;
   const pb::AttachmentRecord& get_attachment_record(const Attachment& attachment) const {

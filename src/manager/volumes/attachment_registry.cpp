@@ -63,7 +63,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
     // The metadata may be a backup. A node's claim proves nothing, so it only makes the group await its
     // replicas.
     Group* group = state_.find_group(entry.group_id());
-    if (group == nullptr || entry.epoch() <= group->active.epoch()) continue;
+    if (group == nullptr || entry.epoch() <= group->get_active().epoch()) continue;
     group->is_epoch_disputed = true;
     state_.wake_group(*group);
   }
@@ -75,7 +75,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
     }
     if (attachment == nullptr || !is_owner(node, *attachment)) {
       // A higher id can only come from metadata that has been lost, and may be recovered.
-      if (held.attachment_id() <= state_.cluster.last_attachment_id()) {
+      if (held.attachment_id() <= state_.cluster->last_attachment_id()) {
         node.fenced_attachments.push_back(AttachmentId{held.attachment_id()});
       } else {
         node.unknown_attachments.push_back(held);
@@ -87,13 +87,14 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
                                                                     : attachment->last_outage_time);
     bind_attachment(*attachment, node);
     const Volume& volume = *attachment->volume;
-    if (held.state_version() < volume.stored.announced_version())
+    if (held.state_version() < volume.stored->announced_version())
       node.changed_volumes.insert(volume.get_id());
     for (const Group* group : volume.groups) {
-      if (known_epochs[group->get_id()] < group->active.epoch()) node.changed_groups.insert(group->get_id());
+      if (known_epochs[group->get_id()] < group->get_active().epoch())
+        node.changed_groups.insert(group->get_id());
     }
   }
-  node.needs_revocations = !state_.revoked_serials.values().empty();
+  node.needs_revocations = !state_.revoked_serials->values().empty();
   outbox_.send_delta(node);
   return {};
 }
@@ -124,9 +125,9 @@ void AttachmentRegistry::unbind_attachment(Attachment& attachment) {
 }
 
 Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const pb::AttachRequest& request) {
-  const uint64_t id = state_.cluster.last_attachment_id() + 1 + std::exchange(id_gap_, 0);
-  state_.cluster.set_last_attachment_id(id);
-  pb::VolumeState& volume_state = *volume.stored.mutable_state();
+  const uint64_t id = state_.cluster->last_attachment_id() + 1 + std::exchange(id_gap_, 0);
+  state_.edit_cluster().set_last_attachment_id(id);
+  pb::VolumeState& volume_state = *state_.edit_volume(volume).mutable_state();
   volume_state.set_last_attachment_id(id);
   pb::AttachmentRecord& record = *volume_state.add_attachments();
   record.set_attachment_id(id);
@@ -134,7 +135,7 @@ Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const
   record.set_mode(request.mode());
   record.set_principal(node.principal);
   update_access(volume_state.reservation(), record);
-  volume.stored.add_attachment_keys()->set_attach_key(request.idempotency_key());
+  state_.edit_volume(volume).add_attachment_keys()->set_attach_key(request.idempotency_key());
   state_.publish_volume(volume);
   notify_if_limited(volume);
   Attachment& attachment = state_.index_attachment(volume, record);
@@ -159,8 +160,8 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment) {
   Volume& volume = *attachment.volume;
   const AttachmentId id = attachment.id;
   const int index = volume.get_attachment_index(attachment);
-  volume.stored.mutable_state()->mutable_attachments()->DeleteSubrange(index, 1);
-  volume.stored.mutable_attachment_keys()->DeleteSubrange(index, 1);
+  state_.edit_volume(volume).mutable_state()->mutable_attachments()->DeleteSubrange(index, 1);
+  state_.edit_volume(volume).mutable_attachment_keys()->DeleteSubrange(index, 1);
   volume.attachments.erase(volume.attachments.begin() + index);
   unbind_attachment(attachment);
   unbound_attachments_.erase(id);
@@ -225,7 +226,7 @@ void AttachmentRegistry::handle_heartbeat(const Shard& shard, const pb::ShardHea
     }
     // A lock that an outage, an epoch change or a slow drive has prolonged is not its holder's fault.
     const auto is_stable = [&](const Group* group) {
-      return group->is_serving() && is_writable(group->active) && !group->pending &&
+      return group->is_serving() && is_writable(group->get_active()) && !group->pending &&
              !group->has_slow_drive() && now - group->last_outage_time >= kLockAgeLimit / 2;
     };
     const auto has_replica_on_shard = [&](const Group* group) {

@@ -30,9 +30,10 @@ Status validate_request(const Volume& volume, const Node& node, const pb::Attach
 }
 
 Attachment* find_earlier_result(const Volume& volume, const Node& node, uint64_t idempotency_key) {
-  for (int index = 0; index < volume.stored.attachment_keys_size() && idempotency_key != 0; ++index) {
+  for (int index = 0; index < volume.stored->attachment_keys_size() && idempotency_key != 0; ++index) {
     Attachment* attachment = volume.attachments[index];
-    if (volume.stored.attachment_keys(index).attach_key() == idempotency_key && is_owner(node, *attachment)) {
+    if (volume.stored->attachment_keys(index).attach_key() == idempotency_key &&
+        is_owner(node, *attachment)) {
       return attachment;
     }
   }
@@ -64,7 +65,7 @@ Result<Attachment*> NodeService::find_own_attachment(SessionId session_id, uint6
   const auto node = find_node(session_id);
   if (!node.is_ok()) return node.get_status();
   // It may come from metadata that has been lost, so it must not be reported as fenced.
-  if (attachment_id > state_.cluster.last_attachment_id()) {
+  if (attachment_id > state_.cluster->last_attachment_id()) {
     return make_error(ErrorCode::kNotFound, "attachment {} has not been issued", attachment_id);
   }
   Attachment* attachment = state_.find_attachment(attachment_id);
@@ -163,7 +164,7 @@ Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id
   if (!attachment.is_ok()) co_return attachment.get_status();
   Volume* volume = *attachment != nullptr ? (*attachment)->volume : state_.find_volume(request.volume_id());
   if (*attachment != nullptr) registry_.remove_attachment(**attachment);
-  if (volume == nullptr && request.volume_id() < state_.cluster.recovery_base_id()) {
+  if (volume == nullptr && request.volume_id() < state_.cluster->recovery_base_id()) {
     mark_coverage("manager_unrecovered_volume");
     co_return make_error(
         ErrorCode::kNotFound,
@@ -187,7 +188,7 @@ Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId sessi
   const Attachment& attachment = **found_attachment;
   const std::shared_ptr<Volume> volume = attachment.volume->shared_from_this();
   const int index = volume->get_attachment_index(attachment);
-  pb::VolumeState& volume_state = *volume->stored.mutable_state();
+  pb::VolumeState& volume_state = *state_.edit_volume(*volume).mutable_state();
   auto& keys = *volume_state.mutable_attachments(index)->mutable_reservation_keys();
   if (request.action() != pb::RESERVATION_ACTION_REPORT && !contains_key(keys, request.idempotency_key())) {
     if (attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY) {

@@ -22,7 +22,7 @@ void VolumeReconciler::handle_update_result(const Shard& shard, const pb::Target
     const auto [volume, group_index] = entry->second;
     GroupFence& fence = volume->group_fences[group_index];
     if (fence.repairs.at(repair.repair_id()) != shard.id) continue;
-    if (!repair.is_complete() || fence.epoch != volume->groups[group_index]->active.epoch()) {
+    if (!repair.is_complete() || fence.epoch != volume->groups[group_index]->get_active().epoch()) {
       mark_coverage("manager_fence_repair_restarted");
       reset_group_fence(fence);
       retried_volumes_.insert(volume->get_id());
@@ -49,7 +49,7 @@ void VolumeReconciler::finish_repairs(Volume& volume, size_t group_index) {
   }
   fence.is_complete =
       !fence.is_out_of_space ||
-      (!group.needs_epoch() && std::ranges::count(group.active.unrepaired_volume_ids(), volume_id) > 0);
+      (!group.needs_epoch() && std::ranges::count(group.get_active().unrepaired_volume_ids(), volume_id) > 0);
   if (!fence.is_complete) reset_group_fence(fence);
   state_.wake_volume(volume);
 }
@@ -79,13 +79,12 @@ void VolumeReconciler::reconcile_woken_volumes() {
 }
 
 void VolumeReconciler::reconcile(Volume& volume) {
-  if (volume.stored.is_being_created()) {
+  if (volume.stored->is_being_created()) {
     if (!std::ranges::all_of(volume.groups, &Group::is_serving)) return;
-    volume.stored.set_is_being_created(false);
-    state_.save_volume(volume);
+    state_.edit_volume(volume).set_is_being_created(false);
   }
-  if (volume.running_fence_version == 0 && volume.stored.fence_version() != 0) {
-    volume.running_fence_version = volume.stored.fence_version();
+  if (volume.running_fence_version == 0 && volume.stored->fence_version() != 0) {
+    volume.running_fence_version = volume.stored->fence_version();
     // Groups that a later resize adds have never admitted the revoked attachments.
     volume.group_fences.resize(volume.groups.size());
   }
@@ -105,9 +104,8 @@ void VolumeReconciler::reconcile(Volume& volume) {
       std::ranges::all_of(volume.group_fences, &GroupFence::is_complete)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
     volume.group_fences = std::vector<GroupFence>();
-    if (volume.stored.fence_version() == volume.completed_fence_version) {
-      volume.stored.set_fence_version(0);
-      state_.save_volume(volume);
+    if (volume.stored->fence_version() == volume.completed_fence_version) {
+      state_.edit_volume(volume).set_fence_version(0);
     }
     state_.wake_volume(volume);
   }
@@ -115,7 +113,7 @@ void VolumeReconciler::reconcile(Volume& volume) {
 }
 
 uint64_t VolumeReconciler::distribute_state(Volume& volume, const Group& group) {
-  if (group.active.epoch() == 0) return 0;
+  if (group.get_active().epoch() == 0) return 0;
   uint64_t confirmed_version = volume.get_version();
   for (const ReplicaAssignment& assignment : group.assignments) {
     if (!assignment.is_running()) continue;
@@ -131,16 +129,16 @@ void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_
   const Group& group = *volume.groups[group_index];
   if (fence.is_complete) return;
   const auto is_session_lost = [&](const auto& repair) { return !state_.shards.contains(repair.second); };
-  if (fence.epoch != group.active.epoch() || std::ranges::any_of(fence.repairs, is_session_lost)) {
+  if (fence.epoch != group.get_active().epoch() || std::ranges::any_of(fence.repairs, is_session_lost)) {
     reset_group_fence(fence);
   }
   if (fence.epoch != 0 || !group.is_serving() || confirmed_version < volume.running_fence_version) return;
-  fence.epoch = group.active.epoch();
+  fence.epoch = group.get_active().epoch();
   for (const ReplicaAssignment& assignment : group.assignments) {
     if (assignment.replica == nullptr) continue;
     pb::RepairRequest& request = *outbox_.get_update(*assignment.drive->shard).add_repairs();
     request.set_repair_id(++last_repair_id_);
-    request.set_group_id(group.active.group_id());
+    request.set_group_id(group.get_active().group_id());
     request.set_epoch(fence.epoch);
     request.set_volume_id(to_integer(volume.get_id()));
     fence.repairs[last_repair_id_] = assignment.drive->shard->id;
@@ -159,11 +157,11 @@ void VolumeReconciler::cancel_fence(Volume& volume) {
 
 void VolumeReconciler::start_fence(Volume& volume) {
   state_.publish_volume(volume);
-  volume.stored.set_fence_version(volume.get_version());
+  state_.edit_volume(volume).set_fence_version(volume.get_version());
 }
 
 Task<Status> VolumeReconciler::wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline) {
-  const uint64_t version = volume->stored.fence_version();
+  const uint64_t version = volume->stored->fence_version();
   return wait_for_version(std::move(volume), &Volume::completed_fence_version, version, deadline);
 }
 
@@ -184,7 +182,7 @@ Task<Status> VolumeReconciler::wait_for_version(std::shared_ptr<Volume> volume, 
         group == volume->groups.end()
             ? ""
             : fmt::format(", because group {} is not serving; see `twinblock cluster status`",
-                          (*group)->active.group_id()));
+                          (*group)->get_active().group_id()));
   }
   co_return make_error(ErrorCode::kNotFound, "volume {} has been deleted", volume->get_name());
 }

@@ -58,7 +58,7 @@ Status validate_update(const Volume& volume, const pb::UpdateVolume& request) {
 pb::AdminReply make_reply(const Volume& volume, std::string message = {}) {
   pb::AdminReply reply;
   *reply.mutable_volume() = volume.get_state();
-  for (const Group* group : volume.groups) *reply.add_groups() = group->active;
+  for (const Group* group : volume.groups) *reply.add_groups() = group->get_active();
   reply.set_message(std::move(message));
   return reply;
 }
@@ -69,7 +69,7 @@ void add_unlisted_volumes(const Volume& volume, const std::vector<Group*>& liste
                           pb::AdminReply& reply) {
   std::set<std::string> names;
   for (const Group* group : volume.groups) {
-    auto unlisted_ids = group->volume_ids_with_lost_blocks;
+    auto unlisted_ids = group->stored->volume_ids_with_lost_blocks;
     if (std::ranges::find(listed_groups, group) != listed_groups.end()) {
       for (const pb::LostRange& range : group->lost_ranges) unlisted_ids.erase(range.volume_id());
     }
@@ -85,7 +85,7 @@ void add_unlisted_volumes(const Volume& volume, const std::vector<Group*>& liste
 }
 
 bool is_being_salvaged(const Group* group) {
-  return group->is_salvage_requested || group->active.phase() == pb::GROUP_PHASE_SALVAGING;
+  return group->is_salvage_requested || group->get_active().phase() == pb::GROUP_PHASE_SALVAGING;
 }
 
 }  // namespace
@@ -95,7 +95,7 @@ TimePoint VolumeService::get_deadline() const { return state_.environment.get_ti
 Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idempotency_key) {
   TWINBLOCK_RETURN_IF_ERROR(validate_name("volume", request.name()));
   if (const auto entry = state_.volumes_by_name.find(request.name()); entry != state_.volumes_by_name.end()) {
-    if (idempotency_key != 0 && entry->second->stored.creation_key() == idempotency_key) return {};
+    if (idempotency_key != 0 && entry->second->stored->creation_key() == idempotency_key) return {};
     return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", request.name());
   }
   TWINBLOCK_RETURN_IF_ERROR(validate_size(request.size_bytes()));
@@ -106,11 +106,11 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   }
   auto extent = placement_.allocate_extent(request.size_bytes(), copy_count);
   if (!extent.is_ok()) return extent.get_status();
-  state_.cluster.set_last_volume_id(state_.cluster.last_volume_id() + 1);
+  state_.edit_cluster().set_last_volume_id(state_.cluster->last_volume_id() + 1);
   pb::StoredVolume stored;
   stored.set_creation_key(idempotency_key);
   pb::VolumeRecord& record = *stored.mutable_state()->mutable_volume();
-  record.set_volume_id(state_.cluster.last_volume_id());
+  record.set_volume_id(state_.cluster->last_volume_id());
   record.set_name(request.name());
   const auto uuid = generate_uuid(state_.environment.get_random());
   record.set_uuid(uuid.begin(), uuid.size());
@@ -119,7 +119,7 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   *record.add_extents() = std::move(*extent);
   *record.mutable_allowed_nodes() = request.allowed_nodes();
   Volume& volume = state_.add_volume(std::move(stored));
-  volume.stored.set_is_being_created(!std::ranges::all_of(volume.groups, &Group::is_serving));
+  state_.edit_volume(volume).set_is_being_created(!std::ranges::all_of(volume.groups, &Group::is_serving));
   state_.publish_volume(volume);
   return {};
 }
@@ -144,7 +144,7 @@ Status VolumeService::extend_volume(Volume& volume, uint64_t size_bytes) {
   }
   auto extent = placement_.allocate_extent(size_bytes - allocated_bytes, volume.get_record().copy_count());
   if (!extent.is_ok()) return extent.get_status();
-  *volume.stored.mutable_state()->mutable_volume()->add_extents() = std::move(*extent);
+  *state_.edit_volume(volume).mutable_state()->mutable_volume()->add_extents() = std::move(*extent);
   state_.link_groups(volume);
   state_.publish_volume(volume);
   return {};
@@ -181,7 +181,7 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
     TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
     for (const Group* group : volume->groups) outbox_.notify_subscribers(*group, true);
   }
-  pb::VolumeRecord& record = *volume->stored.mutable_state()->mutable_volume();
+  pb::VolumeRecord& record = *state_.edit_volume(*volume).mutable_state()->mutable_volume();
   if (request.has_size_bytes()) record.set_size_bytes(request.size_bytes());
   if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
   if (request.has_bytes_per_second_limit())
@@ -196,7 +196,7 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
 Result<pb::AdminReply> VolumeService::delete_volume(const std::string& name, uint64_t idempotency_key) {
   const auto found_volume = state_.find_volume_by_name(name);
   if (!found_volume.is_ok()) {
-    if (contains_key(state_.deletion_keys.values(), idempotency_key)) return pb::AdminReply();
+    if (contains_key(state_.deletion_keys->values(), idempotency_key)) return pb::AdminReply();
     return found_volume.get_status();
   }
   Volume& volume = **found_volume;
@@ -219,8 +219,7 @@ Result<pb::AdminReply> VolumeService::delete_volume(const std::string& name, uin
     if (shard != state_.shards.end())
       outbox_.get_update(shard->second).add_deleted_volume_ids(to_integer(volume.get_id()));
   }
-  remember_key(*state_.deletion_keys.mutable_values(), idempotency_key, kMaxDeletionKeyCount);
-  state_.changes.has_deletion_keys = true;
+  remember_key(*state_.edit_deletion_keys().mutable_values(), idempotency_key, kMaxDeletionKeyCount);
   reconciler_.cancel_fence(volume);
   state_.remove_volume(volume);
   return pb::AdminReply();
@@ -232,14 +231,15 @@ Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, ui
   if (!found_volume.is_ok()) co_return found_volume.get_status();
   const std::shared_ptr<Volume>& volume = *found_volume;
   // A repeated request must not fence an attachment that the node has made since.
-  bool is_fenced = contains_key(volume->stored.fence_keys(), idempotency_key);
+  bool is_fenced = contains_key(volume->stored->fence_keys(), idempotency_key);
   if (!is_fenced) {
     for (Attachment* attachment : std::vector(volume->attachments)) {
       if (volume->get_attachment_record(*attachment).node_name() != request.node_name()) continue;
       registry_.revoke_attachment(*attachment, "an administrator requested it");
       is_fenced = true;
     }
-    if (is_fenced) remember_key(*volume->stored.mutable_fence_keys(), idempotency_key, kMaxFenceKeyCount);
+    if (is_fenced)
+      remember_key(*state_.edit_volume(*volume).mutable_fence_keys(), idempotency_key, kMaxFenceKeyCount);
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(
       co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kFenceTimeout));
@@ -287,7 +287,7 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
           ErrorCode::kUnavailable,
           "a source of the salvage of group {} is down; restart it, or repeat the command to "
           "continue without it",
-          group->active.group_id());
+          group->get_active().group_id());
     }
   }
   pb::AdminReply reply = make_reply(*volume);
