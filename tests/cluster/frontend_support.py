@@ -6,7 +6,7 @@ import subprocess
 
 import nbd
 
-from harness.machine import BINARY_DIRECTORY, TWINBLOCK, wait_until
+from harness.machine import BINARY_DIRECTORY, wait_until
 
 HOST_NQN = "nqn.2027-01.io.twinblock.node:test"
 
@@ -60,7 +60,14 @@ class Daemon:
     def start(self):
         self.process = self.cluster.spawn(
             self.node,
-            [TWINBLOCK, "serve", "--node", self.node, "--state-directory", self.state_directory]
+            [
+                self.cluster.binary_path,
+                "serve",
+                "--node",
+                self.node,
+                "--state-directory",
+                self.state_directory,
+            ]
             + [
                 "--nbd",
                 self.socket_path,

@@ -1,41 +1,26 @@
 """One drive fails, hangs or slows down while its target keeps sending heartbeats."""
 
 import socket
-import subprocess
 import time
 
 import pytest
 
+from harness.filtered_drive import FilteredDrive
 from harness.history import History
 from harness.machine import get_memory_mib, wait_until
 
 FAULT_TARGET = "target-1"
 
 
-class FaultyDrive:
-    """Replaces a drive file by a loop device whose IO passes through nbdkit's fault filters."""
-
+class FaultyDrive(FilteredDrive):
     def __init__(self, cluster):
-        self.cluster = cluster
         directory = cluster.work_directory
         self.error_path, self.rate_path = directory / "inject-error", directory / "rate"
-        self.pause_path, self.mount_path = directory / "pause.sock", directory / "fuse"
-        self.mount_path.mkdir()
-        cluster.kill(FAULT_TARGET)
-        drive_path = cluster.get_drive_path(FAULT_TARGET)
-        image_path, socket_path = drive_path.rename(directory / "drive.img"), directory / "drive.sock"
-        filters = ["--filter=error", "--filter=pause", "--filter=rate"]
+        self.pause_path = directory / "pause.sock"
         parameters = ["error-pwrite=EIO", "error-pwrite-rate=1", f"error-pwrite-file={self.error_path}"]
         parameters += [f"pause-control={self.pause_path}", f"rate-file={self.rate_path}"]
-        cluster.spawn(
-            "nbdkit", ["nbdkit", "-f", "-U", socket_path, *filters, "file", image_path, *parameters]
-        )
-        wait_until(socket_path.exists, "nbdkit")
-        cluster.spawn("nbdfuse", ["nbdfuse", self.mount_path, "--unix", socket_path])
-        wait_until((self.mount_path / "nbd").exists, "nbdfuse")
-        command = ["losetup", "--find", "--show", "--direct-io=on", self.mount_path / "nbd"]
-        self.device = subprocess.run(command, capture_output=True, text=True, check=True).stdout.strip()
-        drive_path.symlink_to(self.device)
+        cluster.kill(FAULT_TARGET)
+        super().__init__(cluster, FAULT_TARGET, ["error", "pause", "rate"], parameters)
         cluster.start()
 
     def set_paused(self, is_paused):
@@ -50,10 +35,7 @@ class FaultyDrive:
     def close(self):
         self.set_paused(False)
         self.rate_path.write_text("100G")
-        if self.cluster.is_running(FAULT_TARGET):
-            self.cluster.kill(FAULT_TARGET)
-        subprocess.run(["losetup", "--detach", self.device], check=True)
-        subprocess.run(["umount", "--lazy", self.mount_path], check=True)
+        self.detach_device()
 
 
 @pytest.fixture

@@ -32,6 +32,7 @@ class Cluster:
         self.work_directory = work_directory
         self.directory = work_directory / "cluster"
         self.network = network
+        self.binary_path = TWINBLOCK
         self.processes = []
         self.name_counter = itertools.count(1)
 
@@ -43,7 +44,7 @@ class Cluster:
 
     def run(self, *arguments, check=True, timeout_seconds=600, **options):
         """Runs `twinblock ARGUMENTS --OPTIONS` and returns the CompletedProcess."""
-        command = [str(TWINBLOCK), *map(str, arguments), *format_flags(options)]
+        command = [str(self.binary_path), *map(str, arguments), *format_flags(options)]
         environment = {**os.environ, **self.get_environment()}
         result = subprocess.run(
             command, capture_output=True, text=True, timeout=timeout_seconds, env=environment
@@ -110,7 +111,7 @@ class Cluster:
     def serve(self, *volume_names, source_host=None, **options):
         """Starts `twinblock serve`. The process has `socket_path` and `get_uri(volume_name)`."""
         socket_path = self.work_directory / f"nbd-{next(self.name_counter)}.sock"
-        command = [TWINBLOCK, "serve", *volume_names, "--nbd", socket_path, *format_flags(options)]
+        command = [self.binary_path, "serve", *volume_names, "--nbd", socket_path, *format_flags(options)]
         server = self.spawn("serve", command, source_host)
         wait_until(lambda: server.assert_running() or socket_path.exists(), "the NBD socket")
         server.socket_path = socket_path

@@ -3,7 +3,7 @@
 import json
 
 from harness.cluster import format_flags
-from harness.machine import TWINBLOCK, get_stall_limit_seconds, scale_load, wait_until
+from harness.machine import get_stall_limit_seconds, scale_load, wait_until
 
 
 class Recorder:
@@ -56,7 +56,9 @@ class History:
         flags = format_flags(
             {"node": node, "output": path, "ready_file": ready_path, "json": True, **options}
         )
-        process = self.cluster.spawn(node, [TWINBLOCK, "history", "record", *self.volume_names, *flags], host)
+        process = self.cluster.spawn(
+            node, [self.cluster.binary_path, "history", "record", *self.volume_names, *flags], host
+        )
         wait_until(lambda: process.assert_running() or ready_path.exists(), f"the attachments of {node}")
         return Recorder(process, node, host)
 
