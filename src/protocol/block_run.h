@@ -15,7 +15,9 @@ enum RunFlag : uint8_t {
   kRunUnsettled = 1 << 1,  // T4. Set by the writer; a copy keeps the flag of its source (R1).
   kRunLost = 1 << 2,       // R5: reads fail until a higher version overwrites it.
   kRunSuspect = 1 << 3,    // E5. Reported by a replica, never written. Its version field is meaningless.
-  kRunDamaged = 1 << 4,    // R4: the stored data fails its checksum. Reported by a replica, never written.
+  kRunDamaged = 1 << 4,    // R4: the stored data fails its checksum. No message writes it.
+  // R7, with kRunDamaged: it was damaged in a last commit, and the replica still has the previous content.
+  kRunTorn = 1 << 5,
 };
 
 // Consecutive blocks in one state. A run with data is exactly one block long. A list of runs is sorted and
@@ -24,7 +26,7 @@ struct BlockRun {
   uint32_t first_block = 0;
   uint32_t block_count = 0;
   Version version;
-  uint32_t checksum = 0;  // CRC32C of the data, or 0 for a run without data.
+  uint32_t checksum = 0;  // CRC32C of the data, also if that is damaged. Otherwise 0.
   uint32_t flags : 8 = 0;
   // The epoch in which this replica applied the run (R5). Set by the target; differs between replicas.
   uint32_t applied_epoch : 24 = 0;
