@@ -17,6 +17,16 @@ struct Mutation {
 };
 
 constexpr size_t kMaxMetadataValueBytes = 512 << 10;
+// Its value is the id of the cluster that the metadata belongs to. Release 1.0.0 ignores it.
+constexpr const char* kMetadataOwnerKey = "owner";
+
+inline Status check_metadata_owner(const std::string& owner_id, const std::string& cluster_id) {
+  if (owner_id == cluster_id) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the metadata belongs to cluster {}, and this manager to cluster {}; configure another "
+                    "`database`, etcd or `etcd.prefix`",
+                    owner_id, cluster_id);
+}
 
 // Durable key-value storage and leader election: SQLite, etcd or the simulator. The manager runs one call at
 // a time, apart from wait_until_deposed(). Any call may be cancelled.
@@ -38,6 +48,8 @@ class MetadataStore {
   // that. A long list spans several transactions, so after an error or a crash any prefix may have been
   // applied. Keys are distinct. After an error the manager must step down and acquire leadership again.
   virtual Task<Status> commit(std::vector<Mutation> mutations) = 0;
+  // Describes each configured member of a replicated store that does not belong with the others.
+  virtual std::vector<std::string> list_foreign_members() const { return {}; }
 };
 
 }  // namespace twinblock

@@ -231,7 +231,7 @@ Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, ui
   if (!found_volume.is_ok()) co_return found_volume.get_status();
   const std::shared_ptr<Volume>& volume = *found_volume;
   // A repeated request must not fence an attachment that the node has made since.
-  bool is_fenced = contains_key(volume->stored->fence_keys(), idempotency_key);
+  bool is_fenced = contains_key(volume->stored->command_keys(), idempotency_key);
   if (!is_fenced) {
     for (Attachment* attachment : std::vector(volume->attachments)) {
       if (volume->get_attachment_record(*attachment).node_name() != request.node_name()) continue;
@@ -239,7 +239,7 @@ Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, ui
       is_fenced = true;
     }
     if (is_fenced)
-      remember_key(*state_.edit_volume(*volume).mutable_fence_keys(), idempotency_key, kMaxFenceKeyCount);
+      remember_key(*state_.edit_volume(*volume).mutable_command_keys(), idempotency_key, kMaxFenceKeyCount);
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(
       co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kFenceTimeout));
