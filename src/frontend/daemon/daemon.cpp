@@ -23,13 +23,12 @@ pb::Frontend find_available_frontend() {
 
 }  // namespace
 
-Daemon::Daemon(UringEnvironment& environment, ClientNode& node, DaemonOptions options)
+Daemon::Daemon(Environment& environment, DaemonPlatform& platform, ClientNode& node, DaemonOptions options)
     : environment_(environment),
+      platform_(platform),
       options_(std::move(options)),
-      registry_(environment, node, options_.allowed_host_nqn, [this] { return save_state(); }),
-      control_connections_(environment),
-      nvme_peer_filter_(std::in_place, environment,
-                        std::bind_front(&NvmeServer::accept_connection, &registry_.get_nvme_server())) {}
+      registry_(environment, platform, node, options_.allowed_host_nqn, [this] { return save_state(); }),
+      control_connections_(environment) {}
 
 Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
   // Hosts reconnect to the port that they know, so a port that the kernel chose is kept.
@@ -106,10 +105,7 @@ pb::DaemonState Daemon::get_state() const {
   return state;
 }
 
-Status Daemon::save_state() const {
-  return options_.state_directory.empty() ? Status()
-                                          : write_state_file(options_.state_directory, get_state());
-}
+Status Daemon::save_state() const { return platform_.save_state(get_state()); }
 
 void Daemon::apply_default_frontends(pb::DaemonAttachRequest& request) const {
   if (request.frontends().empty()) *request.mutable_frontends() = options_.default_frontends;
@@ -131,7 +127,7 @@ Task<Status> Daemon::open_listeners(std::vector<int> frontends) {
     std::string address = options_.nvme_address.empty() ? kDefaultNvmeAddress : options_.nvme_address;
     if (address.ends_with(":0") && !server.get_address().empty()) address = server.get_address();
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listener(
-        nvme_listener_, address, std::bind_front(&PeerFilter::accept_connection, &*nvme_peer_filter_)));
+        nvme_listener_, address, std::bind_front(&NvmeServer::accept_connection, &server)));
     server.set_address(nvme_listener_->get_address());
     spdlog::info("NVMe/TCP listens on {} for the host {}", server.get_address(), options_.allowed_host_nqn);
     TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
@@ -151,7 +147,7 @@ Task<Status> Daemon::open_listener(std::unique_ptr<Listener>& listener, std::str
                                    Network::AcceptCallback callback) {
   const TimePoint deadline = environment_.get_time() + kListenTimeout;
   while (listener == nullptr) {
-    Result<std::unique_ptr<Listener>> result = environment_.get_network().listen(address, callback);
+    Result<std::unique_ptr<Listener>> result = platform_.listen(address, callback);
     if (result.is_ok()) {
       listener = std::move(*result);
     } else if (environment_.get_time() > deadline) {
@@ -169,7 +165,6 @@ Task<> Daemon::close_listeners() {
   co_await control_connections_.wait_until_drained(kNoDeadline);
   nbd_listener_.reset();
   nvme_listener_.reset();
-  nvme_peer_filter_.reset();
 }
 
 Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply) {

@@ -3,7 +3,6 @@
 #include <filesystem>
 
 #include "frontend/daemon/export_registry.h"
-#include "frontend/nvme_tcp/peer_filter.h"
 
 namespace twinblock {
 
@@ -28,7 +27,7 @@ struct DaemonOptions {
 // The process behind `twinblock serve`: its listeners, its control requests and its saved state.
 class Daemon {
  public:
-  Daemon(UringEnvironment& environment, ClientNode& node, DaemonOptions options);
+  Daemon(Environment& environment, DaemonPlatform& platform, ClientNode& node, DaemonOptions options);
 
   // Resumes `previous_state`, attaches the initial exports that it lacks, and only then opens the listeners.
   Task<Status> start(const pb::DaemonState& previous_state);
@@ -54,11 +53,11 @@ class Daemon {
   Task<Status> handle_attach(pb::DaemonAttachRequest request);
   pb::ExportDescription describe_export(const std::string& volume_name) const;
 
-  UringEnvironment& environment_;
+  Environment& environment_;
+  DaemonPlatform& platform_;
   DaemonOptions options_;
   ExportRegistry registry_;
   ConnectionSet control_connections_;
-  std::optional<PeerFilter> nvme_peer_filter_;
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> nvme_listener_;
   std::unique_ptr<Listener> control_listener_;

@@ -2,12 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "frontend/nbd/nbd_connection.h"
-#include "frontend/nbd/nbd_device.h"
 #include "frontend/nvme_tcp/identify.h"
-#include "frontend/ublk/ublk_device.h"
 
 namespace twinblock {
 namespace {
@@ -17,11 +13,6 @@ constexpr Duration kResumeTimeout = 24h;
 // Longer than the IO timeout, so it only concerns peers that stop in the middle of a request or reply.
 constexpr Duration kDrainTimeout = 15s;
 constexpr uint64_t kMaxInstanceId = (1ULL << 48) - 1;
-
-uint64_t draw_instance_id() {
-  std::random_device source;
-  return std::uniform_int_distribution<uint64_t>(1, kMaxInstanceId)(source);
-}
 
 Status make_changing_error(std::string_view volume_name) {
   return make_error(ErrorCode::kBusy, "volume {} is being attached or detached", volume_name);
@@ -35,9 +26,10 @@ std::string ExportRegistry::Entry::get_failure() const {
   return std::string(exported->get_status().get_message());
 }
 
-ExportRegistry::ExportRegistry(UringEnvironment& environment, ClientNode& node, std::string allowed_host_nqn,
-                               std::function<Status()> save_state)
+ExportRegistry::ExportRegistry(Environment& environment, DaemonPlatform& platform, ClientNode& node,
+                               std::string allowed_host_nqn, std::function<Status()> save_state)
     : environment_(environment),
+      platform_(platform),
       node_(node),
       save_state_(std::move(save_state)),
       nbd_connections_(environment),
@@ -88,7 +80,7 @@ Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request) {
   entry.record.set_volume_name(request.volume_name());
   entry.record.set_mode(request.mode());
   *entry.record.mutable_frontends() = request.frontends();
-  entry.record.set_instance_id(draw_instance_id());
+  entry.record.set_instance_id(1 + platform_.draw_random_value() % kMaxInstanceId);
   Status status = co_await open_export(entry, request.preempt());
   if (!status.is_ok()) {
     std::ignore = co_await close_export(entry);
@@ -113,21 +105,13 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
 
 Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt) {
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_attachment(entry, {.preempt = preempt}));
-  entry.device = make_device(entry.record);
+  entry.device = platform_.make_device(entry.record, nbd_connections_);
   if (entry.device != nullptr) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await entry.device->create(entry.exported));
     TWINBLOCK_CO_RETURN_IF_ERROR(save_state_());
   }
   publish_export(entry);
   co_return {};
-}
-
-std::unique_ptr<KernelDevice> ExportRegistry::make_device(const pb::ExportRecord& record) {
-  const auto index = record.has_device_index() ? std::optional(record.device_index()) : std::nullopt;
-  if (contains_frontend(record.frontends(), pb::FRONTEND_UBLK))
-    return make_ublk_device(environment_, record.instance_id(), index);
-  if (!contains_frontend(record.frontends(), pb::FRONTEND_NBD_DEVICE)) return nullptr;
-  return make_nbd_device(environment_, nbd_connections_, record.instance_id(), index);
 }
 
 void ExportRegistry::publish_export(Entry& entry) {
@@ -212,7 +196,8 @@ Task<Status> ExportRegistry::detach_all() {
 
 Task<> ExportRegistry::resume(const pb::DaemonState& state) {
   for (const pb::ExportRecord& record : state.exports()) {
-    entries_[record.volume_name()] = {.record = record, .device = make_device(record)};
+    entries_[record.volume_name()] = {.record = record,
+                                      .device = platform_.make_device(record, nbd_connections_)};
   }
   TaskScope resumptions(environment_);
   for (auto& [name, entry] : entries_) resumptions.spawn(resume_export(entry, state.is_drained()));
@@ -259,8 +244,7 @@ Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restar
 }
 
 void ExportRegistry::resume_connection(const pb::ConnectionState& state) {
-  std::unique_ptr<Stream> stream =
-      environment_.adopt_socket(FileDescriptor(state.file_descriptor()), to_bytes(state.unread_input()));
+  std::unique_ptr<Stream> stream = platform_.adopt_socket(state);
   if (state.has_nvme()) {
     nvme_server_.resume_connection(std::move(stream), state.nvme());
   } else if (const auto found = entries_.find(state.nbd().volume_name());
@@ -286,12 +270,9 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
   for (ConnectionSet* connections : connection_sets) {
     co_await connections->wait_until_drained(deadline);
     for (SuspendedConnection& connection : connections->suspend_connections()) {
-      Result<ReleasedSocket> released =
-          co_await environment_.release_socket(std::move(connection.stream), deadline);
-      if (!released.is_ok()) continue;
-      connection.state.set_file_descriptor(released->socket.release());
-      connection.state.mutable_unread_input()->append(to_text(released->unconsumed_input));
-      *state.add_connections() = std::move(connection.state);
+      const Status status =
+          co_await platform_.release_socket(std::move(connection.stream), deadline, connection.state);
+      if (status.is_ok()) *state.add_connections() = std::move(connection.state);
     }
   }
   state.set_is_drained(true);

@@ -1,17 +1,10 @@
 #pragma once
 
-#include <algorithm>
-
 #include "client/client_node.h"
-#include "frontend/connection.h"
-#include "frontend/kernel_device.h"
+#include "frontend/daemon/daemon_platform.h"
 #include "frontend/nvme_tcp/server.h"
 
 namespace twinblock {
-
-bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
-  return std::ranges::count(frontends, frontend) > 0;
-}
 
 // The exports of a node, with their attachments, devices and connections. Rule F3 is implemented here:
 //
@@ -22,8 +15,8 @@ bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
 class ExportRegistry {
  public:
   // `save_state` is called before an attachment is used, and after each other change of get_records().
-  ExportRegistry(UringEnvironment& environment, ClientNode& node, std::string allowed_host_nqn,
-                 std::function<Status()> save_state);
+  ExportRegistry(Environment& environment, DaemonPlatform& platform, ClientNode& node,
+                 std::string allowed_host_nqn, std::function<Status()> save_state);
 
   const ExportTable& get_nbd_exports() const { return nbd_exports_; }
   ConnectionSet& get_nbd_connections() { return nbd_connections_; }
@@ -62,10 +55,10 @@ class ExportRegistry {
   Task<> detach_and_record_error(std::string volume_name, Status& first_error);
   void publish_export(Entry& entry);
   void handle_resize(Entry& entry);
-  std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record);
   void resume_connection(const pb::ConnectionState& state);
 
-  UringEnvironment& environment_;
+  Environment& environment_;
+  DaemonPlatform& platform_;
   ClientNode& node_;
   std::function<Status()> save_state_;
   std::map<std::string, Entry> entries_;

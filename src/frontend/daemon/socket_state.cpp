@@ -2,10 +2,26 @@
 
 #include <sys/stat.h>
 
-#include "base/files.h"
 #include "frontend/daemon/saved_state.h"
 
 namespace twinblock {
+namespace {
+
+void discard_replaced_exports(const DaemonOptions& options, const DaemonPlatform& platform,
+                              pb::DaemonState& state) {
+  if (state.is_drained()) return;
+  if (!platform.has_socket_file(options.nbd_socket_path) || state.node_name() != options.node_name)
+    state.Clear();
+  const auto is_replaced = [&](const pb::ExportRecord& record) {
+    return std::ranges::none_of(options.initial_exports, [&](const pb::DaemonAttachRequest& request) {
+      return request.volume_name() == record.volume_name() && request.mode() == record.mode();
+    });
+  };
+  auto& records = *state.mutable_exports();
+  records.erase(std::remove_if(records.begin(), records.end(), is_replaced), records.end());
+}
+
+}  // namespace
 
 Result<std::filesystem::path> create_socket_state_directory(const std::string& socket_path) {
   const std::string path = socket_path + ".state";
@@ -20,16 +36,13 @@ Result<std::filesystem::path> create_socket_state_directory(const std::string& s
   return std::filesystem::path(path);
 }
 
-void discard_replaced_exports(const DaemonOptions& options, pb::DaemonState& state) {
-  if (state.is_drained()) return;
-  if (!is_existing_path(options.nbd_socket_path) || state.node_name() != options.node_name) state.Clear();
-  const auto is_replaced = [&](const pb::ExportRecord& record) {
-    return std::ranges::none_of(options.initial_exports, [&](const pb::DaemonAttachRequest& request) {
-      return request.volume_name() == record.volume_name() && request.mode() == record.mode();
-    });
-  };
-  auto& records = *state.mutable_exports();
-  records.erase(std::remove_if(records.begin(), records.end(), is_replaced), records.end());
+Status select_resumed_state(const DaemonOptions& options, const DaemonPlatform& platform,
+                            pb::DaemonState& state) {
+  if (!options.has_control_socket && !options.nbd_socket_path.empty())
+    discard_replaced_exports(options, platform, state);
+  if (state.exports().empty() || state.node_name() == options.node_name) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the state directory {} has exports of node {}, not of {}",
+                    options.state_directory.string(), state.node_name(), options.node_name);
 }
 
 void remove_socket_state_directory(const std::filesystem::path& state_directory) {

@@ -11,8 +11,9 @@ namespace twinblock {
 
 // Returns SOCKET.state, which it creates if necessary. Fails if that belongs to another user.
 Result<std::filesystem::path> create_socket_state_directory(const std::string& socket_path);
-// Removes the exports from `state` that the user has asked to attach anew, or no longer asks for.
-void discard_replaced_exports(const DaemonOptions& options, pb::DaemonState& state);
+// Reduces the previous `state` to what a daemon with `options` resumes. Fails if that daemon must not start.
+Status select_resumed_state(const DaemonOptions& options, const DaemonPlatform& platform,
+                            pb::DaemonState& state);
 // Does nothing if the directory still lists an export.
 void remove_socket_state_directory(const std::filesystem::path& state_directory);
 

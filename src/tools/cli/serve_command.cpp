@@ -100,11 +100,13 @@ class DaemonRunner {
 
 ServeOutcome run_event_loop(const GlobalOptions& global, const ServeOptions& options,
                             const ClusterConfig& cluster, const SignalReceiver& signals,
-                            const pb::DaemonState& previous_state) {
+                            pb::DaemonState& previous_state) {
   // Memory reclaim must not make this thread wait for the devices that it serves. Only root may ask for that.
   prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);
   const auto environment = create_uring_environment();
   if (!environment.is_ok()) return environment.get_status();
+  const auto platform = create_linux_platform(**environment, options.daemon.state_directory);
+  TWINBLOCK_RETURN_IF_ERROR(select_resumed_state(options.daemon, *platform, previous_state));
   const auto transport = ClusterTransport::create(**environment, cluster);
   if (!transport.is_ok()) return transport.get_status();
   const auto metrics_server = start_metrics_server(options.metrics_address);
@@ -115,7 +117,7 @@ ServeOutcome run_event_loop(const GlobalOptions& global, const ServeOptions& opt
   const auto collector = (*metrics_server)->add_collector(**environment, [&](MetricsSink& sink) {
     node->collect_metrics(sink);
   });
-  Daemon daemon(**environment, *node, options.daemon);
+  Daemon daemon(**environment, *platform, *node, options.daemon);
   DaemonRunner runner(**environment, daemon, signals, [&] {
     if (!options.volume_names.empty()) print_endpoints(global, daemon.describe_exports());
     notify_service_manager("READY=1");
@@ -178,11 +180,6 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   if (!lock.is_ok()) return lock.get_status();
   Result<pb::DaemonState> previous_state = load_previous_state(daemon.state_directory);
   if (!previous_state.is_ok()) return previous_state.get_status();
-  if (has_socket_state) discard_replaced_exports(daemon, *previous_state);
-  if (!previous_state->exports().empty() && previous_state->node_name() != daemon.node_name) {
-    return make_error(ErrorCode::kInvalidArgument, "the state directory {} has exports of node {}, not of {}",
-                      daemon.state_directory.string(), previous_state->node_name(), daemon.node_name);
-  }
 
   // ublk recovers a device only once the thread that served it has exited, and exec keeps the main thread.
   ServeOutcome outcome = std::nullopt;

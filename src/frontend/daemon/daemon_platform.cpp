@@ -1,0 +1,87 @@
+#include "frontend/daemon/daemon_platform.h"
+
+#include <random>
+
+#include "base/files.h"
+#include "frontend/daemon/saved_state.h"
+#include "frontend/nbd/nbd_device.h"
+#include "frontend/nvme_tcp/peer_filter.h"
+#include "frontend/ublk/ublk_device.h"
+
+namespace twinblock {
+namespace {
+
+struct FilteredListener final : Listener {
+  FilteredListener(UringEnvironment& environment, Network::AcceptCallback callback)
+      : filter(environment, std::move(callback)) {}
+
+  std::string get_address() const override { return listener->get_address(); }
+
+  PeerFilter filter;
+  std::unique_ptr<Listener> listener;
+};
+
+class LinuxPlatform final : public DaemonPlatform {
+ public:
+  LinuxPlatform(UringEnvironment& environment, std::filesystem::path state_directory)
+      : environment_(environment), state_directory_(std::move(state_directory)) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           Network::AcceptCallback callback) override {
+    Network& network = environment_.get_network();
+    // The mode of its file protects a Unix socket.
+    if (address.starts_with("unix:")) return network.listen(address, std::move(callback));
+    auto filtered = std::make_unique<FilteredListener>(environment_, std::move(callback));
+    auto listener =
+        network.listen(address, std::bind_front(&PeerFilter::accept_connection, &filtered->filter));
+    if (!listener.is_ok()) return listener.get_status();
+    filtered->listener = std::move(*listener);
+    return filtered;
+  }
+
+  bool has_socket_file(const std::string& path) const override { return is_existing_path(path); }
+
+  Status save_state(const pb::DaemonState& state) override {
+    return state_directory_.empty() ? Status() : write_state_file(state_directory_, state);
+  }
+
+  uint64_t draw_random_value() override {
+    std::random_device source;
+    return std::uniform_int_distribution<uint64_t>()(source);
+  }
+
+  Task<Status> release_socket(std::unique_ptr<Stream> stream, TimePoint deadline,
+                              pb::ConnectionState& state) override {
+    Result<ReleasedSocket> released = co_await environment_.release_socket(std::move(stream), deadline);
+    if (!released.is_ok()) co_return released.get_status();
+    state.set_file_descriptor(released->socket.release());
+    state.mutable_unread_input()->append(to_text(released->unconsumed_input));
+    co_return {};
+  }
+
+  std::unique_ptr<Stream> adopt_socket(const pb::ConnectionState& state) override {
+    return environment_.adopt_socket(FileDescriptor(state.file_descriptor()), to_bytes(state.unread_input()));
+  }
+
+  std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record,
+                                            ConnectionSet& nbd_connections) override {
+    const auto index = record.has_device_index() ? std::optional(record.device_index()) : std::nullopt;
+    if (contains_frontend(record.frontends(), pb::FRONTEND_UBLK))
+      return make_ublk_device(environment_, record.instance_id(), index);
+    if (!contains_frontend(record.frontends(), pb::FRONTEND_NBD_DEVICE)) return nullptr;
+    return make_nbd_device(environment_, nbd_connections, record.instance_id(), index);
+  }
+
+ private:
+  UringEnvironment& environment_;
+  std::filesystem::path state_directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<DaemonPlatform> create_linux_platform(UringEnvironment& environment,
+                                                      std::filesystem::path state_directory) {
+  return std::make_unique<LinuxPlatform>(environment, std::move(state_directory));
+}
+
+}  // namespace twinblock

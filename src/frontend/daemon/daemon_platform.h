@@ -1,0 +1,43 @@
+// Everything that the daemon needs from the operating system. The simulator replaces it.
+#pragma once
+
+#include <algorithm>
+#include <filesystem>
+
+#include "frontend/connection.h"
+#include "frontend/kernel_device.h"
+
+namespace twinblock {
+
+bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
+  return std::ranges::count(frontends, frontend) > 0;
+}
+
+class DaemonPlatform {
+ public:
+  virtual ~DaemonPlatform() = default;
+
+  // Local users other than root and the daemon's own cannot connect.
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                   Network::AcceptCallback callback) = 0;
+  virtual bool has_socket_file(const std::string& path) const = 0;
+  // The state outlives a crash of the process, but not a reboot.
+  virtual Status save_state(const pb::DaemonState& state) = 0;
+  // Unrelated to the values of any other process.
+  virtual uint64_t draw_random_value() = 0;
+
+  // Sends the queue of `stream` and keeps its socket open for the next process. Sets the descriptor in
+  // `state`, and appends the unconsumed input.
+  virtual Task<Status> release_socket(std::unique_ptr<Stream> stream, TimePoint deadline,
+                                      pb::ConnectionState& state) = 0;
+  virtual std::unique_ptr<Stream> adopt_socket(const pb::ConnectionState& state) = 0;
+  // Returns null if no front end of `record` is a kernel device.
+  virtual std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record,
+                                                    ConnectionSet& nbd_connections) = 0;
+};
+
+// Saves no state if `state_directory` is empty.
+std::unique_ptr<DaemonPlatform> create_linux_platform(UringEnvironment& environment,
+                                                      std::filesystem::path state_directory);
+
+}  // namespace twinblock
