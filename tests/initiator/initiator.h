@@ -12,10 +12,16 @@ namespace twinblock {
 // The status of a request whose connection has closed.
 constexpr uint32_t kConnectionLost = UINT32_MAX;
 
+// Called right after the command of a request has been sent, and right after the last of its data.
+struct RequestObserver {
+  std::function<void()> on_command_sent;
+  std::function<void()> on_data_sent;
+};
+
 class Initiator : public StreamHandler {
  public:
   Initiator(Environment& environment, std::unique_ptr<Stream> stream)
-      : environment_(environment), stream_(std::move(stream)) {
+      : environment_(environment), stream_(std::move(stream)), close_waiters_(environment) {
     stream_->set_handler(*this);
   }
 
@@ -23,14 +29,29 @@ class Initiator : public StreamHandler {
   virtual Task<uint32_t> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
   virtual Task<uint32_t> write(uint64_t offset_bytes, ByteSpan data) = 0;
 
-  void send_bytes(ByteSpan bytes) { stream_->send(bytes); }
+  void send_bytes(ByteSpan bytes) {
+    if (stream_ != nullptr) stream_->send(bytes);
+  }
+  void observe_next_request(RequestObserver observer) { next_observer_ = std::move(observer); }
   bool is_closed() const { return is_closed_; }
+  // Closes the stream. Unanswered requests complete with kConnectionLost.
+  void close() {
+    stream_.reset();
+    on_close({});
+  }
+  Task<> wait_until_closed() {
+    if (!is_closed_) co_await close_waiters_.wait();
+  }
 
  protected:
   // Occupies the lowest free request id while it exists.
   struct PendingRequest {
     PendingRequest(Initiator& owner, ByteSpan output, MutableByteSpan input)
-        : requests(owner.requests_), output(output), input(input), completion(owner.environment_) {
+        : requests(owner.requests_),
+          output(output),
+          input(input),
+          observer(std::exchange(owner.next_observer_, {})),
+          completion(owner.environment_) {
       id = std::ranges::find(requests, nullptr) - requests.begin();
       if (id == requests.size()) requests.push_back(nullptr);
       requests[id] = this;
@@ -40,6 +61,7 @@ class Initiator : public StreamHandler {
     std::vector<PendingRequest*>& requests;
     ByteSpan output;
     MutableByteSpan input;
+    std::optional<RequestObserver> observer;
     WaitQueue completion;
     uint16_t id;
     uint32_t status = kConnectionLost;
@@ -69,6 +91,7 @@ class Initiator : public StreamHandler {
   }
   void on_close(const Status& /*status*/) override {
     is_closed_ = true;
+    close_waiters_.notify_all();
     for (PendingRequest* request : requests_) {
       if (request != nullptr) request->completion.notify_all();
     }
@@ -76,7 +99,9 @@ class Initiator : public StreamHandler {
 
   Environment& environment_;
   std::unique_ptr<Stream> stream_;
+  WaitQueue close_waiters_;
   std::vector<PendingRequest*> requests_;
+  std::optional<RequestObserver> next_observer_;
   bool is_closed_ = false;
 };
 

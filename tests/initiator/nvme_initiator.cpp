@@ -67,6 +67,10 @@ Task<NvmeResponse> NvmeInitiator::execute_command(nvme::Command command, ByteSpa
   command.sgl_size_bytes = output.size() + input.size();
   send_pdu({nvme::CommandPdu{{.type = nvme::kCommandCapsule}, command}, capsule_data, framing_},
            capsule_data);
+  if (pending.observer) {
+    pending.observer->on_command_sent();
+    if (capsule_data.size() == output.size()) pending.observer->on_data_sent();
+  }
   if (!is_closed()) co_await pending.completion.wait();
   co_return {pending.status, pending.value};
 }
@@ -93,15 +97,16 @@ void NvmeInitiator::send_pdu(const nvme::EncodedPdu& pdu, ByteSpan data) {
 }
 
 void NvmeInitiator::send_requested_data(const nvme::TransferPdu& request) {
-  const ByteSpan output = get_request(request.command_id).output;
+  const PendingRequest& pending = get_request(request.command_id);
   const uint32_t end_offset = request.offset_bytes + request.size_bytes;
   for (nvme::TransferPdu pdu = request; pdu.offset_bytes < end_offset; pdu.offset_bytes += pdu.size_bytes) {
     pdu.size_bytes = std::min(options_.max_data_pdu_bytes, end_offset - pdu.offset_bytes);
     pdu.header = {.type = nvme::kHostData};
     if (pdu.offset_bytes + pdu.size_bytes == end_offset) pdu.header.flags = nvme::kLastData;
-    const ByteSpan data = output.subspan(pdu.offset_bytes, pdu.size_bytes);
+    const ByteSpan data = pending.output.subspan(pdu.offset_bytes, pdu.size_bytes);
     send_pdu({pdu, data, framing_}, data);
   }
+  if (pending.observer && end_offset == pending.output.size()) pending.observer->on_data_sent();
 }
 
 size_t NvmeInitiator::handle_message(ByteSpan bytes) {
