@@ -1,6 +1,8 @@
 // TWINBLOCK_PROTOCOL_RULE(enumerator, value of --disable-rule)
 TWINBLOCK_PROTOCOL_RULE(kC2KeepVersion, "c2_keep_version")
 TWINBLOCK_PROTOCOL_RULE(kC3, "c3")
+TWINBLOCK_PROTOCOL_RULE(kC4FencedStatus, "c4_fenced_status")
+TWINBLOCK_PROTOCOL_RULE(kC5, "c5")
 TWINBLOCK_PROTOCOL_RULE(kCancelAttach, "cancel_attach")
 TWINBLOCK_PROTOCOL_RULE(kCommandObject, "command_object")
 TWINBLOCK_PROTOCOL_RULE(kCommandResult, "command_result")

@@ -21,6 +21,7 @@ class EpochPlanner {
     record_.set_group_id(group.get_active().group_id());
     record_.set_epoch(group.stored->last_epoch + 1);
     record_.set_copy_count(group.get_active().copy_count());
+    record_.set_last_salvage_epoch(group.get_active().last_salvage_epoch());
     for (const uint64_t id : group.unrepaired_volume_ids) {
       if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
     }
@@ -232,6 +233,7 @@ class EpochPlanner {
   // R5
   void plan_salvage() {
     record_.set_phase(pb::GROUP_PHASE_SALVAGING);
+    record_.set_last_salvage_epoch(record_.epoch());
     record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
                                              group_.stored->unmirrored_writes.end());
     for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);
