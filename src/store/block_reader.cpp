@@ -65,7 +65,6 @@ std::vector<MapEntry> BlockReader::verify_data(const SectorList& sectors, RunBuf
     if (compute_crc32c(block) != run.checksum && is_rule_enabled(ProtocolRule::kR4)) {
       damaged.push_back(MapEntry::from_run(run, sectors[index]));
       run.flags |= kRunDamaged;
-      run.checksum = 0;
     } else if (!damaged.empty()) {
       std::ranges::copy(block, result.data.begin() + (index - damaged.size()) * kBlockSize);
     }
@@ -73,6 +72,55 @@ std::vector<MapEntry> BlockReader::verify_data(const SectorList& sectors, RunBuf
   }
   result.data.resize((index - damaged.size()) * kBlockSize);
   return damaged;
+}
+
+void BlockReader::overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result,
+                                      SectorList& sectors) {
+  RunList& runs = result.runs;
+  const auto find_sector = [&](const RunList::iterator& run) {
+    return sectors.begin() + std::count_if(runs.begin(), run, std::mem_fn(&BlockRun::has_data));
+  };
+  // Returns the first run from `block` on, which it splits off a run that starts earlier.
+  const auto split_runs = [&](uint32_t block) {
+    const auto run = std::ranges::upper_bound(runs, block, {}, &BlockRun::get_end_block);
+    if (run == runs.end() || run->first_block >= block) return run;
+    BlockRun suffix = *run;
+    suffix.first_block = block;
+    suffix.block_count = run->get_end_block() - block;
+    run->block_count -= suffix.block_count;
+    return runs.insert(run + 1, suffix);
+  };
+  range.block_count = result.covered_block_count;
+  for (const TornBlock& torn : state_.map.get_torn_blocks().list_blocks(range)) {
+    split_runs(torn.run.get_end_block());
+    const auto run = split_runs(torn.run.first_block);
+    if (run == runs.end() || run->first_block != torn.run.first_block) {
+      runs.insert(run, torn.run);
+    } else if (mode != ReadMode::kUnsettled && !is_newer(torn.run, *run)) {
+      // Listing does not read the map, which has this version already if the torn write was a repair.
+      state_.map.get_torn_blocks().erase(torn);
+    } else if (torn.run.version >= run->version || run->has_flag(kRunSuspect)) {
+      if (mode == ReadMode::kData && run->has_data()) sectors.erase(find_sector(run));
+      *run = torn.run;
+    }
+  }
+  if (runs.size() <= kMaxRunCount) return;
+  result.covered_block_count = runs[kMaxRunCount].first_block - range.first_block;
+  if (mode == ReadMode::kData) sectors.erase(find_sector(runs.begin() + kMaxRunCount), sectors.end());
+  runs.resize(kMaxRunCount);
+}
+
+Task<std::optional<MapEntry>> BlockReader::find_extent(const Segment& segment, uint32_t block) {
+  std::optional<MapEntry> extent;
+  const auto save_extent = [&](const MapEntry& stored) {
+    extent = stored;
+    return true;
+  };
+  while (true) {
+    SegmentScanner scanner(segment, state_.pages);
+    if (scanner.scan(block, block + 1, save_extent) > block) co_return extent;
+    co_await state_.pages.load_pages(segment.id, scanner.take_missing_leaves());
+  }
 }
 
 // Needs no log entry: a restart that forgets the mark finds the damage again.
@@ -83,24 +131,16 @@ Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent) {
   co_await operation.wait_for_turn();
   const AddressPins::Pin pin(state_.pins);
   Segment* segment = state_.map.find_segment(segment_id);
-  bool is_unchanged = false;
-  while (segment != nullptr) {
-    SegmentScanner scanner(*segment, state_.pages);
-    const auto compare = [&](const MapEntry& stored) {
-      is_unchanged =
-          stored.has_data() && stored.payload == extent.payload && stored.version == extent.version;
-      return true;
-    };
-    if (scanner.scan(block, block + 1, compare) > block) break;
-    co_await state_.pages.load_pages(segment_id, scanner.take_missing_leaves());
-  }
-  if (!is_unchanged) co_return;
+  if (segment == nullptr) co_return;
+  const std::optional<MapEntry> stored = co_await find_extent(*segment, block);
+  if (!stored || !stored->has_data() || stored->payload != extent.payload ||
+      stored->version != extent.version)
+    co_return;
   spdlog::warn("drive {}: the block at offset {} fails its checksum (volume {}, segment {}, block {})",
                state_.drive.get_path(), get_offset_bytes(extent.get_sector()),
                to_integer(segment_id.volume_id), segment_id.index, block);
   ++state_.counters.damaged_block_count;
   BlockRun run = extent.to_run();
-  run.checksum = 0;
   run.flags = kRunDamaged;
   const auto unsettled = segment->unsettled.find(block);
   const bool is_unsettled = unsettled.starts_before(block + 1);
@@ -120,7 +160,7 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
 
   std::optional<AddressPins::Pin> pin(std::in_place, state_.pins);
   SectorList sectors;
-  uint64_t sequence = state_.last_delete_sequence;
+  uint64_t sequence = state_.read_barrier_sequence;
   if (const Segment* segment = state_.map.find_segment(range.segment); segment == nullptr) {
     result.covered_block_count = range.block_count;
   } else {
@@ -134,6 +174,8 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
       co_await state_.pages.load_pages(range.segment, std::move(leaves));
     }
   }
+  if (!state_.map.get_torn_blocks().is_empty()) [[unlikely]]
+    overlay_torn_blocks(range, mode, result, sectors);
   operation.finish();
 
   if (!state_.log.is_durable(sequence))

@@ -10,8 +10,12 @@ class BlockReader {
   explicit BlockReader(StoreState& state) : state_(state) {}
 
   Task<Status> read(BlockRange range, ReadMode mode, uint32_t max_data_block_count, RunBuffer& result);
+  // What the map holds for one block. Precondition: the caller holds a pin, and an operation on the block.
+  Task<std::optional<MapEntry>> find_extent(const Segment& segment, uint32_t block);
 
  private:
+  // R7: puts the highest torn version of each block in place of its previous content.
+  void overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result, SectorList& sectors);
   static void collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result);
   // Continues at result.covered_block_count. Returns the leaves to load if it must be called again.
   std::vector<Leaf> collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,

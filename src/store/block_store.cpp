@@ -7,6 +7,7 @@
 #include "store/block_reader.h"
 #include "store/block_writer.h"
 #include "store/store_recovery.h"
+#include "store/torn_block_editor.h"
 
 namespace twinblock {
 namespace store {
@@ -35,6 +36,10 @@ std::vector<LogEntry> encode_record_entries(const std::string& key, const std::o
   return entries;
 }
 
+BlockRun make_suspect_run(const BlockRun& run) {
+  return {.first_block = run.first_block, .block_count = run.block_count, .flags = kRunSuspect};
+}
+
 class LogStructuredStore final : public BlockStore {
  public:
   LogStructuredStore(Environment& environment, Drive& drive, const Superblock& superblock,
@@ -44,7 +49,9 @@ class LogStructuredStore final : public BlockStore {
   Task<Status> recover(Drive& drive) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await recover_store(state_, drive));
     space_.start();
-    co_return Status();
+    if (state_.superblock.torn_records.back().record_sequence == 0) co_return Status();
+    // Makes room for the torn record of the next crash.
+    co_return co_await space_.wait_for_checkpoint();
   }
 
   const DriveIdentity& get_identity() const override { return identity_; }
@@ -139,30 +146,56 @@ class LogStructuredStore final : public BlockStore {
         ranges.push_back({segment->id, cursor->run.first_block, cursor->run.block_count});
       }
     }
-    if (state_.environment.get_time() > query.written_before) return ranges;
-    for (const Operation* operation : state_.order.list_operations()) {
-      if (operation->get_kind() != Operation::Kind::kUnsettledWrite) continue;
-      const SegmentId& segment = operation->get_range()->segment;
+    const auto add_range = [&](const BlockRange& range) {
+      const SegmentId& segment = range.segment;
       if (ranges.size() < query.max_range_count && segment.group_id == query.group_id &&
           query.volume_id.value_or(segment.volume_id) == segment.volume_id) {
-        ranges.push_back(*operation->get_range());
+        ranges.push_back(range);
       }
+    };
+    for (const TornBlock& block : list_torn_blocks(query.group_id)) add_range(block.get_range());
+    if (state_.environment.get_time() > query.written_before) return ranges;
+    for (const Operation* operation : state_.order.list_operations()) {
+      if (operation->get_kind() == Operation::Kind::kUnsettledWrite) add_range(*operation->get_range());
     }
     return ranges;
+  }
+
+  std::vector<TornBlock> list_torn_blocks(GroupId group_id) const override {
+    std::vector<TornBlock> blocks = state_.map.get_torn_blocks().list_blocks();
+    std::erase_if(blocks, [&](const TornBlock& block) { return block.segment.group_id != group_id; });
+    return blocks;
+  }
+
+  Task<Status> add_torn_block(SegmentId segment, BlockRun run) override {
+    return torn_block_editor_.add_block({segment, run});
+  }
+
+  Task<Status> roll_back_torn_block(TornBlock block, Version mirrored_version) override {
+    return torn_block_editor_.roll_back_block(block, mirrored_version);
+  }
+
+  Task<Status> roll_back_commits_after(uint64_t commit_sequence) override {
+    for (const TornBlock& block : state_.map.get_torn_blocks().list_blocks()) {
+      if (block.commit_sequence <= commit_sequence) continue;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await roll_back_torn_block(block, block.run.version));
+    }
+    co_return Status();
   }
 
   Task<Status> mark_unsettled_suspect(GroupId group_id) override {
     Operation operation = start_barrier();
     co_await operation.wait_for_turn();
+    for (const TornBlock& block : list_torn_blocks(group_id)) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_free_space({.entry_count = 1}));
+      writer_.append_run(state_.map.get_or_create_segment(block.segment), make_suspect_run(block.run), {});
+    }
     for (Segment* segment : state_.map.list_segments(group_id)) {
       while (!segment->unsettled.is_empty()) {
         TWINBLOCK_CO_RETURN_IF_ERROR(
             co_await space_.wait_for_free_space({.entry_count = kMaxSuspectBatchSize}));
         for (size_t count = 0; count < kMaxSuspectBatchSize && !segment->unsettled.is_empty(); ++count) {
-          const BlockRun& run = segment->unsettled.find(0)->run;
-          const BlockRun suspect{
-              .first_block = run.first_block, .block_count = run.block_count, .flags = kRunSuspect};
-          writer_.append_run(*segment, suspect, {});
+          writer_.append_run(*segment, make_suspect_run(segment->unsettled.find(0)->run), {});
         }
       }
     }
@@ -190,7 +223,7 @@ class LogStructuredStore final : public BlockStore {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_free_space({.entry_count = 1}));
       const LogEntry entry{segment->id, {.entry_kind = to_integer(EntryKind::kDeleteSegment)}};
       state_.log.append({&entry, 1});
-      state_.last_delete_sequence = state_.log.get_appended_sequence();
+      state_.read_barrier_sequence = state_.log.get_appended_sequence();
       state_.map.apply_delete(entry.segment);
       space_.notify_append();
     }
@@ -229,6 +262,10 @@ class LogStructuredStore final : public BlockStore {
     state_.damage_callback = std::move(callback);
   }
 
+  void set_commit_callback(std::function<void(uint64_t)> callback) override {
+    state_.log.set_commit_callback(std::move(callback));
+  }
+
  private:
   Operation start_barrier() { return {state_.order, Operation::Kind::kWrite, std::nullopt}; }
 
@@ -242,6 +279,7 @@ class LogStructuredStore final : public BlockStore {
   SpaceManager space_{state_};
   BlockWriter writer_{state_, space_};
   BlockReader reader_{state_};
+  TornBlockEditor torn_block_editor_{state_, space_, reader_, writer_};
 };
 
 }  // namespace

@@ -50,12 +50,22 @@ struct UnsettledQuery {
   size_t max_range_count = SIZE_MAX;
 };
 
+// R7: a write whose entry is intact but whose data was damaged in a last commit. It may have been
+// acknowledged.
+struct TornBlock {
+  SegmentId segment;
+  BlockRun run;                  // One block.
+  uint64_t commit_sequence = 0;  // 0 if it was torn on another drive.
+
+  BlockRange get_range() const { return {segment, run.first_block, 1}; }
+};
+
 struct StoreStatistics {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t commit_sequence = 0;  // Of the last durable commit.
-  // How often opening has dropped a damaged last log record. Such a record was torn, or was complete and has
-  // been corrupted since; only a mirror can tell (E4).
+  // How often opening has found an unknown tail: entries after `commit_sequence` were damaged or unreadable.
+  // They were torn, or were acknowledged and corrupted since; only a mirror or a witness can tell (R7).
   uint64_t discarded_record_count = 0;
   uint64_t commit_count = 0;
   Duration total_commit_time{};
@@ -94,6 +104,17 @@ class BlockStore {
   // From memory, and including writes that have started but are not yet durable.
   virtual std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const = 0;
 
+  // Opening keeps the intact part of a damaged last commit, and lists its other blocks durably. Reads report
+  // a listed block as damaged, torn and unsettled, but writes compare with its previous content (T2). A block
+  // leaves the list with a write of at least its version, a deletion, a suspect mark or a rollback.
+  virtual std::vector<TornBlock> list_torn_blocks(GroupId group_id) const = 0;
+  // Lists a block that is torn on a mirror, and whose entry this drive may have lost.
+  virtual Task<Status> add_torn_block(SegmentId segment, BlockRun run) = 0;
+  // Durably returns to the previous content, which becomes unsettled if it is above `mirrored_version`.
+  virtual Task<Status> roll_back_torn_block(TornBlock block, Version mirrored_version) = 0;
+  // For a witness that no reply has depended on a later commit: rolls back the torn blocks of those commits.
+  virtual Task<Status> roll_back_commits_after(uint64_t commit_sequence) = 0;
+
   // E5: durably turns the unsettled blocks of the group into suspect ones.
   virtual Task<Status> mark_unsettled_suspect(GroupId group_id) = 0;
 
@@ -115,6 +136,8 @@ class BlockStore {
   // The affected blocks are suspect from then on, so the replica must stop serving until it has been
   // resynchronized.
   virtual void set_damage_callback(std::function<void(GroupId)> callback) = 0;
+  // Called when a commit is durable, before any operation that depends on it completes.
+  virtual void set_commit_callback(std::function<void(uint64_t commit_sequence)> callback) = 0;
 };
 
 // Fails with kAlreadyExists if the drive is not blank, unless `overwrite` is set.

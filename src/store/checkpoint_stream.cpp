@@ -1,5 +1,7 @@
 #include "store/checkpoint_stream.h"
 
+#include "store/partial_read.h"
+
 namespace twinblock::store {
 namespace {
 
@@ -92,7 +94,8 @@ class CheckpointReader {
       window_offset_ = offset_bytes;
       const uint64_t zone_end = round_up(offset_bytes + 1, state_.geometry.zone_size_bytes);
       window_.resize(std::min(kReadAheadBytes, zone_end - offset_bytes));
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.read(offset_bytes, window_));
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          (co_await read_intact_sectors(drive_, offset_bytes, window_)).get_status());
     }
     const ByteSpan page = ByteSpan(window_).subspan(offset_bytes - window_offset_, kBlockSize);
     const auto header = load_object<CheckpointPageHeader>(page);
@@ -113,6 +116,7 @@ class CheckpointReader {
     if (record.tag == CheckpointTag::kRecord) {
       return sizeof(record) + uint64_t{record.key_size_bytes} + record.value_size_bytes;
     }
+    if (record.tag == CheckpointTag::kTornBlock) return sizeof(CheckpointTornBlock);
     if (record.tag != CheckpointTag::kSegment) return sizeof(CheckpointZone);
     if (bytes.size() < sizeof(CheckpointSegment)) return UINT64_MAX;
     const auto segment = load_object<CheckpointSegment>(bytes);
@@ -134,6 +138,12 @@ class CheckpointReader {
         return restore_segment(item);
       case CheckpointTag::kZone:
         return state_.zones.restore_zone(load_object<CheckpointZone>(item));
+      case CheckpointTag::kTornBlock: {
+        const auto block = load_object<CheckpointTornBlock>(item);
+        if (block.run.block_count != 1 || block.run.first_block >= kMaxSegmentBlockCount) return false;
+        state_.map.apply_torn_block({block.segment, block.run, block.commit_sequence});
+        return true;
+      }
       case CheckpointTag::kRecord: {
         const std::string_view text = to_text(item.subspan(sizeof(CheckpointRecord)));
         const uint32_t key_size = load_object<CheckpointRecord>(item).key_size_bytes;
@@ -205,6 +215,12 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
     co_await stream.append(std::as_bytes(std::span(segment->leaves)));
     co_await stream.append(std::as_bytes(std::span(unsettled)));
     co_await pacer.add_work((40 + unsettled.size()) * kMapEntryCost);
+  }
+
+  for (const TornBlock& block : snapshot.torn_blocks) {
+    const CheckpointTornBlock saved{
+        .segment = block.segment, .run = block.run, .commit_sequence = block.commit_sequence};
+    co_await stream.append(get_object_bytes(saved));
   }
 
   const auto& records = state.map.get_records();

@@ -16,6 +16,9 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   const LogPosition log_start = state_.log.begin_new_tail();
   state_.zones.truncate_tail();
   const BlockMap::Snapshot snapshot = state_.map.freeze();
+  std::optional<uint64_t> empty_list_insertion_count;
+  if (snapshot.torn_blocks.empty())
+    empty_list_insertion_count = state_.map.get_torn_blocks().get_insertion_count();
   if (!(co_await state_.log.wait_until_durable(log_start.record_sequence - 1)).is_ok()) co_return false;
 
   const uint64_t evacuation_count = co_await select_zones_to_evacuate(is_space_short);
@@ -37,7 +40,8 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   state_.budget.reserved_slot_count = 0;
   if (!state_.drive.get_failure().is_ok()) co_return false;
   std::vector<Sector> sectors = co_await write_checkpoint(state_, pacer_, writer, snapshot);
-  if (!(co_await write_superblocks(log_start, sectors.front())).is_ok()) co_return false;
+  if (!(co_await write_superblocks(log_start, sectors.front(), empty_list_insertion_count)).is_ok())
+    co_return false;
 
   co_await state_.pins.wait_for_existing_pins();
   const uint64_t released_count = co_await release_freed_space();
@@ -126,19 +130,21 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
   co_return selected_count;
 }
 
-Task<Status> Checkpointer::write_superblocks(const LogPosition& log_start, Sector checkpoint_sector) {
+Task<Status> Checkpointer::write_superblocks(const LogPosition& log_start, Sector checkpoint_sector,
+                                             std::optional<uint64_t> empty_list_insertion_count) {
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.log.wait_until_durable(state_.log.get_appended_sequence()));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.drive.sync());
-  ++state_.superblock.generation;
-  state_.superblock.log_start = log_start;
-  state_.superblock.checkpoint_sector = checkpoint_sector;
-  // One after the other, so that one is intact after a crash; and both before any space is reused, so that
-  // either can stand in for the other.
-  const Buffer bytes = encode_superblock(state_.superblock);
-  for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.drive.write_durably(copy * kBlockSize, bytes));
-  }
-  co_return Status();
+  const auto permit = co_await state_.superblock_lock.acquire();
+  Superblock& superblock = state_.superblock;
+  ++superblock.generation;
+  superblock.log_start = log_start;
+  superblock.checkpoint_sector = checkpoint_sector;
+  superblock.torn_records = {};
+  // Neither this checkpoint nor its tail mentions a torn block.
+  if (empty_list_insertion_count == state_.map.get_torn_blocks().get_insertion_count())
+    superblock.format_version = kFormatVersion;
+  // Both copies before any space is reused, so that either can stand in for the other.
+  co_return co_await state_.write_superblocks();
 }
 
 Task<uint64_t> Checkpointer::release_freed_space() {

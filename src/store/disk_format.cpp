@@ -7,7 +7,9 @@ namespace {
 
 uint32_t compute_superblock_checksum(Superblock superblock) {
   superblock.checksum = 0;
-  return compute_crc32c(get_object_bytes(superblock));
+  const size_t size_bytes =
+      superblock.format_version == kFormatVersion ? offsetof(Superblock, torn_records) : sizeof(superblock);
+  return compute_crc32c(get_object_bytes(superblock).first(size_bytes));
 }
 
 bool is_power_of_two_between(uint32_t value, uint32_t minimum, uint32_t maximum) {
@@ -49,9 +51,11 @@ Buffer encode_superblock(Superblock superblock) {
 }
 
 Result<Superblock> decode_superblock(ByteSpan bytes) {
-  const auto superblock = load_object<Superblock>(bytes);
+  auto superblock = load_object<Superblock>(bytes);
   if (superblock.magic != Superblock::kMagic) return Status(ErrorCode::kDataLoss, "no Twinblock superblock");
-  if (superblock.format_version != kFormatVersion) {
+  if (superblock.format_version == kFormatVersion) {
+    superblock.torn_records = {};
+  } else if (superblock.format_version != kTornBlocksFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion, "disk format version {} is not supported (expected {})",
                       superblock.format_version, kFormatVersion);
   }

@@ -15,6 +15,8 @@ namespace twinblock::store {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr uint32_t kFormatVersion = 1;
+// Version 1 while it lists torn blocks. Release 1.0.0, which would ignore the list, refuses it.
+constexpr uint32_t kTornBlocksFormatVersion = kFormatVersion | 1U << 16;
 constexpr uint32_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr uint32_t kMinZoneSize = 64 << 10;
 constexpr uint32_t kMaxZoneSize = 1 << 20;
@@ -65,6 +67,19 @@ struct LogPosition {
   uint32_t discarded_record_count = 0;  // See StoreStatistics.
 };
 
+using SlotBitmap = std::array<uint64_t, kMaxSlotsPerZone / 64>;
+
+inline void set_slot(SlotBitmap& bitmap, uint32_t slot) { bitmap[slot / 64] |= uint64_t{1} << slot % 64; }
+inline bool is_slot_set(const SlotBitmap& bitmap, uint32_t slot) {
+  return (bitmap[slot / 64] >> slot % 64 & 1) != 0;
+}
+
+// A record of the log tail that had damaged data when it was the last one.
+struct TornRecord {
+  uint64_t record_sequence = 0;  // 0 in an unused element.
+  SlotBitmap torn_blocks{};      // By the index of the data block in the record.
+};
+
 struct Superblock {
   static constexpr std::array<char, 16> kMagic{"twinblock store"};
   static constexpr size_t kCopyCount = 2;  // At the start of the first and the second 4 KiB of the drive.
@@ -81,8 +96,9 @@ struct Superblock {
   LogPosition log_start;
   std::array<char, kIdentifierSize> drive_uuid{};
   std::array<char, kIdentifierSize> cluster_id{};
+  std::array<TornRecord, 4> torn_records{};  // Only in kTornBlocksFormatVersion.
 };
-static_assert(sizeof(Superblock) == 352);
+static_assert(sizeof(Superblock) == kSectorSize);
 
 Buffer encode_superblock(Superblock superblock);
 // Fails with kUnsupportedVersion or kDataLoss.
@@ -148,6 +164,8 @@ enum class EntryKind : uint8_t {
   kDeleteSegment,
   kPutRecord,  // The version holds the sizes of the key and the value, which fill the following entries.
   kEraseRecord,
+  kAddTornBlock,
+  kRollBackTornBlock,
 };
 
 struct LogEntry {
@@ -160,7 +178,7 @@ static_assert(sizeof(LogEntry) == 48);
 
 // Counts `entry` and the entries after it that hold its key and value.
 inline uint64_t get_entry_length(const LogEntry& entry) {
-  if (entry.get_kind() < EntryKind::kPutRecord) return 1;
+  if (entry.get_kind() != EntryKind::kPutRecord && entry.get_kind() != EntryKind::kEraseRecord) return 1;
   const Version& sizes = entry.extent.version;
   return 1 + divide_rounding_up(sizes.major + sizes.minor, sizeof(LogEntry));
 }
@@ -208,7 +226,7 @@ constexpr uint32_t kCheckpointPayloadSize = kBlockSize - sizeof(CheckpointPageHe
 uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation);
 uint32_t compute_checkpoint_checksum(ByteSpan page, uint32_t previous);
 
-enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone };
+enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone, kTornBlock };
 
 // Followed by its leaves, then its unsettled runs.
 struct CheckpointSegment {
@@ -226,9 +244,16 @@ struct CheckpointRecord {
   uint32_t value_size_bytes = 0;
 };
 
-static_assert(sizeof(CheckpointSegment) == 32 && sizeof(CheckpointRecord) == 12);
+struct CheckpointTornBlock {
+  CheckpointTag tag = CheckpointTag::kTornBlock;
+  uint32_t reserved = 0;
+  SegmentId segment;
+  BlockRun run;
+  uint64_t commit_sequence = 0;
+};
 
-using SlotBitmap = std::array<uint64_t, kMaxSlotsPerZone / 64>;
+static_assert(sizeof(CheckpointSegment) == 32 && sizeof(CheckpointRecord) == 12 &&
+              sizeof(CheckpointTornBlock) == 64);
 
 // Written for each zone that has file system space.
 struct CheckpointZone {

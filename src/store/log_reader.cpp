@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
+#include "store/partial_read.h"
 
 namespace twinblock::store {
 namespace {
@@ -12,44 +13,43 @@ class LogReader {
       : drive_(drive), superblock_(superblock), geometry_(superblock.geometry) {}
 
   Task<Result<LogEnd>> replay(std::function<Status(const LogRecord&)> apply) {
-    LogPosition end = superblock_.log_start;
-    // A record is applied only once it has a successor, which proves that it was completely written.
+    LogEnd end{.position = superblock_.log_start};
+    // A successor proves that a record was completely written, so only the data of the last is verified.
     std::optional<LogRecord> last;
     while (true) {
-      const LogPosition position = last ? get_position_after(*last) : end;
-      auto record = co_await read_record(position);
+      auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();
-      if (!record->has_value()) {
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_no_later_record(position));
-        break;
-      }
+      if (!record->has_value()) break;
       if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
-      end = position;
       last = std::move(*record);
+      end.position = get_position_after(*last);
+      if (const TornRecord* torn = find_torn_record(last->header.record_sequence))
+        last->torn_blocks = torn->torn_blocks;
     }
-    if (last && last->is_summary) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
-      end = get_position_after(*last);
-    } else if (last) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(last->zone));
-      if (has_intact_data(*last)) {
-        // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(
-            geometry_.get_zone_offset(last->zone) + last->offset_bytes,
-            ByteSpan(zone_bytes_).subspan(last->offset_bytes, last->size_bytes)));
-        TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
-        end = get_position_after(*last);
-      } else {
-        mark_coverage("store_torn_record");
-      }
+    const Result<bool> has_unknown_tail = co_await inspect_log_end(end.position);
+    if (!has_unknown_tail.is_ok()) co_return has_unknown_tail.get_status();
+    end.has_unknown_tail = *has_unknown_tail;
+    if (!last) co_return end;
+    if (!last->is_summary && find_torn_record(last->header.record_sequence) == nullptr) {
+      // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(
+          geometry_.get_zone_offset(last->zone) + last->offset_bytes, last_record_bytes_));
+      // Without an unused element, the blocks replace their previous content and count as damaged (R4).
+      if (find_torn_record(0) != nullptr) last->torn_blocks = find_damaged_blocks(*last);
+      if (last->torn_blocks != SlotBitmap{})
+        end.torn_record = {last->header.record_sequence, last->torn_blocks};
     }
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(end.zone));
-    if (has_header(end.offset_bytes, end.record_sequence)) co_return LogEnd{end, true};
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(end.next_zone));
-    co_return LogEnd{end, has_header(0, end.record_sequence)};
+    TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
+    co_return end;
   }
 
  private:
+  const TornRecord* find_torn_record(uint64_t record_sequence) const {
+    const auto* found =
+        std::ranges::find(superblock_.torn_records, record_sequence, &TornRecord::record_sequence);
+    return found == superblock_.torn_records.end() ? nullptr : found;
+  }
+
   static LogPosition get_position_after(const LogRecord& record) {
     return {.record_sequence = record.header.record_sequence + 1,
             .commit_sequence = record.header.commit_sequence,
@@ -61,8 +61,12 @@ class LogReader {
   Task<Status> load_zone(uint32_t zone) {
     if (zone == loaded_zone_) co_return Status();
     loaded_zone_ = zone;
+    // Reading the last record again could give other bytes than those that were verified.
+    if (std::exchange(is_last_record_in_loaded_zone_, false)) std::swap(zone_bytes_, previous_zone_bytes_);
     zone_bytes_.resize(geometry_.zone_size_bytes);
-    co_return co_await drive_.read(geometry_.get_zone_offset(zone), zone_bytes_);
+    auto offsets = co_await read_intact_sectors(drive_, geometry_.get_zone_offset(zone), zone_bytes_);
+    if (offsets.is_ok()) unreadable_offsets_ = std::move(*offsets);
+    co_return offsets.get_status();
   }
 
   std::optional<LogRecord> decode_loaded_record(uint32_t offset_bytes) const {
@@ -83,7 +87,10 @@ class LogReader {
       }
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(is_next_zone ? position.next_zone : position.zone));
       auto record = decode_loaded_record(offset_bytes);
-      if (record && record->header.record_sequence == position.record_sequence) co_return std::move(record);
+      if (!record || record->header.record_sequence != position.record_sequence) continue;
+      last_record_bytes_ = ByteSpan(zone_bytes_).subspan(offset_bytes, record->size_bytes);
+      is_last_record_in_loaded_zone_ = true;
+      co_return std::move(record);
     }
     co_return std::optional<LogRecord>();
   }
@@ -105,9 +112,13 @@ class LogReader {
     co_return summary;
   }
 
-  Task<Status> check_no_later_record(LogPosition position) {
+  // Returns whether a record may have been written at `position`. Fails if a later one is intact.
+  Task<Result<bool>> inspect_log_end(LogPosition position) {
+    bool may_have_record = false;
     for (const uint32_t zone : {position.next_zone, position.zone}) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
+      may_have_record |=
+          has_header(zone == position.zone ? position.offset_bytes : 0, position.record_sequence);
       for (uint32_t offset = 0; offset < geometry_.zone_size_bytes; offset += geometry_.write_unit_bytes) {
         const auto record = decode_loaded_record(offset);
         if (!record || record->header.record_sequence <= position.record_sequence) continue;
@@ -117,22 +128,22 @@ class LogReader {
                              drive_.get_path(), position.record_sequence, record->header.record_sequence);
       }
     }
-    co_return Status();
+    co_return may_have_record;
   }
 
-  bool has_intact_data(const LogRecord& record) const {
-    const ByteSpan data = ByteSpan(zone_bytes_)
-                              .subspan(record.offset_bytes + record.header.head_size_bytes,
-                                       record.header.data_block_count * kBlockSize);
-    size_t offset = 0;
-    for (size_t index = 0; index < record.entries.size(); index += get_entry_length(record.entries[index])) {
-      const LogEntry& entry = record.entries[index];
+  SlotBitmap find_damaged_blocks(const LogRecord& last) const {
+    const ByteSpan data = last_record_bytes_.subspan(last.header.head_size_bytes);
+    SlotBitmap damaged_blocks{};
+    uint32_t block_index = 0;
+    for (size_t index = 0; index < last.entries.size() && block_index < last.header.data_block_count;
+         index += get_entry_length(last.entries[index])) {
+      const LogEntry& entry = last.entries[index];
       if (entry.get_kind() != EntryKind::kWrite || !entry.extent.has_data()) continue;
-      if (offset == data.size()) return false;
-      if (compute_crc32c(data.subspan(offset, kBlockSize)) != entry.extent.checksum) return false;
-      offset += kBlockSize;
+      if (compute_crc32c(data.subspan(block_index * kBlockSize, kBlockSize)) != entry.extent.checksum)
+        set_slot(damaged_blocks, block_index);
+      ++block_index;
     }
-    return true;
+    return damaged_blocks;
   }
 
   // Whether the loaded zone may have that record at `offset_bytes`. Corruption can change any of its fields,
@@ -140,6 +151,7 @@ class LogReader {
   bool has_header(uint32_t offset_bytes, uint64_t record_sequence) const {
     constexpr int kMaxFlippedBitCount = 12;
     if (offset_bytes == geometry_.zone_size_bytes) return false;
+    if (std::ranges::count(unreadable_offsets_, offset_bytes) > 0) return true;
     const auto header = load_object<RecordHeader>(ByteSpan(zone_bytes_).subspan(offset_bytes));
     return std::popcount(header.salt ^ superblock_.salt) <= kMaxFlippedBitCount &&
            (header.record_sequence == record_sequence || !decode_loaded_record(offset_bytes));
@@ -150,6 +162,10 @@ class LogReader {
   const Geometry geometry_;
   uint32_t loaded_zone_ = 0;
   Buffer zone_bytes_;
+  std::vector<size_t> unreadable_offsets_;
+  Buffer previous_zone_bytes_;
+  ByteSpan last_record_bytes_;  // In one of the two buffers.
+  bool is_last_record_in_loaded_zone_ = false;
 };
 
 }  // namespace

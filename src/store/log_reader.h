@@ -17,6 +17,7 @@ struct LogRecord {
   uint32_t size_bytes = 0;
   bool is_summary = false;  // Stands for all records of its zone.
   std::vector<LogEntry> entries;
+  SlotBitmap torn_blocks{};  // See TornRecord.
 };
 
 // Returns the record at the start of `bytes`, if its header and entries are intact.
@@ -24,10 +25,11 @@ std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, 
 
 struct LogEnd {
   LogPosition position;
-  bool has_damaged_record = false;  // At `position`.
+  bool has_unknown_tail = false;          // A record at `position` has damaged or unreadable entries.
+  std::optional<TornRecord> torn_record;  // Before `position`. The superblock lacks it, but has room for it.
 };
 
-// Calls `apply` for each record after the checkpoint except a damaged last one, and makes those records
+// Calls `apply` for each record after the checkpoint whose entries are intact, and makes those records
 // durable. Fails with kDataLoss if a record before the last is unreadable.
 Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
                                 std::function<Status(const LogRecord&)> apply);

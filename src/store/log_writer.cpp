@@ -165,6 +165,7 @@ uint64_t LogWriter::find_pending_write(const BlockRange& range) const {
 }
 
 Waiter LogWriter::wait_for_record(uint64_t record_sequence) {
+  TWINBLOCK_CHECK(!is_durable(record_sequence) && record_sequence - durable_sequence_ <= records_.size());
   Record& record = *records_[record_sequence - durable_sequence_ - 1];
   return record.waiters.wait();
 }
@@ -208,6 +209,7 @@ void LogWriter::complete_record(Duration latency) {
   commit_latencies_.record(latency);
   mean_record_size_bytes_ = (7 * mean_record_size_bytes_ + record.bytes.size()) / 8;
   add_to_summary(record);
+  if (on_commit_) on_commit_(durable_commit_sequence_);
   record.waiters.notify_all();
   spare_record_ = std::move(records_.front());
   records_.pop_front();

@@ -53,6 +53,7 @@ class LogWriter {
   // Precondition: get_queued_bytes() is not 0.
   [[nodiscard]] Waiter wait_for_next_commit() { return wait_for_record(durable_sequence_ + 1); }
   void notify_failure();
+  void set_commit_callback(std::function<void(uint64_t)> callback) { on_commit_ = std::move(callback); }
 
   uint64_t get_tail_bytes() const { return tail_bytes_ + get_open_record_size(); }
   // Of the data blocks that are not yet durable.
@@ -113,6 +114,7 @@ class LogWriter {
   uint64_t summary_zone_offset_ = 0;
   std::vector<LogEntry> summary_entries_;
   LatencyHistogram commit_latencies_;
+  std::function<void(uint64_t)> on_commit_;
   Callback commit_callback_{[this] { start_commits(); }};
   TaskScope summary_writes_;
   TaskScope commits_;

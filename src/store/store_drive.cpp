@@ -4,7 +4,8 @@
 
 namespace twinblock::store {
 
-// More unreadable blocks in a row mean a failed drive, whose data must not be recorded as damaged.
+// This many different unreadable blocks in a row mean a failed drive, whose data must not be recorded as
+// damaged.
 constexpr uint32_t kMaxUnreadableCount = 4;
 
 struct StoreDrive::ReadBatch {
@@ -48,10 +49,11 @@ Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sect
       spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
                    status);
       std::ranges::fill(block, std::byte{});
-      if (++unreadable_count_ >= kMaxUnreadableCount) std::ignore = record_result(status);
+      if (failure_.is_ok()) unreadable_offsets_.insert(get_offset_bytes(sector) + offset);
+      if (unreadable_offsets_.size() >= kMaxUnreadableCount) std::ignore = record_result(status);
     }
   } else {
-    unreadable_count_ = 0;
+    unreadable_offsets_.clear();
   }
   if (--batch->outstanding_count == 0) batch->completion.notify_all();
 }

@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "io/drive.h"
 #include "io/task_scope.h"
@@ -64,7 +65,7 @@ class StoreDrive {
   std::function<void()> on_failure_;
   Counters counters_;
   Status failure_;
-  uint32_t unreadable_count_ = 0;  // Since the last successful read.
+  std::set<uint64_t> unreadable_offsets_;  // Since the last successful read.
   IntrusiveList<OutstandingIo> outstanding_;
   TaskScope reads_;
 };

@@ -1,7 +1,11 @@
 #include "store/store_recovery.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
 #include "store/checkpoint_stream.h"
 #include "store/log_reader.h"
+#include "store/partial_read.h"
 
 namespace twinblock::store {
 namespace {
@@ -25,9 +29,11 @@ class LogReplayer {
     }
     is_valid = is_valid && record.header.next_zone == next_zone_;
     tail_bytes_ += record.size_bytes;
+    data_block_index_ = 0;
     for (std::span entries = record.entries; is_valid && !entries.empty();) {
       const uint64_t length = get_entry_length(entries.front());
-      is_valid = length <= entries.size() && apply_entry(entries.front(), entries.subspan(1, length - 1));
+      is_valid =
+          length <= entries.size() && apply_entry(record, entries.front(), entries.subspan(1, length - 1));
       if (is_valid) entries = entries.subspan(length);
     }
     if (is_valid) return {};
@@ -36,13 +42,18 @@ class LogReplayer {
   }
 
  private:
-  bool apply_entry(const LogEntry& entry, std::span<const LogEntry> continuation) {
+  bool apply_entry(const LogRecord& record, const LogEntry& entry, std::span<const LogEntry> continuation) {
     const MapEntry& extent = entry.extent;
     switch (entry.get_kind()) {
       case EntryKind::kWrite:
         if (!extent.is_valid(state_.geometry)) return false;
         if (extent.has_data()) {
           if (state_.geometry.get_zone(extent.get_sector()) != zone_) return false;
+          if (data_block_index_ == kMaxSlotsPerZone) return false;
+          if (is_slot_set(record.torn_blocks, data_block_index_++)) {
+            state_.map.apply_torn_block({entry.segment, extent.to_run(), record.header.commit_sequence});
+            return true;
+          }
           state_.zones.add_unmerged_block(extent.get_sector());
         }
         state_.map.apply_write(state_.map.get_or_create_segment(entry.segment), extent, open_time_);
@@ -53,6 +64,13 @@ class LogReplayer {
         if (Segment* segment = state_.map.find_segment(entry.segment)) {
           state_.map.apply_settle(*segment, extent.to_run());
         }
+        return true;
+      case EntryKind::kAddTornBlock:
+        if (!extent.is_valid(state_.geometry) || extent.to_run().block_count != 1) return false;
+        state_.map.apply_torn_block({entry.segment, extent.to_run()});
+        return true;
+      case EntryKind::kRollBackTornBlock:
+        state_.map.get_torn_blocks().erase({entry.segment, extent.to_run()});
         return true;
       case EntryKind::kDeleteSegment:
         state_.map.apply_delete(entry.segment);
@@ -76,6 +94,7 @@ class LogReplayer {
   uint32_t zone_;
   uint32_t next_zone_;
   uint64_t tail_bytes_ = 0;
+  uint32_t data_block_index_ = 0;  // In the current record.
 };
 
 }  // namespace
@@ -87,7 +106,8 @@ Task<Result<Superblock>> read_superblock(Drive& drive) {
   }
   // Enough to see the signatures of partition tables and common file systems.
   Buffer bytes(128 << 10);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.read(0, bytes));
+  const auto unreadable_offsets = co_await read_intact_sectors(drive, 0, bytes);
+  if (!unreadable_offsets.is_ok()) co_return unreadable_offsets.get_status();
   std::optional<Superblock> newest;
   Status error;
   for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
@@ -96,6 +116,11 @@ Task<Result<Superblock>> read_superblock(Drive& drive) {
     if (decoded.is_ok() && (!newest || decoded->generation > newest->generation)) newest = *decoded;
   }
   if (newest) co_return *newest;
+  if (!unreadable_offsets->empty()) {
+    co_return make_error(ErrorCode::kIoError,
+                         "drive {} has no intact superblock, and offset {} is unreadable", drive.get_path(),
+                         unreadable_offsets->front());
+  }
   if (std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{}; })) {
     co_return make_error(ErrorCode::kNotFound, "drive {} is blank", drive.get_path());
   }
@@ -113,16 +138,24 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
   if (!end.is_ok()) co_return end.get_status();
   state.zones.finish_restore();
   // The count is durable before the record is erased, so another crash cannot hide it.
-  if (end->has_damaged_record) ++state.superblock.log_start.discarded_record_count;
+  if (end->has_unknown_tail) {
+    mark_coverage("store_unknown_tail");
+    spdlog::warn("drive {}: the entries after commit {} are damaged", drive.get_path(),
+                 end->position.commit_sequence);
+    ++state.superblock.log_start.discarded_record_count;
+  }
+  if (end->torn_record) {
+    mark_coverage("store_torn_record");
+    spdlog::warn("drive {}: commit {} has torn blocks", drive.get_path(), end->position.commit_sequence);
+    state.superblock.format_version = kTornBlocksFormatVersion;
+    *std::ranges::find(state.superblock.torn_records, 0U, &TornRecord::record_sequence) = *end->torn_record;
+  }
   end->position.discarded_record_count = state.superblock.log_start.discarded_record_count;
   state.log.start(end->position, replayer.get_tail_bytes());
 
   // The other copy may be older, and refer to space that is about to be reused. A superblock fits in one
   // sector, so rewriting the intact copy cannot tear it.
-  const Buffer bytes = encode_superblock(state.superblock);
-  for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await state.drive.write_durably(copy * kBlockSize, bytes));
-  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await state.write_superblocks());
   co_return co_await truncate_log(drive, state.geometry, end->position);
 }
 

@@ -34,7 +34,18 @@ struct StoreState {
         log(shard, drive, zones, pins, loaded),
         order(shard),
         space_changes(shard),
-        checkpoint_progress(shard) {}
+        checkpoint_progress(shard),
+        superblock_lock(shard, 1) {}
+
+  // One copy after the other, so that one is intact after a crash. Precondition: superblock_lock is held, or
+  // the store is being opened.
+  Task<Status> write_superblocks() {
+    const Buffer bytes = encode_superblock(superblock);
+    for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.write_durably(copy * kBlockSize, bytes));
+    }
+    co_return Status();
+  }
 
   Environment& environment;
   Superblock superblock;
@@ -49,8 +60,10 @@ struct StoreState {
   OperationOrder order;
   WaitQueue space_changes;
   WaitQueue checkpoint_progress;
+  Semaphore superblock_lock;
   std::vector<Sector> checkpoint_sectors;
-  uint64_t last_delete_sequence = 0;  // The log record of the last deletion of a segment.
+  // Every read waits for this log record: the last that deletes a segment or changes the torn blocks.
+  uint64_t read_barrier_sequence = 0;
   StoreCounters counters;
   std::function<void(GroupId)> damage_callback;
 

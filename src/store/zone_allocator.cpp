@@ -22,8 +22,6 @@ uint32_t find_clear_slot(const SlotBitmap& bitmap) {
   return index * 64 + std::countr_one(bitmap[index]);
 }
 
-void set_slot(SlotBitmap& bitmap, uint32_t slot) { bitmap[slot / 64] |= uint64_t{1} << slot % 64; }
-
 }  // namespace
 
 uint32_t ZoneAllocator::Zone::count_used_slots() const { return count_slots(used_slots); }
@@ -135,11 +133,14 @@ uint32_t ZoneAllocator::take_free_zone(ZoneState state) {
   TWINBLOCK_CHECK(!free_zones_.empty());
   const uint32_t zone = free_zones_.back();
   free_zones_.pop_back();
+  TWINBLOCK_CHECK(zones_[zone].state == ZoneState::kFree);
   zones_[zone].state = state;
   return zone;
 }
 
 void ZoneAllocator::free_zone(uint32_t zone) {
+  TWINBLOCK_CHECK(zone != 0 && zones_[zone].state != ZoneState::kFree &&
+                  zones_[zone].state != ZoneState::kLogTail);
   if (zones_[zone].state == ZoneState::kEvacuating) evacuating_zones_[zone] = false;
   zones_[zone] = {.state = ZoneState::kFree};
   free_zones_.push_back(zone);
@@ -150,6 +151,7 @@ uint32_t ZoneAllocator::allocate_log_zone() {
 }
 
 void ZoneAllocator::mark_evacuating(uint32_t zone) {
+  TWINBLOCK_CHECK(zones_[zone].state == ZoneState::kLog);
   zones_[zone].state = ZoneState::kEvacuating;
   evacuating_zones_.resize(zones_.size());
   evacuating_zones_[zone] = true;
@@ -190,6 +192,7 @@ std::optional<Sector> ZoneAllocator::allocate_slot(SlotUse use) {
   if (open_zone == 0) return std::nullopt;
   Zone& zone = zones_[open_zone];
   const uint32_t slot = find_clear_slot(zone.reserved_slots);
+  TWINBLOCK_CHECK(zone.state == ZoneState::kSlots && slot < geometry_.get_slots_per_zone());
   set_slot(zone.reserved_slots, slot);
   set_slot(zone.used_slots, slot);
   ++zone.reserved_count;
@@ -200,6 +203,7 @@ std::optional<Sector> ZoneAllocator::allocate_slot(SlotUse use) {
 }
 
 void ZoneAllocator::add_log_reference(Sector sector) {
+  TWINBLOCK_CHECK(get_state(sector) != ZoneState::kUnbacked && get_state(sector) != ZoneState::kFree);
   set_slot(zones_[geometry_.get_zone(sector)].used_slots, get_slot_index(sector));
 }
 
@@ -243,6 +247,7 @@ uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
   if (zone.state != ZoneState::kSlots) return 0;
 
   const uint32_t used_count = zone.count_used_slots();
+  TWINBLOCK_CHECK(used_count <= zone.reserved_count);
   const uint32_t released_count = zone.reserved_count - used_count;
   if (released_count == 0) return 0;
   zones_by_hole_count_[to_integer(zone.use)].erase({get_zone_hole_count(zone), index});

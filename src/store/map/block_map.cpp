@@ -39,6 +39,8 @@ std::vector<Segment*> BlockMap::list_segments(GroupId group_id, std::optional<Vo
 
 void BlockMap::apply_write(Segment& segment, MapEntry extent, TimePoint time, bool is_overwrite) {
   extent.entry_kind = 0;
+  if (!torn_blocks_.is_empty()) [[unlikely]]
+    torn_blocks_.erase_replaced(segment.id, extent.to_run());
   unsettled_count_ -= segment.unsettled.get_size();
   if ((extent.flags & kRunUnsettled) != 0) {
     segment.unsettled.assign({extent.to_run(), time});
@@ -85,7 +87,14 @@ void BlockMap::restore_unsettled(Segment& segment, const UnsettledRun& run) {
   unsettled_count_ += segment.unsettled.get_size();
 }
 
+void BlockMap::apply_torn_block(const TornBlock& block) {
+  get_or_create_segment(block.segment);  // So that a deletion finds it.
+  torn_blocks_.insert(block);
+}
+
 void BlockMap::apply_delete(const SegmentId& id) {
+  for (const TornBlock& block : torn_blocks_.list_blocks({id, 0, kMaxSegmentBlockCount}))
+    torn_blocks_.erase(block);
   auto node = segments_.extract({id.group_id, id.volume_id, id.index});
   if (node.empty()) return;
   segments_by_id_.erase(id);
@@ -107,7 +116,8 @@ void BlockMap::apply_record(std::string key, std::optional<std::string> value) {
 
 BlockMap::Snapshot BlockMap::freeze() {
   is_snapshot_inexact_ = active_changes_.may_lower_block_count;
-  return {++generation_, all_segments_.size(), std::exchange(active_changes_, {})};
+  return {++generation_, all_segments_.size(), std::exchange(active_changes_, {}),
+          torn_blocks_.list_blocks()};
 }
 
 void BlockMap::remove_snapshot_segment(size_t index) {

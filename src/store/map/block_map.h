@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "store/map/segment.h"
+#include "store/map/torn_block_list.h"
 
 namespace twinblock::store {
 
@@ -25,6 +26,7 @@ class BlockMap {
     uint64_t generation = 0;
     size_t segment_count = 0;
     ChangeCounters changes;
+    std::vector<TornBlock> torn_blocks;
   };
 
   Segment* find_segment(const SegmentId& id) const {
@@ -37,16 +39,20 @@ class BlockMap {
   // In order of their ids.
   std::vector<Segment*> list_segments(GroupId group_id, std::optional<VolumeId> volume_id = {}) const;
   const std::map<std::string, std::string>& get_records() const { return records_; }
+  const TornBlockList& get_torn_blocks() const { return torn_blocks_; }
+  TornBlockList& get_torn_blocks() { return torn_blocks_; }
 
   // `is_overwrite`: the block is known to have had data.
   void apply_write(Segment& segment, MapEntry extent, TimePoint time, bool is_overwrite = false);
   // Returns whether anything was unsettled with the version of `run`.
   bool apply_settle(Segment& segment, const BlockRun& run);
+  void apply_torn_block(const TornBlock& block);
   void apply_delete(const SegmentId& id);
   void apply_record(std::string key, std::optional<std::string> value);
   void mark_block_count_inexact() { active_changes_.may_lower_block_count = true; }
 
-  // Begins a new generation of overlays, in constant time. Precondition: the previous snapshot is finished.
+  // Begins a new generation of overlays without visiting them. Precondition: the previous snapshot is
+  // finished.
   Snapshot freeze();
   // For an index below the segment count of the snapshot. Includes deleted segments, until they are removed.
   Segment* get_snapshot_segment(size_t index) const { return all_segments_[index].get(); }
@@ -65,7 +71,10 @@ class BlockMap {
   uint64_t get_block_count_bound() const { return block_count_bound_; }
   uint64_t get_leaf_count() const { return leaf_count_; }
   uint64_t get_unsettled_count() const { return unsettled_count_; }
-  uint64_t get_record_bytes() const { return record_bytes_; }
+  // In a checkpoint, with the torn blocks.
+  uint64_t get_record_bytes() const {
+    return record_bytes_ + torn_blocks_.get_size() * sizeof(CheckpointTornBlock);
+  }
   // Upper bounds for the last durable checkpoint and for each one that the entries so far can lead to.
   uint64_t get_extent_count_bound() const { return extent_count_bound_; }
   uint64_t get_segment_count_bound() const { return all_segments_.size(); }
@@ -79,6 +88,7 @@ class BlockMap {
   std::vector<std::unique_ptr<Segment>> all_segments_;
   uint64_t generation_ = 0;
   std::map<std::string, std::string> records_;
+  TornBlockList torn_blocks_;
   ChangeCounters active_changes_;
   bool is_snapshot_inexact_ = false;
   uint64_t block_count_bound_ = 0;

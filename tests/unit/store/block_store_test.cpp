@@ -8,40 +8,6 @@ class BlockStoreTest : public testing::Test, public StoreHarness {
  public:
   BlockStoreTest() : StoreHarness(16 << 20) {}
 
-  // Leaves blocks 0 to 1,023 with version 10 in map pages, and the cache empty.
-  void write_and_checkpoint() {
-    for (uint32_t block = 0; block < 1024; block += 64) write({block, 64, 10});
-    simulation.run_for(5s);
-    restart();
-  }
-
-  // Flips a bit wherever a sector of the disk starts with `prefix`, and returns how often.
-  int corrupt_sectors(ByteSpan prefix, size_t skipped_bytes = 0) {
-    int count = 0;
-    Buffer page(kBlockSize);
-    for (const uint64_t offset : disk->list_written_pages()) {
-      disk->read_bytes(offset, page);
-      for (size_t start = skipped_bytes; start < kBlockSize; start += kSectorSize) {
-        if (!std::ranges::equal(ByteSpan(page).subspan(start, prefix.size()), prefix)) continue;
-        disk->flip_bit(offset + start);
-        ++count;
-      }
-    }
-    return count;
-  }
-  int corrupt_block(uint32_t block, uint64_t version) {
-    return corrupt_sectors(ByteSpan(make_block(block, version)).first(24));
-  }
-  int corrupt_map_page(uint32_t first_block) {
-    const BlockRun run = WriteRequest(first_block, 1, 10).runs[0];
-    const store::MapEntry extent = store::MapEntry::from_run(run);
-    return corrupt_sectors(get_object_bytes(extent).subspan(8), 8);
-  }
-  store::Superblock read_superblock() const {
-    Buffer bytes(kBlockSize);
-    disk->read_bytes(0, bytes);
-    return *store::decode_superblock(bytes);
-  }
   static Task<> write_ignoring_result(BlockStore& store, WriteRequest request) {
     std::ignore =
         co_await store.write(kSegment, to_span(request.runs), request.data, WriteClass::kForeground);
@@ -154,7 +120,7 @@ TEST_F(BlockStoreTest, ReportsHungDrive) {
 
 TEST_F(BlockStoreTest, DamagedBlockIsReportedAndRepairedByItsOwnVersion) {
   write_and_checkpoint();
-  ASSERT_EQ(corrupt_block(1, 10), 1);
+  ASSERT_EQ(corrupt_block(*disk, 1, 10), 1);
   const RunBuffer result = read(0, 3);
   EXPECT_EQ(result.runs[1].flags, kRunDamaged);
   EXPECT_EQ(result.runs[1].version.major, 10U);
@@ -184,7 +150,7 @@ TEST_F(BlockStoreTest, UnreadableDriveFailsInsteadOfLosingBlocks) {
 
 TEST_F(BlockStoreTest, DamagedMapPageMakesItsBlocksSuspect) {
   write_and_checkpoint();
-  ASSERT_GE(corrupt_map_page(0), 1);
+  ASSERT_GE(corrupt_map_page(*disk, 0), 1);
   int callback_count = 0;
   store->set_damage_callback([&](GroupId group_id) { callback_count += group_id == kSegment.group_id; });
   EXPECT_EQ(try_write({3, 1, 5}).get_code(), ErrorCode::kDataLoss);
@@ -205,22 +171,21 @@ TEST_F(BlockStoreTest, DamagedDataOfTheLastWriteIsNotMistakenForATornWrite) {
   write({0, 1, 1});
   write({0, 1, 2});
   simulation.run_for(300ms);
-  ASSERT_EQ(corrupt_block(0, 2), 1);
+  ASSERT_EQ(corrupt_block(*disk, 0, 2), 1);
   restart();
   EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
 }
 
-TEST_F(BlockStoreTest, CountsEachDiscardedLastRecordDurably) {
+TEST_F(BlockStoreTest, CountsEachUnknownTailDurably) {
   const uint64_t record_offset_bytes = read_superblock().geometry.get_zone_offset(1);
   uint64_t expected_count = 0;
   for (const size_t offset_bytes :
        {offsetof(store::RecordHeader, salt), offsetof(store::RecordHeader, record_sequence),
-        sizeof(store::RecordHeader), size_t{kBlockSize}}) {
+        sizeof(store::RecordHeader)}) {
     write({0, 1, 1});
     stop();
     disk->flip_bit(record_offset_bytes + offset_bytes);
-    if (offset_bytes < kBlockSize)
-      disk->flip_bit(record_offset_bytes + offsetof(store::RecordHeader, next_zone));
+    disk->flip_bit(record_offset_bytes + offsetof(store::RecordHeader, next_zone));
     restart();
     restart();
     EXPECT_TRUE(read(0).runs.empty());

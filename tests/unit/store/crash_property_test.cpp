@@ -77,12 +77,14 @@ class Scenario {
 
     Reference state = history_.back();
     for (const Image& image : images_) check_image(image, image.disk->clone());
+    check_corrupted_last_commit(random);
     if (!images_.empty() && random.draw_below(6) == 0) {
       const Image& image = images_[random.draw_below(images_.size())];
       state = check_image(image, image.disk->clone());
       harness_.stop();
       harness_.disk = image.disk;
       RC_ASSERT(harness_.open().is_ok());
+      RC_ASSERT(harness_.simulation.run_task(harness_.store->roll_back_commits_after(0)).is_ok());
     }
     settle_some_blocks(state, random);
     history_ = {std::move(state)};
@@ -95,10 +97,12 @@ class Scenario {
     std::shared_ptr<sim::Disk> disk;
     std::vector<uint8_t> durable_steps;
     size_t step_count = 0;
+    uint64_t commit_sequence = 0;
   };
 
   void save_image() {
-    images_.push_back({harness_.disk->clone(), durable_steps_, history_.size()});
+    images_.push_back({harness_.disk->clone(), durable_steps_, history_.size(),
+                       harness_.store->get_statistics().commit_sequence});
     images_.back().disk->lose_power(static_cast<sim::Disk::PowerLoss>(images_.size() % 4));
   }
 
@@ -108,10 +112,14 @@ class Scenario {
     const std::unique_ptr<Drive> drive = disk->open(process);
     auto store = recovery_.run_task(open_block_store(process, *drive, harness_.options));
     RC_ASSERT(std::string(store.get_status().get_message()) == get_error_name(ErrorCode::kOk));
+    const std::optional<Reference> torn_state = recovery_.run_task(read_everything(**store));
+    RC_ASSERT(recovery_.run_task((*store)->roll_back_commits_after(image.commit_sequence)).is_ok());
     const std::optional<Reference> state = recovery_.run_task(read_everything(**store));
-    RC_ASSERT(state.has_value());
+    RC_ASSERT(torn_state.has_value() && state.has_value());
     for (size_t index = 0; index < state->size(); ++index) {
       const BlockRun& actual = (*state)[index];
+      const BlockRun& torn = (*torn_state)[index];
+      RC_ASSERT((torn.has_flag(kRunTorn) ? is_newer(torn, actual) : is_same_content(torn, actual)));
       const auto is_match = [&](const Reference& expected) {
         return is_same_content(actual, expected[index]) &&
                actual.has_flag(kRunUnsettled) >= expected[index].has_flag(kRunUnsettled);
@@ -123,6 +131,27 @@ class Scenario {
       }
     }
     return *state;
+  }
+
+  // Every acknowledged version must be recovered or reported, although the data that was written last is
+  // damaged.
+  void check_corrupted_last_commit(Random& random) {
+    const std::shared_ptr<sim::Disk> disk = harness_.disk->clone();
+    const Reference& expected = history_.back();
+    const auto newest = std::ranges::max_element(
+        expected.begin(), expected.end() - 1, {},
+        [](const BlockRun& run) { return run.has_data() ? run.version : Version{}; });
+    if (!newest->has_data() || random.draw_below(2) == 0) return;
+    RC_ASSERT(corrupt_block(*disk, newest->first_block, newest->version.major) > 0);
+    sim::Process& process = recovery_.add_process("recovery");
+    for (int open_count = 0; open_count < 2; ++open_count) {
+      const std::unique_ptr<Drive> drive = disk->open(process);
+      auto store = recovery_.run_task(open_block_store(process, *drive, harness_.options));
+      RC_ASSERT(store.is_ok());
+      const Reference state = recovery_.run_task(read_everything(**store)).value();
+      RC_ASSERT(state[newest - expected.begin()].has_flag(kRunDamaged));
+      RC_ASSERT(std::ranges::equal(state, expected, {}, &BlockRun::version, &BlockRun::version));
+    }
   }
 
   void settle_some_blocks(Reference& state, Random& random) {

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "sim_environment/simulation.h"
 #include "store/block_store.h"
+#include "store/disk_format.h"
 #include "store/metric_values.h"
 
 namespace twinblock {
@@ -50,6 +51,31 @@ struct WriteRequest {
   RunList runs;
   Buffer data;
 };
+
+// Flips a bit wherever a sector of the disk starts with `prefix`, and returns how often.
+inline int corrupt_sectors(sim::Disk& disk, ByteSpan prefix, size_t skipped_bytes = 0) {
+  int count = 0;
+  Buffer page(kBlockSize);
+  for (const uint64_t offset : disk.list_written_pages()) {
+    disk.read_bytes(offset, page);
+    for (size_t start = skipped_bytes; start < kBlockSize; start += kSectorSize) {
+      if (!std::ranges::equal(ByteSpan(page).subspan(start, prefix.size()), prefix)) continue;
+      disk.flip_bit(offset + start);
+      ++count;
+    }
+  }
+  return count;
+}
+
+inline int corrupt_block(sim::Disk& disk, uint32_t block, uint64_t version) {
+  return corrupt_sectors(disk, ByteSpan(make_block(block, version)).first(24));
+}
+
+inline int corrupt_map_page(sim::Disk& disk, uint32_t first_block) {
+  const BlockRun run = WriteRequest(first_block, 1, 10).runs[0];
+  const store::MapEntry extent = store::MapEntry::from_run(run);
+  return corrupt_sectors(disk, get_object_bytes(extent).subspan(8), 8);
+}
 
 class StoreHarness {
  public:
@@ -104,6 +130,19 @@ class StoreHarness {
            std::ranges::equal(result.data, make_block(block, version));
   }
   double get_metric(const std::string& name) const { return store::MetricValues(*store).get(name); }
+
+  // Leaves blocks 0 to 1,023 with version 10 in map pages, and the cache empty.
+  void write_and_checkpoint() {
+    for (uint32_t block = 0; block < 1024; block += 64) write({block, 64, 10});
+    simulation.run_for(5s);
+    restart();
+  }
+
+  store::Superblock read_superblock() const {
+    Buffer bytes(kBlockSize);
+    disk->read_bytes(0, bytes);
+    return *store::decode_superblock(bytes);
+  }
 
   sim::Simulation simulation;
   sim::Process& process = simulation.add_process("target");

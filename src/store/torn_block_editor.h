@@ -1,0 +1,28 @@
+// R7: the durable changes to the list of torn blocks that are not a side effect of a write.
+#pragma once
+
+#include "store/block_reader.h"
+#include "store/block_writer.h"
+
+namespace twinblock::store {
+
+// See BlockStore for the operations.
+class TornBlockEditor {
+ public:
+  TornBlockEditor(StoreState& state, SpaceManager& space, BlockReader& reader, BlockWriter& writer)
+      : state_(state), space_(space), reader_(reader), writer_(writer) {}
+
+  Task<Status> add_block(TornBlock block);
+  Task<Status> roll_back_block(TornBlock block, Version mirrored_version);
+
+ private:
+  Task<Status> rewrite_previous_content(TornBlock block, Version mirrored_version);
+  void append_entry(EntryKind kind, const TornBlock& block);
+
+  StoreState& state_;
+  SpaceManager& space_;
+  BlockReader& reader_;
+  BlockWriter& writer_;
+};
+
+}  // namespace twinblock::store
