@@ -26,7 +26,7 @@ const json& find_field(const json& reply, const std::string& pointer) {
 
 Result<std::unique_ptr<EtcdClient>> EtcdClient::create(const EtcdConfig& config) {
   std::unique_ptr<EtcdClient> result(new EtcdClient);
-  result->endpoints_ = config.endpoints;
+  result->endpoints_ = std::make_shared<EtcdEndpoints>(config.endpoints);
   for (const std::string& endpoint : config.endpoints) {
     auto client = std::make_unique<httplib::Client>(endpoint, config.certificate_path, config.key_path);
     if (!client->is_valid()) {
@@ -60,7 +60,13 @@ Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(D
 
 Result<json> EtcdClient::send_request(const std::string& method, const json& request, Duration timeout) {
   const size_t index = *current_index_;
-  Result<json> reply = send_to_member(index, method, request, timeout);
+  const Status verification = verify_member(index, timeout);
+  Result<json> reply = verification.is_ok() ? send_to_member(index, method, request, timeout) : verification;
+  // The HTTP library reconnects silently.
+  if (reply.is_ok() && !endpoints_->has_cluster_id(index, get_etcd_integer(*reply, "/header/cluster_id"))) {
+    reply = make_error(ErrorCode::kUnavailable, "etcd member {} has changed its cluster id",
+                       endpoints_->get_url(index));
+  }
   if (reply.get_code() == ErrorCode::kUnavailable) leave_member(index);
   return reply;
 }
@@ -97,11 +103,15 @@ Status EtcdClient::stream_replies(const std::string& method, const json& request
     return !is_complete;
   };
   const size_t index = *current_index_;
+  if (Status verification = verify_member(index, timeout); !verification.is_ok()) {
+    leave_member(index);
+    return verification;
+  }
   const httplib::Result response = prepare_client(index, timeout).send(post);
   if (is_complete) return {};
   leave_member(index);
-  return make_error(ErrorCode::kUnavailable, "etcd {} at {} ended early: {}", method, endpoints_[index],
-                    httplib::to_string(response.error()));
+  return make_error(ErrorCode::kUnavailable, "etcd {} at {} ended early: {}", method,
+                    endpoints_->get_url(index), httplib::to_string(response.error()));
 }
 
 httplib::Client& EtcdClient::prepare_client(size_t index, Duration timeout) {
@@ -112,16 +122,42 @@ httplib::Client& EtcdClient::prepare_client(size_t index, Duration timeout) {
   return client;
 }
 
+Status EtcdClient::identify_member(size_t index, Duration timeout) {
+  const Result<json> reply = send_to_member(index, "cluster/member/list", json::object(), timeout);
+  if (!reply.is_ok()) return reply.get_status();
+  EtcdMemberIdentity identity{.cluster_id = get_etcd_integer(*reply, "/header/cluster_id"),
+                              .member_id = get_etcd_integer(*reply, "/header/member_id")};
+  for (const json& member : get_etcd_array(*reply, "/members"))
+    identity.listed_member_ids.insert(get_etcd_integer(member, "/ID"));
+  endpoints_->set_identity(index, std::move(identity));
+  return {};
+}
+
+void EtcdClient::identify_members() {
+  for (size_t index = 0; index < clients_.size(); ++index) (void)identify_member(index, kFirstAttemptTimeout);
+}
+
+Status EtcdClient::verify_member(size_t index, Duration timeout) {
+  if (verified_index_ != index) TWINBLOCK_RETURN_IF_ERROR(identify_member(index, timeout));
+  verified_index_ = index;
+  Status status = endpoints_->check_majority(index);
+  for (size_t distance = 1; distance < clients_.size() && !status.is_ok(); ++distance) {
+    if (identify_member((index + distance) % clients_.size(), timeout).is_ok())
+      status = endpoints_->check_majority(index);
+  }
+  return status;
+}
+
 void EtcdClient::leave_member(size_t failed_index) {
+  verified_index_.reset();
   if (*current_index_ == failed_index)
     current_index_->compare_exchange_strong(failed_index, choose_next_member(failed_index));
 }
 
 size_t EtcdClient::choose_next_member(size_t failed_index) {
-  const json probe = {{"success", json::array({make_etcd_local_get("health")})}};
   for (size_t distance = 1; distance < clients_.size(); ++distance) {
     const size_t index = (failed_index + distance) % clients_.size();
-    if (send_to_member(index, "kv/txn", probe, kProbeTimeout).is_ok()) return index;
+    if (verify_member(index, kProbeTimeout).is_ok()) return index;
   }
   return (failed_index + 1) % clients_.size();
 }
@@ -138,7 +174,8 @@ Result<json> EtcdClient::send_to_member(size_t index, const std::string& method,
       return Status(ErrorCode::kOutOfRange, get_etcd_string(reply, "/message"));
     cause = fmt::format("HTTP status {} {}", response->status, get_etcd_string(reply, "/message"));
   }
-  return make_error(ErrorCode::kUnavailable, "etcd {} at {} failed: {}", method, endpoints_[index], cause);
+  return make_error(ErrorCode::kUnavailable, "etcd {} at {} failed: {}", method, endpoints_->get_url(index),
+                    cause);
 }
 
 std::string get_etcd_string(const json& reply, const std::string& pointer) {

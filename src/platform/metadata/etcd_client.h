@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "config/process_config.h"
+#include "platform/metadata/etcd_endpoints.h"
 
 namespace httplib {
 class Client;
@@ -21,7 +22,8 @@ constexpr Duration kEtcdUnreachableTimeout = 5s;
 // Calls `attempt` with growing timeouts while it fails with kUnavailable, for up to kEtcdUnreachableTimeout.
 Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt);
 
-// A blocking client of etcd's JSON gateway, with one persistent connection per member. Not thread-safe.
+// A blocking client of etcd's JSON gateway, with one persistent connection per member. It uses only the
+// members that EtcdEndpoints accepts. Not thread-safe.
 class EtcdClient {
  public:
   // Fails if the certificate or the key cannot be loaded.
@@ -30,7 +32,13 @@ class EtcdClient {
 
   // Makes the two clients use the same member from now on, so that a failure costs only one of them a
   // timeout.
-  void share_member_choice(const EtcdClient& other) { current_index_ = other.current_index_; }
+  void share_member_choice(const EtcdClient& other) {
+    current_index_ = other.current_index_;
+    endpoints_ = other.endpoints_;
+  }
+  std::shared_ptr<const EtcdEndpoints> get_endpoints() const { return endpoints_; }
+  // Asks every member for its identity.
+  void identify_members();
 
   // Sends one request, such as "kv/txn", to the current member. After a failure, whose effect is unknown, the
   // next member that answers becomes the current one. A compacted or future revision fails with kOutOfRange.
@@ -52,9 +60,13 @@ class EtcdClient {
                                         const nlohmann::json& request, Duration timeout);
   httplib::Client& prepare_client(size_t index, Duration timeout);
   void leave_member(size_t failed_index);
+  Status identify_member(size_t index, Duration timeout);
+  // Identifies the member, and as many others as its acceptance needs.
+  Status verify_member(size_t index, Duration timeout);
   size_t choose_next_member(size_t failed_index);
 
-  std::vector<std::string> endpoints_;
+  std::shared_ptr<EtcdEndpoints> endpoints_;
+  std::optional<size_t> verified_index_;  // Reset by a failure, during which the member may be replaced.
   std::vector<std::unique_ptr<httplib::Client>> clients_;
   std::shared_ptr<std::atomic<size_t>> current_index_ = std::make_shared<std::atomic<size_t>>();
 };

@@ -6,6 +6,8 @@
 //   format     the version of this layout
 //   data/...   the keys of the manager
 //
+// Only the managers of the cluster that data/owner names take part in the election.
+//
 // A standby that reads the same revision of `heartbeat` for a second takes over, on condition that the
 // revision is still the same. etcd's leases are not used because the shortest lasts 2 s.
 //
@@ -36,6 +38,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kLateLeaderTime = 350ms;
 constexpr Duration kLateLeaderCallbackInterval = 5s;
 constexpr Duration kTakeoverDelay = 1s;
+// Keys without an owner may belong to another cluster, of release 1.0.0. Its own standbys go first.
+constexpr Duration kUnownedTakeoverDelay = 1500ms;
 // Short, because a member drops what it forwards to a dead etcd leader, and the next poll shows the outcome.
 constexpr Duration kTakeoverTimeout = 200ms;
 
@@ -48,6 +52,7 @@ constexpr Duration kErrorLogInterval = 10s;
 // etcd keeps at least this much history, which must outlast a complete read of the keys.
 constexpr Duration kCompactionInterval = 30s;
 constexpr Duration kSnapshotInterval = 1s;
+constexpr Duration kMemberCheckInterval = 2s;
 // etcd's defaults are 128 operations and 1.5 MiB per request. One operation advances `sequence`.
 constexpr size_t kMaxMutationCount = 127;
 constexpr size_t kMaxTransactionBytes = 1 << 20;
@@ -70,10 +75,11 @@ Status make_deposed_error(const Leadership& leadership) {
 
 class Election {
  public:
-  Election(EtcdClient& client, std::string prefix, std::string candidate, uint64_t minimum_term,
-           std::string held_leader_value)
+  Election(EtcdClient& client, std::string prefix, std::string cluster_id, std::string candidate,
+           uint64_t minimum_term, std::string held_leader_value)
       : client_(client),
         prefix_(std::move(prefix)),
+        cluster_id_(std::move(cluster_id)),
         candidate_(std::move(candidate)),
         minimum_term_(minimum_term),
         held_leader_value_(std::move(held_leader_value)) {}
@@ -83,6 +89,7 @@ class Election {
     while (!stop.stop_requested()) {
       const Result<bool> is_elected = poll_leader(leadership);
       if (is_elected.is_ok() && *is_elected) return {};
+      if (is_elected.get_code() == ErrorCode::kPermissionDenied) return is_elected.get_status();
       if (is_elected.is_ok()) {
         next_log_time = Clock::now() + kEtcdUnreachableTimeout;
       } else if (Clock::now() >= next_log_time) {
@@ -99,7 +106,8 @@ class Election {
     const TimePoint poll_time = Clock::now();
     // Local reads go on while etcd elects a leader of its own. An old value only makes the takeover fail.
     const json reads = {make_etcd_local_get(prefix_ + "leader"), make_etcd_local_get(prefix_ + "heartbeat"),
-                        make_etcd_local_get(prefix_ + "format")};
+                        make_etcd_local_get(prefix_ + "format"),
+                        make_etcd_local_get(prefix_ + "data/" + kMetadataOwnerKey)};
     const Result<json> reply = client_.send_request("kv/txn", {{"success", reads}}, kHeartbeatTimeout);
     if (!reply.is_ok()) return reply.get_status();
     const std::string leader_value = get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value");
@@ -109,11 +117,15 @@ class Election {
       return make_error(ErrorCode::kUnsupportedVersion,
                         "etcd holds metadata format {:?}; this release supports {}", format, kFormatVersion);
     }
+    const std::string owner_id = get_etcd_bytes(*reply, "/responses/3/response_range/kvs/0/value");
+    if (!owner_id.empty()) TWINBLOCK_RETURN_IF_ERROR(check_metadata_owner(owner_id, cluster_id_));
     // An earlier takeover succeeded although its reply was lost.
     if (!leader_value.empty() && leader_value == leadership.leader_value) return true;
     if (std::exchange(heartbeat_revision_, revision) != revision) heartbeat_time_ = Clock::now();
     leadership.is_predecessor_late = poll_time - heartbeat_time_ >= kLateLeaderTime;
-    if (revision != 0 && leader_value != held_leader_value_ && poll_time - heartbeat_time_ < kTakeoverDelay)
+    const bool is_owner = owner_id == cluster_id_;
+    const bool is_vacant = revision == 0 || (is_owner && leader_value == held_leader_value_);
+    if (!is_vacant && poll_time - heartbeat_time_ < (is_owner ? kTakeoverDelay : kUnownedTakeoverDelay))
       return false;
 
     leadership.term = std::max<uint64_t>(std::strtoull(leader_value.c_str(), nullptr, 10) + 1, minimum_term_);
@@ -134,6 +146,7 @@ class Election {
 
   EtcdClient& client_;
   std::string prefix_;
+  std::string cluster_id_;
   std::string candidate_;
   uint64_t minimum_term_;
   std::string held_leader_value_;  // Of this manager's previous term, which it may replace at once.
@@ -228,13 +241,22 @@ Status load_entries(const std::string& prefix, const std::shared_ptr<Leadership>
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(UringEnvironment& environment, std::string prefix, std::string manager_name,
-            std::unique_ptr<EtcdClient> election_client, std::unique_ptr<EtcdClient> data_client)
+  struct Clients {
+    std::unique_ptr<EtcdClient> election;
+    std::unique_ptr<EtcdClient> data;
+    std::unique_ptr<EtcdClient> member_check;
+  };
+
+  EtcdStore(UringEnvironment& environment, std::string prefix, EtcdCandidate candidate, Clients clients)
       : environment_(environment),
         prefix_(std::move(prefix)),
-        manager_name_(std::move(manager_name)),
-        election_worker_(environment, std::move(election_client)),
-        data_worker_(environment, std::move(data_client)) {}
+        candidate_(std::move(candidate)),
+        endpoints_(clients.election->get_endpoints()),
+        election_worker_(environment, std::move(clients.election)),
+        data_worker_(environment, std::move(clients.data)),
+        member_check_worker_(environment, std::move(clients.member_check)) {
+    tasks_.spawn(check_members());
+  }
 
   Task<uint64_t> acquire_leadership(uint64_t minimum_term) override {
     const std::string held_leader_value = leadership_->leader_value;
@@ -243,13 +265,17 @@ class EtcdStore final : public MetadataStore {
     TaskScope standby_tasks(environment_);
     const auto leadership = std::make_shared<Leadership>();
     standby_tasks.spawn(follow_changes(leadership));
-    const std::string candidate = fmt::format("{} {}", manager_name_, environment_.get_random()());
-    const Status status =
-        co_await election_worker_.run_job([=, prefix = prefix_](EtcdClient& client, std::stop_token stop) {
-          return Election(client, prefix, candidate, minimum_term, held_leader_value)
+    const std::string candidate = fmt::format("{} {}", candidate_.manager_name, environment_.get_random()());
+    const Status status = co_await election_worker_.run_job(
+        [=, prefix = prefix_, cluster_id = candidate_.cluster_id](EtcdClient& client, std::stop_token stop) {
+          return Election(client, prefix, cluster_id, candidate, minimum_term, held_leader_value)
               .wait_until_elected(stop, *leadership);
         });
-    TWINBLOCK_CHECK(status.is_ok());
+    if (!status.is_ok()) {
+      standby_tasks.cancel_all();
+      candidate_.refusal_callback(status);
+      co_await sleep_until(environment_, kNoDeadline);
+    }
     leadership_ = leadership;
     term_tasks_.spawn(report_loop_activity());
     term_tasks_.spawn(hold_leadership());
@@ -272,7 +298,27 @@ class EtcdStore final : public MetadataStore {
         std::bind_front(commit_mutations, prefix_, leadership_, std::move(mutations)));
   }
 
+  std::vector<std::string> list_foreign_members() const override {
+    return endpoints_->list_foreign_members();
+  }
+
  private:
+  // The other clients contact a member only when they need it.
+  Task<> check_members() {
+    const EtcdWorker::Job identify_members = [](EtcdClient& client, const std::stop_token& /*stop*/) {
+      client.identify_members();
+      return Status();
+    };
+    for (std::vector<std::string> logged_descriptions;;) {
+      (void)co_await member_check_worker_.run_job(identify_members);
+      const std::vector<std::string> descriptions = list_foreign_members();
+      if (std::exchange(logged_descriptions, descriptions) != descriptions) {
+        for (const std::string& description : descriptions) spdlog::error("{}, and is not used", description);
+      }
+      co_await sleep_for(environment_, kMemberCheckInterval);
+    }
+  }
+
   Task<> follow_changes(std::shared_ptr<const Leadership> leadership) {
     TimePoint next_callback_time;
     const auto is_callback_due = [&] {
@@ -312,28 +358,33 @@ class EtcdStore final : public MetadataStore {
 
   UringEnvironment& environment_;
   std::string prefix_;
-  std::string manager_name_;
+  EtcdCandidate candidate_;
+  std::shared_ptr<const EtcdEndpoints> endpoints_;
   std::shared_ptr<Leadership> leadership_ = std::make_shared<Leadership>();
   std::shared_ptr<EtcdSnapshot> snapshot_ =
       std::make_shared<EtcdSnapshot>(prefix_);  // Changed by the data worker only.
   EtcdWorker election_worker_;
   EtcdWorker data_worker_;
+  EtcdWorker member_check_worker_;
   WaitQueue deposition_{environment_};
   TaskScope term_tasks_{environment_};
+  TaskScope tasks_{environment_};
 };
 
 }  // namespace
 
 Result<std::unique_ptr<MetadataStore>> open_etcd_store(UringEnvironment& environment,
-                                                       const EtcdConfig& config,
-                                                       const std::string& manager_name) {
-  auto election_client = EtcdClient::create(config);
-  if (!election_client.is_ok()) return election_client.get_status();
-  auto data_client = EtcdClient::create(config);
-  if (!data_client.is_ok()) return data_client.get_status();
-  (*data_client)->share_member_choice(**election_client);
-  return std::make_unique<EtcdStore>(environment, config.key_prefix, manager_name,
-                                     std::move(*election_client), std::move(*data_client));
+                                                       const EtcdConfig& config, EtcdCandidate candidate) {
+  TWINBLOCK_CHECK(candidate.refusal_callback != nullptr);
+  EtcdStore::Clients clients;
+  for (std::unique_ptr<EtcdClient>* destination : {&clients.election, &clients.data, &clients.member_check}) {
+    auto client = EtcdClient::create(config);
+    if (!client.is_ok()) return client.get_status();
+    *destination = std::move(*client);
+    (*destination)->share_member_choice(*clients.election);
+  }
+  return std::make_unique<EtcdStore>(environment, config.key_prefix, std::move(candidate),
+                                     std::move(clients));
 }
 
 }  // namespace twinblock

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -9,9 +10,15 @@
 
 namespace twinblock {
 
+struct EtcdCandidate {
+  std::string manager_name;
+  std::string cluster_id;
+  // Called if the keys belong to another cluster. The store then writes nothing, and never leads.
+  std::function<void(const Status& reason)> refusal_callback;
+};
+
 // The store of a cluster with standby managers. It connects in the background.
 Result<std::unique_ptr<MetadataStore>> open_etcd_store(UringEnvironment& environment,
-                                                       const EtcdConfig& config,
-                                                       const std::string& manager_name);
+                                                       const EtcdConfig& config, EtcdCandidate candidate);
 
 }  // namespace twinblock

@@ -17,7 +17,8 @@ namespace {
 Result<std::unique_ptr<MetadataStore>> open_metadata_store(UringEnvironment& environment,
                                                            const ManagerConfig& config) {
   if (config.database_path.empty())
-    return open_etcd_store(environment, config.etcd, config.credential.identity.name);
+    return open_etcd_store(environment, config.etcd,
+                           {config.credential.identity.name, config.credential.cluster_id, exit_process});
   return retry_while_busy([&] { return open_sqlite_store(environment, config.database_path); });
 }
 
@@ -37,7 +38,8 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
                          .overcommit_ratio = config.overcommit_ratio,
                          .audit_callback = std::bind_front(&AuditLog::append_entry, &audit_log),
                          .certificate_serial = config.credential.identity.certificate_serial,
-                         .revocation_callback = exit_process};
+                         .revocation_callback = exit_process,
+                         .cluster_id = config.credential.cluster_id};
   if (config.target_silence_timeout_ms != 0)
     options.target_silence_timeout = std::chrono::milliseconds(config.target_silence_timeout_ms);
   if (config.groups_per_volume != 0) options.groups_per_volume = config.groups_per_volume;

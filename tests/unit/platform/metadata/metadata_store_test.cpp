@@ -114,8 +114,9 @@ class EtcdStoreTest : public MetadataStoreTest {
   }
   void TearDown() override { EXPECT_TRUE(stop_processes(members, SIGKILL).is_ok()); }
 
-  std::unique_ptr<MetadataStore> open_store(const std::string& name) {
-    return take_value(open_etcd_store(*loop, config, name));
+  std::unique_ptr<MetadataStore> open_store(const std::string& name, const std::string& cluster_id = "") {
+    return take_value(open_etcd_store(
+        *loop, config, {name, cluster_id, [this](const Status& reason) { refusal = reason; }}));
   }
   static Task<> acquire_term(MetadataStore& store, uint64_t& term) {
     term = co_await store.acquire_leadership(0);
@@ -124,6 +125,7 @@ class EtcdStoreTest : public MetadataStoreTest {
   std::string cluster_directory = directory.get_path("cluster");
   std::vector<LocalProcess> members;
   EtcdConfig config;
+  Status refusal;
 };
 
 TEST_F(EtcdStoreTest, StandbyWaitsForTheLeaderAndThenSeesItsCommits) {
@@ -183,6 +185,47 @@ TEST_F(EtcdStoreTest, SnapshotFollowsChangesCompactionAndANewHistory) {
   commit_value("other", "history");
   for (uint64_t index = 0; index < revision + 20; ++index) commit_value("absent", std::nullopt);
   EXPECT_EQ(update_snapshot(), (Entries{{"other", "history"}}));
+}
+
+TEST_F(EtcdStoreTest, ManagerOfAnotherClusterTakesNoPartInTheElection) {
+  auto owner = open_store("manager-1", "first");
+  EXPECT_EQ(run_task(*loop, owner->acquire_leadership(0)), 1);
+  ASSERT_TRUE(run_task(*loop, owner->commit({{kMetadataOwnerKey, "first"}})).is_ok());
+  owner.reset();
+  const auto foreign_store = open_store("manager-1", "second");
+  uint64_t foreign_term = 0;
+  TaskScope tasks(*loop);
+  tasks.spawn(acquire_term(*foreign_store, foreign_term));
+  ASSERT_TRUE(run_until([&] { return !refusal.is_ok() || foreign_term != 0; }));
+  EXPECT_TRUE(refusal.get_message().starts_with(
+      "the metadata belongs to cluster first, and this manager to cluster second"));
+  owner = open_store("manager-1", "first");
+  EXPECT_EQ(run_task(*loop, owner->acquire_leadership(0)), 2);
+  EXPECT_EQ(foreign_term, 0);
+}
+
+TEST(EtcdEndpointsTest, AcceptsOnlyTheClusterOfTheMajority) {
+  // A snapshot restore, and --force-new-cluster.
+  for (const EtcdMemberIdentity& restored : {EtcdMemberIdentity{8, 4, {4}}, EtcdMemberIdentity{7, 1, {1}}}) {
+    EtcdEndpoints endpoints({"a", "b", "c"});
+    endpoints.set_identity(0, restored);
+    EXPECT_FALSE(endpoints.check_majority(0).is_ok());
+    endpoints.set_identity(1, {7, 2, {1, 2, 3}});
+    endpoints.set_identity(2, {7, 3, {1, 2, 3}});
+    EXPECT_FALSE(endpoints.check_majority(0).is_ok());
+    EXPECT_TRUE(endpoints.check_majority(1).is_ok());
+    ASSERT_EQ(endpoints.list_foreign_members().size(), 1);
+    EXPECT_TRUE(endpoints.list_foreign_members()[0].starts_with("etcd member a "));
+  }
+}
+
+TEST(EtcdEndpointsTest, HalfOfTheEndpointsSufficeOnlyWithoutAConflict) {
+  EtcdEndpoints endpoints({"a", "b"});
+  endpoints.set_identity(0, {7, 1, {1, 2, 3}});
+  EXPECT_TRUE(endpoints.check_majority(0).is_ok());
+  endpoints.set_identity(1, {8, 4, {4}});
+  EXPECT_FALSE(endpoints.check_majority(0).is_ok());
+  EXPECT_FALSE(endpoints.check_majority(1).is_ok());
 }
 
 TEST_F(EtcdStoreTest, DeposedLeaderChangesNothing) {
