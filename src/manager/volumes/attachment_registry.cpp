@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "manager/volumes/reservation.h"
 #include "protocol/control_channel.h"
@@ -22,13 +23,27 @@ constexpr Duration kQueryInterval = 400ms;
 constexpr uint32_t kMinQueryCount = 3;
 // Fewer silent nodes than this say nothing about the manager.
 constexpr size_t kMinMassSilenceCount = 3;
+// Above the number of attachments that a volume can have.
+constexpr int kMaxFormerNodeCount = 2048;
 
 TimePoint get_last_session_contact(const Attachment& attachment) {
   return attachment.node != nullptr ? attachment.node->last_contact_time
                                     : attachment.last_session_contact_time;
 }
 
+void remember_former_node(pb::StoredVolume& volume, const std::string& node_name) {
+  auto& checksums = *volume.mutable_former_node_checksums();
+  const uint32_t checksum = compute_crc32c(to_bytes(node_name));
+  checksums.erase(std::ranges::remove(checksums, checksum).begin(), checksums.end());
+  if (checksums.size() >= kMaxFormerNodeCount) checksums.erase(checksums.begin());
+  checksums.Add(checksum);
+}
+
 }  // namespace
+
+bool is_former_node(const Volume& volume, const std::string& node_name) {
+  return std::ranges::count(volume.stored->former_node_checksums(), compute_crc32c(to_bytes(node_name))) > 0;
+}
 
 bool is_owner(const Node& node, const Attachment& attachment) {
   const pb::AttachmentRecord& record = attachment.volume->get_attachment_record(attachment);
@@ -160,6 +175,7 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment) {
   Volume& volume = *attachment.volume;
   const AttachmentId id = attachment.id;
   const int index = volume.get_attachment_index(attachment);
+  remember_former_node(state_.edit_volume(volume), volume.get_attachment_record(attachment).node_name());
   state_.edit_volume(volume).mutable_state()->mutable_attachments()->DeleteSubrange(index, 1);
   state_.edit_volume(volume).mutable_attachment_keys()->DeleteSubrange(index, 1);
   volume.attachments.erase(volume.attachments.begin() + index);

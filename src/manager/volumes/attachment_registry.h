@@ -53,5 +53,7 @@ class AttachmentRegistry {
 
 // Whether the node has the name and the credential under which the attachment was made.
 bool is_owner(const Node& node, const Attachment& attachment);
+// Whether the node is among the last to have lost an attachment of the volume.
+bool is_former_node(const Volume& volume, const std::string& node_name);
 
 }  // namespace twinblock::manager

@@ -13,6 +13,7 @@ constexpr Duration kConflictPollInterval = 200ms;
 constexpr Duration kConflictTimeout = kAttachmentSilenceLimit + 2s;
 // For a node that asks again for a volume after its previous connection closed: its process has restarted.
 constexpr Duration kRestartSilenceLimit = 1s;
+constexpr int kMaxPreemptionKeyCount = 16;
 
 bool are_in_conflict(pb::AttachmentMode first, pb::AttachmentMode second) {
   return first != pb::ATTACHMENT_MODE_READ_ONLY && second != pb::ATTACHMENT_MODE_READ_ONLY &&
@@ -38,6 +39,18 @@ Attachment* find_earlier_result(const Volume& volume, const Node& node, uint64_t
     }
   }
   return nullptr;
+}
+
+// Zero if the request preempts nothing.
+AttachmentId find_last_preempted_id(const Volume& volume, const pb::AttachRequest& request) {
+  AttachmentId last_id{};
+  for (const Attachment* other : volume.attachments) {
+    const bool is_resumed = request.resume_kind() == pb::RESUME_KIND_REPLACE &&
+                            other->id == AttachmentId{request.resumed_attachment_id()};
+    if (request.preempt() && !is_resumed && are_in_conflict(other->mode, request.mode()))
+      last_id = std::max(last_id, other->id);
+  }
+  return last_id;
 }
 
 Status make_busy_error(const Attachment& attachment) {
@@ -75,8 +88,9 @@ Result<Attachment*> NodeService::find_own_attachment(SessionId session_id, uint6
                     (*node)->name, (*node)->principal);
 }
 
-Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::AttachRequest& request,
-                                            bool is_last_attempt) {
+Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
+                                                           const pb::AttachRequest& request,
+                                                           bool is_last_attempt) {
   const auto found_node = find_node(session_id);
   if (!found_node.is_ok()) return found_node.get_status();
   const auto found_volume = state_.find_volume_by_name(request.volume_name());
@@ -86,8 +100,16 @@ Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::Atta
   TWINBLOCK_RETURN_IF_ERROR(validate_request(volume, node, request));
   if (Attachment* attachment = find_earlier_result(volume, node, request.idempotency_key())) {
     registry_.bind_attachment(*attachment, node);
-    return attachment;
+    return AttachAttempt{attachment};
   }
+  if (contains_key(volume.stored->preemption_keys(), request.idempotency_key())) {
+    return make_error(ErrorCode::kFenced, "the attachment of volume {} was fenced before its reply arrived",
+                      volume.get_name());
+  }
+  const AttachmentId preempted_id = find_last_preempted_id(volume, request);
+  if (request.has_last_preemptible_attachment_id() &&
+      preempted_id > AttachmentId{request.last_preemptible_attachment_id()})
+    return AttachAttempt{.unconfirmed_id = preempted_id};
 
   std::vector<std::pair<Attachment*, std::string_view>> revocations;
   Attachment* resumed_attachment = nullptr;
@@ -116,13 +138,50 @@ Result<Attachment*> NodeService::try_attach(SessionId session_id, const pb::Atta
       is_undecided = true;
     }
   }
-  if (is_undecided) return nullptr;
+  if (is_undecided) return AttachAttempt();
   if (volume.attachments.size() - revocations.size() >= kMaxAttachmentCount) {
     return make_error(ErrorCode::kBusy, "volume {} has reached the limit of {} attachments",
                       volume.get_name(), kMaxAttachmentCount);
   }
   for (const auto& [attachment, reason] : revocations) registry_.revoke_attachment(*attachment, reason);
-  return &registry_.add_attachment(volume, node, request);
+  if (preempted_id != AttachmentId{}) {
+    remember_key(*state_.edit_volume(volume).mutable_preemption_keys(), request.idempotency_key(),
+                 kMaxPreemptionKeyCount);
+  }
+  return AttachAttempt{&registry_.add_attachment(volume, node, request)};
+}
+
+Task<Result<NodeService::AttachAttempt>> NodeService::decide_attach(SessionId session_id,
+                                                                    const pb::AttachRequest& request,
+                                                                    TimePoint deadline) {
+  const auto node = find_node(session_id);
+  if (!node.is_ok()) co_return node.get_status();
+  PendingAttach pending((*node)->principal, request.idempotency_key());
+  pending_attaches_.push_back(pending);
+  auto result = try_attach(session_id, request, false);
+  while (result.is_ok() && !result->is_decided()) {
+    co_await sleep_for(state_.environment, kConflictPollInterval);
+    if (pending.is_cancelled)
+      co_return Status(ErrorCode::kTimeout, "the node has cancelled the attach request");
+    result = try_attach(session_id, request, state_.environment.get_time() >= deadline);
+  }
+  co_return result;
+}
+
+Status NodeService::cancel_attach(SessionId session_id, const pb::AttachRequest& request) {
+  const auto node = find_node(session_id);
+  if (!node.is_ok()) return node.get_status();
+  for (PendingAttach& pending : pending_attaches_) {
+    pending.is_cancelled |=
+        pending.idempotency_key == request.idempotency_key() && pending.principal == (*node)->principal;
+  }
+  const auto volume = state_.find_volume_by_name(request.volume_name());
+  if (!volume.is_ok()) return {};
+  if (Attachment* attachment = find_earlier_result(**volume, **node, request.idempotency_key())) {
+    mark_coverage("manager_cancelled_attach");
+    registry_.remove_attachment(*attachment);
+  }
+  return {};
 }
 
 // The attachment is recorded at once, so that it excludes competing requests, but its node learns the id only
@@ -132,15 +191,16 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
   const TimePoint deadline =
       environment.get_time() +
       (request.timeout_ms() == 0 ? kRequestTimeout : std::chrono::milliseconds(request.timeout_ms()));
-  const TimePoint conflict_deadline = std::min(deadline, environment.get_time() + kConflictTimeout);
-  auto result = try_attach(session_id, request, false);
-  while (result.is_ok() && *result == nullptr) {
-    co_await sleep_for(environment, kConflictPollInterval);
-    result = try_attach(session_id, request, environment.get_time() >= conflict_deadline);
-  }
+  const auto result = co_await decide_attach(session_id, request,
+                                             std::min(deadline, environment.get_time() + kConflictTimeout));
   if (!result.is_ok()) co_return result.get_status();
-  const uint64_t attachment_id = to_integer((*result)->id);
-  const std::shared_ptr<Volume> volume = (*result)->volume->shared_from_this();
+  if (result->attachment == nullptr) {
+    pb::ControlMessage reply;
+    reply.mutable_attach_reply()->set_last_preemptible_attachment_id(to_integer(result->unconfirmed_id));
+    co_return reply;
+  }
+  const uint64_t attachment_id = to_integer(result->attachment->id);
+  const std::shared_ptr<Volume> volume = result->attachment->volume->shared_from_this();
 
   Status status;
   if (request.mode() != pb::ATTACHMENT_MODE_READ_ONLY && is_rule_enabled(ProtocolRule::kF1WaitBeforeAttach)) {
@@ -160,6 +220,10 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
 }
 
 Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id, pb::DetachRequest request) {
+  if (request.has_cancelled_request()) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(cancel_attach(session_id, request.cancelled_request()));
+    co_return pb::ControlMessage();
+  }
   const auto attachment = find_own_attachment(session_id, request.attachment_id());
   if (!attachment.is_ok()) co_return attachment.get_status();
   Volume* volume = *attachment != nullptr ? (*attachment)->volume : state_.find_volume(request.volume_id());

@@ -1,4 +1,5 @@
 // The requests of client nodes. Each is idempotent, because a node repeats it to the next leader.
+// client/attach_call.h explains why an attach that has failed has no later effect.
 #pragma once
 
 #include "manager/state/cluster_state.h"
@@ -20,18 +21,37 @@ class NodeService {
   Task<Result<pb::ControlMessage>> change_reservation(SessionId session_id, pb::ReservationRequest request);
 
  private:
+  struct PendingAttach : AutoUnlinkHook {
+    PendingAttach(std::string owner, uint64_t key) : principal(std::move(owner)), idempotency_key(key) {}
+
+    std::string principal;
+    uint64_t idempotency_key;
+    bool is_cancelled = false;
+  };
+  // At most one is set.
+  struct AttachAttempt {
+    Attachment* attachment = nullptr;
+    AttachmentId unconfirmed_id{};  // The highest that the request would preempt without having named it.
+
+    bool is_decided() const { return attachment != nullptr || unconfirmed_id != AttachmentId{}; }
+  };
+
   // Fails with kNotLeader if the session has ended, which makes the node repeat the request.
   Result<Node*> find_node(SessionId session_id);
   // Yields null if the attachment has been fenced.
   Result<Attachment*> find_own_attachment(SessionId session_id, uint64_t attachment_id);
-  // Yields null while it is undecided whether a conflicting attachment is silent, unless `is_last_attempt`.
-  Result<Attachment*> try_attach(SessionId session_id, const pb::AttachRequest& request,
-                                 bool is_last_attempt);
+  // Undecided while a conflicting attachment may be silent, unless `is_last_attempt`.
+  Result<AttachAttempt> try_attach(SessionId session_id, const pb::AttachRequest& request,
+                                   bool is_last_attempt);
+  Task<Result<AttachAttempt>> decide_attach(SessionId session_id, const pb::AttachRequest& request,
+                                            TimePoint deadline);
+  Status cancel_attach(SessionId session_id, const pb::AttachRequest& request);
 
   ClusterState& state_;
   AttachmentRegistry& registry_;
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
+  IntrusiveList<PendingAttach> pending_attaches_;
 };
 
 }  // namespace twinblock::manager
