@@ -11,4 +11,4 @@ else()
   target_compile_definitions(simulator PRIVATE TWINBLOCK_SIMULATION)
 endif()
 target_link_libraries(simulator PRIVATE CLI11::CLI11 twinblock_sim_environment twinblock_history
-                      twinblock_manager twinblock_target twinblock_client twinblock_store)
+                      twinblock_manager twinblock_target twinblock_client twinblock_store twinblock_initiator)

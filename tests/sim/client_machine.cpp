@@ -5,14 +5,6 @@ namespace {
 
 constexpr size_t kMaxBurstCount = 6;  // Per attachment. A stalled burst does not hold up the next one.
 
-// Reads that follow no write are what exposes a lost or resurrected one.
-history::WorkloadOptions draw_burst_workload(Random& random, const Scenario& scenario) {
-  history::WorkloadOptions workload = scenario.workload;
-  if (draw_boolean(random, scenario.read_burst_probability)) workload.mix = {1, 0, 0, 0, 0, 0};
-  if (draw_boolean(random)) workload.queue_depth = 1;
-  return workload;
-}
-
 Task<> run_workload_and_notify(history::RecordedAttachment& attachment,
                                const history::WorkloadOptions& workload, history::StopSignal& stop,
                                history::StopSignal& completion) {
@@ -22,6 +14,14 @@ Task<> run_workload_and_notify(history::RecordedAttachment& attachment,
 
 }  // namespace
 
+// Reads that follow no write are what exposes a lost or resurrected one.
+history::WorkloadOptions draw_burst_workload(Random& random, const Scenario& scenario) {
+  history::WorkloadOptions workload = scenario.workload;
+  if (draw_boolean(random, scenario.read_burst_probability)) workload.mix = {1, 0, 0, 0, 0, 0};
+  if (draw_boolean(random)) workload.queue_depth = 1;
+  return workload;
+}
+
 ClientMachine::ClientMachine(RunContext& context, size_t index, ReservationLog& reservations)
     : Node(context, fmt::format("client-{}", index + 1), Role::kClient),
       index_(index),
@@ -29,13 +29,21 @@ ClientMachine::ClientMachine(RunContext& context, size_t index, ReservationLog& 
   for (const VolumeScenario& volume : context.scenario.volumes) sessions_.push_back({&volume});
 }
 
+void ClientMachine::replace_program(ClientProgram& program) {
+  crash();
+  program_ = &program;
+  start();
+}
+
 void ClientMachine::start_program() {
+  if (program_ != nullptr) return program_->start();
   client_ = create_client_node(process_, process_.get_networks(),
                                {get_name(), list_manager_addresses(context_.scenario)});
   for (Session& session : sessions_) tasks_.spawn(run_session(session));
 }
 
 void ClientMachine::destroy_program() {
+  if (program_ != nullptr) return program_->destroy();
   tasks_.cancel_all();
   for (Session& session : sessions_) {
     if (session.attachment &&
@@ -55,7 +63,15 @@ void ClientMachine::cancel_bursts() {
   }
 }
 
-void ClientMachine::hold_attachments() { is_holding_ = true; }
+void ClientMachine::start_burst() {
+  if (program_ != nullptr) program_->start_burst();
+  burst_requests_.notify_all();
+}
+
+void ClientMachine::hold_attachments() {
+  if (program_ != nullptr) program_->hold_attachments();
+  is_holding_ = true;
+}
 
 std::vector<history::RecordedAttachment*> ClientMachine::list_attachments() const {
   std::vector<history::RecordedAttachment*> attachments;
@@ -73,13 +89,13 @@ Duration ClientMachine::get_excluded_time(Duration start_time, Duration end_time
   return total;
 }
 
-AttachOptions ClientMachine::draw_attach_options(Session& session) {
+AttachOptions ClientMachine::draw_attach_options(const VolumeScenario& volume, AttachmentId resumed_id) {
   Random& random = context_.random;
-  AttachOptions options{.volume_name = session.volume->name,
+  AttachOptions options{.volume_name = volume.name,
                         .mode = pb::ATTACHMENT_MODE_SHARED,
                         .io_timeout = context_.scenario.io_timeout,
-                        .resumed_attachment_id = std::exchange(session.resumable_id, {})};
-  const VolumeUse use = session.volume->use;
+                        .resumed_attachment_id = resumed_id};
+  const VolumeUse use = volume.use;
   if (options.resumed_attachment_id != AttachmentId{} || use == VolumeUse::kExclusive ||
       (use == VolumeUse::kMixed && draw_boolean(random, 0.4))) {
     options.mode = pb::ATTACHMENT_MODE_EXCLUSIVE;
@@ -95,7 +111,8 @@ Task<> ClientMachine::run_session(Session& session) {
   while (!is_holding_) {
     ++activity_count_;
     auto attachment = co_await history::RecordedAttachment::attach(
-        *client_, get_name(), draw_attach_options(session), context_.recording);
+        *client_, get_name(), draw_attach_options(*session.volume, std::exchange(session.resumable_id, {})),
+        context_.recording);
     --activity_count_;
     if (attachment.is_ok()) {
       session.attachment = std::move(*attachment);

@@ -5,19 +5,39 @@
 
 namespace twinblock::sim {
 
+history::WorkloadOptions draw_burst_workload(Random& random, const Scenario& scenario);
+
+// What a ClientMachine can run in place of its own sessions. The methods are those of ClientMachine.
+class ClientProgram {
+ public:
+  virtual ~ClientProgram() = default;
+  virtual void start() = 0;
+  virtual void destroy() = 0;
+  virtual void start_burst() = 0;
+  virtual void hold_attachments() = 0;
+  virtual bool is_idle() const = 0;
+};
+
 // A production ClientNode that attaches and detaches at random, and runs the recorded workload in bursts.
 // Bursts keep a run cheap: the load is high only around faults and reconfigurations.
 class ClientMachine final : public Node {
  public:
   ClientMachine(RunContext& context, size_t index, ReservationLog& reservations);
 
+  // Restarts the machine with `program`.
+  void replace_program(ClientProgram& program);
+  AttachOptions draw_attach_options(const VolumeScenario& volume, AttachmentId resumed_id = {});
+  ReservationLog& get_reservations() const { return reservations_; }
+
   // Runs the workload on each attachment for a few request times.
-  void start_burst() { burst_requests_.notify_all(); }
+  void start_burst();
   // Cancels the requests in flight, whose outcome is then unknown.
   void cancel_bursts();
   // Keeps the current attachments, makes no new ones, and issues requests only in start_burst().
   void hold_attachments();
-  bool is_idle() const { return !is_running() || activity_count_ == 0; }
+  bool is_idle() const {
+    return program_ != nullptr ? program_->is_idle() : !is_running() || activity_count_ == 0;
+  }
   std::vector<history::RecordedAttachment*> list_attachments() const;
 
   // G5 does not count time in which the process was paused or its clock was slow.
@@ -36,7 +56,6 @@ class ClientMachine final : public Node {
 
   void start_program() override;
   void destroy_program() override;
-  AttachOptions draw_attach_options(Session& session);
   Task<> run_session(Session& session);
   Task<> use_attachment(Session& session);
   Task<> run_burst(Session& session);
@@ -44,6 +63,7 @@ class ClientMachine final : public Node {
 
   size_t index_;
   ReservationLog& reservations_;
+  ClientProgram* program_ = nullptr;
   bool is_holding_ = false;
   size_t activity_count_ = 0;  // Bursts, and calls to the manager.
   std::vector<std::pair<Duration, Duration>> excluded_times_;

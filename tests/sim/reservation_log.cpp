@@ -32,6 +32,10 @@ Task<> ReservationLog::execute_random_command(Attachment& attachment, size_t cli
     request.set_current_key(client_index + 1);
     request.set_other_key(1 + random.draw_below(context_.scenario.client_count));
   }
+  return execute_command(attachment, request);
+}
+
+Task<> ReservationLog::execute_command(Attachment& attachment, pb::ReservationRequest request) {
   Command& command = commands_.emplace_back(
       Command{attachment.get_volume_state().volume().volume_id(), context_.get_time_ns()});
   spdlog::info("reservation command: {}", request.ShortDebugString());

@@ -10,6 +10,7 @@ class ReservationLog {
   explicit ReservationLog(RunContext& context) : context_(context) {}
 
   Task<> execute_random_command(Attachment& attachment, size_t client_index);
+  Task<> execute_command(Attachment& attachment, pb::ReservationRequest request);
   // Removes the reservation and all registrations.
   Task<Status> clear_reservation(Attachment& attachment);
   // Checks that no node wrote without access, and adds a fence for each loss of write access.

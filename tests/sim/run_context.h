@@ -77,6 +77,11 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   bool may_lack_space() const { return scenario.has_small_drives || counters.contains("fault.full_drive"); }
   Duration get_elapsed_time() const { return simulation.get_elapsed_time(); }
   const std::deque<history::Operation>& get_operations() const { return operations_; }
+  std::vector<history::Operation*> list_last_operations(size_t count) {
+    std::vector<history::Operation*> operations;
+    for (; count > 0; --count) operations.push_back(&operations_[operations_.size() - count]);
+    return operations;
+  }
   const std::vector<history::AttachEvent>& get_attaches() const { return attaches_; }
   history::History copy_history() const;
 

@@ -10,11 +10,6 @@
 namespace twinblock::history {
 namespace {
 
-AccessMode convert_mode(pb::AttachmentMode mode) {
-  if (mode == pb::ATTACHMENT_MODE_EXCLUSIVE) return AccessMode::kExclusive;
-  return mode == pb::ATTACHMENT_MODE_SHARED ? AccessMode::kShared : AccessMode::kReadOnly;
-}
-
 Outcome convert_status(const Status& status) {
   if (status.is_ok()) return Outcome::kOk;
   return status.get_code() == ErrorCode::kMiscompare ? Outcome::kMiscompare : Outcome::kFailed;
@@ -59,6 +54,11 @@ class PendingRequest {
 };
 
 }  // namespace
+
+AccessMode convert_mode(pb::AttachmentMode mode) {
+  if (mode == pb::ATTACHMENT_MODE_EXCLUSIVE) return AccessMode::kExclusive;
+  return mode == pb::ATTACHMENT_MODE_SHARED ? AccessMode::kShared : AccessMode::kReadOnly;
+}
 
 Task<Result<std::unique_ptr<RecordedAttachment>>> RecordedAttachment::attach(ClientNode& node,
                                                                              std::string node_name,

@@ -34,6 +34,8 @@ struct SectorRange {
   uint64_t sector_count = 0;
 };
 
+AccessMode convert_mode(pb::AttachmentMode mode);
+
 // An attachment that writes identifiable content, and records each request as one operation per block.
 class RecordedAttachment {
  public:

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "frontend/daemon/daemon.h"
+#include "sim/frontend/socket_table.h"
+
+namespace twinblock::sim {
+
+// Runs the production Daemon as `twinblock serve` does, and keeps what outlives its process.
+class DaemonProcess final : private DaemonPlatform {
+ public:
+  enum class State : uint8_t { kExited, kStarting, kReady, kEnding };
+
+  // `on_ready` is called after each successful start, with the time at which that start began.
+  DaemonProcess(RunContext& context, Process& process, SocketTable& sockets,
+                std::function<void(int64_t start_ns)> on_ready)
+      : context_(context), process_(process), sockets_(sockets), on_ready_(std::move(on_ready)) {}
+
+  State get_state() const { return state_; }
+  const Status& get_start_status() const { return start_status_; }
+  const pb::DaemonState& get_saved_state() const { return saved_state_; }
+  // Empty if no daemon runs.
+  pb::DaemonReply describe_exports() const;
+
+  // Precondition: the state is kExited.
+  void start(DaemonOptions options);
+  // SIGTERM and SIGUSR1. Both do nothing unless the state is kReady.
+  void stop();
+  void restart();
+  void kill();
+  // A reboot does the same.
+  void remove_sockets_and_state();
+
+ private:
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           Network::AcceptCallback callback) override {
+    return sockets_.listen(address, std::move(callback));
+  }
+  bool has_socket_file(const std::string& path) const override {
+    return sockets_.has_socket_file("unix:" + path);
+  }
+  Status save_state(const pb::DaemonState& state) override;
+  uint64_t draw_random_value() override { return context_.random(); }
+  Task<Status> release_socket(std::unique_ptr<Stream> stream, TimePoint deadline,
+                              pb::ConnectionState& state) override;
+  std::unique_ptr<Stream> adopt_socket(const pb::ConnectionState& state) override;
+  std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& /*record*/,
+                                            ConnectionSet& /*nbd_connections*/) override {
+    return nullptr;
+  }
+
+  Task<> run_start(pb::DaemonState previous_state);
+  Task<> run_stop();
+  Task<> run_restart();
+  void check_read_only_exports();
+  void destroy_daemon();
+  void exit_process();
+
+  RunContext& context_;
+  Process& process_;
+  SocketTable& sockets_;
+  std::function<void(int64_t)> on_ready_;
+  DaemonOptions options_;
+  State state_ = State::kExited;
+  Status start_status_;
+  pb::DaemonState saved_state_;
+  std::vector<std::unique_ptr<Stream>> released_sockets_;  // By descriptor.
+  std::unique_ptr<ClientNode> node_;
+  std::unique_ptr<Daemon> daemon_;
+  TaskScope tasks_{process_};
+};
+
+}  // namespace twinblock::sim

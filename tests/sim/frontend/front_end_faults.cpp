@@ -1,0 +1,260 @@
+// In a share of the runs, clients are daemons with NBD and NVMe hosts. These faults then run beside those of
+// FaultInjector, and each hits a host that has requests in flight.
+#include "sim/fault_injector.h"
+#include "sim/frontend/front_end_machine.h"
+
+namespace twinblock::sim {
+namespace {
+
+using Side = HostConnection::Side;
+
+constexpr double kRunFraction = 0;
+
+class FrontEndFaults final : public Extension {
+ public:
+  struct Victim {
+    FrontEndMachine& machine;
+    HostSession& session;
+  };
+  struct FaultKind {
+    const char* name;
+    Task<> (FrontEndFaults::*inject)(Victim);
+  };
+  static std::span<const FaultKind> get_fault_kinds();
+
+  explicit FrontEndFaults(const RunComponents& components) : components_(components) {}
+
+  // With --faults, a run has front ends exactly if the option names one of their faults.
+  void start_workload() override {
+    const auto& allowed = context_.options.allowed_faults;
+    if (allowed.empty() && !draw_boolean(random_, kRunFraction)) return;
+    for (const FaultKind& kind : get_fault_kinds()) {
+      if (allowed.empty() ? draw_boolean(random_) : allowed.contains(kind.name))
+        selected_kinds_.push_back(kind);
+    }
+    if (selected_kinds_.empty()) return;
+    context_.count_event("total.runs_with_front_ends");
+    for (size_t index = 0; index < components_.clients.size(); ++index) {
+      if (index == 0 || draw_boolean(random_, 0.7))
+        components_.clients[index].replace_program(machines_.emplace_back(components_, index));
+    }
+    injector_.spawn_admin_task(run_faults());
+  }
+
+ private:
+  Task<> run_faults() {
+    // The wait for a limit is no part of the IO timeout, which G5 checks for the other kind of client.
+    const bool is_throttled = machines_.size() == components_.clients.size() && draw_boolean(random_);
+    if (is_throttled) co_await set_iops_limit(choose_value(random_, {10, 40}));
+    for (size_t count = 2 + random_.draw_below(20); count > 0 && !context_.violation; --count) {
+      co_await sleep_for(process_, draw_duration(random_, 100ms, 3s));
+      FrontEndMachine& machine = choose_element(random_, machines_);
+      const std::shared_ptr<HostSession> session = machine.choose_session();
+      if (session == nullptr) continue;
+      const FaultKind& kind = choose_element(random_, selected_kinds_);
+      spdlog::info("FAULT {} for attachment {} of {}", kind.name, to_integer(session->get_host().get_id()),
+                   machine.get_client().get_name());
+      context_.count_event(fmt::format("fault.{}", kind.name));
+      const Victim victim{machine, *session};
+      co_await (this->*kind.inject)(victim);
+      co_await run_bursts();
+    }
+    if (is_throttled) co_await set_iops_limit(0);
+  }
+
+  Task<> set_iops_limit(uint64_t iops_limit) {
+    for (const VolumeScenario& volume : context_.scenario.volumes) {
+      pb::AdminRequest request;
+      request.mutable_update_volume()->set_name(volume.name);
+      request.mutable_update_volume()->set_iops_limit(iops_limit);
+      const Status status = (co_await components_.cluster.call_admin(request)).get_status();
+      spdlog::info("ADMIN {}: {}", request.ShortDebugString(), status);
+    }
+  }
+
+  // Later writes that a late one could replace, and reads that would show it.
+  Task<> run_bursts() {
+    for (int round = 0; round < 2; ++round) {
+      co_await sleep_for(process_, draw_duration(random_, request_time_, 16 * request_time_));
+      injector_.start_bursts();
+    }
+  }
+
+  // Starts requests, and returns while they are likely to be in the daemon.
+  Task<> start_requests(Victim victim) {
+    if (draw_boolean(random_)) {
+      const Duration duration = draw_duration(random_, 8 * request_time_, 800ms);
+      for (const TargetNode* target : injector_.choose_targets()) {
+        context_.simulation.get_fabric().stall_connections(victim.machine.get_client().get_process(),
+                                                           target->get_process(), duration);
+      }
+    }
+    for (uint64_t count = 1 + random_.draw_below(3); count > 0; --count) victim.session.start_burst();
+    co_await sleep_for(process_, draw_duration(random_, request_time_ / 2, 4 * request_time_));
+  }
+
+  void stall_connections(const Host& host, Duration duration) {
+    const Side receiver = draw_boolean(random_, 0.7) ? Side::kHost : Side::kDaemon;
+    const auto connections = host.list_connections();
+    const size_t chosen_index = random_.draw_below(connections.size());
+    for (size_t index = 0; index < connections.size(); ++index) {
+      if (index != chosen_index && draw_boolean(random_)) continue;
+      spdlog::info("FAULT connection {} delivers nothing to the {} for {:.3f} s", index,
+                   receiver == Side::kHost ? "host" : "daemon", to_seconds(duration));
+      connections[index]->stall_delivery(receiver, duration);
+    }
+    injector_.schedule_end(duration, [] {});
+  }
+
+  // Delays replies, R2T data or commands, often beyond the host's timeouts.
+  Task<> stall_host(Victim victim) {
+    stall_connections(victim.session.get_host(), draw_duration(random_, 500ms, 8s));
+    co_await start_requests(victim);
+  }
+
+  Task<> cut_connection(Victim victim) {
+    co_await start_requests_or_lose_replies(victim);
+    Host& host = victim.session.get_host();
+    const auto connections = host.list_connections();
+    if (host.has_nvme_commands() && !connections.empty() && draw_boolean(random_, 0.3)) {
+      choose_element(random_, connections)->reset_daemon_end();
+    } else {
+      host.cut_connection();
+    }
+  }
+
+  // The user removes the device under load, which fails its requests, and later detaches the volume.
+  Task<> disconnect_host(Victim victim) {
+    co_await start_requests(victim);
+    victim.session.end_session(false);
+    co_await run_bursts();
+    co_await sleep_for(process_, draw_duration(random_, 10ms, 2s));
+    victim.machine.detach_volume(victim.session.get_volume_name());
+  }
+
+  Task<> start_requests_or_lose_replies(Victim victim) {
+    if (draw_boolean(random_)) co_return co_await start_requests(victim);
+    co_await stall_host(victim);
+    co_await run_bursts();
+  }
+
+  Task<> detach_volume(Victim victim) {
+    co_await start_requests_or_lose_replies(victim);
+    victim.machine.detach_volume(victim.session.get_volume_name());
+  }
+
+  Task<> stop_daemon(Victim victim) {
+    co_await start_requests_or_lose_replies(victim);
+    victim.machine.get_daemon().stop();
+  }
+
+  Task<> restart_daemon(Victim victim) {
+    // Longer than the drain limit.
+    if (draw_boolean(random_, 0.2)) stall_connections(victim.session.get_host(), 17s);
+    co_await start_requests(victim);
+    victim.machine.get_daemon().restart();
+  }
+
+  Task<> crash_daemon(Victim victim) {
+    co_await start_requests_or_lose_replies(victim);
+    injector_.stop_node(victim.machine.get_client(), false);
+  }
+
+  Task<> reuse_socket(Victim victim) {
+    co_await crash_daemon(victim);
+    victim.machine.draw_command_line();
+  }
+
+  Task<> fence_export(Victim victim) {
+    co_await start_requests_or_lose_replies(victim);
+    co_await run_bursts();
+    if (draw_boolean(random_)) victim.session.get_host().cut_connection();
+  }
+
+  const VolumeScenario& find_volume(Victim victim) const {
+    return *std::ranges::find(context_.scenario.volumes, victim.session.get_volume_name(),
+                              &VolumeScenario::name);
+  }
+
+  Task<> change_reservation(Victim victim, Attachment& attachment, pb::ReservationAction action,
+                            uint64_t current_key, uint64_t other_key = 0) {
+    pb::ReservationRequest request;
+    request.set_action(action);
+    request.set_type(pb::RESERVATION_TYPE_WRITE_EXCLUSIVE);
+    request.set_current_key(current_key);
+    request.set_other_key(other_key);
+    return victim.machine.get_client().get_reservations().execute_command(attachment, request);
+  }
+
+  // Another node preempts and aborts while commands wait in the daemon, reads, and gives the access back.
+  Task<> preempt_and_abort(Victim victim) {
+    const VolumeScenario& volume = find_volume(victim);
+    if (volume.use != VolumeUse::kReservations) co_return;
+    if (preemptor_ == nullptr) preemptor_ = &context_.simulation.add_process("preemptor", Role::kClient);
+    const auto node = create_client_node(*preemptor_, preemptor_->get_networks(),
+                                         {preemptor_->get_name(), list_manager_addresses(context_.scenario)});
+    const AttachOptions options{.volume_name = volume.name, .mode = pb::ATTACHMENT_MODE_SHARED};
+    const auto recorded = co_await history::RecordedAttachment::attach(*node, preemptor_->get_name(), options,
+                                                                       context_.recording);
+    if (!recorded.is_ok()) co_return;
+    Attachment& attachment = (*recorded)->get_attachment();
+    Host& host = victim.session.get_host();
+    const uint64_t victim_key = victim.machine.get_client_index() + 1;
+    constexpr uint64_t kKey = 100;
+    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);
+    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_CLEAR, kKey);
+    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);
+    co_await change_reservation(victim, host, pb::RESERVATION_ACTION_REGISTER, 0, victim_key);
+    co_await change_reservation(victim, host, pb::RESERVATION_ACTION_ACQUIRE, victim_key);
+    if (draw_boolean(random_, 0.7)) stall_connections(host, draw_duration(random_, 200ms, 2s));
+    co_await start_requests(victim);
+    // An NBD client cannot hold a reservation, so it loses its access when another node acquires one.
+    const pb::ReservationAction action =
+        host.has_nvme_commands() ? pb::RESERVATION_ACTION_PREEMPT_AND_ABORT : pb::RESERVATION_ACTION_ACQUIRE;
+    co_await change_reservation(victim, attachment, action, kKey, victim_key);
+    std::ignore = co_await history::read_working_set(**recorded, context_.scenario.workload);
+    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_CLEAR, kKey);
+    std::ignore = co_await (*recorded)->detach();
+  }
+
+  RunComponents components_;
+  RunContext& context_ = components_.context;
+  FaultInjector& injector_ = components_.injector;
+  Random& random_ = context_.random;
+  Process& process_ = components_.cluster.get_administrator();
+  Duration request_time_ = context_.scenario.get_request_time();
+  Process* preemptor_ = nullptr;
+  std::vector<FaultKind> selected_kinds_;
+  std::deque<FrontEndMachine> machines_;
+};
+
+std::span<const FrontEndFaults::FaultKind> FrontEndFaults::get_fault_kinds() {
+  static constexpr auto kKinds = std::to_array<FaultKind>({
+      {"host_stall", &FrontEndFaults::stall_host},
+      {"host_cut", &FrontEndFaults::cut_connection},
+      {"host_disconnect", &FrontEndFaults::disconnect_host},
+      {"export_detach", &FrontEndFaults::detach_volume},
+      {"export_fence", &FrontEndFaults::fence_export},
+      {"export_preempt", &FrontEndFaults::preempt_and_abort},
+      {"daemon_stop", &FrontEndFaults::stop_daemon},
+      {"daemon_restart", &FrontEndFaults::restart_daemon},
+      {"daemon_crash", &FrontEndFaults::crash_daemon},
+      {"socket_reuse", &FrontEndFaults::reuse_socket},
+  });
+  return kKinds;
+}
+
+// With the weight 0, FaultInjector only lists the names.
+std::vector<ExtensionFault> list_faults() {
+  std::vector<ExtensionFault> faults;
+  for (const FrontEndFaults::FaultKind& kind : FrontEndFaults::get_fault_kinds())
+    faults.push_back({.name = kind.name, .inject = nullptr, .weight = 0});
+  return faults;
+}
+
+const ExtensionRegistration kRegistration({.name = "front_ends",
+                                           .create = create_extension<FrontEndFaults>,
+                                           .faults = list_faults()});
+
+}  // namespace
+}  // namespace twinblock::sim

@@ -1,0 +1,254 @@
+#include "sim/frontend/front_end_machine.h"
+
+#include "frontend/daemon/saved_state.h"
+
+namespace twinblock::sim {
+namespace {
+
+using State = DaemonProcess::State;
+
+// Names in SocketTable. No file or real socket is created.
+constexpr const char* kStateDirectory = "/simulated";
+constexpr const char* kNbdSocketPath = "/simulated/nbd.sock";
+constexpr const char* kNvmeAddress = "simulated:4420";
+
+// Collects the bytes of a stream until its peer closes it.
+struct ReplyCollector final : StreamHandler {
+  explicit ReplyCollector(Environment& environment) : closure(environment) {}
+
+  size_t on_receive(ByteSpan input) override {
+    bytes += to_text(input);
+    return input.size();
+  }
+  void on_close(const Status& /*status*/) override { closure.notify_all(); }
+
+  std::string bytes;
+  WaitQueue closure;
+};
+
+}  // namespace
+
+FrontEndMachine::FrontEndMachine(const RunComponents& components, size_t client_index)
+    : context_(components.context),
+      cluster_(components.cluster),
+      client_(components.clients.at(client_index)),
+      client_index_(client_index),
+      host_process_(context_.simulation.add_process(fmt::format("host-{}", client_index + 1))),
+      sockets_(context_, client_.get_process(), host_process_),
+      options_{.node_name = client_.get_name(),
+               .state_directory = kStateDirectory,
+               .has_control_socket = draw_boolean(context_.random, 0.7),
+               .nbd_socket_path = kNbdSocketPath,
+               .nvme_address = kNvmeAddress,
+               .allowed_host_nqn = kHostNqn},
+      daemon_(context_, client_.get_process(), sockets_,
+              std::bind_front(&FrontEndMachine::connect_new_exports, this)) {
+  if (!options_.has_control_socket) draw_command_line();
+  // G5 bounds one request to the client library. A host's request also waits for reconnects and resends.
+  client_.add_excluded_time({}, Duration::max());
+}
+
+pb::DaemonAttachRequest FrontEndMachine::draw_attach_request(const VolumeScenario& volume) {
+  const AttachOptions options = client_.draw_attach_options(volume);
+  pb::DaemonAttachRequest request;
+  request.set_volume_name(volume.name);
+  request.set_mode(options.mode);
+  request.set_preempt(options.preempt);
+  const double nvme_probability = volume.use == VolumeUse::kReservations ? 0.8 : 0.5;
+  request.add_frontends(draw_boolean(context_.random, nvme_probability) ? pb::FRONTEND_NVME_TCP
+                                                                        : pb::FRONTEND_NBD);
+  return request;
+}
+
+void FrontEndMachine::draw_command_line() {
+  options_.initial_exports = {
+      draw_attach_request(choose_element(context_.random, context_.scenario.volumes))};
+  if (!sessions_.empty() && draw_boolean(context_.random, 0.2))
+    options_.initial_exports.front().set_mode(pb::ATTACHMENT_MODE_READ_ONLY);
+}
+
+void FrontEndMachine::start() {
+  daemon_.start(options_);
+  if (!tasks_.is_empty()) return;
+  tasks_.spawn(run_operator());
+  tasks_.spawn(run_workload());
+}
+
+void FrontEndMachine::destroy() {
+  daemon_.kill();
+  if (client_.get_process().is_powered()) return;
+  daemon_.remove_sockets_and_state();
+  for (const auto& session : sessions_) session->end_session(false);
+}
+
+void FrontEndMachine::start_burst() {
+  for (const auto& session : sessions_) {
+    if (!is_holding_ || session->get_host().is_connected()) session->start_burst();
+  }
+}
+
+void FrontEndMachine::hold_attachments() { is_holding_ = true; }
+
+bool FrontEndMachine::is_idle() const {
+  return commands_.is_empty() && std::ranges::all_of(sessions_, &HostSession::is_idle) &&
+         (daemon_.get_state() == State::kReady || daemon_.get_state() == State::kExited);
+}
+
+std::shared_ptr<HostSession> FrontEndMachine::choose_session() {
+  std::vector<std::shared_ptr<HostSession>> connected;
+  std::ranges::copy_if(sessions_, std::back_inserter(connected),
+                       [](const auto& session) { return session->get_host().is_connected(); });
+  return connected.empty() ? nullptr : choose_element(context_.random, connected);
+}
+
+Task<> FrontEndMachine::run_workload() {
+  Random& random = context_.random;
+  while (!is_holding_ || !sessions_.empty()) {
+    co_await sleep_for(host_process_, is_holding_ ? 5s : random.add_jitter(context_.scenario.burst_interval));
+    std::erase_if(sessions_, [](const auto& session) { return session->is_ending() && session->is_idle(); });
+    for (const auto& session : sessions_) {
+      const bool has_export_ended = !is_export_working(session->get_instance_id()) &&
+                                    (is_holding_ || daemon_.get_state() == State::kReady);
+      if (has_export_ended && draw_boolean(random, 0.3)) session->end_session(draw_boolean(random, 0.8));
+      if (is_holding_ || session->is_ending()) continue;
+      session->start_burst();
+      const auto volume =
+          std::ranges::find(context_.scenario.volumes, session->get_volume_name(), &VolumeScenario::name);
+      if (volume->use == VolumeUse::kReservations && draw_boolean(random, 0.3))
+        session->start_activity(
+            client_.get_reservations().execute_random_command(session->get_host(), client_index_));
+    }
+  }
+}
+
+Task<> FrontEndMachine::run_operator() {
+  Random& random = context_.random;
+  co_await sleep_for(host_process_, draw_duration(random, 60ms, 120ms));
+  while (!is_holding_) {
+    if (daemon_.get_state() == State::kExited) start_daemon();
+    if (daemon_.get_state() == State::kReady && options_.has_control_socket) {
+      for (const VolumeScenario& volume : context_.scenario.volumes) {
+        const pb::ExportRecord* record = find_record(volume.name);
+        if (record == nullptr || !is_export_working(record->instance_id()))
+          commands_.spawn(attach_volume(volume));
+      }
+    }
+    co_await commands_.wait_for_all();
+    co_await sleep_for(host_process_, draw_duration(random, 100ms, 3s));
+  }
+}
+
+// If the last start was refused, the operator may do what its message says: stop the clients, and remove the
+// socket.
+void FrontEndMachine::start_daemon() {
+  if (!daemon_.get_start_status().is_ok()) {
+    if (options_.has_control_socket) {
+      options_.initial_exports.clear();
+    } else if (draw_boolean(context_.random)) {
+      for (const auto& session : sessions_) session->end_session(false);
+      sockets_.remove_socket_files();
+      draw_command_line();
+    }
+  }
+  if (client_.is_running()) daemon_.start(options_);
+}
+
+Task<> FrontEndMachine::attach_volume(const VolumeScenario& volume) {
+  const int64_t invoke_ns = context_.get_time_ns();
+  pb::DaemonRequest request;
+  *request.mutable_attach() = draw_attach_request(volume);
+  if ((co_await call_daemon(request)).is_ok()) connect_new_exports(invoke_ns);
+}
+
+void FrontEndMachine::detach_volume(const std::string& volume_name) {
+  if (options_.has_control_socket) {
+    commands_.spawn(run_detach(volume_name));
+  } else {
+    daemon_.stop();
+  }
+}
+
+Task<> FrontEndMachine::run_detach(std::string volume_name) {
+  const pb::ExportRecord* record = find_record(volume_name);
+  if (record == nullptr) co_return;
+  const auto session = std::ranges::find(sessions_, record->instance_id(), &HostSession::get_instance_id);
+  if (session == sessions_.end()) co_return;
+  history::FenceEvent fence{.volume_id = cluster_.volumes.at(volume_name).volume_id(),
+                            .attachment_id = to_integer((*session)->get_host().get_id()),
+                            .invoke_ns = context_.get_time_ns()};
+  pb::DaemonRequest request;
+  request.mutable_detach()->set_volume_name(volume_name);
+  request.mutable_detach()->set_force(true);
+  if (!(co_await call_daemon(request)).is_ok()) co_return;
+  fence.response_ns = context_.get_time_ns();
+  context_.add_fence(fence);
+}
+
+Task<Status> FrontEndMachine::call_daemon(pb::DaemonRequest request) {
+  ReplyCollector collector(host_process_);
+  const auto socket = sockets_.connect("unix:" + get_control_socket_path(kStateDirectory).string());
+  if (!socket) co_return ErrorCode::kUnavailable;
+  request.set_format_version(kDaemonFormatVersion);
+  const std::string body = request.SerializeAsString();
+  socket->stream->set_handler(collector);
+  socket->stream->send(get_object_bytes(static_cast<uint32_t>(body.size())));
+  socket->stream->send(to_bytes(body));
+  co_await collector.closure.wait();
+  pb::DaemonReply reply;
+  if (collector.bytes.size() < sizeof(uint32_t) ||
+      !reply.ParseFromString(collector.bytes.substr(sizeof(uint32_t))))
+    co_return ErrorCode::kUnavailable;
+  spdlog::info("daemon request {}: {}", request.ShortDebugString(), reply.ShortDebugString());
+  co_return static_cast<ErrorCode>(reply.error_code());
+}
+
+const pb::ExportRecord* FrontEndMachine::find_record(const std::string& volume_name) const {
+  const auto& records = daemon_.get_saved_state().exports();
+  const auto record = std::ranges::find(records, volume_name, &pb::ExportRecord::volume_name);
+  return record == records.end() ? nullptr : &*record;
+}
+
+bool FrontEndMachine::is_export_working(uint64_t instance_id) const {
+  const pb::DaemonReply status = daemon_.describe_exports();
+  return std::ranges::any_of(status.exports(), [&](const pb::ExportDescription& description) {
+    const pb::ExportRecord* record = find_record(description.volume_name());
+    return description.failure().empty() && record != nullptr && record->instance_id() == instance_id;
+  });
+}
+
+void FrontEndMachine::connect_new_exports(int64_t invoke_ns) {
+  const pb::DaemonReply status = daemon_.describe_exports();
+  for (const pb::ExportDescription& description : status.exports()) {
+    const bool has_endpoint = !description.nbd_socket_path().empty() || !description.subsystem_nqn().empty();
+    if (description.failure().empty() && has_endpoint) connect_export(description, invoke_ns);
+  }
+}
+
+void FrontEndMachine::connect_export(const pb::ExportDescription& description, int64_t invoke_ns) {
+  const pb::ExportRecord& record = *find_record(description.volume_name());
+  const uint64_t instance_id = record.instance_id();
+  if (!connected_instance_ids_.insert(instance_id).second) return;
+  HostTarget target{.address = description.nvme_address(),
+                    .export_name = description.subsystem_nqn(),
+                    .volume = cluster_.volumes.at(record.volume_name()),
+                    .mode = record.mode(),
+                    .attachment_id = AttachmentId{record.attachment_id()},
+                    .is_export_working = [this, instance_id] { return is_export_working(instance_id); }};
+  context_.add_attach({target.volume.volume_id(), record.attachment_id(), client_.get_name(),
+                       history::convert_mode(record.mode()), invoke_ns, context_.get_time_ns()});
+  const bool uses_nbd = description.subsystem_nqn().empty();
+  if (uses_nbd) {
+    target.address = "unix:" + description.nbd_socket_path();
+    target.export_name = description.volume_name();
+    // The empty name selects the only export of `serve VOLUME`.
+    if (!options_.has_control_socket && target.export_name == record.volume_name() &&
+        draw_boolean(context_.random))
+      target.export_name.clear();
+  }
+  const auto create_host = uses_nbd ? create_nbd_host : create_nvme_host;
+  sessions_.push_back(std::make_shared<HostSession>(
+      context_, host_process_, create_host(context_, host_process_, sockets_, std::move(target)),
+      instance_id));
+}
+
+}  // namespace twinblock::sim

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "sim/extension.h"
+#include "sim/frontend/daemon_process.h"
+#include "sim/frontend/host_session.h"
+
+namespace twinblock::sim {
+
+// A client machine that runs `twinblock serve`, its hosts, and an operator who keeps volumes attached. The
+// daemon has the client's process, so every fault of a client hits it. The hosts have their own, and survive
+// everything but a power loss.
+class FrontEndMachine final : public ClientProgram {
+ public:
+  FrontEndMachine(const RunComponents& components, size_t client_index);
+
+  void start() override;
+  void destroy() override;
+  void start_burst() override;
+  void hold_attachments() override;
+  bool is_idle() const override;
+
+  ClientMachine& get_client() const { return client_; }
+  size_t get_client_index() const { return client_index_; }
+  DaemonProcess& get_daemon() { return daemon_; }
+  // Returns null if no host is connected.
+  std::shared_ptr<HostSession> choose_session();
+  // `twinblock detach --force`, or SIGTERM for a daemon without a control socket.
+  void detach_volume(const std::string& volume_name);
+  // The next start of the daemon names another volume or mode.
+  void draw_command_line();
+
+ private:
+  pb::DaemonAttachRequest draw_attach_request(const VolumeScenario& volume);
+  Task<> run_workload();
+  Task<> run_operator();
+  void start_daemon();
+  Task<> attach_volume(const VolumeScenario& volume);
+  Task<> run_detach(std::string volume_name);
+  Task<Status> call_daemon(pb::DaemonRequest request);
+  const pb::ExportRecord* find_record(const std::string& volume_name) const;
+  bool is_export_working(uint64_t instance_id) const;
+  void connect_new_exports(int64_t invoke_ns);
+  void connect_export(const pb::ExportDescription& description, int64_t invoke_ns);
+
+  RunContext& context_;
+  Cluster& cluster_;
+  ClientMachine& client_;
+  size_t client_index_;
+  Process& host_process_;
+  SocketTable sockets_;
+  DaemonOptions options_;
+  DaemonProcess daemon_;
+  bool is_holding_ = false;
+  std::set<uint64_t> connected_instance_ids_;
+  std::vector<std::shared_ptr<HostSession>> sessions_;
+  TaskScope commands_{host_process_};
+  TaskScope tasks_{host_process_};
+};
+
+}  // namespace twinblock::sim

@@ -1,0 +1,134 @@
+#include "sim/frontend/host.h"
+
+namespace twinblock::sim {
+
+using history::OperationKind;
+
+Host::Host(RunContext& context, Process& process, SocketTable& sockets, HostTarget target)
+    : context_(context),
+      process_(process),
+      sockets_(sockets),
+      target_(std::move(target)),
+      disconnection_time_(process.get_time()) {
+  *volume_state_.mutable_volume() = target_.volume;
+}
+
+void Host::stop_requests() {
+  is_stopped_ = true;
+  state_changes_.notify_all();
+}
+
+void Host::abort_io() {
+  stop_requests();
+  close_connections();
+}
+
+// The recorder has just added one operation for each block of `range`.
+Host::RequestPointer Host::make_request(OperationKind kind, ByteRange range) {
+  const size_t block_count =
+      (range.offset_bytes + range.size_bytes - 1) / kBlockSize - range.offset_bytes / kBlockSize + 1;
+  return std::make_shared<Request>(Request{
+      .kind = kind, .ranges = {range}, .unread_operations = context_.list_last_operations(block_count)});
+}
+
+Task<Status> Host::read(uint64_t offset_bytes, MutableByteSpan data) {
+  const RequestPointer request = make_request(OperationKind::kRead, {offset_bytes, data.size()});
+  request->output = data;
+  return execute_request(request);
+}
+
+Task<Status> Host::write(uint64_t offset_bytes, ByteSpan data) {
+  const RequestPointer request = make_request(OperationKind::kWrite, {offset_bytes, data.size()});
+  request->data = data;
+  return execute_request(request);
+}
+
+Task<Status> Host::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
+  TWINBLOCK_CHECK(has_nvme_commands());
+  const RequestPointer request = make_request(OperationKind::kCompareAndWrite, {offset_bytes, data.size()});
+  request->expected = expected;
+  request->data = data;
+  return execute_request(request);
+}
+
+Task<Status> Host::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+  const RequestPointer request = make_request(OperationKind::kDiscard, {offset_bytes, size_bytes});
+  if (const RequestPointer merged = plugged_discard_) {
+    context_.count_event("front_end.merged_discard");
+    merged->ranges.push_back(request->ranges.front());
+    std::ranges::copy(request->unread_operations, std::back_inserter(merged->unread_operations));
+    while (!merged->result) co_await state_changes_.wait();
+    co_return *merged->result;
+  }
+  request->uses_write_zeroes = draw_boolean(context_.random);
+  if (has_nvme_commands() && !request->uses_write_zeroes) {
+    plugged_discard_ = request;
+    co_await sleep_for(process_, 0s);
+    plugged_discard_.reset();
+  }
+  const Status status = co_await execute_request(request);
+  state_changes_.notify_all();
+  co_return status;
+}
+
+Task<Result<pb::Reservation>> Host::change_reservation(pb::ReservationRequest /*request*/) {
+  co_return Status(ErrorCode::kInvalidArgument, "the protocol has no reservations");
+}
+
+void Host::observe_command(const RequestPointer& request, const std::shared_ptr<HostConnection>& connection) {
+  if (!request->connections.empty() && request->kind != OperationKind::kRead)
+    context_.count_event("front_end.resent_write");
+  request->connections.push_back(connection);
+  connection->observe_consumption([&context = context_, weak_request = std::weak_ptr(request)] {
+    const RequestPointer current = weak_request.lock();
+    if (!current || current->result) return;
+    const int64_t time_ns = context.get_time_ns();
+    for (history::Operation* operation : current->unread_operations) operation->invoke_ns = time_ns;
+  });
+}
+
+void Host::observe_data(const RequestPointer& request, HostConnection& connection) {
+  connection.observe_consumption([weak_request = std::weak_ptr(request)] {
+    if (const RequestPointer current = weak_request.lock()) current->unread_operations.clear();
+  });
+}
+
+void Host::handle_connection_change() {
+  if (is_connected()) {
+    disconnection_time_.reset();
+  } else if (!disconnection_time_) {
+    disconnection_time_ = process_.get_time();
+  }
+  state_changes_.notify_all();
+}
+
+Task<bool> Host::wait_until_connected() {
+  while (!is_stopped_ && !is_connected()) {
+    const TimePoint deadline = disconnection_time_.value_or(process_.get_time()) + hold_timeout_;
+    // This suspends even after the deadline, so that a loop of failing requests lets time pass.
+    if (!co_await state_changes_.wait(deadline)) co_return false;
+  }
+  co_return !is_stopped_;
+}
+
+Task<Status> Host::execute_request(RequestPointer request) {
+  std::optional<Status> status;
+  while (!status && can_resend(*request)) {
+    if (!co_await wait_until_connected()) break;
+    status = co_await transmit_request(request);
+  }
+  if (!status) {
+    if (!request->connections.empty()) context_.count_event("front_end.request_failed_by_host");
+    for (const std::shared_ptr<HostConnection>& connection : request->connections) {
+      for (Duration delay = 10us; connection->is_open(HostConnection::Side::kDaemon); delay += delay / 4)
+        co_await sleep_for(process_, delay);
+    }
+    status = Status(ErrorCode::kUnavailable, "the host has lost its connection");
+  }
+  if (!status->is_ok() && status->get_code() != ErrorCode::kMiscompare && !target_.is_export_working())
+    status = make_error(ErrorCode::kFenced, "the export has ended: {}", *status);
+  request->result = status;
+  co_return *status;
+}
+
+}  // namespace twinblock::sim

@@ -1,0 +1,111 @@
+// What the simulated NBD and NVMe hosts share: they hold requests while they are disconnected, resend the
+// unanswered ones, and fail them after a timeout. A host is an Attachment, so that the ordinary workload and
+// recorder run on it. Two times in the record follow the daemon, which cannot act on what it has not seen:
+//
+// - A request begins when the daemon reads its command. A transmission whose data it never read is ignored.
+// - A request that the host fails without a reply ends once the daemon has closed its connections.
+#pragma once
+
+#include "sim/frontend/socket_table.h"
+
+namespace twinblock::sim {
+
+// What a host knows about the export that it uses.
+struct HostTarget {
+  std::string address;
+  std::string export_name;  // The NBD export name, or the subsystem NQN.
+  pb::VolumeRecord volume;
+  pb::AttachmentMode mode = pb::ATTACHMENT_MODE_SHARED;
+  // The export's first attachment. It also stands for those that resume it, so a fence must stop them too.
+  AttachmentId attachment_id{};
+  // Neither protocol tells a failed export from other errors.
+  std::function<bool()> is_export_working;
+};
+
+class Host : public Attachment {
+ public:
+  Host(RunContext& context, Process& process, SocketTable& sockets, HostTarget target);
+
+  AttachmentId get_id() const override { return target_.attachment_id; }
+  pb::AttachmentMode get_mode() const override { return target_.mode; }
+  const pb::VolumeState& get_volume_state() const override { return volume_state_; }
+  // A host does not learn of a fence, and goes on writing.
+  bool is_fenced() const override { return false; }
+  void set_change_callback(std::function<void()> /*callback*/) override {}
+  uint32_t get_access_generation() const override { return 0; }
+  // Closes all connections, and fails all requests from now on.
+  void abort_io() override;
+
+  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data) override;
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override;
+  Task<Status> flush() override { co_return Status(); }
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
+
+  virtual bool is_connected() const = 0;
+  // Whether the protocol has compare-and-write and reservations.
+  virtual bool has_nvme_commands() const = 0;
+  virtual std::vector<std::shared_ptr<HostConnection>> list_connections() const = 0;
+  // The host sees an error on one of its connections, or its user resets it.
+  virtual void cut_connection() = 0;
+
+ protected:
+  struct ByteRange {
+    uint64_t offset_bytes = 0;
+    uint64_t size_bytes = 0;
+  };
+  struct Request {
+    history::OperationKind kind = history::OperationKind::kRead;
+    std::vector<ByteRange> ranges;  // Only a discard can have several.
+    ByteSpan data;
+    ByteSpan expected;
+    MutableByteSpan output;
+    // Whether a discard is sent as write-zeroes, and not as trim or Dataset Management.
+    bool uses_write_zeroes = false;
+    // The recorded operations, until the daemon has read a whole transmission.
+    std::vector<history::Operation*> unread_operations;
+    std::vector<std::shared_ptr<HostConnection>> connections;  // One for each transmission.
+    std::optional<Status> result;
+  };
+  using RequestPointer = std::shared_ptr<Request>;
+
+  // Returns nothing if the connection was lost before the reply. Precondition: is_connected().
+  virtual Task<std::optional<Status>> transmit_request(RequestPointer request) = 0;
+  virtual bool can_resend(const Request& request) const = 0;
+  virtual void close_connections() = 0;
+
+  // Call these right after the command, or the last of its data, has been sent on `connection`.
+  void observe_command(const RequestPointer& request, const std::shared_ptr<HostConnection>& connection);
+  static void observe_data(const RequestPointer& request, HostConnection& connection);
+  // Call this after is_connected() may have changed.
+  void handle_connection_change();
+  bool is_stopped() const { return is_stopped_; }
+  void stop_requests();
+
+  RunContext& context_;
+  Process& process_;
+  SocketTable& sockets_;
+  const HostTarget target_;
+  pb::VolumeState volume_state_;
+  Duration hold_timeout_{};  // How long after the loss of the connection requests still wait for a new one.
+  WaitQueue state_changes_{process_};
+
+ private:
+  RequestPointer make_request(history::OperationKind kind, ByteRange range);
+  Task<bool> wait_until_connected();
+  Task<Status> execute_request(RequestPointer request);
+
+  bool is_stopped_ = false;
+  std::optional<TimePoint> disconnection_time_;
+  RequestPointer plugged_discard_;  // Later discards are merged into it, as in the Linux block layer.
+};
+
+std::unique_ptr<Host> create_nbd_host(RunContext& context, Process& process, SocketTable& sockets,
+                                      HostTarget target);
+std::unique_ptr<Host> create_nvme_host(RunContext& context, Process& process, SocketTable& sockets,
+                                       HostTarget target);
+
+inline constexpr const char* kHostNqn = "nqn.2027-01.io.twinblock.test:host";
+
+}  // namespace twinblock::sim

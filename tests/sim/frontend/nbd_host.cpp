@@ -1,0 +1,157 @@
+// An NBD client, as one of two stock implementations:
+//
+// - QEMU has one connection and no request timeout. After a loss it reconnects at once, then with a delay
+//   that doubles from 1 s to 16 s. It resends within `reconnect-delay`, and afterwards fails requests until
+//   it is connected again.
+// - Linux has several connections. It closes one whose request times out, and resends its requests on
+// another.
+#include "initiator/nbd_initiator.h"
+#include "sim/frontend/host.h"
+
+namespace twinblock::sim {
+namespace {
+
+constexpr Duration kMaxReconnectDelay = 16s;
+
+Status convert_nbd_error(uint32_t error) {
+  switch (error) {
+    case nbd::kSuccess:
+      return {};
+    case nbd::kNotPermitted:
+      return ErrorCode::kReservationConflict;
+    case nbd::kNoSpace:
+      return ErrorCode::kNoSpace;
+    case nbd::kIoError:
+      return {ErrorCode::kDataLoss, "NBD error EIO"};
+    default:
+      return make_error(ErrorCode::kIoError, "NBD error {}", error);
+  }
+}
+
+class NbdHost final : public Host {
+ public:
+  NbdHost(RunContext& context, Process& process, SocketTable& sockets, HostTarget target)
+      : Host(context, process, sockets, std::move(target)) {
+    Random& random = context.random;
+    const bool is_qemu = draw_boolean(random, 0.7);
+    hold_timeout_ = choose_value<Duration>(random, {0s, 2s, 30s, 30s});
+    if (!is_qemu) request_timeout_ = choose_value<Duration>(random, {1s, 30s});
+    links_.resize(is_qemu ? 1 : 2 + random.draw_below(2));
+    spdlog::info("{} uses the NBD export '{}' with {} connections, and holds requests for {} s",
+                 is_qemu ? "QEMU" : "Linux", target_.export_name, links_.size(), to_seconds(hold_timeout_));
+    for (Link& link : links_) tasks_.spawn(maintain_link(link));
+  }
+
+  bool is_connected() const override { return std::ranges::any_of(links_, &Link::is_usable); }
+  bool has_nvme_commands() const override { return false; }
+
+  std::vector<std::shared_ptr<HostConnection>> list_connections() const override {
+    std::vector<std::shared_ptr<HostConnection>> connections;
+    for (const Link& link : links_) {
+      if (link.is_usable()) connections.push_back(link.connection);
+    }
+    return connections;
+  }
+
+  void cut_connection() override {
+    if (const Link& link = choose_element(context_.random, links_); link.initiator) link.initiator->close();
+  }
+
+  // The client sends NBD_CMD_DISC only when it will resend nothing.
+  Task<Status> detach() override {
+    for (const Link& link : links_) {
+      if (link.is_usable())
+        link.initiator->send_bytes(get_object_bytes(nbd::Request{.command = nbd::kDisconnect}));
+    }
+    abort_io();
+    co_return Status();
+  }
+
+ private:
+  struct Link {
+    std::shared_ptr<HostConnection> connection;
+    std::shared_ptr<NbdInitiator> initiator;
+    bool has_export = false;
+
+    bool is_usable() const { return has_export && !initiator->is_closed(); }
+  };
+
+  bool can_resend(const Request& /*request*/) const override { return true; }
+
+  void close_connections() override {
+    for (const Link& link : links_) {
+      if (link.initiator) link.initiator->close();
+    }
+  }
+
+  Task<bool> connect_link(Link& link) {
+    std::optional<SocketTable::ConnectedSocket> socket = sockets_.connect(target_.address);
+    if (!socket) co_return false;
+    link = {socket->connection, std::make_shared<NbdInitiator>(process_, std::move(socket->stream))};
+    link.has_export =
+        (co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo)).has_value();
+    if (!link.has_export) link.initiator->close();
+    co_return link.has_export;
+  }
+
+  Task<> maintain_link(Link& link) {
+    for (Duration delay = 1s; !is_stopped();) {
+      if (co_await connect_link(link)) {
+        spdlog::debug("connected to the NBD export '{}'", target_.export_name);
+        handle_connection_change();
+        co_await link.initiator->wait_until_closed();
+        spdlog::debug("lost a connection to the NBD export '{}'", target_.export_name);
+        link.initiator->close();
+        handle_connection_change();
+        delay = 1s;
+      } else {
+        co_await sleep_for(process_, std::exchange(delay, std::min(2 * delay, kMaxReconnectDelay)));
+      }
+    }
+  }
+
+  static nbd::Request encode_request(const Request& request) {
+    const ByteRange range = request.ranges.front();
+    nbd::Request header{.flags = 0, .offset_bytes = range.offset_bytes, .size_bytes = range.size_bytes};
+    if (request.kind != history::OperationKind::kDiscard) {
+      header.command = request.kind == history::OperationKind::kRead ? nbd::kRead : nbd::kWrite;
+    } else if (request.uses_write_zeroes) {
+      header.command = nbd::kWriteZeroes;
+      header.flags = nbd::kFlagNoHole;
+    } else {
+      header.command = nbd::kTrim;
+    }
+    return header;
+  }
+
+  Task<std::optional<Status>> transmit_request(RequestPointer request) override {
+    size_t index = context_.random.draw_below(links_.size());
+    while (!links_[index].is_usable()) index = (index + 1) % links_.size();
+    const Link link = links_[index];
+    Callback expiry([&] {
+      context_.count_event("front_end.nbd_timeout");
+      link.initiator->close();
+    });
+    Timer timer(expiry);
+    if (request_timeout_) process_.arm_timer(timer, process_.get_time() + *request_timeout_);
+    link.initiator->observe_next_request({[&] { observe_command(request, link.connection); },
+                                          [&] { observe_data(request, *link.connection); }});
+    const uint32_t error =
+        co_await link.initiator->execute_request(encode_request(*request), request->data, request->output);
+    if (error == kConnectionLost) co_return std::nullopt;
+    co_return convert_nbd_error(error);
+  }
+
+  std::optional<Duration> request_timeout_;
+  std::vector<Link> links_;
+  TaskScope tasks_{process_};
+};
+
+}  // namespace
+
+std::unique_ptr<Host> create_nbd_host(RunContext& context, Process& process, SocketTable& sockets,
+                                      HostTarget target) {
+  return std::make_unique<NbdHost>(context, process, sockets, std::move(target));
+}
+
+}  // namespace twinblock::sim
