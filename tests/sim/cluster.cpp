@@ -16,7 +16,7 @@ Node::Node(RunContext& context, const std::string& name, Role role)
 }
 
 void Node::start() {
-  if (std::exchange(is_running_, true)) return;
+  if (is_destroyed || std::exchange(is_running_, true)) return;
   spdlog::info("starting {}", get_name());
   ++start_count_;
   process_.power_on();
@@ -113,7 +113,6 @@ Cluster::Cluster(RunContext& context)
   context.simulation.get_fabric().options.delay = scenario.fabric.delay;
   metadata.latency = scenario.metadata_latency;
   metadata.max_transaction_size = scenario.max_transaction_size;
-  metadata.transaction_observer = [&context] { context.fire_trigger(Trigger::kCommit); };
   for (size_t index = 0; index < scenario.manager_count; ++index) {
     managers.emplace_back(context, fmt::format("manager-{}", index + 1), metadata).start();
   }

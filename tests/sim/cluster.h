@@ -19,6 +19,8 @@ class Node {
   const std::string& get_name() const { return process_.get_name(); }
   bool is_running() const { return is_running_; }
 
+  bool is_destroyed = false;  // start() then does nothing.
+
   uint64_t get_start_count() const { return start_count_; }
 
   // Both do nothing if the program is already in that state.

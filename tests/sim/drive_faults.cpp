@@ -1,4 +1,3 @@
-#include "protocol/group_record.h"
 #include "sim/fault_injector.h"
 
 namespace twinblock::sim {
@@ -38,70 +37,112 @@ void FaultInjector::fill_drive() {
 }
 
 // A failed drive stays out of service until its target restarts.
-void FaultInjector::fail_drive_io() {
-  TargetNode& target = choose_target();
-  Disk& disk = choose_disk(target);
-  const uint64_t draw = random_.draw_below(context_.scenario.damage_scope == DamageScope::kNone ? 2 : 3);
-  spdlog::info("FAULT the next {} of {} fails", std::array{"sync", "write", "read"}.at(draw),
-               disk.get_path());
-  ++*std::array{&disk.faults.failing_sync_count, &disk.faults.failing_write_count,
-                &disk.faults.failing_read_count}
-         .at(draw);
-  schedule_end(draw_fault_duration(), [this, &target, &disk] {
+void FaultInjector::schedule_drive_recovery(TargetNode& target, Disk& disk, Duration duration) {
+  schedule_end(duration, [this, &target, &disk] {
     disk.faults.failing_sync_count = disk.faults.failing_write_count = disk.faults.failing_read_count = 0;
     stop_node(target, draw_boolean(random_));
   });
 }
 
-void FaultInjector::flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets) {
-  for (uint64_t count = page_offsets.empty() ? 0 : 1 + random_.draw_below(4); count > 0; --count) {
-    const uint64_t offset_bytes =
-        choose_element(random_, page_offsets) + random_.draw_below(draw_boolean(random_) ? 128 : kBlockSize);
-    spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
-    disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
-  }
-}
-
-void FaultInjector::flip_bits() {
+void FaultInjector::fail_drive_io() {
   TargetNode& target = choose_target();
   Disk& disk = choose_disk(target);
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget)
-    return flip_bits_in_pages(disk, disk.list_written_pages());
-  // Rot in the last commit is left to corrupt_last_commit(), which records what the drive loses by it. Here
-  // it spares what the store has not had a second to follow with another commit.
-  const std::shared_ptr<Disk> snapshot = disk.clone();
-  const uint64_t start_count = target.get_start_count();
-  const auto is_working = [this, &target, &disk, start_count] {
-    return target.is_running() && target.get_start_count() == start_count &&
-           !target.get_process().is_paused() && !disk.faults.is_hung && !disk.faults.is_full &&
-           !disk.has_failed_since_open() && disk.faults.latency == context_.scenario.disk_latency;
-  };
-  if (!is_working()) return;
-  schedule_end(1s, [this, &disk, snapshot, is_working] {
-    if (is_working()) flip_bits_in_pages(disk, disk.list_unchanged_pages(*snapshot));
-  });
+  const uint64_t draw = random_.draw_below(3);
+  spdlog::info("FAULT the next {} of {} fails", std::array{"sync", "write", "read"}.at(draw),
+               disk.get_path());
+  // A read that fails again in its retry is a bad sector.
+  if (draw == 2) {
+    disk.faults.failing_read_count = 1;
+  } else {
+    ++(draw == 0 ? disk.faults.failing_sync_count : disk.faults.failing_write_count);
+  }
+  schedule_drive_recovery(target, disk, draw_fault_duration());
+}
+
+// One of the reads fails with which a target opens its drive. The next start must find all data.
+void FaultInjector::fail_read_at_start() {
+  TargetNode& target = choose_target();
+  Disk& disk = choose_disk(target);
+  const Duration duration = draw_fault_duration();
+  stop_node(target, draw_boolean(random_), {}, duration);
+  disk.faults.reads_before_failure_count = random_.draw_below(16);
+  disk.faults.failing_read_count = 1;
+  spdlog::info("FAULT read {} of {} fails", disk.faults.reads_before_failure_count + 1, disk.get_path());
+  schedule_drive_recovery(target, disk, duration + draw_fault_duration());
+}
+
+void FaultInjector::damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change) {
+  if (damage_.try_damage_disk(kind, disk, change)) oracle_.inspect_groups();
+}
+
+void FaultInjector::corrupt_pages(Disk& disk, const std::vector<uint64_t>& page_offsets,
+                                  Corruption corruption) {
+  if (page_offsets.empty()) return;
+  damage_disk(
+      corruption == Corruption::kZeroedSector ? DamageKind::kZeroing : DamageKind::kCorruption, disk, [&] {
+        for (uint64_t count = 1 + random_.draw_below(4); count > 0; --count) {
+          // Headers are at the start of a sector.
+          const uint64_t sector_index =
+              draw_boolean(random_, 0.3) ? 0 : random_.draw_below(kBlockSize / kSectorSize);
+          const uint64_t sector_offset = choose_element(random_, page_offsets) + sector_index * kSectorSize;
+          if (corruption == Corruption::kFlippedBit) {
+            const uint64_t offset_bytes =
+                sector_offset + random_.draw_below(draw_boolean(random_) ? 128 : kSectorSize);
+            spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
+            disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
+          } else if (corruption == Corruption::kZeroedSector) {
+            spdlog::info("FAULT the sector at offset {} of {} is zeroed", sector_offset, disk.get_path());
+            disk.write_bytes(sector_offset, std::array<std::byte, kSectorSize>{});
+          } else {
+            spdlog::info("FAULT the sector at offset {} of {} is unreadable", sector_offset, disk.get_path());
+            disk.make_unreadable(sector_offset);
+          }
+        }
+      });
+}
+
+FaultInjector::Corruption FaultInjector::draw_corruption() {
+  return choose_value(random_,
+                      {Corruption::kFlippedBit, Corruption::kFlippedBit, Corruption::kFlippedBit,
+                       Corruption::kZeroedSector, Corruption::kZeroedSector, Corruption::kUnreadableSector});
+}
+
+void FaultInjector::corrupt_drive(Corruption corruption) {
+  Disk& disk = choose_disk(choose_target());
+  corrupt_pages(disk, disk.list_written_pages(), corruption);
+}
+
+// A block rots on the only in_sync replica while its mirror, which has an intact copy, is absent.
+void FaultInjector::corrupt_during_outage() {
+  if (context_.scenario.damage_scope != DamageScope::kAnyTarget || !provoke_trigger(Trigger::kWrite)) return;
+  TargetNode& absent_target = *focused_target_;
+  const DiskSnapshots snapshots = clone_disks();
+  run_for(1s);
+  stop_node(absent_target, draw_boolean(random_), {}, 3s + draw_fault_duration());
+  for (TargetNode& target : cluster_.targets) {
+    Disk& disk = choose_disk(target);
+    if (&target != &absent_target)
+      corrupt_pages(disk, list_changed_pages(disk, *snapshots.at(disk.get_path())), draw_corruption());
+  }
 }
 
 // Crashes a target just after a write, and corrupts what it has written last. Its mirrors may fail too.
 void FaultInjector::corrupt_last_commit() {
   if (!provoke_trigger(Trigger::kWrite)) return;
   TargetNode& focused_target = *focused_target_;
-  std::map<std::string, std::shared_ptr<Disk>> snapshots;
-  for (const TargetNode* target : choose_targets()) {
-    for (const std::shared_ptr<Disk>& disk : target->disks) snapshots[disk->get_path()] = disk->clone();
-  }
+  const DiskSnapshots snapshots = clone_disks();
+  const double mirror_damage_probability = choose_value(random_, {0.1, 0.1, 1.0});
   const Duration request_time = context_.scenario.get_request_time();
   run_for(draw_duration(random_, request_time / 2, 8 * request_time));
   for (TargetNode* target : choose_targets()) {
     if (target != &focused_target && draw_boolean(random_, 0.3)) continue;
     stop_node(*target, draw_boolean(random_), [&] {
-      if (target != &focused_target && draw_boolean(random_, 0.9)) return;
+      if (target != &focused_target && !draw_boolean(random_, mirror_damage_probability)) return;
       Disk& disk = choose_disk(*target);
       std::vector<uint64_t> page_offsets = list_changed_pages(disk, *snapshots.at(disk.get_path()));
       if (page_offsets.size() > 2 && draw_boolean(random_, 0.8))
         page_offsets.erase(page_offsets.begin(), page_offsets.end() - 2);
-      lost_commits_.apply_fault(LostCommits::Cause::kBitRot, *target, disk,
-                                [&] { flip_bits_in_pages(disk, page_offsets); });
+      corrupt_pages(disk, page_offsets, draw_corruption());
     });
   }
 }
@@ -119,83 +160,7 @@ void FaultInjector::corrupt_half_written_block() {
   }
   context_.simulation.run_for(context_.scenario.get_request_time());
   stop_node(author, true);
-  flip_bits_in_pages(disk, list_changed_pages(disk, *snapshot));
-}
-
-void FaultInjector::take_snapshot() {
-  Disk& disk = choose_disk(choose_target());
-  snapshots_[disk.get_path()].push_back(disk.clone());
-}
-
-void FaultInjector::roll_back_drive() {
-  TargetNode& target = choose_target();
-  Disk& disk = choose_disk(target);
-  std::vector<std::shared_ptr<Disk>>& snapshots = snapshots_[disk.get_path()];
-  if (snapshots.empty()) return;
-  const size_t index = random_.draw_below(snapshots.size());
-  stop_node(target, true, [&] {
-    spdlog::info("FAULT {} is rolled back", disk.get_path());
-    lost_commits_.apply_fault(LostCommits::Cause::kRollback, target, disk, [&] {
-      disk.restore(*snapshots[index]);
-      disk.lose_power();
-    });
-  });
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget) return;
-  // LostCommits compares two states of one history.
-  snapshots.resize(index + 1);
-  for (TargetNode* other : choose_targets()) {
-    if (other == &target || draw_boolean(random_, 0.6)) continue;
-    // Sometimes for longer than R6 waits for it.
-    stop_node(*other, false, {}, draw_boolean(random_, 0.1) ? 70s : Duration());
-  }
-}
-
-void FaultInjector::erase_disk(Disk& disk) {
-  spdlog::info("FAULT {} is replaced with a blank drive", disk.get_path());
-  disk.erase_content();
-  if (context_.scenario.damage_scope == DamageScope::kAnyTarget) snapshots_.erase(disk.get_path());
-}
-
-void FaultInjector::erase_drive() {
-  TargetNode& target = choose_target();
-  stop_node(target, draw_boolean(random_), [&] { erase_disk(choose_disk(target)); });
-}
-
-// Interrupts a write with a failover, and soon destroys the only in_sync replica, so that a salvage follows.
-void FaultInjector::erase_only_copy() {
-  if (context_.scenario.damage_scope != DamageScope::kAnyTarget || !provoke_trigger(Trigger::kWrite)) return;
-  TargetNode& first_target = choose_target();
-  if (draw_boolean(random_, 0.7)) {
-    block_links({&focused_client_->get_process()}, {&first_target.get_process()}, true);
-    run_for(context_.scenario.get_request_time());
-  }
-  stop_node(first_target, draw_boolean(random_));
-  if (draw_boolean(random_, 0.3)) fence_client();
-  run_for(draw_duration(random_, context_.scenario.get_request_time(), 4s));
-  if (draw_boolean(random_)) reset_connections();
-  start_bursts();
-  run_for(draw_duration(random_, context_.scenario.get_request_time(), 500ms));
-  for (const auto& [group_id, records] : audit_.get_active_records()) {
-    const auto& replicas = records.rbegin()->second.replicas();
-    if (std::ranges::count_if(replicas, is_in_sync) != 1) continue;
-    TargetNode& target = *std::ranges::find(
-        cluster_.targets, std::ranges::find_if(replicas, is_in_sync)->target_name(), &Node::get_name);
-    return stop_node(target, false, [&] {
-      for (const std::shared_ptr<Disk>& disk : target.disks) erase_disk(*disk);
-    });
-  }
-}
-
-// A target restarts with a copy of another target's drive beside its own. The original must stay registered:
-// otherwise the copy is a moved drive, or a rollback.
-void FaultInjector::clone_drive() {
-  if (context_.scenario.damage_scope != DamageScope::kOneTarget) return;
-  const std::shared_ptr<Disk> clone = choose_disk(cluster_.targets.back()).clone();
-  TargetNode& target = choose_target();
-  spdlog::info("FAULT {} gets a clone of {}", target.get_name(), clone->get_path());
-  stop_node(target, false, [&] { target.extra_disk = clone; });
-  schedule_end(draw_fault_duration(),
-               [this, &target] { stop_node(target, false, [&] { target.extra_disk.reset(); }); });
+  corrupt_pages(disk, list_changed_pages(disk, *snapshot), draw_corruption());
 }
 
 void FaultInjector::swap_drives() {

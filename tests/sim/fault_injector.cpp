@@ -4,18 +4,22 @@
 namespace twinblock::sim {
 
 FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients,
-                             const WriteAudit& audit, LostCommits& lost_commits)
+                             DamageLog& damage, LossOracle& oracle)
     : context_(context),
       random_(context.random),
       fabric_(context.simulation.get_fabric()),
       cluster_(cluster),
       clients_(clients),
-      audit_(audit),
-      lost_commits_(lost_commits),
+      damage_(damage),
+      oracle_(oracle),
       admin_tasks_(cluster.get_administrator()) {
   for (const auto& [name, type] : get_extension_types())
     extensions_.push_back(type.create({context, cluster, clients, *this}));
   select_faults();
+  cluster.metadata.transaction_observer = [this] {
+    context_.fire_trigger(Trigger::kCommit);
+    observe_metadata();
+  };
 }
 
 void FaultInjector::select_faults() {
@@ -25,10 +29,7 @@ void FaultInjector::select_faults() {
   const auto& allowed = context_.options.allowed_faults;
   const auto offer_fault = [&](const SelectedFault& fault, uint32_t weight) {
     const bool is_destructive = fault.effect == Effect::kDestroysData;
-    if ((is_destructive && scope == DamageScope::kNone) ||
-        (fault.effect == Effect::kDisablesManager && scope == DamageScope::kOneTarget)) {
-      return;
-    }
+    if (is_destructive && scope == DamageScope::kNone) return;
     if ((allowed.empty() || allowed.contains(fault.name)) &&
         draw_boolean(random_, is_destructive ? 0.6 : selection_probability)) {
       selected_faults_.insert(selected_faults_.end(), weight, fault);
@@ -117,8 +118,6 @@ void FaultInjector::wait_until_faults_end() {
 
 void FaultInjector::run_faults() {
   const Scenario& scenario = context_.scenario;
-  // Targets without replicas learn within about 2 s that the new cluster has metadata.
-  if (std::ranges::count(selected_faults_, "metadata_loss", &SelectedFault::name) > 0) run_for(3s);
   metadata_backup_ = cluster_.metadata.content;
   context_.are_faults_active = true;
   fabric_.options = scenario.fabric;
@@ -133,7 +132,6 @@ void FaultInjector::run_faults() {
     if (selected_faults_.empty()) continue;
     const SelectedFault& fault = choose_element(random_, selected_faults_);
     context_.count_event(fmt::format("fault.{}", fault.name));
-    has_destroyed_data_ |= fault.effect == Effect::kDestroysData;
     fault.inject();
   }
   context_.request_observer = nullptr;

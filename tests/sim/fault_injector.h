@@ -1,23 +1,21 @@
 #pragma once
 
 #include "sim/extension.h"
-#include "sim/write_audit.h"
+#include "sim/loss_oracle.h"
 
 namespace twinblock::sim {
 
 // Injects the faults and administrative changes of one run. Each seed uses its own subset of the kinds.
 class FaultInjector {
  public:
-  FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients,
-                const WriteAudit& audit, LostCommits& lost_commits);
+  FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients, DamageLog& damage,
+                LossOracle& oracle);
 
   // Runs the simulation until all faults have been injected and have ended, and every server runs again.
   void run_faults();
   void start_bursts();
   // Clears the remaining drive faults, and ends drains and planned stops.
   void restore_targets();
-
-  bool has_destroyed_data() const { return has_destroyed_data_; }
 
   static std::vector<std::string> list_fault_names();
 
@@ -31,6 +29,8 @@ class FaultInjector {
   bool wait_for_request(Trigger trigger, const ClientMachine& client, Duration timeout);
   void focus_on_process(const Process* process);
   Duration draw_fault_duration();
+  // Sometimes longer than R6 waits for a target.
+  Duration draw_outage_duration() { return draw_boolean(random_, 0.05) ? 70s : draw_fault_duration(); }
   // Runs `action` after `duration`, which ends the current fault.
   void schedule_end(Duration duration, std::function<void()> action);
 
@@ -49,15 +49,15 @@ class FaultInjector {
                    bool is_one_way, Duration duration = {});  // By default, for a random time.
   void exclude_time(Node& node, Duration duration);
   void pause_node(Node& node, Duration duration);
+  Task<> fence_node(const VolumeScenario& volume, std::string node_name);
   // The fault phase lasts until `task`, which runs on the administrator's process, has completed.
   void spawn_admin_task(Task<> task) { admin_tasks_.spawn(std::move(task)); }
 
  private:
-  enum class Effect : uint8_t {
-    kNone,
-    kDestroysData,
-    kDisablesManager,  // A new leader may give up on a healthy target before that has reconnected.
-  };
+  using DiskSnapshots = std::map<std::string, std::shared_ptr<Disk>>;  // By path.
+  using MetadataContent = std::map<std::string, std::string>;
+  enum class Corruption : uint8_t { kFlippedBit, kZeroedSector, kUnreadableSector };
+  enum class Effect : uint8_t { kNone, kDestroysData };
   struct FaultKind {
     const char* name;
     void (FaultInjector::*inject)();
@@ -74,7 +74,6 @@ class FaultInjector {
   void select_faults();
   void wait_for_trigger();
   Task<> call_admin(pb::AdminRequest request);
-  Task<> fence_node(const VolumeScenario& volume, std::string node_name);
   Task<> restart_target_as_planned(TargetNode& target);
   Task<> create_and_delete_volume();
 
@@ -83,6 +82,10 @@ class FaultInjector {
   void crash_manager() { stop_node(choose_manager(), draw_boolean(random_)); }
   void cut_target_power() { stop_node(choose_target(), true); }
   void cut_all_power();
+  void destroy_target();
+  void destroy_target_in_power_loss();
+  Task<> stop_and_restart_cluster();
+  void stop_cluster();
   void pause_target() { pause_node(choose_target(), draw_fault_duration()); }
   void pause_client() { pause_node(choose_client(), draw_fault_duration()); }
   void pause_manager() { pause_node(choose_manager(), draw_fault_duration()); }
@@ -100,25 +103,43 @@ class FaultInjector {
   void rejoin_with_lock();
   void disturb_clock();
   void disturb_metadata();
-  bool can_replace_metadata();
-  void erase_metadata();
-  void roll_back_metadata();
+  bool replace_metadata(MetadataContent content, Duration manager_outage = {});
+  void erase_metadata() { replace_metadata({}); }
+  void roll_back_metadata() { replace_metadata(metadata_backup_); }
+  void restore_failover_backup();
+  void observe_metadata();
+  void run_bursts(Duration duration);
   void wait_until_faults_end();
   void hang_drive();
   void slow_drive();
   void fill_drive();
   void fail_drive_io();
-  void flip_bits();
-  void flip_bits_in_pages(Disk& disk, const std::vector<uint64_t>& page_offsets);
+  void fail_read_at_start();
+  void schedule_drive_recovery(TargetNode& target, Disk& disk, Duration duration);
+  void damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change);
+  Corruption draw_corruption();
+  void corrupt_pages(Disk& disk, const std::vector<uint64_t>& page_offsets, Corruption corruption);
+  void corrupt_drive(Corruption corruption);
+  void flip_bits() { corrupt_drive(Corruption::kFlippedBit); }
+  void zero_sectors() { corrupt_drive(Corruption::kZeroedSector); }
+  void make_sectors_unreadable() { corrupt_drive(Corruption::kUnreadableSector); }
+  void corrupt_during_outage();
   void corrupt_last_commit();
   void corrupt_half_written_block();
   void take_snapshot();
+  DiskSnapshots clone_disks();
+  void restore_disk(Disk& disk, const Disk& snapshot);
+  void restore_disks(TargetNode& target, const DiskSnapshots& snapshots);
   void roll_back_drive();
+  void roll_back_last_commits();
   void erase_only_copy();
   void erase_disk(Disk& disk);
   void erase_drive();
   void swap_drives();
-  void clone_drive();
+  void copy_drive(bool is_moved);
+  void unplug_copy(TargetNode& host, Disk& disk);
+  void clone_drive() { copy_drive(false); }
+  void move_drive();
   void swap_addresses();
   void fence_client();
   void drain_target();
@@ -130,8 +151,8 @@ class FaultInjector {
   Fabric& fabric_;
   Cluster& cluster_;
   std::deque<ClientMachine>& clients_;
-  const WriteAudit& audit_;
-  LostCommits& lost_commits_;
+  DamageLog& damage_;
+  LossOracle& oracle_;
   std::vector<SelectedFault> selected_faults_;  // Each is repeated by its weight.
   // Consecutive faults often hit the same nodes, as the deep counterexamples require.
   ClientMachine* focused_client_ = nullptr;
@@ -140,9 +161,8 @@ class FaultInjector {
   uint64_t observed_activation_count_ = 0;
   Duration next_burst_time_{};
   std::map<std::string, std::vector<std::shared_ptr<Disk>>> snapshots_;  // By path, oldest first.
-  bool has_destroyed_data_ = false;
-  std::map<std::string, std::string> metadata_backup_;
-  bool is_metadata_replaced_ = false;
+  MetadataContent metadata_backup_;
+  std::set<const TargetNode*> accepted_copy_hosts_;
   std::set<std::string> drained_targets_;
   std::vector<std::unique_ptr<Extension>> extensions_;
   TaskScope admin_tasks_;

@@ -24,12 +24,12 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
   static constexpr auto kKinds = std::to_array<FaultKind>({
       {"target_crash", &FaultInjector::crash_target, 4},
       {"client_crash", &FaultInjector::crash_client, 3},
-      {"manager_crash", &FaultInjector::crash_manager, 2, Effect::kDisablesManager},
+      {"manager_crash", &FaultInjector::crash_manager, 2},
       {"power_loss", &FaultInjector::cut_target_power, 3},
       {"total_power_loss", &FaultInjector::cut_all_power, 2},
       {"target_pause", &FaultInjector::pause_target, 2},
       {"client_pause", &FaultInjector::pause_client, 3},
-      {"manager_pause", &FaultInjector::pause_manager, 1, Effect::kDisablesManager},
+      {"manager_pause", &FaultInjector::pause_manager, 1},
       {"partition", &FaultInjector::partition_link, 5},
       {"isolation", &FaultInjector::isolate_node, 2},
       {"minority", &FaultInjector::isolate_minority, 3},
@@ -42,21 +42,31 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"half_copy", &FaultInjector::copy_half_written_block, 1},
       {"locked_rejoin", &FaultInjector::rejoin_with_lock, 1},
       {"clock", &FaultInjector::disturb_clock, 1},
-      {"metadata", &FaultInjector::disturb_metadata, 1, Effect::kDisablesManager},
+      {"metadata", &FaultInjector::disturb_metadata, 1},
       {"metadata_loss", &FaultInjector::erase_metadata, 1},
       {"metadata_rollback", &FaultInjector::roll_back_metadata, 1},
+      {"failover_backup", &FaultInjector::restore_failover_backup, 1},
       {"hung_drive", &FaultInjector::hang_drive, 2},
       {"slow_drive", &FaultInjector::slow_drive, 1},
       {"full_drive", &FaultInjector::fill_drive, 1},
       {"drive_error", &FaultInjector::fail_drive_io, 2},
+      {"read_error_at_start", &FaultInjector::fail_read_at_start, 1},
       {"swapped_drives", &FaultInjector::swap_drives, 1},
       {"cloned_drive", &FaultInjector::clone_drive, 1, Effect::kDestroysData},
+      {"moved_drive", &FaultInjector::move_drive, 1, Effect::kDestroysData},
       {"swapped_addresses", &FaultInjector::swap_addresses, 1},
       {"fence", &FaultInjector::fence_client, 4},
       {"drain", &FaultInjector::drain_target, 1},
       {"planned_stop", &FaultInjector::stop_target_as_planned, 1},
+      {"cluster_stop", &FaultInjector::stop_cluster, 1},
       {"volume_change", &FaultInjector::change_volumes, 1},
       {"bit_rot", &FaultInjector::flip_bits, 3, Effect::kDestroysData},
+      {"zeroed_sector", &FaultInjector::zero_sectors, 2, Effect::kDestroysData},
+      {"bad_sector", &FaultInjector::make_sectors_unreadable, 1, Effect::kDestroysData},
+      {"outage_rot", &FaultInjector::corrupt_during_outage, 1, Effect::kDestroysData},
+      {"target_loss", &FaultInjector::destroy_target, 1, Effect::kDestroysData},
+      {"site_target_loss", &FaultInjector::destroy_target_in_power_loss, 1, Effect::kDestroysData},
+      {"last_commit_rollback", &FaultInjector::roll_back_last_commits, 2, Effect::kDestroysData},
       {"rollback", &FaultInjector::roll_back_drive, 3, Effect::kDestroysData},
       {"last_commit_rot", &FaultInjector::corrupt_last_commit, 3, Effect::kDestroysData},
       {"half_write_rot", &FaultInjector::corrupt_half_written_block, 2, Effect::kDestroysData},
@@ -69,6 +79,8 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
 void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::function<void()>& change_disks,
                               Duration duration) {
   if (duration == Duration::zero()) duration = draw_fault_duration();
+  const auto* target = dynamic_cast<const TargetNode*>(&node);
+  if (is_power_loss && target != nullptr) is_power_loss = damage_.try_record_power_loss(*target);
   spdlog::info("FAULT {} {} for {:.3f} s", node.get_name(), is_power_loss ? "loses power" : "crashes",
                to_seconds(duration));
   if (is_power_loss) {
@@ -78,13 +90,6 @@ void FaultInjector::stop_node(Node& node, bool is_power_loss, const std::functio
   }
   if (change_disks) change_disks();
   schedule_end(duration, [&node] { node.start(); });
-}
-
-void FaultInjector::cut_all_power() {
-  for (TargetNode* target : choose_targets()) stop_node(*target, true);
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget || draw_boolean(random_, 0.7)) return;
-  for (Node& manager : cluster_.managers) stop_node(manager, true);
-  for (Node& client : clients_) stop_node(client, true);
 }
 
 void FaultInjector::exclude_time(Node& node, Duration duration) {
@@ -288,35 +293,6 @@ void FaultInjector::disturb_metadata() {
     metadata.commit_failure_probability = 0.3;
     schedule_end(draw_fault_duration(), [&metadata] { metadata.commit_failure_probability = 0; });
   }
-}
-
-// At most once per run.
-bool FaultInjector::can_replace_metadata() {
-  return context_.scenario.damage_scope == DamageScope::kNone && !std::exchange(is_metadata_replaced_, true);
-}
-
-// If this attempt to recover is refused, the healing phase repeats it.
-void FaultInjector::erase_metadata() {
-  if (!can_replace_metadata()) return;
-  for (Node& manager : cluster_.managers) stop_node(manager, false);
-  spdlog::info("FAULT the metadata is lost");
-  cluster_.metadata.content.clear();
-  schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
-}
-
-// The backup and the restore happen in any state of the cluster, but the managers start when the other faults
-// have ended. If they reach only peers as old as the backup, it equals current metadata with a dead target.
-void FaultInjector::roll_back_metadata() {
-  if (!can_replace_metadata()) return;
-  for (Node& manager : cluster_.managers) manager.crash();
-  wait_until_faults_end();
-  fabric_.release_stalls();
-  for (Node& manager : cluster_.managers) manager.crash();
-  spdlog::info("FAULT the metadata is restored from a backup");
-  cluster_.metadata.content = metadata_backup_;
-  for (Node& manager : cluster_.managers) manager.start();
-  run_for(5s);
-  schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
 }
 
 // Two targets restart at each other's address.

@@ -12,6 +12,7 @@ struct BlockState {
   uint32_t flags = kRunZero;
   ByteSpan data;
 
+  bool is_readable() const { return (flags & (kRunDamaged | kRunSuspect | kRunLost)) == 0; }
   bool operator==(const BlockState& other) const {
     return version == other.version && flags == other.flags && to_text(data) == to_text(other.data);
   }
@@ -41,7 +42,7 @@ RequestHeader make_read_header(const pb::GroupRecord& group, const BlockRange& r
 }  // namespace
 
 Task<Status> ReplicaComparison::compare_range(MirrorClient& client, const pb::GroupRecord& group,
-                                              BlockRange range, bool may_be_damaged) {
+                                              BlockRange range) {
   while (range.block_count > 0) {
     std::vector<ReplicaReply> replies;
     uint32_t covered_count = range.block_count;
@@ -58,9 +59,12 @@ Task<Status> ReplicaComparison::compare_range(MirrorClient& client, const pb::Gr
     for (int index = 1; index < group.replicas_size(); ++index) {
       const std::vector<BlockState> actual = expand_runs(range, replies[index].content);
       for (uint32_t block = 0; block < covered_count; ++block) {
-        const bool is_damaged =
-            ((expected[block].flags | actual[block].flags) & (kRunDamaged | kRunSuspect)) != 0;
-        if (is_damaged ? may_be_damaged : expected[block] == actual[block]) continue;
+        if (expected[block].is_readable()
+                ? expected[block] == actual[block]
+                : !actual[block].is_readable() &&
+                      oracle_.may_be_unreadable({range.segment, range.first_block + block, 1})) {
+          continue;
+        }
         co_return make_error(ErrorCode::kDataLoss, "group {} volume {} segment block {}: {}, and {}",
                              group.group_id(), to_integer(range.segment.volume_id), range.first_block + block,
                              format_block(group.replicas(0), expected[block]),
@@ -73,7 +77,7 @@ Task<Status> ReplicaComparison::compare_range(MirrorClient& client, const pb::Gr
   co_return Status();
 }
 
-Task<Status> ReplicaComparison::compare_replicas(bool may_be_damaged) {
+Task<Status> ReplicaComparison::compare_replicas() {
   const std::unique_ptr<MirrorClient> client = create_mirror_client(process_, process_.get_network());
   const VolumeLayout layout(volume_.volume().volume());
   TWINBLOCK_CHECK(static_cast<size_t>(volume_.groups_size()) == layout.get_group_ids().size());
@@ -82,7 +86,7 @@ Task<Status> ReplicaComparison::compare_replicas(bool may_be_damaged) {
       co_return make_error(ErrorCode::kUnavailable, "group {} has no epoch", group.group_id());
     client->update_group(group);
     for (const BlockRange& segment : layout.list_segments(GroupId{group.group_id()})) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await compare_range(*client, group, segment, may_be_damaged));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await compare_range(*client, group, segment));
     }
   }
   co_return Status();

@@ -82,7 +82,7 @@ Scenario draw_scenario(Random& random, bool destroys_data) {
   scenario.fault_point_probability = choose_value(random, {0.0, 0.02, 0.3});
   scenario.has_manager_outage = draw_boolean(random, 0.05);
   scenario.rack_count = choose_value(random, {0, 0, 0, 3});
-  scenario.has_small_drives = scenario.damage_scope == DamageScope::kNone && draw_boolean(random, 0.04);
+  scenario.has_small_drives = draw_boolean(random, 0.04);
   if (scenario.has_small_drives) {
     scenario.drive_size_bytes = 2 << 20;
     scenario.workload.block_count = 400;

@@ -30,11 +30,11 @@ inline double to_seconds(Duration duration) { return std::chrono::duration<doubl
 // Every order of magnitude between the limits is equally likely.
 Duration draw_duration(Random& random, Duration minimum, Duration maximum);
 
-// Which faults may destroy durable data, and hence what the cluster must achieve.
+// Which targets may suffer faults that destroy durable data.
 enum class DamageScope : uint8_t {
-  kNone,       // The cluster must heal and lose nothing.
-  kOneTarget,  // The same, but the first target alone suffers all target faults, and destructive ones too.
-  kAnyTarget,  // Data may become unavailable or unreadable, but never wrong.
+  kNone,
+  kOneTarget,  // The first target alone suffers all target faults.
+  kAnyTarget,
 };
 
 enum class VolumeUse : uint8_t { kShared, kExclusive, kMixed, kReservations };

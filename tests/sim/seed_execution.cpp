@@ -4,15 +4,13 @@
 #include "protocol/volume_layout.h"
 #include "sim/fault_injector.h"
 #include "sim/replica_comparison.h"
+#include "sim/simulated_operator.h"
 #include "sim/wire_monitor.h"
 #include "tools/history/checker.h"
 
 namespace twinblock::sim {
 namespace {
 
-// Covers the longest backoff of a flapping target, and the wait at a cold start.
-constexpr Duration kHealingTimeout = 240s;
-constexpr Duration kSalvageDelay = 80s;
 // R3 takes about a second; bit rot has to wait for the scrub.
 constexpr Duration kConvergenceTimeout = 15s;
 constexpr Duration kScrubTimeout = 90s;
@@ -20,15 +18,24 @@ constexpr Duration kScrubTimeout = 90s;
 class SeedExecution {
  public:
   SeedExecution(uint64_t seed, const RunOptions& options) : context_(seed, options) {
+    // Blocks that are only torn stay so until the operator decides, and are inspected then.
+    audit_.epoch_observer = [this] {
+      if (damage_.has_damage()) oracle_.inspect_groups();
+    };
     for (size_t index = 0; index < scenario_.client_count; ++index)
       clients_.emplace_back(context_, index, reservations_);
   }
 
   RunResult execute_run() {
-    constexpr std::array kPhases = {&SeedExecution::create_volumes,    &SeedExecution::inject_faults,
-                                    &SeedExecution::free_space,        &SeedExecution::wait_for_healing,
-                                    &SeedExecution::check_convergence, &SeedExecution::check_service,
-                                    &SeedExecution::check_extensions,  &SeedExecution::read_volumes};
+    constexpr std::array kPhases = {&SeedExecution::create_volumes,
+                                    &SeedExecution::inject_faults,
+                                    &SeedExecution::replace_destroyed_targets,
+                                    &SeedExecution::free_space,
+                                    &SeedExecution::wait_for_healing,
+                                    &SeedExecution::check_convergence,
+                                    &SeedExecution::check_service,
+                                    &SeedExecution::check_extensions,
+                                    &SeedExecution::read_volumes};
     for (const auto phase : kPhases) {
       if (!context_.violation) (this->*phase)();
     }
@@ -48,10 +55,6 @@ class SeedExecution {
   }
 
  private:
-  bool may_lose_data() const {
-    return scenario_.damage_scope == DamageScope::kAnyTarget && injector_.has_destroyed_data();
-  }
-
   bool expect_ok(const char* check, std::string_view subject, const Status& status) {
     if (!status.is_ok()) context_.report_violation(check, fmt::format("{}: {}", subject, status));
     return status.is_ok();
@@ -98,58 +101,18 @@ class SeedExecution {
     }
   }
 
-  // Does what an operator would about a drive that bit rot has made unusable.
-  void replace_failed_drives(const pb::ClusterStatus& status) {
-    for (const pb::TargetStatus& target_status : status.targets()) {
-      TargetNode& target = *std::ranges::find(cluster_.targets, target_status.id(), &Node::get_name);
-      for (const pb::DriveStatus& drive : target_status.drives()) {
-        const auto disk = std::ranges::find(target.disks, drive.path(), &Disk::get_path);
-        if (drive.state() != "failed" || disk == target.disks.end() ||
-            !replaced_paths_.insert(drive.path()).second)
-          continue;
-        spdlog::info("replacing the failed drive {}", drive.path());
-        context_.count_operator_action("replace_drive");
-        target.crash();
-        (*disk)->erase_content();
-        target.start();
-      }
-    }
-  }
-
-  Status wait_for_health(Duration timeout) {
-    const Duration replacement_time = context_.get_elapsed_time() + 5s;
-    return cluster_.wait_for_status(
-        [&](const pb::ClusterStatus& status) {
-          // A manager that has lost its metadata sees a healthy, empty cluster until a target connects.
-          if (is_healthy(status) && status.targets_size() == std::ssize(cluster_.targets)) return true;
-          if (requests_metadata_recovery(status)) simulation_.run_task(cluster_.recover_metadata());
-          if (scenario_.damage_scope != DamageScope::kNone &&
-              context_.get_elapsed_time() > replacement_time) {
-            replace_failed_drives(status);
-          }
-          return false;
-        },
-        timeout);
-  }
-
-  void salvage_volumes() {
-    for (const VolumeScenario& volume : scenario_.volumes) {
-      pb::AdminRequest request;
-      request.mutable_salvage_volume()->set_name(volume.name);
-      const Status status = cluster_.run_admin(request).get_status();
-      spdlog::info("ADMIN salvage {}: {}", volume.name, status);
-      if (status.is_ok()) context_.count_event("check.salvage");
-    }
+  // The groups must serve without a target that never returns. Full redundancy may need its replacement.
+  void replace_destroyed_targets() {
+    if (std::ranges::none_of(cluster_.targets, &Node::is_destroyed)) return;
+    simulation_.run_for(5s);
+    if (!expect_ok("healing", "the cluster is unavailable", operator_.wait_for_availability())) return;
+    count_burst_errors();
+    operator_.replace_destroyed_targets();
   }
 
   void wait_for_healing() {
-    // A drive whose rot is found during the first salvage can make a second one necessary.
-    for (int attempt = 0; attempt < 2 && may_lose_data(); ++attempt) {
-      if (wait_for_health(kSalvageDelay).is_ok()) return;
-      context_.count_operator_action("salvage");
-      salvage_volumes();
-    }
-    expect_ok("healing", "the cluster is not healthy", wait_for_health(kHealingTimeout));
+    expect_ok("healing", "the cluster is not healthy", operator_.wait_for_health());
+    oracle_.inspect_groups();
   }
 
   bool wait_for_idle_clients() {
@@ -164,8 +127,8 @@ class SeedExecution {
     for (const VolumeScenario& volume : scenario_.volumes) {
       Result<pb::AdminReply> reply = cluster_.show_volume(volume.name);
       if (!reply.is_ok()) return reply.get_status();
-      ReplicaComparison comparison(cluster_.get_administrator(), std::move(*reply));
-      TWINBLOCK_RETURN_IF_ERROR(simulation_.run_task(comparison.compare_replicas(may_lose_data())));
+      ReplicaComparison comparison(cluster_.get_administrator(), std::move(*reply), oracle_);
+      TWINBLOCK_RETURN_IF_ERROR(simulation_.run_task(comparison.compare_replicas()));
       expect_ok("G3", volume.name, simulation_.run_task(comparison.check_old_epoch_is_rejected()));
     }
     return {};
@@ -199,7 +162,7 @@ class SeedExecution {
       uint64_t total = 0;
       for (const auto& [code, count] : context_.recording.statistics.error_counts) {
         const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kReservationConflict ||
-                                 (code == ErrorCode::kDataLoss && may_lose_data()) ||
+                                 (code == ErrorCode::kDataLoss && oracle_.may_have_unreadable_blocks()) ||
                                  (code == ErrorCode::kNoSpace && scenario_.has_small_drives) ||
                                  (code == ErrorCode::kTimeout && scenario_.io_timeout < 10s);
         if (!is_expected) total += count;
@@ -260,8 +223,7 @@ class SeedExecution {
   // A read must first repair a block that has an unacknowledged write, or that a syncing replica lacks.
   bool may_need_repair(const pb::VolumeRecord& volume, uint64_t block_index) const {
     const GroupId group_id = VolumeLayout(volume).locate_blocks(block_index, 1).segment.group_id;
-    if (!std::ranges::all_of(audit_.get_active_records().at(group_id).rbegin()->second.replicas(),
-                             is_in_sync))
+    if (!std::ranges::all_of(active_records_.at(group_id).rbegin()->second.replicas(), is_in_sync))
       return true;
     return std::ranges::any_of(context_.get_operations(), [&](const history::Operation& operation) {
       return operation.volume_id == volume.volume_id() && operation.block_index == block_index &&
@@ -271,15 +233,17 @@ class SeedExecution {
     });
   }
 
-  // A block may be unreadable only if a fault has destroyed data, or if a full drive refuses its repair.
+  // A block may be unreadable only if the faults explain it, or if a full drive refuses its repair.
   Task<Status> read_working_set(history::RecordedAttachment& attachment, const VolumeScenario& volume,
                                 bool may_be_full) {
     if ((co_await history::read_working_set(attachment, scenario_.workload)).is_ok()) co_return Status();
     const uint64_t block_count = std::min(scenario_.workload.block_count, volume.size_bytes / kBlockSize);
+    const VolumeLayout layout(cluster_.volumes.at(volume.name));
     for (uint64_t index = 0; index < block_count; ++index) {
       const Status status = co_await attachment.execute_request(
           history::OperationKind::kRead, {index * history::kSectorCount, history::kSectorCount});
-      if (status.get_code() == ErrorCode::kDataLoss && may_lose_data()) {
+      if (status.get_code() == ErrorCode::kDataLoss &&
+          oracle_.may_be_unreadable(layout.locate_blocks(index, 1))) {
         context_.count_event("total.lost_blocks");
       } else if (status.get_code() == ErrorCode::kNoSpace && may_be_full &&
                  may_need_repair(cluster_.volumes.at(volume.name), index)) {
@@ -324,7 +288,10 @@ class SeedExecution {
                status.get_message().find("recover-metadata") != std::string::npos;
       };
       for (int attempt = 0; attempt < attempt_count && should_retry(); ++attempt) {
-        if (attempt > 0) std::ignore = wait_for_health(5s);
+        if (attempt > 0) {
+          std::ignore = operator_.wait_for_availability();
+          std::ignore = cluster_.wait_for_status(is_healthy, 5s);
+        }
         status = simulation_.run_task(read_volume(*node, volume, should_discard));
       }
       if (first_error.is_ok() && !status.is_ok())
@@ -345,13 +312,6 @@ class SeedExecution {
 
   void check_history() {
     history::History history = context_.copy_history();
-    if (may_lose_data() && history::check_history(history).verdict != history::Verdict::kOk) {
-      const auto exempt_blocks = lost_commits_.list_exempt_blocks(audit_.get_active_records());
-      if (!exempt_blocks.empty()) context_.count_event("total.runs_with_exempt_blocks");
-      std::erase_if(history.operations, [&](const history::Operation& operation) {
-        return exempt_blocks.contains({operation.volume_id, operation.block_index});
-      });
-    }
     const history::CheckReport report = history::check_history(history);
     if (report.verdict != history::Verdict::kOk) {
       history.attaches.clear();
@@ -389,14 +349,16 @@ class SeedExecution {
   Simulation& simulation_ = context_.simulation;
   const Scenario& scenario_ = context_.scenario;
   Cluster cluster_{context_};
-  WriteAudit audit_{context_, cluster_};
+  ActiveRecords active_records_;
+  DamageLog damage_{context_, cluster_, active_records_};
+  LossOracle oracle_{cluster_, damage_};
+  SimulatedOperator operator_{context_, cluster_, damage_, oracle_};
+  WriteAudit audit_{context_, cluster_, active_records_, damage_};
   WireMonitor monitor_{context_, audit_};
   ReservationLog reservations_{context_};
   std::deque<ClientMachine> clients_;
-  LostCommits lost_commits_{context_, cluster_};
-  FaultInjector injector_{context_, cluster_, clients_, audit_, lost_commits_};
+  FaultInjector injector_{context_, cluster_, clients_, damage_, oracle_};
   Process& reader_ = simulation_.add_process("reader", Role::kClient);
-  std::set<std::string> replaced_paths_;
   int extension_count_ = 0;
 };
 

@@ -12,7 +12,9 @@ constexpr size_t kMaxSampleCount = 3;
 
 }  // namespace
 
-WriteAudit::WriteAudit(RunContext& context, Cluster& cluster) : context_(context), cluster_(cluster) {
+WriteAudit::WriteAudit(RunContext& context, Cluster& cluster, ActiveRecords& active_records,
+                       const DamageLog& damage)
+    : context_(context), cluster_(cluster), active_records_(active_records), damage_(damage) {
   context.recording.completion_observer = std::bind_front(&WriteAudit::observe_completion, this);
   context.fence_observer = std::bind_front(&WriteAudit::observe_fence, this);
 }
@@ -27,6 +29,7 @@ void WriteAudit::observe_active_record(const pb::GroupRecord& record) {
       active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
   if (is_new) {
     context_.count_event("total.epochs");
+    epoch_observer();
   } else if (entry->second.SerializeAsString() != record.SerializeAsString()) {
     context_.report_violation("E1", fmt::format("one epoch has two active records: {} and {}",
                                                 entry->second.ShortDebugString(), record.ShortDebugString()));
@@ -85,8 +88,7 @@ void WriteAudit::observe_completion(const history::Operation& operation) {
   if (write.may_have_unsent_version && find_range_lock_holder(write.version)) return;
   auto& acknowledgements = acknowledgements_[write.range];
   for (const auto& [response_ns, version] : acknowledgements) {
-    if (response_ns < operation.invoke_ns && version >= write.version &&
-        context_.scenario.damage_scope != DamageScope::kAnyTarget) {
+    if (response_ns < operation.invoke_ns && version >= write.version) {
       context_.report_violation("G2", "a write has a lower version than one acknowledged before it: " +
                                           format_operation(operation));
     }
@@ -129,13 +131,15 @@ void WriteAudit::observe_fence(const history::FenceEvent& fence) {
 }
 
 void WriteAudit::add_sample(SampleSet& set, const SentWrite& write, const pb::GroupRecord& record) {
-  if (context_.scenario.damage_scope != DamageScope::kNone) return;
   const size_t index = ++set.candidate_count <= kMaxSampleCount
                            ? set.samples.size()
                            : context_.random.draw_below(set.candidate_count);
   if (index >= kMaxSampleCount) return;
   if (index == set.samples.size()) set.samples.emplace_back();
   Sample& sample = set.samples[index] = {write, record, context_.get_elapsed_time()};
+  for (const pb::Replica& replica : record.replicas()) {
+    if (damage_.has_damage(replica.drive_uuid())) sample.damaged_targets.insert(replica.target_name());
+  }
   for (const TargetNode& target : cluster_.targets) {
     for (const std::shared_ptr<Disk>& disk : target.disks) sample.disks.push_back(disk->clone());
   }
@@ -149,7 +153,7 @@ Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
     const Result<DriveIdentity> identity = co_await read_drive_identity(*drive);
     const pb::Replica* replica =
         identity.is_ok() ? find_replica(sample.record, identity->drive_uuid) : nullptr;
-    if (replica == nullptr) continue;
+    if (replica == nullptr || sample.damaged_targets.contains(replica->target_name())) continue;
     const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
     RunBuffer content;
     if (store.is_ok() && (co_await (*store)->read(sample.write.range, ReadMode::kData, content)).is_ok()) {
@@ -161,7 +165,7 @@ Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
 
 void WriteAudit::check_durability(const Sample& sample) {
   context_.count_event("check.G1");
-  std::set<std::string> durable_targets;
+  std::set<std::string> durable_targets = sample.damaged_targets;
   for (const auto& [replica, run] : context_.simulation.run_task(recover_block(sample))) {
     if (is_newer(run, {}) && !run.has_flag(kRunDamaged) && run.version >= sample.write.version) {
       durable_targets.insert(replica->target_name());

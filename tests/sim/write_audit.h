@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/data_message.h"
-#include "sim/lost_commits.h"
+#include "sim/damage_log.h"
 
 namespace twinblock::sim {
 
@@ -14,7 +14,7 @@ namespace twinblock::sim {
 // - E1: an epoch has one active record.
 class WriteAudit {
  public:
-  WriteAudit(RunContext& context, Cluster& cluster);
+  WriteAudit(RunContext& context, Cluster& cluster, ActiveRecords& active_records, const DamageLog& damage);
   ~WriteAudit();
 
   void observe_active_record(const pb::GroupRecord& record);
@@ -22,7 +22,8 @@ class WriteAudit {
   void observe_lock(const RequestHeader& header);
   void observe_token_request(const RequestHeader& header);
   void check_samples();
-  const ActiveRecords& get_active_records() const { return active_records_; }
+
+  std::function<void()> epoch_observer;  // Called after each new active record.
 
  private:
   // The first block of a write, with the version of its first attempt.
@@ -42,6 +43,7 @@ class WriteAudit {
     pb::GroupRecord record;
     Duration time{};
     std::vector<std::shared_ptr<Disk>> disks;
+    std::set<std::string> damaged_targets;  // A fault has changed the content of their replicas' drives.
   };
   // A uniform selection, because recovering a disk costs as much as many requests.
   struct SampleSet {
@@ -59,7 +61,8 @@ class WriteAudit {
 
   RunContext& context_;
   Cluster& cluster_;
-  ActiveRecords active_records_;
+  ActiveRecords& active_records_;
+  const DamageLog& damage_;
   std::map<uint64_t, SentWrite> sent_writes_;
   std::map<BlockRange, std::vector<std::pair<int64_t, Version>>>
       acknowledgements_;  // Response time and version.

@@ -52,6 +52,10 @@ void Disk::write_bytes(uint64_t offset_bytes, ByteSpan data) {
 }
 
 void Disk::write_to_cache(uint64_t offset_bytes, ByteSpan data, uint64_t write_sequence) {
+  ++change_count_;
+  unreadable_offsets_.erase(
+      unreadable_offsets_.lower_bound(offset_bytes),
+      unreadable_offsets_.lower_bound(offset_bytes + data.size() / kSectorSize * kSectorSize));
   visit_pages(offset_bytes, data.size(),
               [&](uint64_t index, uint64_t page_offset, uint64_t offset, uint64_t size) {
                 PagePointer& page = pages_[index];
@@ -61,6 +65,7 @@ void Disk::write_to_cache(uint64_t offset_bytes, ByteSpan data, uint64_t write_s
 }
 
 void Disk::make_range_durable(uint64_t offset_bytes, uint64_t size_bytes) {
+  ++change_count_;
   visit_pages(offset_bytes, size_bytes, [&](uint64_t index, uint64_t page_offset, uint64_t, uint64_t size) {
     const auto entry = undo_records_.find(index);
     if (entry == undo_records_.end()) return;
@@ -79,6 +84,7 @@ void Disk::make_range_durable(uint64_t offset_bytes, uint64_t size_bytes) {
 }
 
 void Disk::make_writes_durable(const std::function<bool(uint64_t write_sequence)>& is_selected) {
+  ++change_count_;
   for (auto entry = undo_records_.begin(); entry != undo_records_.end();) {
     std::vector<UndoRecord>& records = entry->second;
     const auto last_selected = std::find_if(records.rbegin(), records.rend(), [&](const UndoRecord& record) {
@@ -90,7 +96,8 @@ void Disk::make_writes_durable(const std::function<bool(uint64_t write_sequence)
 }
 
 void Disk::lose_power(PowerLoss mode) {
-  power_loss_sequences_.insert(write_sequence_);
+  ++change_count_;
+  if (!undo_records_.empty()) ++statistics.torn_write_count;
   const uint64_t unit_bytes = mode == PowerLoss::kRandomSectors ? kSectorSize : kPageSize;
   for (const auto& [page_index, records] : std::exchange(undo_records_, {})) {
     for (uint64_t offset = 0; offset < kPageSize && mode != PowerLoss::kKeepAll; offset += unit_bytes) {
@@ -118,6 +125,7 @@ void Disk::release_space(uint64_t offset_bytes, uint64_t size_bytes) {
   // The content is undefined: a file reads as zeros, and a device may keep the old bytes.
   if (random_.draw_below(2) == 0) return;
   ++write_sequence_;
+  ++change_count_;
   for (auto page = pages_.lower_bound(first_index); page != pages_.end() && page->first < end_index;) {
     undo_records_[page->first].push_back({page->second, write_sequence_});
     page = pages_.erase(page);
@@ -131,6 +139,8 @@ std::shared_ptr<Disk> Disk::clone() {
 }
 
 void Disk::restore(const Disk& snapshot) {
+  ++change_count_;
+  unreadable_offsets_ = snapshot.unreadable_offsets_;
   pages_ = snapshot.pages_;
   undo_records_ = snapshot.undo_records_;
   allocated_pages_ = snapshot.allocated_pages_;
@@ -138,6 +148,8 @@ void Disk::restore(const Disk& snapshot) {
 }
 
 void Disk::erase_content() {
+  ++change_count_;
+  unreadable_offsets_.clear();
   pages_.clear();
   undo_records_.clear();
   allocated_pages_.clear();
@@ -148,6 +160,16 @@ void Disk::flip_bit(uint64_t offset_bytes, int bit_index) {
   read_bytes(offset_bytes, byte);
   byte[0] ^= std::byte{1} << bit_index;
   write_bytes(offset_bytes, byte);
+}
+
+void Disk::make_unreadable(uint64_t offset_bytes) {
+  ++change_count_;
+  unreadable_offsets_.insert(offset_bytes / kSectorSize * kSectorSize);
+}
+
+bool Disk::is_readable(uint64_t offset_bytes, uint64_t size_bytes) const {
+  return unreadable_offsets_.lower_bound(offset_bytes) ==
+         unreadable_offsets_.lower_bound(offset_bytes + size_bytes);
 }
 
 std::vector<uint64_t> Disk::list_written_pages() const {

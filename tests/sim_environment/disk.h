@@ -22,6 +22,7 @@ struct DiskFaults {
   // The next so many operations fail with kIoError. A failed write stores a random subset of its sectors, and
   // a failed sync (or write_durably) loses a random subset of the sectors that it should have made durable.
   uint32_t failing_read_count = 0;
+  uint32_t reads_before_failure_count = 0;
   uint32_t failing_write_count = 0;
   uint32_t failing_sync_count = 0;
 };
@@ -32,6 +33,7 @@ struct DiskStatistics {
   uint64_t sync_count = 0;
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
+  uint64_t torn_write_count = 0;  // Failed writes, and power losses that found unsynced data.
 };
 
 // The sparse medium behind a Drive, with a volatile write cache. It outlives crashes. Memory use follows the
@@ -59,14 +61,12 @@ class Disk : public std::enable_shared_from_this<Disk> {
   void restore(const Disk& snapshot);
   void erase_content();
   void flip_bit(uint64_t offset_bytes, int bit_index = 0);
+  // Reads of the sector that contains `offset_bytes` fail until it is written again.
+  void make_unreadable(uint64_t offset_bytes);
 
   const std::string& get_path() const { return path_; }
-  bool has_failed_since_open() const { return has_failed_since_open_; }
-  uint64_t get_write_sequence() const { return write_sequence_; }
-  // Whether it lost power while get_write_sequence() was `write_sequence`.
-  bool has_lost_power_at(uint64_t write_sequence) const {
-    return power_loss_sequences_.contains(write_sequence);
-  }
+  // Increases whenever the content or its durable part may have changed.
+  uint64_t get_change_count() const { return change_count_; }
   // The offsets of the 4 KiB pages that hold written data, ascending.
   std::vector<uint64_t> list_written_pages() const;
   std::vector<uint64_t> list_unchanged_pages(const Disk& snapshot) const;
@@ -89,6 +89,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
 
   static PagePointer patch_page(const PagePointer& page, uint64_t offset_bytes, ByteSpan data);
   PagePointer find_page(uint64_t page_index) const;
+  bool is_readable(uint64_t offset_bytes, uint64_t size_bytes) const;
   bool reserve_space(uint64_t offset_bytes, uint64_t size_bytes);
   void write_to_cache(uint64_t offset_bytes, ByteSpan data, uint64_t write_sequence);
   void make_range_durable(uint64_t offset_bytes, uint64_t size_bytes);
@@ -103,8 +104,8 @@ class Disk : public std::enable_shared_from_this<Disk> {
   std::map<uint64_t, std::vector<UndoRecord>> undo_records_;  // By page index, oldest first.
   boost::icl::interval_set<uint64_t> allocated_pages_;
   uint64_t write_sequence_ = 0;
-  std::set<uint64_t> power_loss_sequences_;
-  bool has_failed_since_open_ = false;
+  uint64_t change_count_ = 0;
+  std::set<uint64_t> unreadable_offsets_;  // Of sectors.
 };
 
 }  // namespace twinblock::sim

@@ -22,7 +22,12 @@ class SimulatedDrive final : public Drive {
     co_await wait_for_device();
     ++disk_->statistics.read_count;
     disk_->statistics.read_bytes += data.size();
-    if (consume_failure(disk_->faults.failing_read_count)) co_return make_io_error("read");
+    if (disk_->faults.reads_before_failure_count > 0) {
+      --disk_->faults.reads_before_failure_count;
+    } else if (consume_failure(disk_->faults.failing_read_count)) {
+      co_return make_io_error("read");
+    }
+    if (!disk_->is_readable(offset_bytes, data.size())) co_return make_io_error("read");
     disk_->read_bytes(offset_bytes, data);
     co_await wait_for_device();
     co_return Status();
@@ -69,10 +74,9 @@ class SimulatedDrive final : public Drive {
   }
 
  private:
-  bool consume_failure(uint32_t& failure_count) {
+  static bool consume_failure(uint32_t& failure_count) {
     if (failure_count == 0) return false;
     --failure_count;
-    disk_->has_failed_since_open_ = true;
     return true;
   }
 
@@ -103,6 +107,7 @@ class SimulatedDrive final : public Drive {
     ++disk_->statistics.write_count;
     const bool has_failed =
         consume_failure(failure_count) || consume_failure(disk_->faults.failing_write_count);
+    if (has_failed) ++disk_->statistics.torn_write_count;
     const uint64_t sequence = ++disk_->write_sequence_;
     for (const DriveWrite& write : writes) {
       if (!disk_->reserve_space(write.offset_bytes, write.data.size())) co_return make_no_space_error();
@@ -126,7 +131,6 @@ class SimulatedDrive final : public Drive {
 };
 
 std::unique_ptr<Drive> Disk::open(Environment& environment) {
-  has_failed_since_open_ = false;
   return std::make_unique<SimulatedDrive>(environment, shared_from_this());
 }
 

@@ -1,0 +1,288 @@
+#include "sim/damage_log.h"
+
+#include "protocol/group_record.h"
+#include "protocol/volume_layout.h"
+
+namespace twinblock::sim {
+namespace {
+
+bool can_revert(DamageKind kind) { return kind == DamageKind::kZeroing || kind == DamageKind::kRestore; }
+
+// An unreadable `previous_image` may have had any version.
+bool shows_older_version(const DriveImage& image, const DriveImage& previous_image, const BlockRange& block) {
+  const std::optional<Version> version = image.find_version(block);
+  const std::optional<Version> previous_version = previous_image.find_version(block);
+  return version && (!previous_version || *version < *previous_version);
+}
+
+}  // namespace
+
+const std::vector<BlockRange>& DamageLog::get_working_set() {
+  if (!working_set_.empty()) return working_set_;
+  for (const VolumeScenario& volume : context_.scenario.volumes) {
+    const VolumeLayout layout(cluster_.volumes.at(volume.name));
+    const uint64_t block_count = std::min(context_.scenario.workload.block_count, layout.get_block_count());
+    for (uint64_t index = 0; index < block_count; ++index)
+      working_set_.push_back(layout.locate_blocks(index, 1));
+  }
+  std::ranges::sort(working_set_);
+  return working_set_;
+}
+
+std::vector<BlockRange> DamageLog::list_blocks(GroupId group_id) {
+  std::vector<BlockRange> blocks = get_working_set();
+  std::erase_if(blocks, [&](const BlockRange& block) { return block.segment.group_id != group_id; });
+  return blocks;
+}
+
+const std::string& DamageLog::get_drive_uuid(const Disk& disk) {
+  std::string& drive_uuid = drive_uuids_[disk.shared_from_this()];
+  if (drive_uuid.empty()) drive_uuid = read_drive_uuid(disk);
+  return drive_uuid;
+}
+
+const DriveImage& DamageLog::get_image(const Disk& disk) {
+  CachedImage& entry = images_[disk.shared_from_this()];
+  if (std::exchange(entry.change_count, disk.get_change_count()) == disk.get_change_count())
+    return entry.image;
+  entry.image = read_drive_image(disk, get_working_set());
+  if (!entry.image.can_open) {
+    // A power loss can still take the unsynced successor of a damaged log record, and the store then opens.
+    entry.image = read_drive_image(disk, get_working_set(), Disk::PowerLoss::kLoseAll);
+    entry.image.can_open = false;
+  }
+  return entry.image;
+}
+
+std::vector<DamageLog::AttachedDisk> DamageLog::find_disks(const std::string& drive_uuid) {
+  std::vector<AttachedDisk> disks;
+  for (const TargetNode& target : cluster_.targets) {
+    const auto add_disk = [&](const std::shared_ptr<Disk>& disk) {
+      if (disk && get_drive_uuid(*disk) == drive_uuid) disks.push_back({&target, disk.get()});
+    };
+    std::ranges::for_each(target.disks, add_disk);
+    add_disk(target.extra_disk);
+  }
+  return disks;
+}
+
+const TargetNode& DamageLog::get_target(const pb::Replica& replica) const {
+  return *std::ranges::find(cluster_.targets, replica.target_name(), &Node::get_name);
+}
+
+pb::StoredDrive DamageLog::get_stored_drive(const std::string& drive_uuid) const {
+  const auto entry = cluster_.metadata.content.find("drive/" + drive_uuid);
+  pb::StoredDrive stored;
+  TWINBLOCK_CHECK(entry == cluster_.metadata.content.end() || stored.ParseFromString(entry->second));
+  return stored;
+}
+
+void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
+  Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
+  drive_uuids_.erase(disk.shared_from_this());
+  for (const auto& [group_id, records] : records_) event.epochs[group_id] = records.rbegin()->first;
+  for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
+  const DriveImage& image = get_image(disk);
+  event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||
+                           image.commit_sequence < event.previous_image.commit_sequence;
+  event.is_below_stored_sequence =
+      image.commit_sequence < get_stored_drive(event.drive_uuid).commit_sequence();
+  spdlog::info("the commit sequence of {} ({}) changes from {} to {}{}", disk.get_path(), event.drive_uuid,
+               event.previous_image.commit_sequence, image.commit_sequence,
+               image.can_open ? "" : ", and its store does not open");
+  events_.push_back(event);
+  // The image may be that of a drive which was erased earlier.
+  if (kind != DamageKind::kRestore || get_drive_uuid(disk) == event.drive_uuid) return;
+  event.drive_uuid = get_drive_uuid(disk);
+  event.previous_image = {};
+  event.is_below_stored_sequence =
+      image.commit_sequence < get_stored_drive(event.drive_uuid).commit_sequence();
+  events_.push_back(std::move(event));
+}
+
+bool DamageLog::try_change(const std::function<void()>& change, const std::function<void()>& undo) {
+  change();
+  if (!is_excluded_case()) return true;
+  spdlog::info("the fault is withdrawn: it would produce the excluded case");
+  context_.count_event("total.withdrawn_faults");
+  undo();
+  return false;
+}
+
+bool DamageLog::try_damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change) {
+  const std::shared_ptr<Disk> previous_disk = copy_disk(disk);
+  context_.count_event("total.drive_damage_attempts");
+  return try_change(
+      [&] {
+        change();
+        record_damage(kind, *previous_disk, disk);
+      },
+      [&, event_count = events_.size()] {
+        events_.resize(event_count);
+        disk.restore(*previous_disk);
+        drive_uuids_.erase(disk.shared_from_this());
+      });
+}
+
+bool DamageLog::try_record_power_loss(const TargetNode& target) {
+  uint64_t& start_count = power_loss_start_counts_[&target];
+  return try_change([&] { start_count = target.get_start_count(); },
+                    [&, previous_count = start_count] { start_count = previous_count; });
+}
+
+bool DamageLog::try_record_metadata_replacement() {
+  const bool is_allowed = try_change(
+      [this] {
+        for (Event& event : events_) event.is_below_stored_sequence = false;
+        sealed_start_counts_.clear();
+      },
+      [this, events = events_, seals = sealed_start_counts_] {
+        events_ = events;
+        sealed_start_counts_ = seals;
+      });
+  is_metadata_replaced_ |= is_allowed;
+  return is_allowed;
+}
+
+bool DamageLog::has_damage(const std::string& drive_uuid) const {
+  return std::ranges::count(events_, drive_uuid, &Event::drive_uuid) > 0;
+}
+
+const pb::Replica* DamageLog::find_serving_replica(GroupId group_id, const std::string& drive_uuid) const {
+  const pb::Replica* last_replica = nullptr;
+  if (!records_.contains(group_id)) return nullptr;
+  for (const auto& [epoch, record] : records_.at(group_id)) {
+    const pb::Replica* replica = find_replica(record, drive_uuid);
+    if (replica != nullptr && record.phase() == pb::GROUP_PHASE_SERVING) last_replica = replica;
+  }
+  return last_replica;
+}
+
+bool DamageLog::has_witness(GroupId group_id, const std::string& drive_uuid) const {
+  const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
+  if (replica == nullptr) return false;
+  const TargetNode& target = get_target(*replica);
+  const auto has_started_since = [&](uint64_t start_count) {
+    return target.has_started_since(start_count, replica->incarnation());
+  };
+  const auto power_loss = power_loss_start_counts_.find(&target);
+  const auto seal = sealed_start_counts_.find(&target);
+  return power_loss == power_loss_start_counts_.end() || has_started_since(power_loss->second) ||
+         (seal != sealed_start_counts_.end() && has_started_since(seal->second - 1) &&
+          !has_started_since(seal->second));
+}
+
+// The drive has been in_sync in a later incarnation, or the group has been whole without it.
+bool DamageLog::has_caught_up(const Event& event, GroupId group_id) const {
+  if (!event.epochs.contains(group_id)) return true;
+  const auto& records = records_.at(group_id);
+  return std::any_of(records.lower_bound(event.epochs.at(group_id)), records.end(), [&](const auto& entry) {
+    const pb::GroupRecord& record = entry.second;
+    if (record.phase() != pb::GROUP_PHASE_SERVING) return false;
+    const pb::Replica* replica = find_replica(record, event.drive_uuid);
+    if (replica == nullptr)
+      return std::ranges::count_if(record.replicas(), is_in_sync) >= record.copy_count();
+    const TargetNode& target = get_target(*replica);
+    return is_in_sync(*replica) &&
+           target.has_started_since(event.start_counts.at(&target), replica->incarnation());
+  });
+}
+
+std::vector<const DamageLog::Event*> DamageLog::list_open_events(GroupId group_id,
+                                                                 const std::string& drive_uuid) const {
+  std::vector<const Event*> events;
+  for (const Event& event : events_) {
+    if (event.drive_uuid == drive_uuid && !has_caught_up(event, group_id)) events.push_back(&event);
+  }
+  return events;
+}
+
+bool DamageLog::has_lost_commits(GroupId group_id, const std::string& drive_uuid) const {
+  return std::ranges::any_of(list_open_events(group_id, drive_uuid), &Event::has_lost_commits);
+}
+
+bool DamageLog::is_restored(GroupId group_id, const std::string& drive_uuid) const {
+  return std::ranges::any_of(list_open_events(group_id, drive_uuid), [](const Event* event) {
+    return event->has_lost_commits && can_revert(event->kind);
+  });
+}
+
+bool DamageLog::has_lost_version(const Disk& disk, const BlockRange& block) {
+  return std::ranges::any_of(
+      list_open_events(block.segment.group_id, get_drive_uuid(disk)),
+      [&](const Event* event) { return shows_older_version(get_image(disk), event->previous_image, block); });
+}
+
+DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRange& block) {
+  const DriveImage& image = get_image(disk);
+  if (!has_lost_version(disk, block))
+    return image.can_open && image.is_intact(block) ? CopyState::kCurrent : CopyState::kDamaged;
+  const GroupId group_id = block.segment.group_id;
+  const std::string& drive_uuid = get_drive_uuid(disk);
+  if (!is_restored(group_id, drive_uuid)) return CopyState::kDamaged;
+  return has_witness(group_id, drive_uuid) ||
+                 std::ranges::any_of(list_open_events(group_id, drive_uuid), &Event::is_below_stored_sequence)
+             ? CopyState::kRevertedWithWitness
+             : CopyState::kReverted;
+}
+
+// A clone that lacks a write is the drive with its earlier content, on a host without its counter.
+DamageLog::CopyState DamageLog::get_copy_state(const std::string& drive_uuid, const BlockRange& block) {
+  const std::vector<AttachedDisk> disks = find_disks(drive_uuid);
+  CopyState state = disks.empty() ? CopyState::kDamaged : CopyState::kCurrent;
+  for (const auto& [target, disk] : disks) {
+    if (get_image(*disk).find_version(block) != get_image(*disks.front().disk).find_version(block))
+      return CopyState::kReverted;
+    state = std::max(state, get_disk_state(*disk, block));
+  }
+  return state;
+}
+
+// A syncing replica may not have received `block` yet.
+bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange& block) {
+  if (is_in_sync(replica)) return true;
+  const DriveImage& image = get_image(*find_disks(replica.drive_uuid()).front().disk);
+  const GroupId group_id = block.segment.group_id;
+  for (const pb::Replica& other : records_.at(group_id).rbegin()->second.replicas()) {
+    if (!is_in_sync(other)) continue;
+    for (const Event* event : list_open_events(group_id, other.drive_uuid())) {
+      if (shows_older_version(image, event->previous_image, block)) return false;
+    }
+    for (const auto& [target, disk] : find_disks(other.drive_uuid())) {
+      if (image.find_version(block) < get_image(*disk).find_version(block)) return false;
+    }
+  }
+  return true;
+}
+
+bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids) {
+  const auto reverted_count = std::ranges::count_if(reverted_uuids, [&](const std::string& drive_uuid) {
+    return get_copy_state(drive_uuid, block) == CopyState::kReverted;
+  });
+  if (reverted_count == 0) return false;
+  std::map<CopyState, int> replica_counts;
+  for (const pb::Replica& replica : records_.at(block.segment.group_id).rbegin()->second.replicas()) {
+    const CopyState state = get_copy_state(replica.drive_uuid(), block);
+    if (state == CopyState::kCurrent && has_newest_version(replica, block)) return false;
+    ++replica_counts[std::max(state, CopyState::kDamaged)];
+  }
+  // The witnesses of all other replicas also expose the one without a witness, because nothing confirms it.
+  return reverted_count > 1 || replica_counts[CopyState::kReverted] != 1 ||
+         replica_counts[CopyState::kRevertedWithWitness] == 0 || replica_counts[CopyState::kDamaged] > 0;
+}
+
+bool DamageLog::is_excluded_case() {
+  std::set<std::string> reverted_uuids;
+  for (const Event& event : events_) {
+    if (event.has_lost_commits && can_revert(event.kind)) reverted_uuids.insert(event.drive_uuid);
+  }
+  for (const TargetNode& target : cluster_.targets) {
+    if (target.extra_disk) reverted_uuids.insert(get_drive_uuid(*target.extra_disk));
+  }
+  reverted_uuids.erase("");
+  return !reverted_uuids.empty() && std::ranges::any_of(get_working_set(), [&](const BlockRange& block) {
+    return is_excluded_case(block, reverted_uuids);
+  });
+}
+
+}  // namespace twinblock::sim

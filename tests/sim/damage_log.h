@@ -1,0 +1,107 @@
+// The ground truth of a run: what the injected faults have done to each drive, host and the metadata.
+#pragma once
+
+#include "manager/metadata.pb.h"
+#include "sim/drive_image.h"
+
+namespace twinblock::sim {
+
+using ActiveRecords = std::map<GroupId, std::map<Epoch, pb::GroupRecord>>;
+
+enum class DamageKind : uint8_t {
+  kCorruption,  // Flipped bits or unreadable sectors.
+  kZeroing,     // In drive format 1, this can return the end of the log to its earlier content.
+  kRestore,
+  kErasure,
+};
+
+class DamageLog {
+ public:
+  struct AttachedDisk {
+    const TargetNode* target = nullptr;
+    const Disk* disk = nullptr;
+  };
+
+  DamageLog(RunContext& context, Cluster& cluster, const ActiveRecords& records)
+      : context_(context), cluster_(cluster), records_(records) {}
+
+  // The `try_` functions return false, and change nothing, if the result would be the one excluded case:
+  // every copy of a write is damaged, at least one by returning to its earlier content, and no witness
+  // survives.
+  bool try_damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change);
+  // Call these before the fault. A power loss voids the counters of `target`.
+  bool try_record_power_loss(const TargetNode& target);
+  bool try_record_metadata_replacement();
+
+  // Records that a drive has changed from `previous_disk` to `disk`.
+  void record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk);
+  // The manager has confirmed the clean stop of the current incarnation of `target`.
+  void record_seal(const TargetNode& target) { sealed_start_counts_[&target] = target.get_start_count(); }
+
+  bool has_damage() const { return !events_.empty(); }
+  bool has_damage(const std::string& drive_uuid) const;
+  bool is_metadata_replaced() const { return is_metadata_replaced_; }
+  const ActiveRecords& get_active_records() const { return records_; }
+  // The single blocks that the workload uses, sorted.
+  const std::vector<BlockRange>& get_working_set();
+  std::vector<BlockRange> list_blocks(GroupId group_id);
+
+  const std::string& get_drive_uuid(const Disk& disk);
+  // Valid until `disk` changes.
+  const DriveImage& get_image(const Disk& disk);
+  pb::StoredDrive get_stored_drive(const std::string& drive_uuid) const;
+  // None if the drive is erased, and several if it is cloned.
+  std::vector<AttachedDisk> find_disks(const std::string& drive_uuid);
+  // The drive's replica in the last serving epoch of the group, or null.
+  const pb::Replica* find_serving_replica(GroupId group_id, const std::string& drive_uuid) const;
+
+  // A counter or a seal covers the drive's incarnation in the last serving epoch that named it.
+  bool has_witness(GroupId group_id, const std::string& drive_uuid) const;
+  // The drive was restored or has lost commits, and has not caught up with the group since.
+  bool has_lost_commits(GroupId group_id, const std::string& drive_uuid) const;
+  // The same, but only for a return to earlier content.
+  bool is_restored(GroupId group_id, const std::string& drive_uuid) const;
+  // A fault has taken a version of `block` from `disk`, which now shows an older one.
+  bool has_lost_version(const Disk& disk, const BlockRange& block);
+
+ private:
+  struct Event {
+    DamageKind kind{};
+    std::string drive_uuid;
+    DriveImage previous_image;
+    std::map<GroupId, Epoch> epochs;
+    std::map<const TargetNode*, uint64_t> start_counts;
+    bool has_lost_commits = false;
+    bool is_below_stored_sequence = false;  // The manager's metadata is a witness.
+  };
+  struct CachedImage {
+    uint64_t change_count = UINT64_MAX;
+    DriveImage image;
+  };
+  // Ordered by how much a copy can mislead.
+  enum class CopyState : uint8_t { kCurrent, kDamaged, kRevertedWithWitness, kReverted };
+
+  const TargetNode& get_target(const pb::Replica& replica) const;
+  bool has_caught_up(const Event& event, GroupId group_id) const;
+  std::vector<const Event*> list_open_events(GroupId group_id, const std::string& drive_uuid) const;
+  CopyState get_disk_state(const Disk& disk, const BlockRange& block);
+  CopyState get_copy_state(const std::string& drive_uuid, const BlockRange& block);
+  bool has_newest_version(const pb::Replica& replica, const BlockRange& block);
+  bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids);
+  bool is_excluded_case();
+  bool try_change(const std::function<void()>& change, const std::function<void()>& undo);
+
+  RunContext& context_;
+  Cluster& cluster_;
+  const ActiveRecords& records_;
+  std::vector<Event> events_;
+  std::map<const TargetNode*, uint64_t> power_loss_start_counts_;  // At the last power loss.
+  std::map<const TargetNode*, uint64_t> sealed_start_counts_;
+  bool is_metadata_replaced_ = false;
+  std::vector<BlockRange> working_set_;
+  // The keys keep the disks alive, so that no other disk gets their addresses.
+  std::map<std::shared_ptr<const Disk>, std::string> drive_uuids_;
+  std::map<std::shared_ptr<const Disk>, CachedImage> images_;
+};
+
+}  // namespace twinblock::sim

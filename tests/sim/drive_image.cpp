@@ -1,0 +1,72 @@
+#include "sim/drive_image.h"
+
+namespace twinblock::sim {
+namespace {
+
+// The store runs with every rule, no fault point and no coverage marks.
+class Inspection {
+ public:
+  Inspection(const Disk& disk, Disk::PowerLoss power_loss) : disk_(copy_disk(disk)) {
+    disk_->lose_power(power_loss);
+  }
+  ~Inspection() { simulation_hooks = previous_hooks_; }
+
+  std::string read_uuid() {
+    const Result<DriveIdentity> identity = simulation_.run_task(read_drive_identity(*drive_));
+    return identity.is_ok() ? identity->drive_uuid : std::string();
+  }
+
+  DriveImage read_image(std::span<const BlockRange> blocks) {
+    return simulation_.run_task(read_blocks(blocks));
+  }
+
+ private:
+  Task<DriveImage> read_blocks(std::span<const BlockRange> blocks) {
+    const auto store = co_await open_block_store(process_, *drive_, {});
+    if (!store.is_ok()) co_return DriveImage();
+    const StoreStatistics statistics = (*store)->get_statistics();
+    DriveImage image{true, statistics.commit_sequence, statistics.discarded_record_count};
+    RunBuffer content;
+    for (const BlockRange& block : blocks) {
+      if (!(co_await (*store)->read(block, ReadMode::kData, content)).is_ok()) co_return DriveImage();
+      const BlockRun run = content.runs.empty() ? BlockRun{.flags = kRunZero} : content.runs.front();
+      if (!run.has_flag(kRunSuspect)) image.runs.emplace(block, run);
+    }
+    co_return image;
+  }
+
+  SimulationHooks* previous_hooks_ = std::exchange(simulation_hooks, nullptr);
+  Simulation simulation_;
+  Process& process_ = simulation_.add_process("inspection");
+  std::shared_ptr<Disk> disk_;
+  std::unique_ptr<Drive> drive_ = disk_->open(process_);
+};
+
+}  // namespace
+
+std::optional<Version> DriveImage::find_version(const BlockRange& block) const {
+  const auto entry = runs.find(block);
+  return entry == runs.end() ? std::nullopt : std::optional(entry->second.version);
+}
+
+bool DriveImage::is_intact(const BlockRange& block) const {
+  const auto entry = runs.find(block);
+  return entry != runs.end() && (entry->second.flags & (kRunDamaged | kRunLost)) == 0;
+}
+
+DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks,
+                            Disk::PowerLoss power_loss) {
+  return Inspection(disk, power_loss).read_image(blocks);
+}
+
+std::string read_drive_uuid(const Disk& disk) {
+  return Inspection(disk, Disk::PowerLoss::kKeepAll).read_uuid();
+}
+
+std::shared_ptr<Disk> copy_disk(const Disk& disk) {
+  auto copy = std::make_shared<Disk>(disk);
+  copy->faults = {};
+  return copy;
+}
+
+}  // namespace twinblock::sim

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace twinblock::sim {
+
+// What a target would find if it opened a disk now.
+struct DriveImage {
+  bool can_open = false;
+  uint64_t commit_sequence = 0;
+  uint64_t discarded_record_count = 0;
+  std::map<BlockRange, BlockRun> runs;  // By single block. A block whose state is unknown is absent.
+
+  // Empty if the metadata of `block` is unreadable.
+  std::optional<Version> find_version(const BlockRange& block) const;
+  bool is_intact(const BlockRange& block) const;
+};
+
+// These run the production store on a copy of `disk` in a separate simulation, so they take no virtual time.
+// `blocks` are single blocks.
+DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks,
+                            Disk::PowerLoss power_loss = Disk::PowerLoss::kKeepAll);
+// Empty if `disk` has no readable superblock.
+std::string read_drive_uuid(const Disk& disk);
+
+// Unlike Disk::clone(), this draws no random number from `disk`.
+std::shared_ptr<Disk> copy_disk(const Disk& disk);
+
+}  // namespace twinblock::sim

@@ -1,0 +1,208 @@
+#include "sim/loss_oracle.h"
+
+#include "protocol/group_record.h"
+
+namespace twinblock::sim {
+
+const pb::GroupRecord& LossOracle::get_record(GroupId group_id) const {
+  const ActiveRecords& records = damage_.get_active_records();
+  return records.contains(group_id) ? records.at(group_id).rbegin()->second
+                                    : pb::GroupRecord::default_instance();
+}
+
+std::vector<pb::Replica> LossOracle::list_past_replicas(GroupId group_id) const {
+  std::vector<pb::Replica> replicas;
+  if (!damage_.get_active_records().contains(group_id)) return replicas;
+  for (const auto& [epoch, record] : damage_.get_active_records().at(group_id))
+    replicas.insert(replicas.end(), record.replicas().begin(), record.replicas().end());
+  return replicas;
+}
+
+// Null if the drive is erased, or its target never returns.
+const Disk* LossOracle::find_disk(const pb::Replica& replica) {
+  const Disk* result = nullptr;
+  for (const auto& [target, disk] : damage_.find_disks(replica.drive_uuid())) {
+    if (!target->is_destroyed && (result == nullptr || target->get_name() == replica.target_name()))
+      result = disk;
+  }
+  return result;
+}
+
+bool LossOracle::is_missing(GroupId group_id, const pb::Replica& replica) {
+  const Disk* disk = find_disk(replica);
+  return disk == nullptr || damage_.has_lost_commits(group_id, replica.drive_uuid()) ||
+         (damage_.has_damage(replica.drive_uuid()) && !damage_.get_image(*disk).can_open);
+}
+
+bool LossOracle::has_unknown_tail(GroupId group_id, const pb::Replica& replica) {
+  const pb::Replica* serving_replica = damage_.find_serving_replica(group_id, replica.drive_uuid());
+  const TargetNode& target = *std::ranges::find(cluster_.targets, replica.target_name(), &Node::get_name);
+  const bool has_stayed_up =
+      serving_replica != nullptr && target.is_running() &&
+      target.has_started_since(target.get_start_count() - 1, serving_replica->incarnation());
+  // A witness shows that no reply depended on a torn commit.
+  const bool is_proven =
+      !damage_.has_damage(replica.drive_uuid()) && damage_.has_witness(group_id, replica.drive_uuid());
+  return !has_stayed_up && !is_proven && damage_.get_image(*find_disk(replica)).discarded_record_count > 0;
+}
+
+// It has a version for each write that it has answered, although the data may be damaged.
+bool LossOracle::is_complete(GroupId group_id, const pb::Replica& replica) {
+  if (is_missing(group_id, replica) || has_unknown_tail(group_id, replica)) return false;
+  return !damage_.has_damage(replica.drive_uuid()) ||
+         std::ranges::all_of(damage_.list_blocks(group_id), [&](const BlockRange& block) {
+           return damage_.get_image(*find_disk(replica)).find_version(block).has_value();
+         });
+}
+
+// Searches the replicas of the epochs since the group was last whole, because earlier ones are deleted.
+std::set<std::string> LossOracle::find_settled_copies(const BlockRange& block, Version version) {
+  std::set<std::string> drive_uuids;
+  for (const auto& [epoch, record] : damage_.get_active_records().at(block.segment.group_id)) {
+    if (std::ranges::count_if(record.replicas(), is_in_sync) >= record.copy_count()) drive_uuids.clear();
+    for (const pb::Replica& replica : record.replicas()) drive_uuids.insert(replica.drive_uuid());
+  }
+  std::erase_if(drive_uuids, [&](const std::string& drive_uuid) {
+    const auto disks = damage_.find_disks(drive_uuid);
+    if (disks.size() != 1) return true;
+    const DriveImage image = read_drive_image(*disks.front().disk, {&block, 1}, Disk::PowerLoss::kLoseAll);
+    return !image.is_intact(block) || image.find_version(block) != version ||
+           image.runs.at(block).has_flag(kRunUnsettled);
+  });
+  return drive_uuids;
+}
+
+void LossOracle::inspect_group(const pb::GroupRecord& record) {
+  const GroupId group_id{record.group_id()};
+  std::vector<const Disk*> disks;
+  bool are_all_damaged = true;
+  for (const pb::Replica& replica : record.replicas()) {
+    if (!is_in_sync(replica) || is_missing(group_id, replica)) continue;
+    const Disk* disk = find_disk(replica);
+    const bool is_damaged = damage_.has_damage(replica.drive_uuid());
+    if (!is_damaged && disk->statistics.torn_write_count == 0) return;
+    if (has_unknown_tail(group_id, replica) && is_damaged) continue;
+    are_all_damaged &= is_damaged;
+    disks.push_back(disk);
+  }
+  if (disks.empty()) return allow_group_loss(group_id);
+  for (const BlockRange& block : damage_.list_blocks(group_id)) {
+    std::set<std::optional<Version>> damaged_versions;
+    size_t intact_count = 0;
+    bool has_reliable_copy = false;
+    for (const Disk* disk : disks) {
+      const DriveImage& image = damage_.get_image(*disk);
+      if (image.is_intact(block)) {
+        ++intact_count;
+        has_reliable_copy |= image.discarded_record_count == 0;
+      } else {
+        damaged_versions.insert(image.find_version(block));
+      }
+    }
+    if (damaged_versions.empty() || has_reliable_copy) continue;
+    if (intact_count > 0 || !are_all_damaged) {
+      torn_blocks_.insert(block);
+      continue;
+    }
+    const std::optional<Version> version =
+        damaged_versions.size() == 1 ? *damaged_versions.begin() : std::nullopt;
+    const auto [entry, is_new] = damaged_blocks_[block].try_emplace(version);
+    if (is_new && version) entry->second = find_settled_copies(block, *version);
+  }
+}
+
+void LossOracle::inspect_groups() {
+  for (const auto& [group_id, records] : damage_.get_active_records()) {
+    if (!lost_groups_.contains(group_id)) inspect_group(records.rbegin()->second);
+  }
+}
+
+bool LossOracle::may_be_unreadable(const BlockRange& block) const {
+  if (lost_groups_.contains(block.segment.group_id)) return true;
+  if (are_torn_blocks_allowed_ && torn_blocks_.contains(block)) return true;
+  // A damaged map page also covers the blocks between and after the written ones.
+  if (!std::ranges::binary_search(damage_.get_working_set(), block)) {
+    return std::ranges::any_of(damaged_blocks_, [&](const auto& entry) {
+      return entry.first.segment == block.segment && entry.second.contains(std::nullopt);
+    });
+  }
+  const auto is_lost_too = [this](const std::string& drive_uuid) {
+    return damage_.has_damage(drive_uuid) || damage_.find_disks(drive_uuid).front().target->is_destroyed;
+  };
+  const auto versions = damaged_blocks_.find(block);
+  return versions != damaged_blocks_.end() && std::ranges::any_of(versions->second, [&](const auto& entry) {
+           return entry.second.empty() || std::ranges::any_of(entry.second, is_lost_too);
+         });
+}
+
+bool LossOracle::may_have_unreadable_blocks() const {
+  return !lost_groups_.empty() || !damaged_blocks_.empty() ||
+         (are_torn_blocks_allowed_ && !torn_blocks_.empty());
+}
+
+bool LossOracle::may_need_salvage(GroupId group_id) {
+  // Without the metadata, a missing drive may have been in a later epoch.
+  if (damage_.is_metadata_replaced() && has_missing_drive(group_id)) return true;
+  const auto& replicas = get_record(group_id).replicas();
+  return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
+    return !is_in_sync(replica) || !can_merge(group_id, replica);
+  });
+}
+
+// A tail that a power loss has torn holds no acknowledged write.
+bool LossOracle::can_merge(GroupId group_id, const pb::Replica& replica) {
+  return damage_.has_damage(replica.drive_uuid()) ? is_complete(group_id, replica)
+                                                  : !is_missing(group_id, replica);
+}
+
+bool LossOracle::may_wait(GroupId group_id) {
+  if (may_need_salvage(group_id)) return true;
+  const auto& replicas = get_record(group_id).replicas();
+  const bool can_all_merge =
+      std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id));
+  return !replicas.empty() && std::ranges::none_of(replicas, [&](const pb::Replica& replica) {
+    return is_in_sync(replica) && is_complete(group_id, replica) &&
+           (can_all_merge || damage_.has_witness(group_id, replica.drive_uuid()));
+  });
+}
+
+bool LossOracle::has_missing_drive(GroupId group_id) {
+  const std::vector<pb::Replica> replicas = list_past_replicas(group_id);
+  return replicas.empty()
+             ? has_missing_drive()
+             : std::ranges::any_of(replicas, std::bind_front(&LossOracle::is_missing, this, group_id));
+}
+
+bool LossOracle::has_missing_drive() {
+  return damage_.has_damage() || std::ranges::any_of(cluster_.targets, &Node::is_destroyed);
+}
+
+std::set<std::string> LossOracle::list_restored_drives(GroupId group_id) {
+  std::set<std::string> drive_uuids;
+  for (const pb::Replica& replica : list_past_replicas(group_id)) {
+    if (find_disk(replica) != nullptr && damage_.is_restored(group_id, replica.drive_uuid()))
+      drive_uuids.insert(replica.drive_uuid());
+  }
+  return drive_uuids;
+}
+
+// A write that a power loss has torn was neither acknowledged nor read. One that a fault has damaged may have
+// been.
+std::set<std::string> LossOracle::list_drives_with_damaged_tail() {
+  std::set<std::string> drive_uuids;
+  for (const TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks) {
+      const std::string& drive_uuid = damage_.get_drive_uuid(*disk);
+      if (target.is_destroyed || !damage_.has_damage(drive_uuid)) continue;
+      const DriveImage& image = damage_.get_image(*disk);
+      const auto is_affected = [&](const BlockRange& block) {
+        return damage_.has_lost_version(*disk, block) ||
+               (image.runs.contains(block) && image.runs.at(block).has_flag(kRunTorn));
+      };
+      if (std::ranges::any_of(damage_.get_working_set(), is_affected)) drive_uuids.insert(drive_uuid);
+    }
+  }
+  return drive_uuids;
+}
+
+}  // namespace twinblock::sim

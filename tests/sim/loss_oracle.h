@@ -1,0 +1,58 @@
+#pragma once
+
+#include "sim/damage_log.h"
+
+namespace twinblock::sim {
+
+// Decides from the damage log whether the injected faults explain an unreadable block, or a wait for an
+// operator. It never excuses wrong data.
+class LossOracle {
+ public:
+  LossOracle(Cluster& cluster, DamageLog& damage) : cluster_(cluster), damage_(damage) {}
+
+  // Notes the blocks that no in_sync replica holds intact. Call it after each damage and each new epoch.
+  void inspect_groups();
+
+  bool may_be_unreadable(const BlockRange& block) const;
+  bool may_have_unreadable_blocks() const;
+  bool may_have_torn_blocks() const {
+    return !torn_blocks_.empty() || !damaged_blocks_.empty() || !lost_groups_.empty();
+  }
+  // No in_sync replica is complete and has a witness, and no merge of all replicas can replace the witness.
+  bool may_wait(GroupId group_id);
+  // Each in_sync replica is missing or damaged.
+  bool may_need_salvage(GroupId group_id);
+  // A drive that has been a replica of the group, or of any group, is erased, unusable or restored.
+  bool has_missing_drive(GroupId group_id);
+  bool has_missing_drive();
+
+  // The present drives about which `cluster confirm-drives`, or its --accept-torn-blocks, would be false.
+  std::set<std::string> list_restored_drives(GroupId group_id);
+  std::set<std::string> list_drives_with_damaged_tail();
+
+  // The operator could not make the statement that would have kept these blocks.
+  void allow_torn_blocks() { are_torn_blocks_allowed_ = true; }
+  void allow_group_loss(GroupId group_id) { lost_groups_.insert(group_id); }
+
+ private:
+  const pb::GroupRecord& get_record(GroupId group_id) const;
+  // Each drive that an epoch of the group has named.
+  std::vector<pb::Replica> list_past_replicas(GroupId group_id) const;
+  const Disk* find_disk(const pb::Replica& replica);
+  bool is_missing(GroupId group_id, const pb::Replica& replica);
+  bool has_unknown_tail(GroupId group_id, const pb::Replica& replica);
+  bool is_complete(GroupId group_id, const pb::Replica& replica);
+  bool can_merge(GroupId group_id, const pb::Replica& replica);
+  std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
+  void inspect_group(const pb::GroupRecord& record);
+
+  Cluster& cluster_;
+  DamageLog& damage_;
+  std::set<GroupId> lost_groups_;
+  // For each damaged version, the other drives that held it intact and settled, and can therefore repair it.
+  std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
+  std::set<BlockRange> torn_blocks_;
+  bool are_torn_blocks_allowed_ = false;
+};
+
+}  // namespace twinblock::sim

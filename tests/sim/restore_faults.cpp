@@ -1,0 +1,160 @@
+// Faults that replace the content of whole drives: restored images, clones and blank drives.
+#include "protocol/group_record.h"
+#include "sim/fault_injector.h"
+
+namespace twinblock::sim {
+
+void FaultInjector::take_snapshot() {
+  Disk& disk = choose_disk(choose_target());
+  snapshots_[disk.get_path()].push_back(disk.clone());
+}
+
+FaultInjector::DiskSnapshots FaultInjector::clone_disks() {
+  DiskSnapshots snapshots;
+  for (const TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks) snapshots[disk->get_path()] = disk->clone();
+  }
+  return snapshots;
+}
+
+void FaultInjector::restore_disk(Disk& disk, const Disk& snapshot) {
+  spdlog::info("FAULT {} is rolled back", disk.get_path());
+  damage_disk(DamageKind::kRestore, disk, [&] {
+    disk.restore(snapshot);
+    disk.lose_power();
+  });
+}
+
+void FaultInjector::restore_disks(TargetNode& target, const DiskSnapshots& snapshots) {
+  for (const std::shared_ptr<Disk>& disk : target.disks) restore_disk(*disk, *snapshots.at(disk->get_path()));
+}
+
+void FaultInjector::roll_back_drive() {
+  TargetNode& target = choose_target();
+  Disk& disk = choose_disk(target);
+  const std::vector<std::shared_ptr<Disk>>& snapshots = snapshots_[disk.get_path()];
+  if (snapshots.empty()) return;
+  stop_node(target, draw_boolean(random_), [&] { restore_disk(disk, *choose_element(random_, snapshots)); });
+  for (TargetNode* other : choose_targets()) {
+    if (other != &target && draw_boolean(random_, 0.4))
+      stop_node(*other, draw_boolean(random_), {}, draw_outage_duration());
+  }
+}
+
+// Several drives lose their last commits, which the manager has not heard of. A restored target may then
+// restart several times on its own, so that its commit sequence passes the one that it has lost.
+void FaultInjector::roll_back_last_commits() {
+  if (!provoke_trigger(Trigger::kWrite)) return;
+  const DiskSnapshots snapshots = clone_disks();
+  const Duration request_time = context_.scenario.get_request_time();
+  run_for(draw_duration(random_, request_time, 8 * request_time));
+  const double power_loss_probability = choose_value(random_, {0.0, 0.5, 1.0});
+  for (TargetNode* target : choose_targets()) {
+    const bool is_restored = target == focused_target_ || draw_boolean(random_);
+    stop_node(*target, draw_boolean(random_, power_loss_probability), {},
+              is_restored ? Duration() : draw_outage_duration());
+    if (is_restored) restore_disks(*target, snapshots);
+  }
+  if (draw_boolean(random_, 0.7)) return;
+  TargetNode& target = *focused_target_;
+  const Duration start_duration = 40 * context_.scenario.disk_latency;
+  block_links({&target.get_process()}, list_processes(), false, 6 * start_duration);
+  for (int count = 0; count < 6; ++count) {
+    target.crash();
+    target.start();
+    run_for(start_duration);
+  }
+}
+
+void FaultInjector::erase_disk(Disk& disk) {
+  spdlog::info("FAULT {} is replaced with a blank drive", disk.get_path());
+  damage_disk(DamageKind::kErasure, disk, [&disk] { disk.erase_content(); });
+}
+
+void FaultInjector::erase_drive() {
+  TargetNode& target = choose_target();
+  stop_node(target, draw_boolean(random_), [&] { erase_disk(choose_disk(target)); });
+}
+
+// Interrupts a write with a failover, and soon destroys the only in_sync replica, so that a salvage follows.
+void FaultInjector::erase_only_copy() {
+  if (context_.scenario.damage_scope != DamageScope::kAnyTarget || !provoke_trigger(Trigger::kWrite)) return;
+  TargetNode& first_target = choose_target();
+  if (draw_boolean(random_, 0.7)) {
+    block_links({&focused_client_->get_process()}, {&first_target.get_process()}, true);
+    run_for(context_.scenario.get_request_time());
+  }
+  stop_node(first_target, draw_boolean(random_));
+  if (draw_boolean(random_, 0.3)) fence_client();
+  run_for(draw_duration(random_, context_.scenario.get_request_time(), 4s));
+  if (draw_boolean(random_)) reset_connections();
+  start_bursts();
+  run_for(draw_duration(random_, context_.scenario.get_request_time(), 500ms));
+  for (const auto& [group_id, records] : damage_.get_active_records()) {
+    const auto& replicas = records.rbegin()->second.replicas();
+    if (std::ranges::count_if(replicas, is_in_sync) != 1) continue;
+    TargetNode& target = *std::ranges::find(
+        cluster_.targets, std::ranges::find_if(replicas, is_in_sync)->target_name(), &Node::get_name);
+    return stop_node(target, false, [&] {
+      for (const std::shared_ptr<Disk>& disk : target.disks) erase_disk(*disk);
+    });
+  }
+}
+
+// Once the manager has accepted the copy, `disk` is an old image of the drive.
+void FaultInjector::unplug_copy(TargetNode& host, Disk& disk) {
+  stop_node(host, false, [&] {
+    const std::shared_ptr<Disk> copy = std::exchange(host.extra_disk, nullptr);
+    if (!accepted_copy_hosts_.contains(&host)) return;
+    spdlog::info("FAULT {} loses its copy of {}, which the manager has accepted", host.get_name(),
+                 disk.get_path());
+    damage_.record_damage(DamageKind::kRestore, *copy, disk);
+    oracle_.inspect_groups();
+  });
+}
+
+// Notes that the metadata has moved a drive to the target that holds its copy.
+void FaultInjector::observe_metadata() {
+  for (const TargetNode& host : cluster_.targets) {
+    if (!host.extra_disk || accepted_copy_hosts_.contains(&host)) continue;
+    const std::string& drive_uuid = damage_.get_drive_uuid(*host.extra_disk);
+    if (damage_.get_stored_drive(drive_uuid).target_name() != host.get_name()) continue;
+    accepted_copy_hosts_.insert(&host);
+    for (const auto& [target, disk] : damage_.find_disks(drive_uuid)) {
+      if (target == &host) continue;
+      if (context_.scenario.damage_scope == DamageScope::kOneTarget && !damage_.is_metadata_replaced())
+        context_.report_violation("clone", "a clone has displaced its running original " + disk->get_path());
+      damage_.record_damage(DamageKind::kRestore, *disk, *host.extra_disk);
+    }
+  }
+}
+
+// A target restarts with a copy of another target's drive beside its own. Either the original keeps running,
+// or the drive has moved, and its old image later returns to the first host, whose counter matches it.
+void FaultInjector::copy_drive(bool is_moved) {
+  TargetNode& host = choose_target();
+  TargetNode& origin = choose_element(random_, cluster_.targets);
+  if (&origin == &host || std::ranges::any_of(cluster_.targets, [](const TargetNode& target) {
+        return target.extra_disk != nullptr;
+      }))
+    return;
+  Disk& disk = choose_disk(origin);
+  const Duration duration = draw_fault_duration() + (is_moved ? 3s : 0s);
+  if (is_moved) stop_node(origin, false, {}, duration);
+  spdlog::info("FAULT {} gets a copy of {}", host.get_name(), disk.get_path());
+  accepted_copy_hosts_.erase(&host);
+  stop_node(
+      host, false, [&] { host.extra_disk = disk.clone(); }, draw_duration(random_, 100us, duration / 2));
+  schedule_end(duration, [this, &host, &origin, &disk, is_moved] {
+    unplug_copy(host, disk);
+    for (TargetNode& other : cluster_.targets) {
+      if (is_moved && &other != &origin) stop_node(other, false, {}, 3s + draw_fault_duration());
+    }
+  });
+}
+
+void FaultInjector::move_drive() {
+  if (context_.scenario.damage_scope == DamageScope::kAnyTarget) copy_drive(true);
+}
+
+}  // namespace twinblock::sim

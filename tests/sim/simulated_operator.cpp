@@ -1,0 +1,210 @@
+#include "sim/simulated_operator.h"
+
+namespace twinblock::sim {
+namespace {
+
+// Longer than the wait at a cold start.
+constexpr Duration kSelfHealingTime = 80s;
+constexpr Duration kActionInterval = 6s;
+// Covers the longest backoff of a flapping target. It starts again after each action.
+constexpr Duration kHealingTimeout = 240s;
+constexpr int kMaxActionCount = 24;
+
+bool requests_torn_block_decision(const pb::ClusterStatus& status) {
+  return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
+    return problem.action().find("--accept-torn-blocks") != std::string::npos;
+  });
+}
+
+void restart_target(TargetNode& target) {
+  spdlog::info("OPERATOR restarts {}", target.get_name());
+  target.crash();
+  target.start();
+}
+
+std::string format_problems(const pb::ClusterStatus& status) {
+  std::string text = status.health();
+  for (const pb::Problem& problem : status.problems()) {
+    text += fmt::format("; {} [{}] {}", pb::WaitCause_Name(problem.wait_cause()),
+                        fmt::join(problem.group_ids(), " "), problem.description());
+  }
+  return text;
+}
+
+}  // namespace
+
+void SimulatedOperator::run_command(std::string_view action, const pb::AdminRequest& request) {
+  context_.count_operator_action(action);
+  spdlog::info("OPERATOR {}", request.ShortDebugString());
+  const Status status = cluster_.run_admin(request).get_status();
+  spdlog::info("OPERATOR {}: {}", request.ShortDebugString(), status);
+}
+
+void SimulatedOperator::erase_disk(TargetNode& target, Disk& disk) {
+  spdlog::info("OPERATOR replaces {} with a blank drive", disk.get_path());
+  target.crash();
+  const std::shared_ptr<Disk> previous_disk = copy_disk(disk);
+  disk.erase_content();
+  damage_.record_damage(DamageKind::kErasure, *previous_disk, disk);
+  oracle_.inspect_groups();
+  target.start();
+}
+
+void SimulatedOperator::replace_destroyed_targets() {
+  for (TargetNode& target : cluster_.targets) {
+    if (!target.is_destroyed) continue;
+    for (const std::shared_ptr<Disk>& disk : target.disks) erase_disk(target, *disk);
+    target.is_destroyed = false;
+    target.start();
+  }
+}
+
+// Restarts the target of a failed drive, and replaces the drive if it fails again.
+bool SimulatedOperator::repair_failed_drives(const pb::ClusterStatus& status) {
+  bool has_acted = false;
+  for (const pb::TargetStatus& target_status : status.targets()) {
+    TargetNode& target = *std::ranges::find(cluster_.targets, target_status.id(), &Node::get_name);
+    // A request to stop the cluster can take effect after its timeout.
+    if (target_status.state() == "stopped" ||
+        std::ranges::count(target_status.drives(), "stopped", &pb::DriveStatus::state) > 0) {
+      has_acted |= target.is_running();
+      restart_target(target);
+    }
+    for (const std::shared_ptr<Disk>& disk : target.disks) {
+      const auto drive = std::ranges::find(target_status.drives(), disk->get_path(), &pb::DriveStatus::path);
+      if (drive == target_status.drives().end() || drive->state() != "failed" || target.is_destroyed)
+        continue;
+      if (!damage_.has_damage(damage_.get_drive_uuid(*disk)) && !damage_.get_drive_uuid(*disk).empty())
+        continue;
+      has_acted = true;
+      context_.count_operator_action("repair_drive");
+      if (restarted_paths_.insert(disk->get_path()).second) {
+        restart_target(target);
+      } else {
+        erase_disk(target, *disk);
+      }
+    }
+  }
+  return has_acted;
+}
+
+bool SimulatedOperator::recover_metadata(bool allows_missing_targets) {
+  if (!damage_.is_metadata_replaced() || (allows_missing_targets && !oracle_.has_missing_drive()))
+    return false;
+  pb::AdminRequest request;
+  request.mutable_recover_metadata()->set_allow_missing_targets(allows_missing_targets);
+  run_command(allows_missing_targets ? "allow_missing_targets" : "recover_metadata", request);
+  return true;
+}
+
+bool SimulatedOperator::erase_drives(const std::set<std::string>& drive_uuids) {
+  for (TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks) {
+      if (!drive_uuids.contains(damage_.get_drive_uuid(*disk))) continue;
+      context_.count_operator_action("erase_outdated_drive");
+      erase_disk(target, *disk);
+    }
+  }
+  return !drive_uuids.empty();
+}
+
+// First takes out the drives about which the statement would be false.
+bool SimulatedOperator::confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks) {
+  std::set<std::string> drive_uuids;
+  if (accepts_torn_blocks) drive_uuids = oracle_.list_drives_with_damaged_tail();
+  for (const pb::Problem& problem : status.problems()) {
+    for (const uint32_t id : problem.group_ids())
+      drive_uuids.merge(oracle_.list_restored_drives(GroupId{id}));
+  }
+  if (erase_drives(drive_uuids)) return true;
+  pb::AdminRequest request;
+  request.mutable_confirm_drives()->set_accept_torn_blocks(accepts_torn_blocks);
+  run_command(accepts_torn_blocks ? "accept_torn_blocks" : "confirm_drives", request);
+  return true;
+}
+
+bool SimulatedOperator::accept_torn_blocks(const pb::ClusterStatus& status) {
+  if (!oracle_.may_have_torn_blocks()) return false;
+  if (oracle_.list_drives_with_damaged_tail().empty()) return confirm_drives(status, true);
+  spdlog::info("OPERATOR does not accept the torn blocks");
+  oracle_.allow_torn_blocks();
+  has_refused_torn_blocks_ = true;
+  return true;
+}
+
+bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
+  for (const uint32_t id : problem.group_ids()) oracle_.allow_group_loss(GroupId{id});
+  for (const std::string& name : problem.volumes()) {
+    pb::AdminRequest request;
+    request.mutable_salvage_volume()->set_name(name);
+    run_command("salvage", request);
+  }
+  return true;
+}
+
+bool SimulatedOperator::is_explained(const pb::Problem& problem) {
+  return std::ranges::all_of(problem.group_ids(), [&](uint32_t id) {
+    return problem.wait_cause() == pb::WAIT_CAUSE_NO_CURRENT_COPY ? oracle_.may_need_salvage(GroupId{id})
+                                                                  : oracle_.may_wait(GroupId{id});
+  });
+}
+
+bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
+  if (requests_metadata_recovery(status)) return recover_metadata(true);
+  oracle_.inspect_groups();
+  // One command ends the waits of all groups, so it would also end one that is a defect.
+  if (!std::ranges::all_of(status.problems(), std::bind_front(&SimulatedOperator::is_explained, this)))
+    return false;
+  const auto find_problem = [&](pb::WaitCause cause) -> const pb::Problem* {
+    const auto problem = std::ranges::find(status.problems(), cause, &pb::Problem::wait_cause);
+    return problem == status.problems().end() ? nullptr : &*problem;
+  };
+  if (find_problem(pb::WAIT_CAUSE_UNPROVEN_REPLICA) != nullptr ||
+      find_problem(pb::WAIT_CAUSE_MOVED_DRIVE) != nullptr)
+    return confirm_drives(status, false);
+  if (find_problem(pb::WAIT_CAUSE_UNKNOWN_TAIL) != nullptr) return confirm_drives(status, true);
+  if (const pb::Problem* problem = find_problem(pb::WAIT_CAUSE_NO_CURRENT_COPY))
+    return salvage_volumes(*problem);
+  return !has_refused_torn_blocks_ && requests_torn_block_decision(status) && accept_torn_blocks(status);
+}
+
+Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition) {
+  const Duration start_time = context_.get_elapsed_time();
+  std::optional<pb::ClusterStatus> last_status;
+  Status result;
+  for (int action_count = 0; action_count < kMaxActionCount && result.is_ok(); ++action_count) {
+    const Duration action_time = context_.get_elapsed_time() + kActionInterval;
+    bool is_satisfied = false;
+    const auto is_satisfied_or_has_acted = [&](const pb::ClusterStatus& status) {
+      last_status = status;
+      is_satisfied = condition(status) && (has_refused_torn_blocks_ || !requests_torn_block_decision(status));
+      if (is_satisfied) return true;
+      // This form of the command states nothing, and time does not replace it.
+      if (requests_metadata_recovery(status)) recover_metadata(false);
+      const Duration time = context_.get_elapsed_time();
+      return time >= action_time && (repair_failed_drives(status) ||
+                                     (time >= start_time + kSelfHealingTime && resolve_waits(status)));
+    };
+    result = cluster_.wait_for_status(is_satisfied_or_has_acted, kHealingTimeout);
+    if (is_satisfied) return {};
+  }
+  if (!last_status) return result;
+  return make_error(ErrorCode::kTimeout, "{}\n{}", format_problems(*last_status),
+                    last_status->ShortDebugString());
+}
+
+// A manager that has lost its metadata sees a healthy, empty cluster until a target connects.
+Status SimulatedOperator::wait_for_availability() {
+  return wait_for_status([this](const pb::ClusterStatus& status) {
+    return status.health() != "unavailable" &&
+           status.targets_size() >= std::ranges::count(cluster_.targets, false, &Node::is_destroyed);
+  });
+}
+
+Status SimulatedOperator::wait_for_health() {
+  return wait_for_status([this](const pb::ClusterStatus& status) {
+    return is_healthy(status) && status.targets_size() == std::ssize(cluster_.targets);
+  });
+}
+
+}  // namespace twinblock::sim

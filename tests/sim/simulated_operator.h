@@ -1,0 +1,42 @@
+#pragma once
+
+#include "sim/loss_oracle.h"
+
+namespace twinblock::sim {
+
+// Does what the cluster's status asks for, after the faults have ended. It acts only where the injected
+// faults explain the request, and states only what is true. Any other wait ends in a timeout.
+class SimulatedOperator {
+ public:
+  SimulatedOperator(RunContext& context, Cluster& cluster, DamageLog& damage, LossOracle& oracle)
+      : context_(context), cluster_(cluster), damage_(damage), oracle_(oracle) {}
+
+  // Every group serves reads, although a destroyed target is still absent.
+  Status wait_for_availability();
+  Status wait_for_health();
+  void replace_destroyed_targets();
+
+ private:
+  Status wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition);
+  // Each of these returns whether it has acted.
+  bool repair_failed_drives(const pb::ClusterStatus& status);
+  bool recover_metadata(bool allows_missing_targets);
+  bool resolve_waits(const pb::ClusterStatus& status);
+  bool erase_drives(const std::set<std::string>& drive_uuids);
+  bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
+  bool accept_torn_blocks(const pb::ClusterStatus& status);
+  bool salvage_volumes(const pb::Problem& problem);
+
+  bool is_explained(const pb::Problem& problem);
+  void erase_disk(TargetNode& target, Disk& disk);
+  void run_command(std::string_view action, const pb::AdminRequest& request);
+
+  RunContext& context_;
+  Cluster& cluster_;
+  DamageLog& damage_;
+  LossOracle& oracle_;
+  std::set<std::string> restarted_paths_;
+  bool has_refused_torn_blocks_ = false;
+};
+
+}  // namespace twinblock::sim

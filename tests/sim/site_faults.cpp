@@ -1,0 +1,63 @@
+// Faults and planned stops that affect all machines, and targets that never return.
+#include "sim/fault_injector.h"
+
+namespace twinblock::sim {
+
+void FaultInjector::cut_all_power() {
+  const TargetNode& late_target = choose_target();
+  for (TargetNode* target : choose_targets())
+    stop_node(*target, true, {}, target == &late_target ? draw_outage_duration() : Duration());
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget || draw_boolean(random_, 0.7)) return;
+  for (Node& manager : cluster_.managers) stop_node(manager, true);
+  for (Node& client : clients_) stop_node(client, true);
+}
+
+// At most one target per run.
+void FaultInjector::destroy_target() {
+  if (std::ranges::any_of(cluster_.targets, &Node::is_destroyed)) return;
+  TargetNode& target = choose_target();
+  spdlog::info("FAULT {} never returns", target.get_name());
+  stop_node(target, true);
+  target.is_destroyed = true;
+  oracle_.inspect_groups();
+}
+
+void FaultInjector::destroy_target_in_power_loss() {
+  cut_all_power();
+  destroy_target();
+}
+
+// Seals the targets, and switches off all servers. The other faults continue meanwhile.
+Task<> FaultInjector::stop_and_restart_cluster() {
+  std::vector<uint64_t> start_counts;
+  for (const TargetNode& target : cluster_.targets)
+    start_counts.push_back(target.is_running() ? target.get_start_count() : 0);
+  pb::AdminRequest request;
+  request.mutable_stop_cluster();
+  spdlog::info("ADMIN stop_cluster");
+  const Status status = (co_await cluster_.call_admin(request)).get_status();
+  spdlog::info("ADMIN stop_cluster: {}", status);
+  request.mutable_get_status();
+  const Result<pb::AdminReply> reply = co_await cluster_.call_admin(request, 1s);
+  for (size_t index = 0; index < cluster_.targets.size(); ++index) {
+    TargetNode& target = cluster_.targets[index];
+    const auto is_sealed = [&](const pb::TargetStatus& entry) {
+      return entry.id() == target.get_name() && entry.state() == "stopped";
+    };
+    if (status.is_ok() && reply.is_ok() && target.get_start_count() == start_counts[index] &&
+        std::ranges::any_of(reply->status().targets(), is_sealed)) {
+      damage_.record_seal(target);
+    }
+    stop_node(target, true);
+  }
+  for (Node& manager : cluster_.managers) stop_node(manager, true);
+  if (context_.scenario.damage_scope == DamageScope::kAnyTarget && draw_boolean(random_, 0.3))
+    destroy_target();
+}
+
+void FaultInjector::stop_cluster() {
+  if (context_.scenario.damage_scope != DamageScope::kOneTarget)
+    admin_tasks_.spawn(stop_and_restart_cluster());
+}
+
+}  // namespace twinblock::sim
