@@ -129,6 +129,7 @@ Task<Status> TargetConnection::try_connect(Duration timeout) {
                          format_principal(peer));
   }
   stream_ = std::move(*stream);
+  protocol_version_ = kOldestDataProtocolVersion;
   connect_time_ = environment.get_time();
   silent_tick_count_ = 0;
   stream_->set_handler(*this);
@@ -159,7 +160,13 @@ void TargetConnection::transmit(Call& call) {
   call.unlink();
   sent_calls_.push_back(call);
   stream_->set_pipeline_depth(calls_by_request_id_.size());
-  send_message(*stream_, request.header, request.runs, request.data);
+  send_request(request.header, request.runs, request.data);
+}
+
+void TargetConnection::send_request(RequestHeader header, RunSpan runs, ByteSpan data) {
+  header.protocol_version = protocol_version_;
+  if (protocol_version_ == kOldestDataProtocolVersion) header.flags |= kRequestAcceptsVersion2;
+  send_message(*stream_, header, runs, data);
 }
 
 void TargetConnection::on_drain() {
@@ -186,13 +193,11 @@ void TargetConnection::flush_settles() {
         next->run.first_block >= settle->run.get_end_block();
     if (continues_message) continue;
     const uint32_t first_block = runs.front().first_block;
-    send_message(
-        *stream_,
-        RequestHeader{.opcode = Opcode::kSettle,
-                      .epoch = settle->epoch,
-                      .attachment_id = settle->attachment_id,
-                      .range = {settle->segment, first_block, runs.back().get_end_block() - first_block}},
-        to_span(runs));
+    send_request({.opcode = Opcode::kSettle,
+                  .epoch = settle->epoch,
+                  .attachment_id = settle->attachment_id,
+                  .range = {settle->segment, first_block, runs.back().get_end_block() - first_block}},
+                 to_span(runs));
     runs.clear();
   }
   settles_.clear();
@@ -224,6 +229,7 @@ size_t TargetConnection::on_receive(ByteSpan bytes) {
     if (!*is_complete) return consumed_bytes;
     consumed_bytes += reply.size_bytes;
     failure_count_ = 0;
+    protocol_version_ = reply.header.protocol_version;
     if (Call* const call = find_sent_call(reply.header.request_id)) {
       call->cancel();
       call->on_reply(reply);
@@ -259,10 +265,10 @@ void TargetConnection::check_progress() {
   // A probe is answered from memory, so it tells a queued lock or a slow drive from an unreachable target.
   if (silent_tick_count_ == kProbeTickCount && !sent_calls_.empty()) {
     const RequestHeader waiting = sent_calls_.front().build_request().header;
-    send_message(*stream_, RequestHeader{.opcode = Opcode::kProbe,
-                                         .epoch = waiting.epoch,
-                                         .attachment_id = waiting.attachment_id,
-                                         .range = {.segment = waiting.range.segment}});
+    send_request({.opcode = Opcode::kProbe,
+                  .epoch = waiting.epoch,
+                  .attachment_id = waiting.attachment_id,
+                  .range = {.segment = waiting.range.segment}});
   }
 }
 

@@ -113,6 +113,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   Task<Status> try_connect(Duration timeout);
   bool can_send() const;
   void transmit(Call& call);
+  void send_request(RequestHeader header, RunSpan runs = {}, ByteSpan data = {});
   Call* find_sent_call(uint32_t request_id);
 
   size_t on_receive(ByteSpan bytes) override;
@@ -126,6 +127,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   uint32_t last_request_id_ = 0;
   int silent_tick_count_ = 0;
   int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
+  uint8_t protocol_version_ = kOldestDataProtocolVersion;  // That of the last reply on stream_.
   bool has_old_settles_ = false;
   bool is_abandoned_in_silence_ = false;  // It lost its last replica while silent, and has been silent since.
   TimePoint no_space_time_ = TimePoint::min();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstddef>
+#include <cstring>
 
 #include "base/checksum.h"
 #include "protocol/range_lock.h"
@@ -12,38 +14,64 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 template <typename Header>
+constexpr size_t kVersion1SizeBytes = 0;
+template <>
+constexpr size_t kVersion1SizeBytes<RequestHeader> = offsetof(RequestHeader, reserved_fields);
+template <>
+constexpr size_t kVersion1SizeBytes<ReplyHeader> = offsetof(ReplyHeader, commit_sequence);
+static_assert(kVersion1SizeBytes<RequestHeader> == 80 && kVersion1SizeBytes<ReplyHeader> == 48);
+
+template <typename Header>
+size_t get_header_size_bytes(uint8_t protocol_version) {
+  return protocol_version == 1 ? kVersion1SizeBytes<Header> : sizeof(Header);
+}
+
+template <typename Header>
+ByteSpan get_header_bytes(const Header& header) {
+  return get_object_bytes(header).first(get_header_size_bytes<Header>(header.protocol_version));
+}
+
+template <typename Header>
 uint32_t compute_header_checksum(Header header, RunSpan runs) {
   header.header_checksum = 0;
-  return compute_crc32c(std::as_bytes(runs), compute_crc32c(get_object_bytes(header)));
+  return compute_crc32c(std::as_bytes(runs), compute_crc32c(get_header_bytes(header)));
 }
 
 template <typename Header>
 Result<bool> parse_data_message(ByteSpan bytes, DataMessage<Header>& message) {
   if (bytes.empty()) return false;
-  if (const auto version = static_cast<uint8_t>(bytes[0]); version != kDataProtocolVersion) {
+  const auto version = static_cast<uint8_t>(bytes[0]);
+  if (version < kOldestDataProtocolVersion || version > kDataProtocolVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "data protocol version {} is not supported; expected {}", version,
-                      kDataProtocolVersion);
+                      "data protocol version {} is not supported; expected {} to {}", version,
+                      kOldestDataProtocolVersion, kDataProtocolVersion);
   }
-  if (bytes.size() < sizeof(Header)) return false;
-  const Header& header = message.header = load_object<Header>(bytes);
+  const size_t header_size_bytes = get_header_size_bytes<Header>(version);
+  if (bytes.size() < header_size_bytes) return false;
+  Header& header = message.header;
+  if (version == kDataProtocolVersion) [[likely]] {
+    header = load_object<Header>(bytes);
+  } else {
+    header = {};
+    std::memcpy(static_cast<void*>(&header), bytes.data(), kVersion1SizeBytes<Header>);
+  }
   if (header.run_count > kMaxRunCount || header.data_size_bytes > kMaxDataBlockCount * kBlockSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "message with {} runs and {} data bytes exceeds the limits {} and {}", header.run_count,
                       header.data_size_bytes, kMaxRunCount, kMaxDataBlockCount * kBlockSize);
   }
   const size_t runs_size_bytes = header.run_count * sizeof(BlockRun);
-  message.size_bytes = sizeof(Header) + runs_size_bytes + header.data_size_bytes;
+  message.size_bytes = header_size_bytes + runs_size_bytes + header.data_size_bytes;
   if (bytes.size() < message.size_bytes) return false;
 
   message.runs.clear();
   for (size_t offset = 0; offset < runs_size_bytes; offset += sizeof(BlockRun)) {
-    message.runs.push_back(load_object<BlockRun>(bytes.subspan(sizeof(Header) + offset)));
+    message.runs.push_back(load_object<BlockRun>(bytes.subspan(header_size_bytes + offset)));
   }
   if (compute_header_checksum(header, to_span(message.runs)) != header.header_checksum) {
     return Status(ErrorCode::kInvalidArgument, "message header checksum mismatch");
   }
-  message.data = bytes.subspan(sizeof(Header) + runs_size_bytes, header.data_size_bytes);
+  message.data = bytes.subspan(header_size_bytes + runs_size_bytes, header.data_size_bytes);
   return true;
 }
 
@@ -53,7 +81,7 @@ void send_data_message(Stream& stream, Header& header, RunSpan runs, ByteSpan da
   header.run_count = runs.size();
   header.data_size_bytes = data.size();
   header.header_checksum = compute_header_checksum(header, runs);
-  stream.send(get_object_bytes(header));
+  stream.send(get_header_bytes(header));
   if (!runs.empty()) stream.send(std::as_bytes(runs));
   if (!data.empty()) stream.send(data);
 }
@@ -116,6 +144,9 @@ Status validate_request(const DataRequest& request) {
       header.read_mode > ReadMode::kUnsettled) {
     return make_error(ErrorCode::kInvalidArgument, "unknown opcode {} or read_mode {}",
                       to_integer(header.opcode), to_integer(header.read_mode));
+  }
+  if (header.reserved_fields != ReservedRequestFields{.io_class = header.reserved_fields.io_class}) {
+    return {ErrorCode::kUnsupportedVersion, "the request sets a reserved field; upgrade this target"};
   }
   if (has_block_range(header) &&
       (range.block_count == 0 || uint64_t{range.first_block} + range.block_count > kMaxSegmentBlockCount)) {

@@ -3,6 +3,10 @@
 // order and checks T1 on each. Every reply carries the grant count of T6.
 //
 // Attachment id 0 is for recovery agents (role target) and, with kRead and kDigest only, administrators.
+//
+// A header of version 2 extends that of version 1. A client starts each connection with requests of version 1
+// that have kRequestAcceptsVersion2, which release 1.0.0 ignores. A later target answers those in version 2,
+// and the client continues in the version of the replies.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +20,8 @@
 
 namespace twinblock {
 
-constexpr uint8_t kDataProtocolVersion = 1;
+constexpr uint8_t kOldestDataProtocolVersion = 1;
+constexpr uint8_t kDataProtocolVersion = 2;
 
 enum class Opcode : uint8_t {
   // Checks T1 and nothing else: the probe of a token round, and proof of life (F2).
@@ -58,6 +63,19 @@ enum RequestFlag : uint8_t {
   kRequestRangeLock = 1 << 4,
   // L7, kWrite: gets kLockNotHeld unless the range lock is held.
   kRequestUnderRangeLock = 1 << 5,
+  kRequestAcceptsVersion2 = 1 << 7,  // Only in version 1.
+};
+
+// All zero in this release. A target refuses a request that sets one, except for `io_class`, which is a hint.
+struct ReservedRequestFields {
+  uint64_t layer_id = 0;
+  uint64_t range_lock_holder_id = 0;  // For an attachment id that does not fit in a minor version.
+  uint16_t atomic_block_count = 0;
+  uint8_t io_class = 0;
+  uint8_t extended_flags = 0;
+  uint32_t unassigned = 0;
+
+  bool operator==(const ReservedRequestFields&) const = default;
 };
 
 struct RequestHeader {
@@ -76,8 +94,14 @@ struct RequestHeader {
   uint64_t grant_count = 0;
   uint32_t access_generation = 0;  // pb::AttachmentRecord::access_generation when the IO was submitted.
   uint32_t digest_block_count = 0;
+  // Version 1 ends here.
+  ReservedRequestFields reserved_fields;
 };
-static_assert(sizeof(RequestHeader) == 80);
+static_assert(sizeof(RequestHeader) == 104);
+
+inline bool accepts_version_2(const RequestHeader& header) {
+  return header.protocol_version >= 2 || (header.flags & kRequestAcceptsVersion2) != 0;
+}
 
 // Otherwise the request uses only the group and volume ids of its range.
 inline bool has_block_range(const RequestHeader& header) {
@@ -87,8 +111,7 @@ inline bool has_block_range(const RequestHeader& header) {
 
 enum ReplyFlag : uint8_t {
   // T2: at least one block of the write was not applied, which counts as success. T7, kToken: every replica
-  // has
-  // a version above the token, so the write is complete.
+  // has a version above the token, so the write is complete.
   kReplySuperseded = 1 << 0,
   kReplyQueued = 1 << 1,     // kLock: the request waited in the lock owner's queue.
   kReplyRangeLock = 1 << 2,  // To kRequestRangeLock: the lock is held.
@@ -96,6 +119,13 @@ enum ReplyFlag : uint8_t {
   kReplyVersionReceived = 1 << 3,
   kReplyVersionNeverHeld = 1 << 4,
   kReplyLeader = 1 << 5,  // T7, kToken: other writes wait until this one is settled.
+};
+
+// All zero in this release, and ignored by its clients.
+struct ReservedReplyFields {
+  uint64_t layer_id = 0;
+  uint32_t queue_delay_us = 0;
+  uint32_t capability_flags = 0;  // Which of the ReservedRequestFields the target implements.
 };
 
 // With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another
@@ -113,8 +143,13 @@ struct ReplyHeader {
   uint64_t grant_count = 0;
   uint64_t token = 0;
   uint64_t range_lock_token = 0;  // L6, to kRequestRevokesRangeLocks.
+  // Version 1 ends here. C5, with kOk: the drive's durable commit sequence, which covers all that the reply
+  // depends on, and the one at which this incarnation opened the drive.
+  uint64_t commit_sequence = 0;
+  uint64_t opened_commit_sequence = 0;
+  ReservedReplyFields reserved_fields;
 };
-static_assert(sizeof(ReplyHeader) == 48);
+static_assert(sizeof(ReplyHeader) == 80);
 
 template <typename Header>
 struct DataMessage {
@@ -127,7 +162,8 @@ using DataRequest = DataMessage<RequestHeader>;
 using DataReply = DataMessage<ReplyHeader>;
 
 // Parses the message at the start of `bytes`. Returns false if it is incomplete. An error means that the
-// framing is lost: wrong version, limit exceeded or header checksum mismatch.
+// framing is lost: wrong version, limit exceeded or header checksum mismatch. Fields that the version of the
+// message lacks are zero.
 Result<bool> parse_message(ByteSpan bytes, DataRequest& request);
 Result<bool> parse_message(ByteSpan bytes, DataReply& reply);
 
@@ -138,7 +174,7 @@ Status verify_run_data(RunSpan runs, ByteSpan data);
 // Checks that the runs are sorted, disjoint and inside `range`.
 Status validate_runs(const BlockRange& range, RunSpan runs);
 
-// Fills in the sizes and the header checksum.
+// Fills in the sizes and the header checksum, and omits the fields that header.protocol_version lacks.
 void send_message(Stream& stream, RequestHeader header, RunSpan runs = {}, ByteSpan data = {});
 void send_message(Stream& stream, ReplyHeader header, RunSpan runs = {}, ByteSpan data = {});
 

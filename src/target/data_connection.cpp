@@ -102,6 +102,7 @@ size_t DataConnection::on_receive(ByteSpan bytes) {
       return bytes.size();
     }
     if (!*is_complete) break;
+    if (accepts_version_2(request.header)) reply_protocol_version_ = kDataProtocolVersion;
     handle_request(request);
     consumed_bytes += request.size_bytes;
   }
@@ -111,7 +112,13 @@ size_t DataConnection::on_receive(ByteSpan bytes) {
 void DataConnection::send_reply(const RequestHeader& request, Replica* replica, ReplyHeader reply,
                                 RunSpan runs, ByteSpan data) {
   if (stream_ == nullptr || request.opcode == Opcode::kSettle) return;
+  reply.protocol_version = reply_protocol_version_;
   reply.request_id = request.request_id;
+  if (reply.code == ErrorCode::kOk) {
+    const TargetDrive& drive = replica->get_drive();
+    reply.commit_sequence = drive.get_store().get_statistics().commit_sequence;
+    reply.opened_commit_sequence = drive.get_opened_commit_sequence();
+  }
   // The count of another epoch could hide a grant from T6.
   if (replica != nullptr && replica->is_serving(request.epoch)) {
     reply.grant_count = replica->get_locks().get_grant_count();

@@ -72,6 +72,7 @@ class DataConnection final : private StreamHandler {
   ShardContext& shard_;
   std::unique_ptr<Stream> stream_;
   bool is_paused_ = false;
+  uint8_t reply_protocol_version_ = kOldestDataProtocolVersion;
   size_t total_admitted_bytes_ = 0;
   DataPeer peer_;
   boost::container::small_vector<size_t, 10> admitted_bytes_;  // By drive.

@@ -34,7 +34,7 @@ TEST_F(RecoveryTest, RejoinTransfersInProportionToChanges) {
   activate_epoch({{0}, {1, 3}});
   copy_replica(1);
   EXPECT_EQ(read_digest(1), read_digest(0));
-  constexpr uint64_t kEmptySegmentBytes = 1024 * 56;
+  constexpr uint64_t kEmptySegmentBytes = 1024 * (sizeof(ReplyHeader) + sizeof(uint64_t));
   EXPECT_LT(get_received_bytes(1), kEmptySegmentBytes + kChangeCount * kBlockSize * 1.3);
 }
 
