@@ -5,8 +5,9 @@
 
 namespace twinblock {
 
-// A host NQN is no secret, and any local user can connect to a loopback port. This passes on a loopback
-// connection only if its other socket belongs to root, as the kernel's do, or to the user of this process.
+// A host NQN is no secret, and any local user can connect to a local port. This passes on a connection from
+// any address of this machine only if its other socket belongs to root, as the kernel's do, or to the user of
+// this process.
 class PeerFilter {
  public:
   PeerFilter(UringEnvironment& environment, Network::AcceptCallback callback)
