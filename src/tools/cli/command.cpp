@@ -3,6 +3,9 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+#include <cmath>
+
 #include "base/size.h"
 #include "config/toml_reader.h"
 #include "protocol/names.h"
@@ -22,6 +25,38 @@ void configure_logging(const std::string& level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("twinblock"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   spdlog::set_level(spdlog::level::from_str(level));
+}
+
+// CLI11 would read "010" as 8, an empty value as 0, "-1" as the largest unsigned number, and accept "nan".
+template <typename Number>
+CLI::Validator make_decimal_normalizer(const char* expected_kind) {
+  const auto normalize_number = [expected_kind](std::string& text) -> std::string {
+    const std::string trimmed = CLI::detail::trim_copy(text);
+    const char* const end = trimmed.data() + trimmed.size();
+    Number number{};
+    const auto [parsed_end, error] =
+        std::from_chars(trimmed.data() + (trimmed.starts_with('+') ? 1 : 0), end, number);
+    if (error == std::errc::result_out_of_range) return fmt::format("{:?} is out of range", text);
+    if (error != std::errc() || parsed_end != end || !std::isfinite(number))
+      return fmt::format("expected {} in decimal digits, not {:?}", expected_kind, text);
+    text = fmt::to_string(number);
+    return "";
+  };
+  return {normalize_number, ""};
+}
+
+void require_decimal_numbers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("UINT")) {
+      option->transform(make_decimal_normalizer<uint64_t>("a non-negative integer"));
+    } else if (type_name.starts_with("INT")) {
+      option->transform(make_decimal_normalizer<int64_t>("an integer"));
+    } else if (type_name.starts_with("FLOAT") || type_name.starts_with("SECONDS")) {
+      option->transform(make_decimal_normalizer<double>("a number"));
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_numbers(*subcommand);
 }
 
 }  // namespace
@@ -64,6 +99,7 @@ int CommandLine::run_command(int argument_count, char** arguments) {
   root_.require_subcommand(1);
   add_global_options(root_);
   for (const auto register_commands : get_registrations()) register_commands(*this);
+  require_decimal_numbers(root_);
   try {
     root_.parse(argument_count, arguments);
     configure_logging(log_level_);
