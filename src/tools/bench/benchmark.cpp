@@ -112,10 +112,22 @@ size_t choose_worker_count(const Options& options, size_t connections_per_node) 
                           (options.node_count + nodes_per_worker - 1) / nodes_per_worker);
 }
 
+// Only the ready file of an earlier run, which holds a time, may be replaced.
+Status check_ready_file(const std::string& path) {
+  if (!is_existing_path(path)) return {};
+  std::error_code error;
+  if (std::filesystem::file_size(path, error) <= 32) {
+    const Result<std::string> content = read_small_file(path);
+    if (content.is_ok() && content->find_first_not_of("0123456789.\n") == std::string::npos) return {};
+  }
+  return make_error(ErrorCode::kAlreadyExists, "--ready-file {:?} exists and holds other data", path);
+}
+
 }  // namespace
 
 Result<Report> run_benchmark(const ClusterConfig& config, const WorkloadPlan& plan,
                              const IntervalCallback& on_interval) {
+  TWINBLOCK_RETURN_IF_ERROR(check_ready_file(plan.options.ready_file));
   defer_interruption();
   const Result<size_t> connections_per_node = create_volumes(config, plan);
   Result<Report> report =

@@ -100,6 +100,18 @@ Status check_overwrite(UringEnvironment& environment, Drive& drive, const Target
   return {};
 }
 
+// format_drive() checks only the first 128 KiB. RAID members and GPT disks also have a signature at their
+// end.
+Task<Status> check_blank_ends(Drive& drive) {
+  Buffer bytes(std::min<uint64_t>(1 << 20, drive.get_size_bytes()));
+  for (const uint64_t offset_bytes : {uint64_t{0}, drive.get_size_bytes() - bytes.size()}) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.read(offset_bytes, bytes));
+    if (std::ranges::any_of(bytes, [](std::byte byte) { return byte != std::byte{}; }))
+      co_return make_error(ErrorCode::kAlreadyExists, "drive {} is not blank", drive.get_path());
+  }
+  co_return Status();
+}
+
 Status format_path(const TargetConfig& config, const std::string& path, const DriveOptions& options,
                    const GlobalOptions& global) {
   if (options.file_size_bytes != 0)
@@ -112,9 +124,11 @@ Status format_path(const TargetConfig& config, const std::string& path, const Dr
     TWINBLOCK_RETURN_IF_ERROR(check_overwrite(**environment, **drive, config, options, global));
   const DriveIdentity identity{to_string(generate_uuid((*environment)->get_random())),
                                config.cluster.credential.cluster_id};
-  Status status = run_task(
-      **environment, format_drive(**environment, **drive, identity, {.log_size_bytes = config.log_size_bytes},
-                                  options.overwrites_data));
+  Status status = options.overwrites_data ? Status() : run_task(**environment, check_blank_ends(**drive));
+  if (status.is_ok())
+    status = run_task(**environment,
+                      format_drive(**environment, **drive, identity,
+                                   {.log_size_bytes = config.log_size_bytes}, options.overwrites_data));
   if (status.get_code() == ErrorCode::kAlreadyExists)
     return make_error(status.get_code(), "{}; --force destroys its data", status);
   if (!status.is_ok() && options.file_size_bytes != 0) std::remove(path.c_str());

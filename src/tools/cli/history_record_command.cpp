@@ -158,7 +158,8 @@ class RecordingRun {
   Task<> wait_for_other_sessions() {
     if (--unattached_count_ == 0) {
       start_time_ = environment_.get_time();
-      if (!options_.ready_path.empty() && failure_.is_ok() && !std::ofstream(options_.ready_path)) {
+      if (!options_.ready_path.empty() && failure_.is_ok() &&
+          !std::ofstream(options_.ready_path, std::ios::app)) {
         record_failure(make_system_error(errno, "create " + options_.ready_path));
       }
       if (options_.duration_seconds > 0) timer_tasks_.spawn(stop_after_duration());
