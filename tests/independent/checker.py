@@ -26,6 +26,7 @@ class Operation:
     start: float
     deadline: float
     error_time: float  # When an error reply arrived; infinite without one.
+    host_deadlines: dict  # Exact, on the clock of each host that saw its reply or a fence.
     is_optional: bool
     is_observer: bool
 
@@ -44,12 +45,25 @@ class Operation:
     def supersedes(self, other):
         """A failed write never overwrites a successful one that began after the error was returned."""
         overlaps = self.first < other.first + len(other.tags) and other.first < self.first + len(self.tags)
+        if self.event["host"] == other.event["host"] and other.error_time < math.inf:
+            return overlaps and not self.is_optional and self.event["start"] > other.event["end"]
         return overlaps and not self.is_optional and self.start > other.error_time
+
+    def list_predecessors(self, applied, pending):
+        """The operations that are pending only because of the clock error, which is zero within a host."""
+        host, start = self.event["host"], self.event["start"]
+        if start == self.start:
+            return []
+        return [other for other in pending - applied if other.host_deadlines.get(host, math.inf) < start]
 
 
 def apply_observers(state, applied, pending):
     """Linearizing a matching read or miscompare at once never removes a solution."""
-    return state, applied.union(other for other in pending if other.is_observer and other.apply_to(state))
+    return state, applied.union(
+        other
+        for other in pending
+        if other.is_observer and other.apply_to(state) and not other.list_predecessors(applied, pending)
+    )
 
 
 def complete_operation(configurations, pending, operation):
@@ -63,10 +77,15 @@ def complete_operation(configurations, pending, operation):
         if operation in applied:
             continue
         for candidate in pending:
-            if candidate.is_observer or candidate in applied or not (next_state := candidate.apply_to(state)):
+            if candidate in applied or not (next_state := candidate.apply_to(state)):
                 continue
-            superseded = filter(candidate.supersedes, pending)
-            successor = apply_observers(next_state, applied.union([candidate], superseded), pending)
+            predecessors = candidate.list_predecessors(applied, pending)
+            if candidate in predecessors or not all(other.is_optional for other in predecessors):
+                continue
+            superseded = () if candidate.is_observer else filter(candidate.supersedes, pending)
+            successor = apply_observers(
+                next_state, applied.union([candidate], predecessors, superseded), pending
+            )
             if successor not in visited:
                 visited.add(successor)
                 stack.append(successor)
@@ -112,33 +131,38 @@ def is_fenced_by(attach, event):
 
 
 def get_fence_times(events):
-    """Maps each attachment to the time at which its first fence was reported."""
+    """Maps each attachment to the time at which each host first saw a report of its fence."""
     reports = [event for event in events if event["kind"] in (*NODE_FENCE_KINDS, "attach", "reservation")]
+    reports.sort(key=lambda report: report["end"], reverse=True)
     return {
-        attach["attachment"]: min(
-            (report["end"] for report in reports if is_fenced_by(attach, report)), default=math.inf
-        )
+        attach["attachment"]: {
+            report["host"]: report["end"] for report in reports if is_fenced_by(attach, report)
+        }
         for attach in reports
         if attach["kind"] == "attach"
     }
 
 
-def split_request(event, fence_time, margin_seconds):
+def split_request(event, fence_times, margin_seconds):
     """Yields (block, Operation). Yields nothing for a request that must have had no effect."""
     is_observer = event["kind"] == "read" or event["status"] == "miscompare"
     is_failed = event["status"] not in ("ok", "miscompare")
     start, end = event["start"] - margin_seconds, event["end"] + margin_seconds
+    fence_time = min(fence_times.values(), default=math.inf)
     deadline = end if is_observer else min(math.inf if is_failed else end, fence_time + margin_seconds)
     if (is_failed and is_observer) or deadline < start:
         return
     error_time = end if is_failed and event["status"] != "disconnected" else math.inf
+    host_deadlines = {} if is_observer else dict(fence_times)
+    if not is_failed:
+        host_deadlines[event["host"]] = min(event["end"], host_deadlines.get(event["host"], math.inf))
     index = 0
     while index < len(event["tags"]):
         block, first = divmod(event["sector"] + index, BLOCK_SECTOR_COUNT)
         tags = tuple(event["tags"][index : index + BLOCK_SECTOR_COUNT - first])
         expected = tuple(event["expected"] or ())
         yield block, Operation(
-            event, first, tags, expected, start, deadline, error_time, is_failed, is_observer
+            event, first, tags, expected, start, deadline, error_time, host_deadlines, is_failed, is_observer
         )
         index += len(tags)
 
@@ -165,10 +189,13 @@ def check_events(events, clock_error_seconds=0.0):
         if event["kind"] == "verify" and event["status"] != 0:
             violations.append(("copies differ", [event]))
     for event in (event for event in events if event["kind"] in REQUEST_KINDS):
-        attach, fence_time = attaches[event["attachment"]], fence_times[event["attachment"]]
+        attach, reports = attaches[event["attachment"]], fence_times[event["attachment"]]
         margin_seconds = clock_error_seconds / 2 if len(hosts[event["volume"]]) > 1 else 0
         stall_seconds = get_stall_seconds(event, pauses)
-        is_after_fence = event["kind"] != "read" and event["start"] > fence_time + 2 * margin_seconds
+        is_after_fence = event["kind"] != "read" and any(
+            event["start"] > time + (0 if host == event["host"] else 2 * margin_seconds)
+            for host, time in reports.items()
+        )
         totals[f"{attach['interface']} {event['status']}"] += 1
         totals["large reads"] += event["kind"] == "read" and len(event["tags"]) >= LARGE_READ_SECTOR_COUNT
         totals["writes sent after a fence"] += is_after_fence
@@ -179,7 +206,7 @@ def check_events(events, clock_error_seconds=0.0):
             "write acknowledged after fence": is_after_fence and event["status"] == "ok",
         }
         violations += [(rule, [event]) for rule, is_violated in rules.items() if is_violated]
-        for block, operation in split_request(event, fence_time, margin_seconds):
+        for block, operation in split_request(event, reports, margin_seconds):
             blocks[event["volume"], block].append(operation)
     totals["blocks"] = len(blocks)
     for key, operations in blocks.items():
@@ -210,6 +237,15 @@ def report_violations(events, clock_error_seconds=0.0):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", nargs="+")
-    parser.add_argument("--clock-error-seconds", type=float, default=0.0, help="between any two hosts")
+    parser.add_argument(
+        "--clock-error-seconds", type=float, default=0.0, help="between two hosts, after the offsets"
+    )
+    parser.add_argument(
+        "--clock-offsets", type=json.loads, default={}, help='{"HOST": measured seconds ahead}'
+    )
     options = parser.parse_args()
-    sys.exit(1 if report_violations(load_events(options.records), options.clock_error_seconds) else 0)
+    recorded_events = load_events(options.records)
+    for recorded_event in recorded_events:
+        for key in ("start", "end"):
+            recorded_event[key] -= options.clock_offsets.get(recorded_event["host"], 0)
+    sys.exit(1 if report_violations(recorded_events, options.clock_error_seconds) else 0)

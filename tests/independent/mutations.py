@@ -22,9 +22,11 @@ def check_mutations(events, volume_name):
         request = {"sector": sector, "tags": [tag] * 8, "expected": expected and [expected] * 8}
         return {"kind": kind, "status": status, **identity, **times, **request, **fields}
 
-    def get_violations(suffix):
+    def get_violations(suffix, clock_error_seconds):
         prefix = [make_event("attach", 1, interface="library", mode="shared"), make_event("write", 2, 1)]
-        violations, _ = check_events(history + prefix + suffix)
+        other_host = make_event("attach", 1, node="remote", host="remote", attachment=3, mode="read-only")
+        earlier_events = [other_host] if clock_error_seconds else history
+        violations, _ = check_events(earlier_events + prefix + suffix, clock_error_seconds)
         # The other blocks of a multi-block request have incomplete histories here.
         block_rule = f"not linearizable: {(volume_name, sector // 8)}"
         return [rule for rule, _ in violations if rule == block_rule or "linearizable" not in rule]
@@ -79,6 +81,12 @@ def check_mutations(events, volume_name):
         "different copies": ([], make_event("verify", 3, status=0), make_event("verify", 3, status=1)),
     }
     for name, (common_events, valid_event, invalid_event) in cases.items():
-        assert not get_violations([*common_events, valid_event]), f"the control of '{name}' was rejected"
-        assert get_violations([*common_events, invalid_event]), f"the mutation '{name}' was accepted"
+        # An error between the clocks of two hosts hides nothing that happens on one of them.
+        for error_seconds in (0, 60):
+            assert not get_violations(
+                [*common_events, valid_event], error_seconds
+            ), f"rejected control: {name}"
+            assert get_violations(
+                [*common_events, invalid_event], error_seconds
+            ), f"accepted mutation: {name}"
     print(f"The checker rejected {len(cases)} falsified records and accepted their controls.")

@@ -9,8 +9,11 @@ namespace {
 
 using namespace history;
 
+constexpr double kMaxClockOffsetMs = 3.6e6;
+
 struct CheckCommandOptions {
   std::vector<std::string> paths;
+  std::vector<std::pair<std::string, double>> clock_offsets_ms;
   double clock_tolerance_ms = 0;
   CheckOptions check;
 };
@@ -37,7 +40,13 @@ void print_report(const CheckReport& report, bool is_json) {
 }
 
 Status run_check(const GlobalOptions& global, CheckCommandOptions options) {
-  const Result<History> history = read_history_files(options.paths);
+  std::map<std::string, int64_t> clock_offsets_ns;
+  for (const auto& [path, offset_ms] : options.clock_offsets_ms) {
+    if (!(std::abs(offset_ms) <= kMaxClockOffsetMs) ||
+        !clock_offsets_ns.emplace(path, offset_ms * 1e6).second)
+      throw CLI::ValidationError("--clock-offset-ms", "expected one offset per file, of at most an hour");
+  }
+  const Result<History> history = read_history_files(options.paths, clock_offsets_ns);
   if (!history.is_ok()) return history.get_status();
   if (history->operations.empty())
     return make_error(ErrorCode::kInvalidArgument, "the history has no operations");
@@ -58,8 +67,13 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   command.add_option("file", options->paths, "All history files of the volumes")->required();
   command
       .add_option("--clock-tolerance-ms", options->clock_tolerance_ms,
-                  "Largest offset between the recorders' clocks")
-      ->check(CLI::Range(0.0, 3.6e6));
+                  "Largest remaining offset between the clocks of two hosts")
+      ->check(CLI::Range(0.0, kMaxClockOffsetMs));
+  command
+      .add_option("--clock-offset-ms", options->clock_offsets_ms,
+                  "A history file, and the measured time by which its host's clock was ahead")
+      ->type_name("FILE MS")
+      ->allow_extra_args(false);
   command
       .add_option("--backtrack-limit", options->check.backtrack_limit,
                   "Search effort after which a block is undecided")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace twinblock::history {
 namespace {
@@ -17,39 +18,53 @@ struct FenceInterval {
 };
 using FenceTimes = std::multimap<uint64_t, FenceInterval>;  // By attachment id.
 
-int64_t add_tolerance(int64_t time_ns, const CheckOptions& options) {
-  return time_ns == kNever ? kNever : time_ns + options.clock_tolerance_ns;
-}
+// Bounds each recorded time on the clock of `exact_host`, or without one on the clock that is furthest ahead.
+struct ClockView {
+  int64_t tolerance_ns = 0;
+  std::optional<HostIndex> exact_host;
+
+  int64_t get_earliest_ns(int64_t time_ns, HostIndex host) const {
+    return !exact_host || host == exact_host ? time_ns : time_ns - tolerance_ns;
+  }
+  int64_t get_latest_ns(int64_t time_ns, HostIndex host) const {
+    return time_ns == kNever || host == exact_host ? time_ns : time_ns + tolerance_ns;
+  }
+  template <typename Later>
+  bool is_before(const AttachEvent& earlier, const Later& later) const {
+    return earlier.response_ns + (earlier.host == later.host ? 0 : tolerance_ns) < later.invoke_ns;
+  }
+};
 
 bool do_modes_conflict(AccessMode earlier, AccessMode later) {
   if (earlier == AccessMode::kReadOnly || later == AccessMode::kReadOnly) return false;
   return earlier == AccessMode::kExclusive || later == AccessMode::kExclusive;
 }
 
-FenceTimes compute_fence_times(const History& history, const CheckOptions& options) {
+FenceTimes compute_fence_times(const History& history, const ClockView& view) {
   FenceTimes fence_times;
-  const auto record_fence = [&](uint64_t attachment_id, int64_t report_ns, int64_t end_ns = kNever) {
-    fence_times.emplace(attachment_id, FenceInterval{add_tolerance(report_ns, options), end_ns});
+  const auto record_fence = [&](uint64_t attachment_id, const auto& report, int64_t end_ns = kNever) {
+    fence_times.emplace(attachment_id,
+                        FenceInterval{view.get_latest_ns(report.response_ns, report.host), end_ns});
   };
   std::map<uint64_t, std::vector<const AttachEvent*>> attaches_by_volume;
   for (const AttachEvent& attach : history.attaches) attaches_by_volume[attach.volume_id].push_back(&attach);
 
   for (const FenceEvent& fence : history.fences) {
     if (fence.attachment_id != 0) {
-      record_fence(fence.attachment_id, fence.response_ns, fence.end_ns);
+      record_fence(fence.attachment_id, fence, fence.end_ns);
       continue;
     }
     for (const AttachEvent* attach : attaches_by_volume[fence.volume_id]) {
-      if (attach->node == fence.node && add_tolerance(attach->response_ns, options) < fence.invoke_ns) {
-        record_fence(attach->attachment_id, fence.response_ns, fence.end_ns);
+      if (attach->node == fence.node && view.is_before(*attach, fence)) {
+        record_fence(attach->attachment_id, fence, fence.end_ns);
       }
     }
   }
   for (const AttachEvent& later : history.attaches) {
     for (const AttachEvent* earlier : attaches_by_volume[later.volume_id]) {
       if (do_modes_conflict(earlier->mode, later.mode) && earlier->attachment_id != later.attachment_id &&
-          add_tolerance(earlier->response_ns, options) < later.invoke_ns) {
-        record_fence(earlier->attachment_id, later.response_ns);
+          view.is_before(*earlier, later)) {
+        record_fence(earlier->attachment_id, later);
       }
     }
   }
@@ -57,16 +72,16 @@ FenceTimes compute_fence_times(const History& history, const CheckOptions& optio
 }
 
 TimedOperation compute_interval(const Operation& operation, const FenceTimes& fence_times,
-                                const CheckOptions& options) {
-  TimedOperation timed{&operation, operation.invoke_ns};
+                                const ClockView& view) {
+  TimedOperation timed{&operation, view.get_earliest_ns(operation.invoke_ns, operation.host)};
   if (operation.outcome == Outcome::kFailed) {
-    timed.failure_ns = add_tolerance(operation.response_ns, options);
+    timed.failure_ns = view.get_latest_ns(operation.response_ns, operation.host);
   } else if (operation.outcome != Outcome::kPending) {
-    timed.deadline_ns = add_tolerance(operation.response_ns, options);
+    timed.deadline_ns = view.get_latest_ns(operation.response_ns, operation.host);
   }
   if (operation.kind == OperationKind::kRead || operation.outcome == Outcome::kMiscompare) return timed;
   for (auto [fence, end] = fence_times.equal_range(operation.attachment_id); fence != end; ++fence) {
-    if (add_tolerance(operation.invoke_ns, options) < fence->second.end_ns) {
+    if (view.get_latest_ns(operation.invoke_ns, operation.host) < fence->second.end_ns) {
       timed.deadline_ns = std::min(timed.deadline_ns, fence->second.report_ns);
     }
   }
@@ -128,23 +143,60 @@ std::pair<Verdict, Anomaly> decide_block(std::span<const TimedOperation> operati
   return check_constraints(operations, AmbiguousObservations::kInclude, {options.backtrack_limit});
 }
 
-void check_block(std::span<const TimedOperation> operations, const CheckOptions& options,
-                 CheckReport& report) {
-  ++report.block_count;
-  const auto [verdict, anomaly] = decide_block(operations, options);
-  if (verdict == Verdict::kOk) return;
-  ++(verdict == Verdict::kViolation ? report.violating_block_count : report.undecided_block_count);
-  report.verdict = std::max(report.verdict, verdict);
-  if (report.findings.size() < options.max_finding_count) {
-    report.findings.push_back({verdict, anomaly.operation->volume_id, anomaly.operation->block_index,
-                               describe_anomaly(anomaly, operations)});
+class BlockChecker {
+ public:
+  BlockChecker(const History& history, const CheckOptions& options) : history_(history), options_(options) {}
+
+  const FenceTimes& get_fence_times(std::optional<HostIndex> exact_host) {
+    const auto [entry, is_new] = fence_times_.try_emplace(exact_host);
+    if (is_new) entry->second = compute_fence_times(history_, {options_.clock_tolerance_ns, exact_host});
+    return entry->second;
   }
-}
+
+  // With a tolerance, the block must also be valid on the clock of each host that used it.
+  void check_block(std::span<const Operation* const> operations, CheckReport& report) {
+    ++report.block_count;
+    std::set<std::optional<HostIndex>> exact_hosts;
+    if (options_.clock_tolerance_ns != 0) {
+      for (const Operation* operation : operations) exact_hosts.insert(operation->host);
+    }
+    if (exact_hosts.size() != 1) exact_hosts.insert(std::nullopt);
+    Finding worst{.verdict = Verdict::kOk};
+    for (const std::optional<HostIndex> exact_host : exact_hosts) {
+      Finding finding = check_view(operations, {options_.clock_tolerance_ns, exact_host});
+      if (finding.verdict > worst.verdict) worst = std::move(finding);
+      if (worst.verdict == Verdict::kViolation) break;
+    }
+    if (worst.verdict == Verdict::kOk) return;
+    ++(worst.verdict == Verdict::kViolation ? report.violating_block_count : report.undecided_block_count);
+    report.verdict = std::max(report.verdict, worst.verdict);
+    if (report.findings.size() < options_.max_finding_count) report.findings.push_back(std::move(worst));
+  }
+
+ private:
+  Finding check_view(std::span<const Operation* const> operations, const ClockView& view) {
+    const FenceTimes& fence_times = get_fence_times(view.exact_host);
+    intervals_.clear();
+    for (const Operation* operation : operations)
+      intervals_.push_back(compute_interval(*operation, fence_times, view));
+    if (view.exact_host) std::ranges::sort(intervals_, {}, &TimedOperation::invoke_ns);
+    const auto [verdict, anomaly] = decide_block(intervals_, options_);
+    if (verdict == Verdict::kOk) return {verdict};
+    return {verdict, anomaly.operation->volume_id, anomaly.operation->block_index,
+            describe_anomaly(anomaly, intervals_)};
+  }
+
+  const History& history_;
+  const CheckOptions& options_;
+  std::map<std::optional<HostIndex>, FenceTimes> fence_times_;
+  std::vector<TimedOperation> intervals_;
+};
 
 }  // namespace
 
 CheckReport check_history(const History& history, const CheckOptions& options) {
-  const FenceTimes fence_times = compute_fence_times(history, options);
+  BlockChecker checker(history, options);
+  const FenceTimes& fence_times = checker.get_fence_times(std::nullopt);
   struct SortEntry {
     std::pair<uint64_t, uint64_t> block;
     int64_t invoke_ns;
@@ -163,11 +215,11 @@ CheckReport check_history(const History& history, const CheckOptions& options) {
        fence = fence_times.upper_bound(fence->first)) {
     ++report.fenced_attachment_count;
   }
-  std::vector<TimedOperation> block_operations;
+  std::vector<const Operation*> block_operations;
   for (size_t index = 0; index < entries.size(); ++index) {
-    block_operations.push_back(compute_interval(*entries[index].operation, fence_times, options));
+    block_operations.push_back(entries[index].operation);
     if (index + 1 < entries.size() && entries[index + 1].block == entries[index].block) continue;
-    check_block(block_operations, options, report);
+    checker.check_block(block_operations, report);
     block_operations.clear();
   }
   return report;

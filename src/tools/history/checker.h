@@ -11,7 +11,8 @@
 namespace twinblock::history {
 
 struct CheckOptions {
-  int64_t clock_tolerance_ns = 0;  // The largest offset between the clocks of any two recorders.
+  // The largest offset between the clocks of any two hosts. It never applies within a host.
+  int64_t clock_tolerance_ns = 0;
   uint64_t backtrack_limit = 2'000'000;
   size_t max_finding_count = 10;  // Further blocks are only counted.
 };

@@ -1,4 +1,4 @@
-// What clients sent and received, as input to the checker. Times are on one common clock.
+// What clients sent and received, as input to the checker. Each time is on the clock of its host.
 #pragma once
 
 #include <array>
@@ -17,6 +17,9 @@ inline constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
 inline constexpr uint64_t kZeroValue = 0;
 inline constexpr uint64_t kCorruptValue = std::numeric_limits<uint64_t>::max();
 using BlockValue = std::array<uint64_t, kSectorCount>;
+
+// Events of one host are on one clock.
+enum class HostIndex : uint16_t {};
 
 enum class OperationKind : uint8_t { kRead, kWrite, kDiscard, kCompareAndWrite };
 
@@ -39,6 +42,7 @@ struct Operation {
   OperationKind kind = OperationKind::kRead;
   Outcome outcome = Outcome::kPending;
   uint8_t sector_mask = kAllSectors;
+  HostIndex host{};  // Set when a file is read.
 };
 
 enum class AccessMode : uint8_t { kExclusive, kShared, kReadOnly };
@@ -51,6 +55,7 @@ struct AttachEvent {
   AccessMode mode = AccessMode::kShared;
   int64_t invoke_ns = 0;
   int64_t response_ns = 0;
+  HostIndex host{};
 };
 
 // A successful fence or detach request. With attachment_id 0, it applies to each attachment that `node`
@@ -62,6 +67,7 @@ struct FenceEvent {
   int64_t invoke_ns = 0;
   int64_t response_ns = 0;
   int64_t end_ns = kNever;  // For a reservation: applies only to the writes invoked before this time.
+  HostIndex host{};
 };
 
 // Every block is assumed to hold zeros before its first operation.

@@ -14,7 +14,8 @@ namespace twinblock::history {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'T', 'W', 'B', 'H', 'I', 'S', 'T', '\n'};
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+constexpr size_t kMaxHostCount = 1 << 16;
 constexpr size_t kChunkSizeBytes = 4 << 20;
 
 enum class RecordType : uint64_t { kUnused, kHeader, kOperation, kAttach, kFence };
@@ -23,7 +24,7 @@ struct FileHeader {
   std::array<char, 8> magic = kMagic;
   uint32_t format_version = kFormatVersion;
   ClockKind clock = ClockKind::kMonotonic;
-  std::array<char, 40> boot_id{};  // Empty for the real-time clock.
+  std::array<char, 40> boot_id{};  // In version 1, empty for the real-time clock.
 };
 
 struct AttachmentRecord {
@@ -53,9 +54,7 @@ class FileRecorder final : public Recorder {
   FileRecorder(std::string path, int file_descriptor, ClockKind clock)
       : path_(std::move(path)), file_descriptor_(file_descriptor), clock_(clock) {
     FileHeader header{.clock = clock};
-    if (clock == ClockKind::kMonotonic) {
-      std::ifstream("/proc/sys/kernel/random/boot_id").getline(header.boot_id.data(), header.boot_id.size());
-    }
+    std::ifstream("/proc/sys/kernel/random/boot_id").getline(header.boot_id.data(), header.boot_id.size());
     append_record(RecordType::kHeader, header);
   }
 
@@ -149,8 +148,8 @@ Result<FileHeader> read_history_file(const std::string& path, History& history) 
     return make_error(ErrorCode::kInvalidArgument, "{} is not a history file", path);
   }
   const auto header = load_object<FileHeader>(record.payload);
-  if (header.format_version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "{} has format version {}; expected {}", path,
+  if (header.format_version == 0 || header.format_version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "{} has format version {}; expected 1 to {}", path,
                       header.format_version, kFormatVersion);
   }
   for (size_t index = 1; read_record(); ++index) {
@@ -162,6 +161,21 @@ Result<FileHeader> read_history_file(const std::string& path, History& history) 
   return header;
 }
 
+template <typename Event>
+void assign_host(std::vector<Event>& events, size_t first_index, HostIndex host) {
+  for (Event& event : std::span(events).subspan(first_index)) event.host = host;
+}
+
+template <typename Event>
+void subtract_offsets(std::vector<Event>& events, const std::map<HostIndex, int64_t>& offsets_ns) {
+  for (Event& event : events) {
+    const auto offset = offsets_ns.find(event.host);
+    if (offset == offsets_ns.end()) continue;
+    event.invoke_ns -= offset->second;
+    if (event.response_ns != kNever) event.response_ns -= offset->second;
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Recorder>> create_history_file(const std::string& path, ClockKind clock) {
@@ -170,19 +184,45 @@ Result<std::unique_ptr<Recorder>> create_history_file(const std::string& path, C
   return std::make_unique<FileRecorder>(path, file_descriptor, clock);
 }
 
-Result<History> read_history_files(std::span<const std::string> paths) {
+Result<History> read_history_files(std::span<const std::string> paths,
+                                   const std::map<std::string, int64_t>& clock_offsets_ns) {
+  for (const auto& [path, offset_ns] : clock_offsets_ns) {
+    if (std::ranges::count(paths, path) == 0)
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{:?} has a clock offset, but is not among the history files", path);
+  }
   History history;
   std::optional<FileHeader> first_header;
+  std::map<std::string, HostIndex> hosts;
+  std::map<HostIndex, int64_t> host_offsets_ns;
   for (const std::string& path : paths) {
+    const std::array first_indexes = {history.operations.size(), history.attaches.size(),
+                                      history.fences.size()};
     const Result<FileHeader> header = read_history_file(path, history);
     if (!header.is_ok()) return header.get_status();
     if (!first_header) first_header = *header;
-    if (header->clock != first_header->clock || header->boot_id != first_header->boot_id) {
+    if (header->clock != first_header->clock ||
+        (header->clock == ClockKind::kMonotonic && header->boot_id != first_header->boot_id)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} and {} were recorded on different clocks; use --clock realtime on every machine",
                         paths.front(), path);
     }
+    const std::string host_key =
+        header->boot_id.front() == 0 ? path : std::string(header->boot_id.begin(), header->boot_id.end());
+    const HostIndex host = hosts.emplace(host_key, static_cast<HostIndex>(hosts.size())).first->second;
+    if (hosts.size() > kMaxHostCount)
+      return make_error(ErrorCode::kInvalidArgument, "the files are from more than {} hosts", kMaxHostCount);
+    assign_host(history.operations, first_indexes[0], host);
+    assign_host(history.attaches, first_indexes[1], host);
+    assign_host(history.fences, first_indexes[2], host);
+    const auto offset = clock_offsets_ns.find(path);
+    if (offset != clock_offsets_ns.end() &&
+        host_offsets_ns.emplace(host, offset->second).first->second != offset->second)
+      return make_error(ErrorCode::kInvalidArgument, "the host of {} has two different clock offsets", path);
   }
+  subtract_offsets(history.operations, host_offsets_ns);
+  subtract_offsets(history.attaches, host_offsets_ns);
+  subtract_offsets(history.fences, host_offsets_ns);
   return history;
 }
 

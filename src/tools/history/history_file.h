@@ -2,6 +2,7 @@
 // mapping, and each operation is recorded before it is submitted, so it is complete after a SIGKILL.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -20,7 +21,9 @@ enum class ClockKind : uint32_t {
 // incomplete.
 Result<std::unique_ptr<Recorder>> create_history_file(const std::string& path, ClockKind clock);
 
-// Merges the files. Fails if their clocks are not comparable.
-Result<History> read_history_files(std::span<const std::string> paths);
+// Merges the files. Fails if their clocks are not comparable. `clock_offsets_ns` maps one of `paths` to the
+// time by which its host's clock was ahead, which is subtracted in all files of that host.
+Result<History> read_history_files(std::span<const std::string> paths,
+                                   const std::map<std::string, int64_t>& clock_offsets_ns = {});
 
 }  // namespace twinblock::history

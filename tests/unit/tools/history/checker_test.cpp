@@ -46,11 +46,17 @@ class CheckerTest : public testing::Test {
   History history;
 };
 
-TEST_F(CheckerTest, RejectsStaleReadUnlessWithinClockTolerance) {
+TEST_F(CheckerTest, ClockToleranceAppliesOnlyBetweenHosts) {
   add_write(0, 10, 1);
   add_write(20, 30, 2);
   add_read(35, 40, 1);
+  EXPECT_EQ(get_verdict({.clock_tolerance_ns = 100}), Verdict::kViolation);
+  add_read(0, 1, kZeroValue);
+  history.operations[3].host = HostIndex{1};
+  EXPECT_EQ(get_verdict({.clock_tolerance_ns = 100}), Verdict::kViolation);
+  history.operations[2].host = HostIndex{1};
   EXPECT_EQ(get_verdict(), Verdict::kViolation);
+  EXPECT_EQ(get_verdict({.clock_tolerance_ns = 4}), Verdict::kViolation);
   EXPECT_EQ(get_verdict({.clock_tolerance_ns = 5}), Verdict::kOk);
 }
 

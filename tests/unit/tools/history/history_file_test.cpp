@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "tools/history/sector_pattern.h"
 
@@ -46,6 +47,26 @@ TEST_F(HistoryFileTest, RefusesDifferentClocksAndExistingPath) {
   ASSERT_TRUE(create_history_file(paths[1], ClockKind::kRealtime).is_ok());
   EXPECT_EQ(read_history_files(paths).get_code(), ErrorCode::kInvalidArgument);
   EXPECT_FALSE(create_history_file(paths[0], ClockKind::kMonotonic).is_ok());
+}
+
+TEST_F(HistoryFileTest, OffsetAppliesToItsHostAndEachVersion1FileIsAHost) {
+  for (const std::string& path : paths)
+    (*create_history_file(path, ClockKind::kRealtime))->add_operation({.invoke_ns = 100});
+  const auto list_invoke_times = [&] {
+    const Result<History> history = read_history_files(paths, {{paths[0], 30}});
+    return std::pair(history->operations.at(0).invoke_ns, history->operations.at(1).invoke_ns);
+  };
+  EXPECT_EQ(list_invoke_times(), std::pair(70L, 70L));
+  EXPECT_FALSE(read_history_files(paths, {{paths[0], 30}, {paths[1], 40}}).is_ok());
+  EXPECT_FALSE(read_history_files(paths, {{"unlisted", 30}}).is_ok());
+
+  constexpr int kVersionOffset = 16;
+  constexpr int kBootIdOffset = 24;
+  for (const std::string& path : paths) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    file.seekp(kVersionOffset).put(1).seekp(kBootIdOffset) << std::string(40, '\0');
+  }
+  EXPECT_EQ(list_invoke_times(), std::pair(70L, 100L));
 }
 
 TEST(SectorPatternTest, DetectsFlippedBitAndWrongAddress) {
