@@ -76,6 +76,7 @@ struct ReservedRequestFields {
   uint32_t unassigned = 0;
 
   bool operator==(const ReservedRequestFields&) const = default;
+  kRequestPreviousContent = 1 << 7,  // R7, kRead: returns the previous content of torn blocks.
 };
 
 struct RequestHeader {

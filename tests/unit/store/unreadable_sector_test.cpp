@@ -1,0 +1,68 @@
+#include "unit/store/store_harness.h"
+
+namespace twinblock {
+namespace {
+
+constexpr uint32_t kRecordSize = kSectorSize + kBlockSize;
+
+// The log has two records of one block each.
+class UnreadableSectorTest : public testing::Test, public StoreHarness {
+ public:
+  UnreadableSectorTest() : StoreHarness(16 << 20) {
+    write({0, 1, 1});
+    write({1, 1, 2});
+    stop();
+  }
+
+  uint64_t get_log_offset() const { return read_superblock().geometry.get_zone_offset(1); }
+  uint64_t count_unknown_tails() const { return store->get_statistics().discarded_record_count; }
+};
+
+TEST_F(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
+  for (const uint64_t offset_bytes :
+       std::vector<uint64_t>{0, kBlockSize, 3 * kBlockSize, get_log_offset() + 3 * kRecordSize}) {
+    disk->make_unreadable(offset_bytes);
+    ASSERT_TRUE(open().is_ok()) << offset_bytes;
+    EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
+    EXPECT_EQ(count_unknown_tails(), 0U);
+  }
+}
+
+TEST_F(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
+  disk->make_unreadable(get_log_offset() + 2 * kSectorSize);
+  ASSERT_TRUE(open().is_ok());
+  EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
+  EXPECT_TRUE(has_block(1, 2));
+}
+
+TEST_F(UnreadableSectorTest, DataSectorOfTheLastCommitMakesItsBlockTorn) {
+  disk->make_unreadable(get_log_offset() + kRecordSize + 2 * kSectorSize);
+  ASSERT_TRUE(open().is_ok());
+  EXPECT_TRUE(read(1).runs.at(0).has_flag(kRunTorn));
+  EXPECT_EQ(count_unknown_tails(), 0U);
+}
+
+TEST_F(UnreadableSectorTest, LastHeaderIsNotTakenForTheEndOfTheLog) {
+  disk->make_unreadable(get_log_offset() + kRecordSize);
+  ASSERT_TRUE(open().is_ok());
+  restart();
+  EXPECT_TRUE(has_block(0, 1));
+  EXPECT_EQ(count_unknown_tails(), 1U);
+}
+
+TEST_F(UnreadableSectorTest, EarlierHeaderIsNotTakenForTheEndOfTheLog) {
+  disk->make_unreadable(get_log_offset());
+  EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+  disk->write_bytes(get_log_offset(), std::array<std::byte, kSectorSize>{});
+  EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+}
+
+TEST_F(UnreadableSectorTest, DriveWithUnreadableSuperblocksIsNotBlank) {
+  disk->erase_content();
+  disk->make_unreadable(0);
+  disk->make_unreadable(kBlockSize);
+  EXPECT_EQ(open().get_code(), ErrorCode::kIoError);
+}
+
+}  // namespace
+}  // namespace twinblock
