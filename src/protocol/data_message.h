@@ -64,6 +64,7 @@ enum RequestFlag : uint8_t {
   // L7, kWrite: gets kLockNotHeld unless the range lock is held.
   kRequestUnderRangeLock = 1 << 5,
   kRequestAcceptsVersion2 = 1 << 7,  // Only in version 1.
+  kRequestPreviousContent = 1 << 7,  // R7, kRead: returns the previous content of torn blocks.
 };
 
 // All zero in this release. A target refuses a request that sets one, except for `io_class`, which is a hint.
@@ -76,7 +77,6 @@ struct ReservedRequestFields {
   uint32_t unassigned = 0;
 
   bool operator==(const ReservedRequestFields&) const = default;
-  kRequestPreviousContent = 1 << 7,  // R7, kRead: returns the previous content of torn blocks.
 };
 
 struct RequestHeader {
