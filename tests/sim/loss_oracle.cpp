@@ -1,6 +1,7 @@
 #include "sim/loss_oracle.h"
 
 #include "protocol/group_record.h"
+#include "protocol/volume_layout.h"
 
 namespace twinblock::sim {
 
@@ -164,6 +165,13 @@ bool LossOracle::may_wait(GroupId group_id) {
     return is_in_sync(replica) && is_complete(group_id, replica) &&
            (can_all_merge || damage_.has_witness(group_id, replica.drive_uuid()));
   });
+}
+
+bool LossOracle::may_be_forgotten(const pb::VolumeRecord& volume) {
+  const VolumeLayout layout(volume);
+  return damage_.is_metadata_replaced() && std::ranges::all_of(layout.get_group_ids(), [this](GroupId id) {
+           return lost_groups_.contains(id);
+         });
 }
 
 bool LossOracle::has_missing_drive(GroupId group_id) {

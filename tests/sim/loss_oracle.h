@@ -22,6 +22,8 @@ class LossOracle {
   bool may_wait(GroupId group_id);
   // Each in_sync replica is missing or damaged.
   bool may_need_salvage(GroupId group_id);
+  // Neither the metadata nor a replica describes it any more.
+  bool may_be_forgotten(const pb::VolumeRecord& volume);
   // A drive that has been a replica of the group, or of any group, is erased, unusable or restored.
   bool has_missing_drive(GroupId group_id);
   bool has_missing_drive();

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "sim/coverage_check.h"
 #include "sim/fault_injector.h"
 #include "sim/rule_check.h"
 #include "sim/seed_execution.h"
@@ -88,6 +89,11 @@ int run_main(int argument_count, char** arguments) {
                  "Disable each rule in turn; fail unless some seed then fails")
       ->check(CLI::IsMember({"core", "all"}));
   app.add_flag("--coverage", prints_coverage, "Print how often each coverage mark, fault and check ran");
+  std::string source_directory;
+  app.add_option("--require-coverage", source_directory,
+                 "Then search for seeds that reach the remaining coverage marks in this source directory")
+      ->check(CLI::ExistingDirectory)
+      ->excludes(seed_option);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
@@ -103,7 +109,11 @@ int run_main(int argument_count, char** arguments) {
   if (!checked_rules.empty()) return check_rules(runner, checked_rules == "all") ? 0 : 1;
   if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
   if (runner.seed_count == UINT64_MAX && runner.duration_seconds == 0) runner.duration_seconds = 60;
-  return print_report(run_seeds(runner, run), run, prints_coverage);
+  const RunnerReport report = run_seeds(runner, run);
+  const int exit_status = print_report(report, run, prints_coverage);
+  if (exit_status != 0 || source_directory.empty()) return exit_status;
+  runner.first_seed += report.seed_count;
+  return check_coverage(source_directory, report.counters, runner) ? 0 : 1;
 }
 
 }  // namespace

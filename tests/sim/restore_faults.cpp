@@ -108,7 +108,8 @@ void FaultInjector::unplug_copy(TargetNode& host, Disk& disk) {
     if (!accepted_copy_hosts_.contains(&host)) return;
     spdlog::info("FAULT {} loses its copy of {}, which the manager has accepted", host.get_name(),
                  disk.get_path());
-    damage_.record_damage(DamageKind::kRestore, *copy, disk);
+    const bool has_old_image = damage_.get_drive_uuid(disk) == damage_.get_drive_uuid(*copy);
+    damage_.record_damage(has_old_image ? DamageKind::kRestore : DamageKind::kErasure, *copy, disk);
     oracle_.inspect_groups();
   });
 }

@@ -123,8 +123,14 @@ class SeedExecution {
     return false;
   }
 
+  bool is_forgotten(const VolumeScenario& volume) {
+    return oracle_.may_be_forgotten(cluster_.volumes.at(volume.name)) &&
+           cluster_.show_volume(volume.name).get_code() == ErrorCode::kNotFound;
+  }
+
   Status compare_all_replicas() {
     for (const VolumeScenario& volume : scenario_.volumes) {
+      if (is_forgotten(volume)) continue;
       Result<pb::AdminReply> reply = cluster_.show_volume(volume.name);
       if (!reply.is_ok()) return reply.get_status();
       ReplicaComparison comparison(cluster_.get_administrator(), std::move(*reply), oracle_);
@@ -280,6 +286,7 @@ class SeedExecution {
                                          {reader_.get_name(), list_manager_addresses(scenario_)});
     Status first_error;
     for (const VolumeScenario& volume : scenario_.volumes) {
+      if (is_forgotten(volume)) continue;
       Status status = ErrorCode::kFenced;
       // A late attach request of a crashed client can preempt the reader, and a target that missed the
       // metadata recovery makes another one necessary.
@@ -304,6 +311,7 @@ class SeedExecution {
   void free_space() {
     if (!scenario_.has_small_drives) return;
     for (ClientMachine& client : clients_) client.crash();  // They would fill the drives again.
+    if (!expect_ok("healing", "the cluster is unavailable", operator_.wait_for_availability())) return;
     expect_ok("healing", "cannot free space", visit_volumes(true, 4));
     context_.count_event("check.space_freed");
   }

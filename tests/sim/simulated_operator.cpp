@@ -72,7 +72,8 @@ bool SimulatedOperator::repair_failed_drives(const pb::ClusterStatus& status) {
     }
     for (const std::shared_ptr<Disk>& disk : target.disks) {
       const auto drive = std::ranges::find(target_status.drives(), disk->get_path(), &pb::DriveStatus::path);
-      if (drive == target_status.drives().end() || drive->state() != "failed" || target.is_destroyed)
+      if (drive == target_status.drives().end() ||
+          (drive->state() != "failed" && drive->state() != "duplicate") || target.is_destroyed)
         continue;
       if (!damage_.has_damage(damage_.get_drive_uuid(*disk)) && !damage_.get_drive_uuid(*disk).empty())
         continue;
@@ -115,6 +116,11 @@ bool SimulatedOperator::confirm_drives(const pb::ClusterStatus& status, bool acc
   for (const pb::Problem& problem : status.problems()) {
     for (const uint32_t id : problem.group_ids())
       drive_uuids.merge(oracle_.list_restored_drives(GroupId{id}));
+  }
+  for (const pb::TargetStatus& target : status.targets()) {
+    for (const pb::DriveStatus& drive : target.drives()) {
+      if (drive.state() == "moved" && damage_.has_damage(drive.uuid())) drive_uuids.insert(drive.uuid());
+    }
   }
   if (erase_drives(drive_uuids)) return true;
   pb::AdminRequest request;
