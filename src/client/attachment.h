@@ -20,7 +20,8 @@ constexpr size_t kMaxIoSizeBytes = 32 << 20;
 // destroying the attachment. Destroying it without detach() leaves it attached, as a crash does.
 //
 // C4: a failed write never replaces a later one, provided that it is stopped before anyone is told of the
-// failure. Destroying its task stops one operation, and abort_io() stops all of them.
+// failure. Destroying its task stops one operation, and abort_io() stops all of them. Except after
+// abort_io(), a write returns kFenced only once it cannot take effect any more, and otherwise kTimeout.
 class Attachment {
  public:
   virtual ~Attachment() = default;
@@ -48,8 +49,10 @@ class Attachment {
   // Atomic, within one block. Fails with kMiscompare, and writes nothing, if the bytes differ from
   // `expected`.
   virtual Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) = 0;
-  // Completed writes are already durable, so this only reports whether the attachment is usable.
+  // Completed writes are already durable, so this only reports a fence that this node knows of.
   virtual Task<Status> flush() = 0;
+  // Fails with kFenced if a fence was reported to anyone before this call. Takes one round trip.
+  virtual Task<Status> check_attachment() { return flush(); }
 
   // Fills in the ids and the idempotency key of `request`.
   virtual Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) = 0;

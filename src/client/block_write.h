@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/replica_fan_out.h"
+#include "client/rollback_guard.h"
 
 namespace twinblock {
 
@@ -41,5 +42,12 @@ inline bool needs_repair_before_acknowledgement(const EpochContext& context, con
 }
 
 Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range);
+
+// Call once every replica holds `write` or a higher version.
+inline void acknowledge_write(const EpochContext& context, const VersionedWrite& write,
+                              RollbackGuard& rollback_guard) {
+  rollback_guard.note_acknowledged_write(write.range.segment, write.runs.back());
+  settle_runs(context, write.range, to_span(write.runs));
+}
 
 }  // namespace twinblock

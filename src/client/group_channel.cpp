@@ -1,7 +1,6 @@
 #include "client/group_channel.h"
 
 #include "base/simulation_hooks.h"
-#include "client/read_repair.h"
 
 namespace twinblock {
 namespace {
@@ -9,21 +8,24 @@ namespace {
 // Higher minors belong to range-locked writes (L7) and to lock tokens (L2), so a new token is taken first.
 constexpr uint64_t kMaxSequence = kRangeLockMinorBit - 1;
 
-Task<Status> read_in_any_epoch(const IoContext& io, MirrorGroup& group, BlockRange range, ReadKind kind,
-                               RunBuffer& result) {
+}  // namespace
+
+Task<Status> GroupChannel::read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind,
+                                             RunBuffer& result) {
   for (;;) {
-    const EpochContext context(io, group);
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
+    const EpochContext context(io, *group_);
     Status status = co_await read_blocks(context, range, kind, result);
+    if (status.is_ok()) rollback_guard_.note_read(range.segment, to_span(result.runs));
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
   }
 }
 
-}  // namespace
-
 Task<Status> GroupChannel::read(const IoContext& io, BlockRange range, size_t offset_bytes,
                                 MutableByteSpan output) {
   RunBuffer result;
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, *group_, range, ReadKind::kProbed, result));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, range, ReadKind::kProbed, result));
   co_return copy_read_result(result, range, offset_bytes, output);
 }
 
@@ -63,6 +65,8 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, range.segment));
   write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
   for (;;) {
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     const EpochContext context(io, *group_);
     ReplicaFanOut fan_out(context, range);
     fan_out.set_payload(to_span(write.runs), data);
@@ -71,7 +75,7 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     if (status.is_ok() && needs_repair_before_acknowledgement(context, fan_out)) {
       status = co_await repair_superseded_write(context, range);
     }
-    if (status.is_ok()) settle_runs(context, range, to_span(write.runs));
+    if (status.is_ok()) acknowledge_write(context, write, rollback_guard_);
     // R5: a salvage has marked a block as lost above this token, so later writes need a new one.
     if (status.get_code() == ErrorCode::kDataLoss) last_exclusive_version_.minor = kMaxSequence;
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
@@ -92,7 +96,7 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
     const ReadKind kind =
         is_rule_enabled(ProtocolRule::kExclusiveRead) ? ReadKind::kGrant : ReadKind::kProbed;
     RunBuffer base;
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, *group_, update.range, kind, base));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, update.range, kind, base));
     TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
   } else {
     mark_coverage("client_cached_base");
@@ -104,14 +108,23 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   co_return Status();
 }
 
+Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_id) {
+  for (;;) {
+    const EpochContext context(io, *group_);
+    ReplicaFanOut fan_out(context, {.segment = {.group_id = group_->get_id(), .volume_id = volume_id}});
+    if (context.members.is_serving) {
+      fan_out.send(context.members.all, Opcode::kProbe);
+    } else {
+      fan_out.wait_for_next_epoch();
+    }
+    Status status = co_await fan_out;
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+  }
+}
+
 Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {
-  const SegmentId segment{.group_id = group_->get_id(), .volume_id = volume_id};
-  if (io_state_.is_exclusive && !has_exclusive_token())
-    co_return co_await acquire_exclusive_token(io, segment);
-  const EpochContext context(io, *group_);
-  ReplicaFanOut fan_out(context, {.segment = segment});
-  fan_out.send(context.members.all, Opcode::kProbe);
-  co_return co_await fan_out;
+  if (!io_state_.is_exclusive || has_exclusive_token()) return probe_replicas(io, volume_id);
+  return acquire_exclusive_token(io, {.group_id = group_->get_id(), .volume_id = volume_id});
 }
 
 }  // namespace twinblock

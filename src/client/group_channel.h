@@ -4,6 +4,7 @@
 
 #include "client/local_block_locks.h"
 #include "client/locked_writer.h"
+#include "client/read_repair.h"
 #include "client/shared_writer.h"
 
 namespace twinblock {
@@ -12,12 +13,13 @@ namespace twinblock {
 // unchanged until the operation ends.
 class GroupChannel {
  public:
-  GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGroup> group)
+  GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGroup> group, VolumeId volume_id)
       : io_state_(io_state),
         group_(std::move(group)),
+        rollback_guard_(io_state, *group_, volume_id),
         tokens_(io_state, *group_, nullptr),
-        shared_writer_(io_state, *group_),
-        locked_writer_(io_state, *group_) {}
+        shared_writer_(io_state, *group_, rollback_guard_),
+        locked_writer_(io_state, *group_, rollback_guard_) {}
 
   MirrorGroup& get_group() const { return *group_; }
 
@@ -26,10 +28,13 @@ class GroupChannel {
   // Empty data discards the range.
   Task<Status> write_blocks(const IoContext& io, BlockRange range, ByteSpan data);
   Task<Status> update_block(const IoContext& io, BlockUpdate update);
-  // One round trip to every replica. An exclusive attachment takes its token with it.
+  // One round trip to every replica.
+  Task<Status> probe_replicas(const IoContext& io, VolumeId volume_id);
+  // The same, but an exclusive attachment takes its token with it.
   Task<Status> contact_replicas(const IoContext& io, VolumeId volume_id);
 
  private:
+  Task<Status> read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind, RunBuffer& result);
   bool has_exclusive_token() const;
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
   Task<Status> write_exclusively(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock);
@@ -38,6 +43,7 @@ class GroupChannel {
   std::shared_ptr<MirrorGroup> group_;
   Version last_exclusive_version_;
   LocalBlockLocks local_locks_;
+  RollbackGuard rollback_guard_;
   TokenSource tokens_;
   SharedWriter shared_writer_;
   LockedWriter locked_writer_;

@@ -40,6 +40,9 @@ class IoContext {
   // As of submission, so that a write cannot land after its access was taken away and returned.
   uint32_t get_access_generation() const { return access_generation_; }
   uint8_t get_request_flags() const { return request_flags_; }
+  // C4: whether any of its data may be on the way to a target.
+  bool has_sent_write() const { return has_sent_write_; }
+  void note_sent_write() const { has_sent_write_ = true; }
 
   void set_deadline(TimePoint deadline) {
     deadline_ = deadline;
@@ -59,6 +62,7 @@ class IoContext {
   Duration initial_pause_{};
   uint32_t access_generation_;
   uint8_t request_flags_;
+  mutable bool has_sent_write_ = false;
 };
 
 }  // namespace twinblock

@@ -60,6 +60,7 @@ void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
     sector_mask |= get_sector_mask(*update);
     apply_update(*update, block);
     later->merge_id_ = merge_id_;
+    later->io_.note_sent_write();
   }
 }
 

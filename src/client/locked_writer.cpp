@@ -111,7 +111,7 @@ Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const B
   if (needs_repair_before_acknowledgement(context, fan_out)) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_superseded_write(context, write.range));
   }
-  settle_runs(context, write.range, to_span(write.runs));
+  acknowledge_write(context, write, rollback_guard_);
   co_return Status();
 }
 
@@ -125,6 +125,8 @@ Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& 
   for (Duration backoff{};;) {
     if (backoff > kMinimumBackoff)
       co_await sleep_for(environment, environment.get_random().add_jitter(backoff));
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     const EpochContext context(io, group_);
     if (!context.members.is_writable) {
       const Status status = co_await wait_for_next_epoch(context, update.range);
@@ -161,6 +163,8 @@ Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& 
     VersionedWrite write(update.range, block);
     write.set_version(sent->own_version);
     do {
+      if (!rollback_guard_.admits_io())
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
       const EpochContext write_context(io, group_);
       status = co_await write_under_lock(write_context, lock, write);
     } while (status.get_code() == ErrorCode::kStaleEpoch);

@@ -8,7 +8,8 @@ namespace twinblock {
 // L1 to L4: partial writes and compare-and-write of one shared attachment in one group.
 class LockedWriter {
  public:
-  LockedWriter(AttachmentIoState& io_state, MirrorGroup& group) : io_state_(io_state), group_(group) {}
+  LockedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard)
+      : io_state_(io_state), group_(group), rollback_guard_(rollback_guard) {}
 
   Task<Status> update_block(const IoContext& io, const BlockUpdate& update);
 
@@ -23,6 +24,7 @@ class LockedWriter {
 
   AttachmentIoState& io_state_;
   MirrorGroup& group_;
+  RollbackGuard& rollback_guard_;
   uint64_t last_lock_id_ = 0;  // Consecutive, so that a replica can keep the released ids as intervals.
   TimePoint contended_until_;  // Until then, locks are taken on the owner first.
 };

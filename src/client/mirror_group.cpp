@@ -14,6 +14,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
     return;
   }
   abort_all_steps(ErrorCode::kStaleEpoch);
+  for (EpochListener& listener : epoch_listeners_) listener.on_epoch_end();
 
   const auto previous_replicas = std::exchange(replicas_, {});
   membership_ = {.epoch = epoch};
@@ -22,7 +23,10 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
     const pb::Replica& replica = record.replicas(index);
     TargetConnection& connection = connections_.get_connection(replica.target_name(), replica.address());
     connection.add_replica(replica.incarnation());
-    replicas_.push_back({.connection = &connection});
+    replicas_.push_back({.connection = &connection,
+                         .history = {.drive_hash = std::hash<std::string>()(replica.drive_uuid()),
+                                     .incarnation = replica.incarnation(),
+                                     .join_epoch = Epoch{replica.join_epoch()}}});
     membership_.all |= to_mask(index);
     if (is_in_sync(replica)) membership_.in_sync |= to_mask(index);
   }
@@ -30,6 +34,14 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
   membership_.needs_exact_reads = !record.unrepaired_volume_ids().empty();
   membership_.is_writable = membership_.is_serving && is_writable(record);
   for (const Replica& replica : previous_replicas) replica.connection->remove_replica();
+  last_salvage_epoch_ = Epoch{record.last_salvage_epoch()};
+  for (EpochListener& listener : epoch_listeners_) listener.on_epoch_start();
+}
+
+bool MirrorGroup::is_responsive() const {
+  return membership_.is_serving && std::ranges::none_of(replicas_, [](const Replica& replica) {
+           return replica.connection->is_stalled();
+         });
 }
 
 Status MirrorGroup::make_timeout_error(std::string_view cause) const {

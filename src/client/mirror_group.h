@@ -32,6 +32,20 @@ struct Membership {
   int get_lock_owner() const { return std::countr_zero(in_sync); }
 };
 
+// C5: what a node has seen of one replica.
+struct ReplicaHistory {
+  // The highest that a read or write has returned. It is meaningful only for this drive and incarnation.
+  uint64_t commit_sequence = 0;
+  size_t drive_hash = 0;  // Of its UUID.
+  uint64_t incarnation = 0;
+  Epoch join_epoch{};
+
+  void merge(const ReplicaHistory& other) {
+    if (drive_hash == other.drive_hash && incarnation == other.incarnation)
+      commit_sequence = std::max(commit_sequence, other.commit_sequence);
+  }
+};
+
 struct GroupObserverTag;
 
 // A node's knowledge of one mirror group, shared by its attachments.
@@ -40,6 +54,15 @@ class MirrorGroup {
   struct Replica {
     TargetConnection* connection = nullptr;
     uint64_t grant_count = 0;  // T6: the highest received in this epoch.
+    ReplicaHistory history;
+  };
+
+  // Is called before and after the group adopts a newer record.
+  class EpochListener : public AutoUnlinkHook {
+   public:
+    virtual ~EpochListener() = default;
+    virtual void on_epoch_end() = 0;
+    virtual void on_epoch_start() = 0;
   };
 
   // A fan-out in progress.
@@ -59,6 +82,9 @@ class MirrorGroup {
   GroupId get_id() const { return id_; }
   const Membership& get_membership() const { return membership_; }
   Replica& get_replica(int index) { return replicas_[index]; }
+  Epoch get_last_salvage_epoch() const { return last_salvage_epoch_; }
+  // Whether it serves, and no replica is known to leave requests unanswered.
+  bool is_responsive() const;
 
   void prefetch_connections() const {
     for (const Replica& replica : replicas_) replica.connection->prefetch_state();
@@ -71,6 +97,7 @@ class MirrorGroup {
   // Lets one of the stalled fan-outs ask a replica for a newer record, with a backoff.
   bool claim_epoch_poll(TimePoint now);
   void add_observer(Observer& observer) { observers_.push_back(observer); }
+  void add_epoch_listener(EpochListener& listener) { epoch_listeners_.push_back(listener); }
   // Aborts the fan-outs of `requester` with its fence_status.
   void abort_steps(const Requester& requester);
   void abort_all_steps(const Status& status);
@@ -83,6 +110,8 @@ class MirrorGroup {
   Duration poll_interval_{};
   boost::container::small_vector<Replica, 2> replicas_;
   TaggedList<Observer, GroupObserverTag> observers_;
+  IntrusiveList<EpochListener> epoch_listeners_;
+  Epoch last_salvage_epoch_{};
 };
 
 // The groups in use by one node. A group exists for as long as a reference to it does.

@@ -86,7 +86,9 @@ void ReplicaFanOut::send_write(Opcode opcode) {
   if (!context_.members.is_writable) return wait_for_next_epoch();  // E3
   header_.opcode = opcode;
   deferred_mask_ = context_.members.all;
-  if (status_.is_ok()) send_deferred_writes();
+  if (!status_.is_ok()) return;
+  context_.io.note_sent_write();
+  send_deferred_writes();
 }
 
 // A write that only a full replica refuses would be repaired into that replica's reserve. So such a replica
@@ -118,6 +120,8 @@ void ReplicaFanOut::handle_reply(ReplicaCall& call, const DataReply& reply) {
   MirrorGroup::Replica& replica = context_.group.get_replica(call.replica_index);
   replica.grant_count = std::max(replica.grant_count, reply.header.grant_count);
   if (is_waiting_for_epoch_) return delay_call(call, {});
+  if (views_ != nullptr || !runs_.empty())
+    replica.history.commit_sequence = std::max(replica.history.commit_sequence, reply.header.commit_sequence);
   if (views_ != nullptr) {
     if (Status status = store_view(call, reply); !status.is_ok()) return delay_call(call, std::move(status));
   }

@@ -43,6 +43,8 @@ Status resolve_refused_write(const ReplicaFanOut& fan_out, const Membership& mem
 // With kRequestUnderRangeLock, fails with kLockNotHeld if the write has not taken effect and never will.
 Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite& write, uint8_t flags) {
   for (;;) {
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     const EpochContext context(io, group_);
     const ReplicaMask all = context.members.all;
     ReplicaFanOut fan_out(context, write.range);
@@ -63,7 +65,7 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
     if (status.is_ok() && needs_repair_before_acknowledgement(context, fan_out)) {
       status = co_await repair_superseded_write(context, write.range);
     }
-    if (status.is_ok()) settle_runs(context, write.range, to_span(write.runs));
+    if (status.is_ok()) acknowledge_write(context, write, rollback_guard_);
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
     mark_coverage("client_write_crosses_epoch");
     if (!is_rule_enabled(ProtocolRule::kC2KeepVersion)) co_return ErrorCode::kLockNotHeld;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/block_write.h"
+#include "client/rollback_guard.h"
 #include "client/token_source.h"
 
 namespace twinblock {
@@ -8,8 +9,8 @@ namespace twinblock {
 // The full-block writes and discards of one shared attachment in one group.
 class SharedWriter {
  public:
-  SharedWriter(AttachmentIoState& io_state, MirrorGroup& group)
-      : group_(group), tokens_(io_state, group, &range_locks_) {}
+  SharedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard)
+      : group_(group), rollback_guard_(rollback_guard), tokens_(io_state, group, &range_locks_) {}
 
   // Empty data discards the range.
   Task<Status> write_blocks(const IoContext& io, BlockRange range, ByteSpan data);
@@ -18,6 +19,7 @@ class SharedWriter {
   Task<Status> send_write(const IoContext& io, const VersionedWrite& write, uint8_t flags);
 
   MirrorGroup& group_;
+  RollbackGuard& rollback_guard_;
   RangeLockCache range_locks_;
   TokenSource tokens_;
 };

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/simulation_hooks.h"
+
 namespace twinblock {
 namespace {
 
@@ -16,8 +18,14 @@ constexpr uint64_t kSharedWriteWindowSize = 4;
 constexpr size_t kMaxSmallIoBytes = 32 << 10;
 constexpr Duration kSmallIoWindow = 10ms;
 constexpr Duration kContactTimeout = 1s;
+constexpr Duration kFenceQueryDelay = 1s;
 constexpr Duration kReservationTimeout = 30s;
 constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
+
+bool needs_complete_fence(const IoContext& io, const Status& status) {
+  return status.get_code() == ErrorCode::kFenced && io.has_sent_write() &&
+         is_rule_enabled(ProtocolRule::kC4FencedStatus);
+}
 
 }  // namespace
 
@@ -132,7 +140,8 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   for (const GroupId group_id : layout_->get_group_ids()) {
     std::unique_ptr<GroupChannel>& channel = channels_[group_id];
     if (!channel)
-      channel = std::make_unique<GroupChannel>(io_state_, node_.get_groups().acquire_group(group_id));
+      channel = std::make_unique<GroupChannel>(io_state_, node_.get_groups().acquire_group(group_id),
+                                               get_volume_id());
   }
   const double share = 1.0 / std::max(1, state.attachments_size());
   operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()) * share);
@@ -158,6 +167,8 @@ void VolumeAttachment::stop_io(std::string_view reason) {
 }
 
 void VolumeAttachment::abort_io() {
+  fence_progress_ = FenceProgress::kAborted;
+  fence_notification_.notify_all();
   if (is_fenced()) return;
   stop_io("was aborted");
   if (mode_ == pb::ATTACHMENT_MODE_SHARED) node_.start_release(get_id(), get_volume_id());
@@ -169,6 +180,34 @@ void VolumeAttachment::fence(std::string_view reason) {
   if (is_detaching_) return;
   spdlog::warn("{}; all of its IO fails", io_state_.requester.fence_status);
   environment_.schedule(change_notification_);
+}
+
+// The manager answers the detach of a fenced attachment once that fence is complete.
+Task<> VolumeAttachment::track_fence() {
+  while (!(co_await node_.detach(get_id(), get_volume_id())).is_ok())
+    co_await sleep_for(environment_, kFenceQueryDelay);
+  fence_progress_ = FenceProgress::kComplete;
+  fence_notification_.notify_all();
+}
+
+// C4. This node learns of a fence when it starts. Until it is complete, another replica may still accept a
+// write that was sent, and a repair may spread it.
+Task<Status> VolumeAttachment::wait_for_complete_fence(const IoContext& io) {
+  if (fence_progress_ == FenceProgress::kUnknown) {
+    fence_progress_ = FenceProgress::kAwaited;
+    io_state_.background_tasks.spawn(track_fence());
+  }
+  while (fence_progress_ == FenceProgress::kAwaited) {
+    if (io.has_expired()) {
+      mark_coverage("c4_fence_unconfirmed");
+      co_return make_error(
+          ErrorCode::kTimeout,
+          "{}, but no manager has confirmed that every target enforces it: the write may still take effect",
+          io_state_.requester.fence_status);
+    }
+    co_await fence_notification_.wait(io.get_deadline());
+  }
+  co_return io_state_.requester.fence_status;
 }
 
 // The manager no longer updates the groups of a fenced attachment, so keeping them would mean dialing removed
@@ -257,6 +296,8 @@ Task<Status> VolumeAttachment::run_chunks(const IoContext& io, const std::vector
     }
   }
   while (first_error.is_ok() && !tasks.is_empty()) co_await completions.wait();
+  tasks.cancel_all();
+  if (needs_complete_fence(io, first_error)) co_return co_await wait_for_complete_fence(io);
   co_return first_error;
 }
 
@@ -289,7 +330,9 @@ Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
     channel.get_group().prefetch_connections();
     chunk.data.append(data.subspan(position, chunk.size_bytes));
     if (chunk.size_bytes == data.size() && !io.is_throttled()) {
-      co_return io.complete(co_await start_chunk(io.context, chunk));
+      Status status = co_await start_chunk(io.context, chunk);
+      if (needs_complete_fence(io.context, status)) status = co_await wait_for_complete_fence(io.context);
+      co_return io.complete(std::move(status));
     }
     chunks.push_back(std::move(chunk));
   }
@@ -336,12 +379,27 @@ Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan
   if (io.is_throttled()) co_await io.wait_for_limits();
   const BlockUpdate update{layout_->locate_blocks(offset_bytes / kBlockSize, 1), offset_bytes % kBlockSize,
                            stable_expected, stable_data};
-  co_return io.complete(co_await get_channel(update.range).update_block(io.context, update));
+  Status status = co_await get_channel(update.range).update_block(io.context, update);
+  if (needs_complete_fence(io.context, status)) status = co_await wait_for_complete_fence(io.context);
+  co_return io.complete(std::move(status));
 }
 
 Task<Status> VolumeAttachment::flush() {
   io_state_.clock.observe_time();
   co_return check_usable();
+}
+
+// Every replica of every group refuses an attachment whose fence has been reported (G3), so any group will
+// do.
+Task<Status> VolumeAttachment::check_attachment() {
+  const TimePoint now = io_state_.clock.observe_time();
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_usable());
+  const ChannelUse channel_use(*this);
+  auto channel = std::ranges::find_if(
+      channels_, [](const auto& entry) { return entry.second->get_group().is_responsive(); });
+  if (channel == channels_.end()) channel = channels_.begin();
+  const IoContext io(io_state_.requester, io_state_.clock, now + io_state_.io_timeout);
+  co_return co_await channel->second->probe_replicas(io, get_volume_id());
 }
 
 Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::ReservationRequest request) {

@@ -32,6 +32,7 @@ class VolumeAttachment final : public Attachment {
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
   Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override;
   Task<Status> flush() override;
+  Task<Status> check_attachment() override;
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
   Task<Status> detach() override;
 
@@ -49,8 +50,11 @@ class VolumeAttachment final : public Attachment {
   class ChannelUse;
   class Io;
   struct Chunk;
+  enum class FenceProgress : uint8_t { kUnknown, kAwaited, kComplete, kAborted };
 
   void stop_io(std::string_view reason);
+  Task<> track_fence();
+  Task<Status> wait_for_complete_fence(const IoContext& io);
   Status check_usable() const;
   Status check_request(uint64_t offset_bytes, uint64_t size_bytes, uint64_t max_size_bytes,
                        bool is_write) const;
@@ -71,6 +75,7 @@ class VolumeAttachment final : public Attachment {
   pb::AttachmentMode mode_;
   uint64_t size_bytes_ = 0;
   bool is_detaching_ = false;
+  FenceProgress fence_progress_ = FenceProgress::kUnknown;
   size_t started_io_count_ = 0;
   size_t keepalive_count_ = 0;
   RateLimiter operation_limiter_;

@@ -9,12 +9,18 @@ Task<> store_status(Task<Status> operation, std::optional<Status>& status) { sta
 
 }  // namespace
 
-void ClientTest::SetUp() {
+void ClientTest::restart_manager() {
+  manager_.reset();
+  metadata_store_ = metadata_.open(manager_process_);
   manager_ = std::move(*start_manager(manager_process_, manager_process_.get_network(), *metadata_store_,
                                       {.manager_name = "manager-1",
                                        .listen_address = kManagerAddress,
                                        .overcommit_ratio = 100'000,
                                        .groups_per_volume = 1}));
+}
+
+void ClientTest::SetUp() {
+  restart_manager();
   admin_connection_ = std::make_unique<ManagerConnection>(administrator_, administrator_.get_network(),
                                                           std::vector<std::string>{kManagerAddress}, nullptr);
   for (const std::string name : {"target-1", "target-2", "target-3"}) {

@@ -40,6 +40,7 @@ class ClientTest : public testing::Test {
 
   void SetUp() override;
 
+  void restart_manager();
   void start_target(Target& target);
   // Adds a shard without drives to the target of a replica.
   std::unique_ptr<TargetShard> start_second_shard(int replica_index);
@@ -69,7 +70,7 @@ class ClientTest : public testing::Test {
   sim::MetadataService metadata_{simulation_};
   sim::Process& manager_process_ = simulation_.add_process("manager-1", Role::kManager);
   sim::Process& administrator_ = simulation_.add_process("admin", Role::kAdministrator);
-  std::unique_ptr<MetadataStore> metadata_store_ = metadata_.open(manager_process_);
+  std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<Manager> manager_;
   std::unique_ptr<ManagerConnection> admin_connection_;
   std::deque<Target> targets_;

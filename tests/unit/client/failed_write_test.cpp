@@ -38,5 +38,54 @@ TEST_F(ClientTest, AbortedExclusiveAttachmentStaysAttachedUntilItsDetach) {
   EXPECT_EQ(show_volume().volume().attachments_size(), 0);
 }
 
+class FencedWriteTest : public ClientTest {
+ protected:
+  Task<Status> fence_node(const Client& client) {
+    pb::AdminRequest request;
+    request.mutable_fence_node()->set_volume_name("data");
+    request.mutable_fence_node()->set_node_name(client.process.get_name());
+    co_return (co_await admin_connection_->call_admin(request, administrator_.get_time() + 30s)).get_status();
+  }
+
+  // The targets receive the write after 150 ms, and its fence after 300 ms.
+  const PendingStatus& start_write_before_fence(Client& writer) {
+    for (const Target& target : targets_) {
+      fabric_.stall_connections(writer.process, target.process, 150ms);
+      fabric_.stall_connections(manager_process_, target.process, 300ms);
+      fabric_.stall_connections(target.process, writer.process, 1h);
+    }
+    const PendingStatus& status = start_io(writer.volume->write(0, make_bytes(1)));
+    start_io(fence_node(writer));
+    EXPECT_TRUE(simulation_.run_until([&writer] { return writer.volume->is_fenced(); }));
+    return status;
+  }
+};
+
+TEST_F(FencedWriteTest, TakesNoEffectAfterItHasReturnedFenced) {
+  Client& reader = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+  ASSERT_EQ(wait_for(start_write_before_fence(attach(kExclusive))), ErrorCode::kFenced);
+  const Bytes content = read_bytes(reader, 0);
+  ASSERT_FALSE(content.empty());
+  simulation_.run_for(3s);
+  EXPECT_TRUE(read_bytes(reader, 0) == content);
+}
+
+TEST_F(FencedWriteTest, TimesOutIfNoManagerConfirmsTheFence) {
+  Client& writer = attach(kExclusive);
+  const PendingStatus& status = start_write_before_fence(writer);
+  fabric_.partition(writer.process, manager_process_);
+  EXPECT_EQ(write_bytes(writer, 0, make_bytes(2)), ErrorCode::kFenced);
+  EXPECT_FALSE(status.has_value());
+  EXPECT_EQ(wait_for(status), ErrorCode::kTimeout);
+}
+
+TEST_F(FencedWriteTest, CheckFindsAFenceThatTheNodeHasNotHeardOf) {
+  Client& writer = attach(kExclusive);
+  EXPECT_EQ(wait_for(start_io(writer.volume->check_attachment())), ErrorCode::kOk);
+  fabric_.partition(writer.process, manager_process_);
+  ASSERT_EQ(wait_for(start_io(fence_node(writer))), ErrorCode::kOk);
+  EXPECT_EQ(wait_for(start_io(writer.volume->check_attachment())), ErrorCode::kFenced);
+}
+
 }  // namespace
 }  // namespace twinblock

@@ -1,0 +1,158 @@
+// C5: an attachment refuses replicas that have gone backwards, also when the manager cannot know.
+#include "unit/client/client_fixture.h"
+
+namespace twinblock {
+namespace {
+
+constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
+constexpr auto kReadOnly = pb::ATTACHMENT_MODE_READ_ONLY;
+
+class RollbackTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    mirrors_ = {&get_replica_target(0), &get_replica_target(1)};
+  }
+
+  // The manager stays down until restart_mirrors(), so it stores no later commit sequence.
+  void stop_manager_and_take_images() {
+    simulation_.run_for(2s);
+    manager_.reset();
+    take_images();
+  }
+  void take_images() {
+    for (const Target* mirror : mirrors_) images_.push_back(mirror->disk->clone());
+  }
+
+  void restart_mirrors(std::initializer_list<int> restored_indexes) {
+    for (Target* mirror : mirrors_) mirror->shard.reset();
+    for (const int index : restored_indexes) mirrors_[index]->disk->restore(*images_[index]);
+    for (Target* mirror : mirrors_) start_target(*mirror);
+    if (!manager_) restart_manager();
+  }
+
+  ErrorCode get_read_result(Client& client, uint64_t offset_bytes = 0) {
+    read_bytes(client, offset_bytes);
+    return statuses_.back()->get_code();
+  }
+
+  std::vector<Target*> mirrors_;
+  std::vector<std::shared_ptr<sim::Disk>> images_;
+};
+
+class RollbackModeTest : public RollbackTest, public testing::WithParamInterface<pb::AttachmentMode> {};
+
+TEST_P(RollbackModeTest, RefusesAllIoOnRestoredMirrorsUntilANewAttach) {
+  Client& client = attach(GetParam());
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(2)), ErrorCode::kOk);
+  restart_mirrors({0, 1});
+  EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
+  EXPECT_EQ(write_bytes(client, kBlockSize, make_bytes(3)), ErrorCode::kDataLoss);
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(3, kSectorSize)), ErrorCode::kDataLoss);
+
+  restart_mirrors({});
+  wait_until_healthy();
+  EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
+  ASSERT_EQ(wait_for(start_io(client.volume->detach())), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(attach(GetParam()), 0) == make_bytes(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, RollbackModeTest, testing::Values(kExclusive, pb::ATTACHMENT_MODE_SHARED));
+
+TEST_F(RollbackTest, SequencesRevealARollbackWhoseNewestBlockWasOverwritten) {
+  Client& reader = attach(kReadOnly);
+  Client& writer = attach(kExclusive);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(writer, kBlockSize, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_TRUE(read_bytes(reader, 0, 2 * kBlockSize) == make_bytes(1, 2 * kBlockSize));
+  reader.process.pause();
+  restart_mirrors({0, 1});
+  wait_until_healthy();
+  ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
+  ASSERT_EQ(write_bytes(attach(kExclusive), 0, make_bytes(2)), ErrorCode::kOk);
+  reader.process.resume();
+  EXPECT_EQ(get_read_result(reader, kBlockSize), ErrorCode::kDataLoss);
+}
+
+TEST_F(RollbackTest, VersionsRevealARollbackThatRecoveryCommitsHaveHidden) {
+  Client& reader = attach(kReadOnly);
+  Client& writer = attach(kExclusive);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_TRUE(read_bytes(reader, 0) == make_bytes(1));
+  for (Client& client : clients_) client.process.pause();
+  restart_mirrors({0, 1});
+  wait_until_healthy();
+  restart_mirrors({});
+  wait_until_healthy();
+  for (Client& client : clients_) {
+    client.process.resume();
+    EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
+  }
+}
+
+TEST_F(RollbackTest, AcceptsARestoredMirrorThatHasMerged) {
+  Client& client = attach(kExclusive);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  restart_mirrors({0});
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
+  wait_until_healthy();
+  requests_.clear();
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(2)), ErrorCode::kOk);
+  EXPECT_EQ(requests_.size(), 2);
+}
+
+TEST_F(RollbackTest, AcceptsARestoredMirrorWhoseMergeSourceHasLeft) {
+  Client& client = attach(kExclusive);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  client.process.pause();
+  restart_mirrors({0});
+  wait_until_healthy();
+  mirrors_[1]->shard.reset();
+  wait_until_healthy();
+  client.process.resume();
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
+}
+
+TEST_F(RollbackTest, AcceptsRestoredMirrorsAfterASalvage) {
+  Client& client = attach(kExclusive);
+  take_images();
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  simulation_.run_for(5s);
+  client.process.pause();
+  restart_mirrors({0, 1});
+  simulation_.run_for(5s);
+  pb::AdminRequest request;
+  request.mutable_salvage_volume()->set_name("data");
+  run_admin(request);
+  wait_until_healthy();
+  client.process.resume();
+  EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
+  // The first write may only find that its token is older than the loss (R5).
+  write_bytes(client, 0, make_bytes(2));
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(3)), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(3));
+}
+
+TEST_F(ClientTest, NegotiatesTheProtocolVersionOnEachConnectionWithoutARoundTrip) {
+  Client& client = attach(kExclusive);
+  for (const Target& target : targets_) fabric_.reset_connections(client.process, target.process);
+  simulation_.run_for(3s);
+  for (const uint8_t expected_version : {1, 2}) {
+    requests_.clear();
+    ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+    EXPECT_EQ(requests_.size() - count_requests(Opcode::kSettle), 2);
+    for (const SentRequest& request : requests_) {
+      EXPECT_EQ(request.header.protocol_version, expected_version);
+      EXPECT_TRUE(accepts_version_2(request.header));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinblock
