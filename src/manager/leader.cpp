@@ -5,9 +5,12 @@
 #include "io/task_scope.h"
 #include "manager/authorization.h"
 #include "manager/groups/group_reconciler.h"
+#include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/cluster_status.h"
 #include "manager/health/target_registry.h"
 #include "manager/maintenance_service.h"
+#include "manager/metadata/feature_upgrade.h"
+#include "manager/metadata/revision_quorum.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_service.h"
 
@@ -22,6 +25,8 @@ constexpr int kMaxRevokedSerialCount = 50000;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
 constexpr Duration kRegistrationBatchTime = 2s;
+// A node may start before the targets. Below kRequestTimeout, so that it learns the cause.
+constexpr Duration kVerificationTimeout = 20s;
 
 enum class RequestKind : uint8_t {
   kStatus,  // Waits for no other request.
@@ -42,11 +47,21 @@ class Leader final : public TermHandler {
     for (;;) {
       while (!std::exchange(state_.has_work, false)) co_await state_.work.wait();
       if (state_.cluster->is_stale()) co_return co_await save_staleness();
+      quorum_.count_votes();
       if (!is_collecting_registrations()) {
         groups_.reconcile_woken_groups();
         registration_end_.notify_all();
       }
+      if (!state_.quorum.is_metadata_verified) {
+        admit_waiting_requests();
+        for (auto& [callback, reply] : outbox_.take_replies()) callback(std::move(reply));
+        co_await sleep_for(context_.environment, Duration::zero());
+        continue;
+      }
       volumes_.reconcile_woken_volumes();
+      outbox_.hold_deletions();
+      quorum_.request_votes();
+      const FeatureLevel feature_level = state_.get_feature_level();
       std::vector<Mutation> mutations = take_mutations(state_);
       MessageBatch batch = outbox_.take_batch();
       admit_waiting_requests();
@@ -56,6 +71,7 @@ class Leader final : public TermHandler {
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
         commit_latencies_.record(context_.environment.get_time() - start_time);
       }
+      context_.sessions.announce_feature_level(feature_level);
       for (auto& [callback, reply] : batch.replies) callback(std::move(reply));
       for (const auto& [id, message] : batch.messages) context_.sessions.send(id, message);
       // A commit need not suspend, and the network must be polled between the rounds of a backlog.
@@ -74,7 +90,11 @@ class Leader final : public TermHandler {
       if (state_.shards.contains(id)) volumes_.restart_repairs(id);
       return targets_.register_shard(id, peer.name, message.register_shard());
     }
-    if (message.has_register_node()) return attachments_.register_node(id, peer, message.register_node());
+    if (message.has_register_node()) {
+      TWINBLOCK_RETURN_IF_ERROR(attachments_.register_node(id, peer, message.register_node()));
+      state_.nodes.at(id).protocol_version = context_.sessions.get_protocol_version(id);
+      return {};
+    }
     // Messages that precede the registration were meant for an earlier term.
     if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {
       handle_shard_message(shard->second, message);
@@ -130,9 +150,11 @@ class Leader final : public TermHandler {
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
+      if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
+      if (!state_.quorum.is_metadata_verified) continue;
       if (tick % 2 == 0) maintenance_.start_moves();
       if (tick % 2 == 1) attachments_.fence_silent_attachments();
-      if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
+      if (tick % 5 == 0) raise_feature_level(state_);
       if (tick % 20 == 0) targets_.save_progress();
     }
   }
@@ -144,6 +166,7 @@ class Leader final : public TermHandler {
       attachments_.handle_heartbeat(shard, message.shard_heartbeat());
       targets_.handle_heartbeat(shard, std::move(*message.mutable_shard_heartbeat()));
     } else if (message.has_target_update_result()) {
+      quorum_.handle_update_result(shard, message.target_update_result());
       groups_.handle_update_result(shard, message.target_update_result());
       volumes_.handle_update_result(shard, message.target_update_result());
       attachments_.handle_update_result(message.target_update_result());
@@ -155,8 +178,8 @@ class Leader final : public TermHandler {
     if (now - std::exchange(node.last_contact_time, now) >= kNodeSilenceThreshold)
       node.last_outage_time = now;
     const auto serve = [&](Task<Result<pb::ControlMessage>> request) {
-      tasks_.spawn(
-          serve_request(node.principal, RequestKind::kChange, std::move(request), std::move(callback)));
+      tasks_.spawn(serve_request(node.principal, RequestKind::kChange,
+                                 answer_node_request(std::move(request)), std::move(callback)));
     };
     if (message.has_node_report()) {
       detector_.handle_unreachable_report(node, message.node_report().unreachable_targets());
@@ -203,13 +226,49 @@ class Leader final : public TermHandler {
                        reply.is_ok() ? std::move(*reply) : make_error_reply(reply.get_status()));
   }
 
+  Task<Result<pb::ControlMessage>> answer_node_request(Task<Result<pb::ControlMessage>> request) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await quorum_.wait_for_verification(context_.environment.get_time() + kVerificationTimeout));
+    co_return co_await request;
+  }
+
+  // Fails before a command changes anything.
+  Status check_quorum(const pb::AdminRequest& request) {
+    if (is_query(request) || request.has_confirm_metadata() || request.has_recover_metadata()) return {};
+    if (request.has_confirm_drives()) {
+      quorum_.confirm_drives();
+      confirm_proposal_members(state_);
+    }
+    const bool needs_majority = request.has_create_volume() || request.has_delete_volume() ||
+                                request.update_volume().has_size_bytes() ||
+                                request.change_target().action() == pb::TARGET_ACTION_REMOVE ||
+                                (request.has_salvage_volume() && state_.voters->names_size() > 2);
+    return needs_majority ? quorum_.check_majority() : quorum_.check_verification();
+  }
+
+  // M1, for the commands whose reply does not wait for a fence or an epoch.
+  Task<Status> wait_until_recoverable(const pb::AdminRequest& request) {
+    const TimePoint deadline = context_.environment.get_time() + kRequestTimeout;
+    // The first majority releases the record of the deletion, and the second has stored it.
+    if (request.has_delete_volume())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await quorum_.wait_for_majority(deadline));
+    if (request.has_delete_volume() || request.has_revoke_credential() ||
+        request.change_target().action() == pb::TARGET_ACTION_REMOVE) {
+      co_return co_await quorum_.wait_for_majority(deadline);
+    }
+    co_return Status();
+  }
+
   Task<Result<pb::ControlMessage>> answer_admin_request(PeerIdentity peer, pb::AdminRequest request) {
     while (is_collecting_registrations())
       co_await registration_end_.wait(start_time_ + kRegistrationBatchTime);
     // The health of the groups must reflect every event so far.
+    quorum_.count_votes();
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_quorum(request));
     if (!request.has_create_volume()) groups_.reconcile_woken_groups();
     auto reply = co_await execute_admin_request(peer, request);
     if (!reply.is_ok()) co_return reply.get_status();
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
     pb::ControlMessage message;
     *message.mutable_admin_reply() = std::move(*reply);
     co_return message;
@@ -242,7 +301,9 @@ class Leader final : public TermHandler {
       case pb::AdminRequest::kRevokeCredential:
         co_return revoke_credential(peer, request.revoke_credential().certificate_serial());
       case pb::AdminRequest::kRecoverMetadata:
-        co_return co_await confirm_current_metadata();
+        co_return co_await recover_if_unverified(request.recover_metadata());
+      case pb::AdminRequest::kConfirmMetadata:
+        co_return confirm_metadata(request.confirm_metadata());
       default:
         co_return Status(ErrorCode::kInvalidArgument,
                          "the administrative command is unknown to this manager");
@@ -285,9 +346,27 @@ class Leader final : public TermHandler {
     return reply;
   }
 
+  Result<pb::AdminReply> confirm_metadata(const pb::ConfirmMetadata& request) {
+    const auto former_voters = quorum_.confirm_metadata();
+    if (!former_voters.is_ok()) return former_voters.get_status();
+    pb::AdminReply reply;
+    reply.set_message(fmt::format("the metadata is confirmed, with the recorded epochs of {} waiting groups",
+                                  confirm_recorded_epochs(state_, request.accept_unproven_groups())));
+    if (!former_voters->empty()) {
+      *reply.mutable_message() +=
+          fmt::format("; {} no longer count towards the majority", fmt::join(*former_voters, ", "));
+    }
+    return reply;
+  }
+
   // If a target proves the metadata stale meanwhile, the term ends and the request reaches MetadataRecovery.
-  Task<pb::AdminReply> confirm_current_metadata() {
+  Task<Result<pb::AdminReply>> recover_if_unverified(pb::RecoverMetadata request) {
     co_await sleep_until(context_.environment, start_time_ + kStalenessDetectionTime);
+    if (!state_.quorum.is_metadata_verified && request.allow_missing_targets() && !state_.shards.empty()) {
+      state_.edit_cluster().set_is_stale(true);
+      co_await sleep_for(context_.environment, kRequestTimeout);
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(quorum_.check_verification());
     pb::AdminReply reply;
     reply.set_message(
         fmt::format("the metadata is current, with {} volumes: none of the {} connected target shards "
@@ -302,6 +381,7 @@ class Leader final : public TermHandler {
   std::set<uint64_t> revoked_serials_;
   TimePoint start_time_ = context_.environment.get_time();
   Outbox outbox_{state_};
+  RevisionQuorum quorum_{state_, outbox_};
   Placement placement_{state_};
   FailureDetector detector_{state_, context_.startup_timeout};
   GroupReconciler groups_{state_, placement_, detector_, outbox_};

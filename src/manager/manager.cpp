@@ -150,6 +150,7 @@ class ManagerServer final : public Manager, private SessionTable {
     SessionId id;
     ControlChannel channel;
     bool has_hello = false;
+    uint32_t protocol_version = kControlProtocolVersion;
     uint64_t instance_id = 0;
     int idle_sweep_count = 0;
   };
@@ -173,6 +174,12 @@ class ManagerServer final : public Manager, private SessionTable {
     spdlog::info("closing the connection of {}: {}", format_principal(entry->second->get_peer()), reason);
     send(id, make_error_reply(reason));
     remove_session(*entry->second, false);
+  }
+
+  uint32_t get_protocol_version(SessionId id) const override { return sessions_.at(id)->protocol_version; }
+
+  void announce_feature_level(FeatureLevel level) override {
+    if (std::exchange(feature_level_, level) != level) broadcast_leadership();
   }
 
   void remove_session(Session& session, bool is_closed_by_peer) {
@@ -243,11 +250,15 @@ class ManagerServer final : public Manager, private SessionTable {
   }
 
   Status handle_hello(Session& session, const pb::Hello& hello) {
-    if (hello.protocol_version() != kControlProtocolVersion) {
-      return make_error(ErrorCode::kUnsupportedVersion,
-                        "control protocol version {} is not supported; this manager supports version {}",
-                        hello.protocol_version(), kControlProtocolVersion);
+    if (hello.protocol_version() < kControlProtocolVersion ||
+        hello.protocol_version() > kMaxControlProtocolVersion) {
+      return make_error(
+          ErrorCode::kUnsupportedVersion,
+          "control protocol version {} is not supported; this manager supports versions {} to {}",
+          hello.protocol_version(), kControlProtocolVersion, kMaxControlProtocolVersion);
     }
+    session.protocol_version =
+        std::clamp(hello.maximum_protocol_version(), hello.protocol_version(), kMaxControlProtocolVersion);
     if (!std::exchange(session.has_hello, true) && hello.instance_id() != 0) {
       session.instance_id = hello.instance_id();
       Instance& instance = instances_[session.get_instance_key()];
@@ -303,6 +314,8 @@ class ManagerServer final : public Manager, private SessionTable {
   void send_leadership(SessionId id) {
     pb::ControlMessage message;
     message.mutable_leadership()->set_term(handler_ ? term_ : 0);
+    message.mutable_leadership()->set_protocol_version(get_protocol_version(id));
+    message.mutable_leadership()->set_feature_level(to_integer(feature_level_));
     send(id, message);
   }
 
@@ -387,6 +400,7 @@ class ManagerServer final : public Manager, private SessionTable {
                               std::min(startup_timeout, 10 * kReconnectTime)};
     const auto cluster = decode_cluster(*snapshot);
     if (cluster.get_code() == ErrorCode::kUnsupportedVersion) co_return cluster.get_status();
+    feature_level_ = decode_feature_level(cluster.is_ok() ? cluster->feature_level() : 0);
     if (cluster.is_ok() && !cluster->is_stale()) {
       const bool is_prepared = prepared && prepared->snapshot == *snapshot;
       auto state = is_prepared ? std::move(prepared->state) : decode_state(*snapshot);
@@ -413,6 +427,7 @@ class ManagerServer final : public Manager, private SessionTable {
   uint64_t refusal_count_ = 0;
 
   uint64_t term_ = 0;
+  FeatureLevel feature_level_ = FeatureLevel::kUnknown;
   uint64_t highest_reported_term_ = 0;
   bool is_term_over_ = false;
   bool has_term_failed_ = false;

@@ -144,18 +144,48 @@ pb::ControlMessage Outbox::take_delta(Node& node) {
   return message;
 }
 
-MessageBatch Outbox::take_batch() {
+void Outbox::hold_deletions() {
+  if (state_.get_feature_level() < FeatureLevel::kLevel2) return;
+  for (const SessionId id : pending_shards_) {
+    const auto entry = state_.shards.find(id);
+    if (entry == state_.shards.end()) continue;
+    pb::TargetUpdate& update = entry->second.update;
+    if (update.deleted_volume_ids().empty() && update.replica_deletions().empty() &&
+        !update.has_recorded_deletions()) {
+      continue;
+    }
+    held_deletions_.push_back({.revision = state_.request_majority(), .shard_id = id});
+    pb::TargetUpdate& held = held_deletions_.back().update;
+    held.mutable_deleted_volume_ids()->Swap(update.mutable_deleted_volume_ids());
+    held.mutable_replica_deletions()->Swap(update.mutable_replica_deletions());
+    held.set_allocated_recorded_deletions(update.release_recorded_deletions());
+  }
+}
+
+pb::ControlMessage& Outbox::add_update_to_batch(Shard& shard, pb::TargetUpdate& update) {
   const uint64_t revision = state_.cluster->revision();
+  update.set_metadata_revision(revision);
+  update.set_metadata_term_id(state_.term_id);
+  shard.sent_revision = shard.target->sent_revision = revision;
+  for (Drive* drive : shard.drives) drive->sent_revision = revision;
+  pb::ControlMessage& message = batch_.messages.emplace_back(shard.id, pb::ControlMessage()).second;
+  message.mutable_target_update()->Swap(&update);
+  return message;
+}
+
+MessageBatch Outbox::take_batch() {
+  std::erase_if(held_deletions_, [&](HeldDeletions& held) {
+    const auto entry = state_.shards.find(held.shard_id);
+    if (entry == state_.shards.end()) return true;
+    if (!state_.is_on_majority(held.revision)) return false;
+    add_update_to_batch(entry->second, held.update);
+    return true;
+  });
   for (const SessionId id : std::exchange(pending_shards_, {})) {
     const auto entry = state_.shards.find(id);
     if (entry == state_.shards.end()) continue;
     Shard& shard = entry->second;
-    shard.update.set_metadata_revision(revision);
-    shard.sent_revision = shard.target->sent_revision = revision;
-    for (Drive* drive : shard.drives) drive->sent_revision = revision;
-    pb::ControlMessage& message = batch_.messages.emplace_back(id, pb::ControlMessage()).second;
-    message.mutable_target_update()->Swap(&shard.update);
-    add_body_fields(message, pb::ControlMessage::kTargetUpdateFieldNumber,
+    add_body_fields(add_update_to_batch(shard, shard.update), pb::ControlMessage::kTargetUpdateFieldNumber,
                     std::exchange(shard.encoded_volumes, {}));
   }
   const TimePoint now = state_.get_time();

@@ -43,15 +43,27 @@ class Outbox {
   // Holds this round's messages until the store has confirmed the term, even if nothing has to be committed.
   void request_leadership_check() { batch_.needs_leadership_check = true; }
 
+  // M1. Holds the unsent deletions until a majority has their revision. Call before take_mutations().
+  void hold_deletions();
+  // Leaves all other messages unsent.
+  auto take_replies() { return std::exchange(batch_.replies, {}); }
   // Call after take_mutations(), which sets the revision that the batch carries.
   MessageBatch take_batch();
 
  private:
+  struct HeldDeletions {
+    uint64_t revision = 0;
+    SessionId shard_id{};
+    pb::TargetUpdate update;
+  };
+
+  pb::ControlMessage& add_update_to_batch(Shard& shard, pb::TargetUpdate& update);
   pb::ControlMessage take_delta(Node& node);
   void fill_revocations(pb::CredentialRevocations& revocations) const;
 
   ClusterState& state_;
   std::set<SessionId> pending_shards_;
+  std::vector<HeldDeletions> held_deletions_;
   std::set<SessionId> pending_nodes_;
   std::set<SessionId> deferred_nodes_;
   TimePoint deferral_deadline_;

@@ -16,6 +16,10 @@ class SessionTable {
   virtual void send(SessionId id, const pb::ControlMessage& message) = 0;
   // Calls TermHandler::handle_close before it returns.
   virtual void close(SessionId id, const Status& reason) = 0;
+  // Precondition: the session is open.
+  virtual uint32_t get_protocol_version(SessionId id) const = 0;
+  // Tells all peers, unless they know. Precondition: the level is committed.
+  virtual void announce_feature_level(FeatureLevel level) = 0;
 };
 
 // What a manager does during one term: lead, or wait for the metadata to be recovered.

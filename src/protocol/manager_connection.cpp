@@ -31,6 +31,8 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   void send(const pb::ControlMessage& message) {
     if (channel_) channel_->send(message);
   }
+  const std::string& get_address() const { return address_; }
+  uint32_t get_protocol_version() const { return protocol_version_; }
   const Status& get_last_error() const { return last_error_; }
   std::string describe_state() const {
     return fmt::format("{}: {}", address_, channel_ ? "not the leader" : last_error_.get_message());
@@ -97,6 +99,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       on_close(error);
       return;
     }
+    if (message.has_leadership()) protocol_version_ = message.leadership().protocol_version();
     if (message.has_ping()) backoff_ = kMinimumBackoff;
     owner_.handle_message(*this, message);
   }
@@ -112,6 +115,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   std::string address_;
   Status last_error_{ErrorCode::kUnavailable, "no answer"};
   Duration backoff_ = kMinimumBackoff;
+  uint32_t protocol_version_ = 0;  // Of the last session.
   int unanswered_ping_count_ = 0;
   std::unique_ptr<ControlChannel> channel_;
   WaitQueue closure_;
@@ -226,6 +230,14 @@ void ManagerConnection::fail_calls_if_refused() {
   pb::ControlMessage refusal;
   *refusal.mutable_error() = encode_error(links_.front()->get_last_error());
   while (!pending_calls_.empty()) pending_calls_.begin()->second->complete(refusal);
+}
+
+std::vector<std::string> ManagerConnection::list_outdated_managers() const {
+  std::vector<std::string> addresses;
+  for (const auto& link : links_) {
+    if (link->get_protocol_version() < kMaxControlProtocolVersion) addresses.push_back(link->get_address());
+  }
+  return addresses;
 }
 
 std::string ManagerConnection::describe_links() const {

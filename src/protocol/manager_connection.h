@@ -43,6 +43,8 @@ class ManagerConnection {
   FeatureLevel get_feature_level() const { return feature_level_; }
   // Negotiated with the current or last leader. 0 before the first.
   uint32_t get_leader_protocol_version() const { return leader_protocol_version_; }
+  // The addresses of the managers that lack kMaxControlProtocolVersion, or have never answered.
+  std::vector<std::string> list_outdated_managers() const;
   // When the leader last sent anything, or the time of construction. Pings are answered every second.
   TimePoint get_last_contact_time() const { return last_contact_time_; }
   // Drops the message if there is no leader.

@@ -1,40 +1,61 @@
 #include "target/drive_records.h"
 
 #include <algorithm>
+#include <cstddef>
+#include <set>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "protocol/admin.pb.h"
 
 namespace twinblock {
 namespace {
 
-constexpr uint32_t kRecordFormatVersion = 1;
+constexpr uint32_t kRecordFormatVersion = 2;
 constexpr uint32_t kHasDamageFlag = 1;
 constexpr std::string_view kReplicaPrefix = "replica/";
 constexpr std::string_view kVolumePrefix = "volume/";
+constexpr std::string_view kRevocationsPrefix = "revocations/";
+constexpr int kSerialsPerRecord = 1024;
 
 struct RecordHeader {
-  uint32_t format_version = kRecordFormatVersion;
+  uint32_t format_version = 0;
   uint32_t flags = 0;
-  uint64_t metadata_revision = 0;
+  uint64_t revision_number = 0;
+  uint64_t term_id = 0;  // Not in version 1.
+
+  size_t get_size_bytes() const {
+    return format_version == 1 ? offsetof(RecordHeader, term_id) : sizeof(RecordHeader);
+  }
 };
 
-std::string encode_record(const RecordHeader& header, const google::protobuf::MessageLite& message) {
-  return std::string(to_text(get_object_bytes(header))) + message.SerializeAsString();
+std::string encode_record(MetadataRevision revision, const google::protobuf::MessageLite& message,
+                          uint32_t flags = 0) {
+  const RecordHeader header{revision.term_id == 0 ? 1 : kRecordFormatVersion, flags, revision.number,
+                            revision.term_id};
+  return std::string(to_text(get_object_bytes(header)).substr(0, header.get_size_bytes())) +
+         message.SerializeAsString();
 }
 
 Result<RecordHeader> decode_record(const std::string& value, google::protobuf::MessageLite& message) {
-  if (value.size() < sizeof(RecordHeader)) return Status(ErrorCode::kDataLoss, "a drive record is truncated");
-  const auto header = load_object<RecordHeader>(to_bytes(value));
-  if (header.format_version != kRecordFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "drive record version {} is not supported; expected {}",
-                      header.format_version, kRecordFormatVersion);
+  std::string header_bytes = value.substr(0, sizeof(RecordHeader));
+  header_bytes.resize(sizeof(RecordHeader));
+  auto header = load_object<RecordHeader>(to_bytes(header_bytes));
+  if (value.size() < header.get_size_bytes())
+    return Status(ErrorCode::kDataLoss, "a drive record is truncated");
+  if (header.format_version == 0 || header.format_version > kRecordFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "drive record version {} is not supported; expected 1 to {}", header.format_version,
+                      kRecordFormatVersion);
   }
-  if (!message.ParseFromString(value.substr(sizeof(RecordHeader)))) {
+  if (header.format_version == 1) header.term_id = 0;
+  if (!message.ParseFromString(value.substr(header.get_size_bytes()))) {
     return Status(ErrorCode::kDataLoss, "a drive record is malformed");
   }
   return header;
 }
+
+std::string make_revocations_key(int index) { return fmt::format("{}{:04}", kRevocationsPrefix, index); }
 
 }  // namespace
 
@@ -46,18 +67,58 @@ std::string make_volume_key(VolumeId volume_id) {
   return fmt::format("{}{}", kVolumePrefix, to_integer(volume_id));
 }
 
-std::string encode_replica(const StoredReplica& replica, uint64_t metadata_revision) {
-  return encode_record(
-      {.flags = replica.has_damage ? kHasDamageFlag : 0, .metadata_revision = metadata_revision},
-      replica.report);
+std::string encode_replica(const StoredReplica& replica, MetadataRevision revision) {
+  return encode_record(revision, replica.report, replica.has_damage ? kHasDamageFlag : 0);
 }
 
-std::string encode_volume(const pb::VolumeState& descriptor, uint64_t metadata_revision) {
-  return encode_record({.metadata_revision = metadata_revision}, descriptor);
+std::string encode_volume(const pb::VolumeState& descriptor, MetadataRevision revision) {
+  return encode_record(revision, descriptor);
 }
 
-std::string encode_revision(uint64_t metadata_revision) {
-  return encode_record({.metadata_revision = metadata_revision}, pb::EmptyMessage());
+std::string encode_revision(MetadataRevision revision) { return encode_record(revision, pb::EmptyMessage()); }
+
+std::string encode_target_list(const pb::TargetList& list, MetadataRevision revision) {
+  return encode_record(revision, list);
+}
+
+// The serials are only appended, so a crash between two records loses none.
+std::vector<std::pair<std::string, std::string>> encode_added_revocations(
+    const std::map<std::string, std::string>& records, const pb::CredentialRevocations& revocations,
+    MetadataRevision revision) {
+  auto serials = decode_revocations(records).certificate_serials();
+  const int stored_count = serials.size();
+  std::set<uint64_t> known_serials(serials.begin(), serials.end());
+  for (const uint64_t serial : revocations.certificate_serials()) {
+    if (known_serials.insert(serial).second) serials.Add(serial);
+  }
+  std::vector<std::pair<std::string, std::string>> changes;
+  if (serials.size() == stored_count) return changes;
+  for (int index = stored_count / kSerialsPerRecord; index * kSerialsPerRecord < serials.size(); ++index) {
+    const int begin_index = index * kSerialsPerRecord;
+    const int end_index = std::min(begin_index + kSerialsPerRecord, serials.size());
+    pb::CredentialRevocations part;
+    part.mutable_certificate_serials()->Add(serials.begin() + begin_index, serials.begin() + end_index);
+    changes.emplace_back(make_revocations_key(index), encode_record(revision, part));
+  }
+  return changes;
+}
+
+pb::TargetList decode_target_list(const std::map<std::string, std::string>& records) {
+  pb::TargetList list;
+  if (const auto entry = records.find(std::string(kTargetListKey)); entry != records.end())
+    TWINBLOCK_CHECK(decode_record(entry->second, list).is_ok());
+  return list;
+}
+
+pb::CredentialRevocations decode_revocations(const std::map<std::string, std::string>& records) {
+  pb::CredentialRevocations revocations;
+  for (auto entry = records.lower_bound(std::string(kRevocationsPrefix));
+       entry != records.end() && entry->first.starts_with(kRevocationsPrefix); ++entry) {
+    pb::CredentialRevocations part;
+    TWINBLOCK_CHECK(decode_record(entry->second, part).is_ok());
+    revocations.MergeFrom(part);
+  }
+  return revocations;
 }
 
 Result<pb::VolumeState> decode_volume(const std::string& value) {
@@ -72,13 +133,18 @@ Result<DriveRecords> decode_records(const std::map<std::string, std::string>& re
     const bool is_replica = key.starts_with(kReplicaPrefix);
     pb::EmptyMessage empty_message;
     google::protobuf::MessageLite* message = key == kRevisionKey ? &empty_message : nullptr;
+    pb::TargetList target_list;
+    pb::CredentialRevocations revocations;
+    if (key == kTargetListKey) message = &target_list;
+    if (key.starts_with(kRevocationsPrefix)) message = &revocations;
     if (is_replica) message = &result.replicas.emplace_back().report;
     if (key.starts_with(kVolumePrefix)) message = &result.volumes.emplace_back();
     if (message == nullptr) continue;
     const auto header = decode_record(value, *message);
     if (!header.is_ok()) return header.get_status();
     if (is_replica) result.replicas.back().has_damage = (header->flags & kHasDamageFlag) != 0;
-    result.highest_metadata_revision = std::max(result.highest_metadata_revision, header->metadata_revision);
+    result.highest_metadata_revision = std::max(result.highest_metadata_revision,
+                                                MetadataRevision{header->revision_number, header->term_id});
   }
   return result;
 }

@@ -1,5 +1,6 @@
 // The records from which a restarted target, and if necessary the manager, recovers its metadata. A value is
-// a 16-byte header (format version, flags, metadata revision) and a Protocol Buffers message.
+// a 16-byte header (format version, flags, metadata revision), in version 2 the revision's 8-byte term id,
+// and a Protocol Buffers message. Version 2 is written from feature level 2 on.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "protocol/target_control.pb.h"
+#include "target/metadata_revision.h"
 
 namespace twinblock {
 
@@ -21,20 +23,29 @@ struct StoredReplica {
 struct DriveRecords {
   std::vector<StoredReplica> replicas;
   std::vector<pb::VolumeState> volumes;
-  uint64_t highest_metadata_revision = 0;
+  MetadataRevision highest_metadata_revision;
 };
 
 // Its value is only the header.
 constexpr std::string_view kRevisionKey = "metadata-revision";
+constexpr std::string_view kTargetListKey = "target-list";
 
 std::string make_replica_key(GroupId group_id);
 std::string make_volume_key(VolumeId volume_id);
-std::string encode_replica(const StoredReplica& replica, uint64_t metadata_revision);
-std::string encode_volume(const pb::VolumeState& descriptor, uint64_t metadata_revision);
-std::string encode_revision(uint64_t metadata_revision);
+std::string encode_replica(const StoredReplica& replica, MetadataRevision revision);
+std::string encode_volume(const pb::VolumeState& descriptor, MetadataRevision revision);
+std::string encode_revision(MetadataRevision revision);
+std::string encode_target_list(const pb::TargetList& list, MetadataRevision revision);
+// Returns the keys and values that add `revocations` to those in `records`.
+std::vector<std::pair<std::string, std::string>> encode_added_revocations(
+    const std::map<std::string, std::string>& records, const pb::CredentialRevocations& revocations,
+    MetadataRevision revision);
 
 // Ignores the keys of other modules.
 Result<DriveRecords> decode_records(const std::map<std::string, std::string>& records);
 Result<pb::VolumeState> decode_volume(const std::string& value);
+// Both are empty if the records are missing. Precondition: decode_records() has accepted the drive.
+pb::TargetList decode_target_list(const std::map<std::string, std::string>& records);
+pb::CredentialRevocations decode_revocations(const std::map<std::string, std::string>& records);
 
 }  // namespace twinblock

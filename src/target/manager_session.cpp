@@ -66,7 +66,7 @@ void ManagerSession::send_registration() {
   registration.set_shard_count(options.shard_count);
   registration.set_address(get_advertised_address(server_.get_address(), options.advertised_host));
   registration.set_rack(options.rack);
-  registration.set_highest_metadata_revision(shard_.metadata_revision);
+  voter_.add_to_registration(registration);
   std::map<VolumeId, uint64_t> state_versions;
   for (const auto& drive : drives_) {
     *registration.add_drives() = drive->make_inventory();
@@ -141,6 +141,8 @@ void ManagerSession::send_heartbeat() {
     for (std::string& name : client->list_unreachable_targets()) unreachable_targets.insert(std::move(name));
   }
   for (const std::string& name : unreachable_targets) heartbeat.add_unreachable_targets(name);
+  const std::vector<std::string> addresses = connection_->list_outdated_managers();
+  heartbeat.mutable_outdated_managers()->mutable_addresses()->Add(addresses.begin(), addresses.end());
   connection_->send(message);
 }
 

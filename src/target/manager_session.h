@@ -8,6 +8,7 @@
 #include "io/task_scope.h"
 #include "protocol/manager_connection.h"
 #include "target/data_server.h"
+#include "target/revision_voter.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -66,6 +67,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   DataServer& server_;
+  RevisionVoter voter_{shard_, drives_};
   pb::ControlMessage pending_result_;
   std::list<PendingState> pending_states_;
   uint64_t last_drain_id_ = 0;

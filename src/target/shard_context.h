@@ -4,6 +4,7 @@
 
 #include "protocol/feature_level.h"
 #include "protocol/target_control.pb.h"
+#include "target/metadata_revision.h"
 #include "target/recovery/replica_context.h"
 #include "target/target_shard.h"
 #include "target/volume_table.h"
@@ -29,7 +30,7 @@ struct ShardContext {
   RecoveryAgent agent;
   ManagerReporter* reporter = nullptr;
   FeatureLevel feature_level = FeatureLevel::kUnknown;
-  uint64_t metadata_revision = 0;
+  MetadataRevision metadata_revision;
   // For each group, the replica with the highest installed epoch. Other drives may hold former ones.
   boost::unordered_flat_map<GroupId, Replica*> replicas;
   // The replicas that may have something to put in a heartbeat, which therefore does not visit the others.

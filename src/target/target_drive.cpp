@@ -64,8 +64,8 @@ Task<Status> TargetDrive::open_store() {
 
   store_ = std::move(*store);
   opened_commit_sequence_ = store_->get_statistics().commit_sequence;
-  stored_revision_ = records->highest_metadata_revision;
-  shard_.metadata_revision = std::max(shard_.metadata_revision, stored_revision_);
+  stored_revision_ = records->highest_metadata_revision.number;
+  shard_.metadata_revision = std::max(shard_.metadata_revision, records->highest_metadata_revision);
   for (const pb::VolumeState& descriptor : records->volumes) {
     described_volume_ids_.insert(VolumeId{descriptor.volume().volume_id()});
   }
@@ -177,14 +177,16 @@ Task<> TargetDrive::write_descriptor(VolumeId volume_id) {
 }
 
 void TargetDrive::store_metadata_revision() {
-  if (std::exchange(stored_revision_, shard_.metadata_revision) != shard_.metadata_revision && !is_failed()) {
+  const uint64_t revision = shard_.metadata_revision.number;
+  if (std::exchange(stored_revision_, revision) != revision && !is_failed()) {
     tasks_.spawn(write_metadata_revision());
   }
 }
 
 // Not repeated on a full file system: every later record carries the revision too.
 Task<> TargetDrive::write_metadata_revision() {
-  check_result(co_await store_->put_record(std::string(kRevisionKey), encode_revision(stored_revision_)));
+  check_result(
+      co_await store_->put_record(std::string(kRevisionKey), encode_revision(shard_.metadata_revision)));
 }
 
 Task<bool> TargetDrive::erase_descriptor(VolumeId volume_id) {

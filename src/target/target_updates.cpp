@@ -7,11 +7,7 @@
 namespace twinblock {
 
 void ManagerSession::apply_update(const pb::TargetUpdate& update) {
-  shard_.metadata_revision = std::max(shard_.metadata_revision, update.metadata_revision());
-  // Even a drive without replicas tells a manager with empty metadata that the cluster is not new.
-  for (const auto& drive : drives_) {
-    if (drive->is_healthy() && !drive->has_metadata_revision()) drive->store_metadata_revision();
-  }
+  voter_.adopt_revision(update);
   if (update.has_revocations()) {
     const auto& serials = update.revocations().certificate_serials();
     server_.set_revoked_serials({serials.begin(), serials.end()});
@@ -41,6 +37,7 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   for (const uint64_t attachment_id : update.queried_attachment_ids())
     report_silence(AttachmentId{attachment_id});
   if (update.is_volume_inventory_requested()) report_volume_inventory();
+  voter_.start_vote(update);
   confirm_drained_states();
 }
 
@@ -223,6 +220,7 @@ void ManagerSession::report_volume_inventory() {
   }
   pb::TargetUpdateResult& result = get_pending_result();
   result.set_has_volume_inventory(true);
+  voter_.add_to_inventory(result);
   for (const VolumeId volume_id : shard_.volumes.get_deleted_ids())
     result.add_deleted_volume_ids(to_integer(volume_id));
   for (auto& [volume_id, descriptor] : newest_descriptors)

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/epoch_planner.h"
+#include "manager/groups/unrecorded_epochs.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -245,8 +246,10 @@ void GroupReconciler::reconcile(Group& group) {
                             std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
                               return assignment.replica != nullptr && !assignment.drive->has_been_reachable;
                             });
+  rule_out_unrecorded_epochs(state_, group);
   check_confirmation_timeouts(group);
-  if (is_pending_epoch_valid(group) && install_pending_epoch(group)) activate_pending_epoch(group);
+  if (is_pending_epoch_valid(group) && install_pending_epoch(group) && state_.poll_majority(group))
+    activate_pending_epoch(group);
   if (!is_pending_epoch_valid(group) && !is_steady(group)) update_plan(group);
   if (!group.needs_epoch() && group.get_active().epoch() != 0) {
     publish_active_epoch(group);
@@ -313,10 +316,13 @@ void GroupReconciler::update_plan(Group& group) {
     mark_coverage("manager_abandoned_epoch");
     ++state_.abandoned_epoch_count;
     group.pending.reset();
+    store_proposal(state_, group);
   }
+  if (!state_.quorum.is_metadata_verified || may_have_unrecorded_epoch(group)) return;
   if (group.is_epoch_disputed || should_wait_for_replicas(group)) return;
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
-  if (!record) return;
+  // An install stops the active epoch, so none is sent whose activation would have to wait for more targets.
+  if (!record || (!state_.quorum.has_majority && state_.needs_majority(*record))) return;
   if (group.stored->move_source != nullptr &&
       (find_replica(*record, group.stored->move_source->get_uuid()) == nullptr ||
        find_replica(*record, group.stored->move_destination->get_uuid()) == nullptr ||
@@ -341,6 +347,7 @@ void GroupReconciler::propose_epoch(Group& group, pb::GroupRecord record) {
   }
   state_.edit_group(group).last_epoch = record.epoch();
   group.pending = std::move(record);
+  store_proposal(state_, group);
   group.is_epoch_requested = false;
   state_.update_allocations(group);
   install_pending_epoch(group);
@@ -363,6 +370,7 @@ bool GroupReconciler::install_pending_epoch(Group& group) {
 
 void GroupReconciler::activate_pending_epoch(Group& group) {
   pb::GroupRecord record = *std::exchange(group.pending, std::nullopt);
+  store_proposal(state_, group);
   spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
   if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
   if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
@@ -475,7 +483,7 @@ void GroupReconciler::update_health(Group& group) {
   const auto is_available = [&](const ReplicaAssignment& assignment) {
     return group.is_eligible(assignment) && assignment.drive->is_reachable() &&
            !group.awaits_merge_source(assignment) && !group.is_epoch_disputed &&
-           (!assignment.stored->is_damaged() || group.pending);
+           !may_have_unrecorded_epoch(group) && (!assignment.stored->is_damaged() || group.pending);
   };
   if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
     group.health = Health::kOk;

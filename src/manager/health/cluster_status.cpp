@@ -4,7 +4,10 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "manager/groups/unrecorded_epochs.h"
 #include "manager/maintenance_service.h"
+#include "manager/metadata/feature_upgrade.h"
+#include "manager/metadata/revision_quorum.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -52,11 +55,18 @@ class StatusBuilder {
 
   pb::ClusterStatus build() {
     status_.set_leader(state_.options.manager_name);
+    status_.set_feature_level(to_integer(state_.get_feature_level()));
     status_.set_volume_count(state_.volumes.size());
     status_.set_group_count(state_.groups.size());
     status_.set_node_count(state_.nodes.size());
     status_.set_attachment_count(state_.attachments.size());
+    const std::optional<pb::Problem> quorum_problem = find_quorum_problem(state_);
+    if (quorum_problem) *status_.add_problems() = *quorum_problem;
+    if (const auto problem = find_upgrade_problem(state_)) *status_.add_problems() = *problem;
     add_groups();
+    // With two voters, the remaining target keeps serving reads.
+    if (quorum_problem && (!state_.quorum.is_metadata_verified || state_.voters->names_size() > 2))
+      status_.set_health(get_health_name(Health::kUnavailable));
     for (const auto& [name, target] : state_.targets) add_target(target);
     if (state_.is_suspicious()) {
       add_problem(

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/metadata/feature_upgrade.h"
 #include "protocol/names.h"
 
 namespace twinblock::manager {
@@ -29,6 +30,14 @@ Status validate_registration(const std::string& target_name, const pb::RegisterS
 
 bool is_identified(const pb::DriveReport& report) {
   return !report.drive_uuid().empty() && report.health() != pb::DRIVE_HEALTH_FOREIGN;
+}
+
+// Whether another term raised the revision to the reported number, before this metadata was restored.
+bool has_diverged(const ClusterState& state, const pb::RegisterShard& registration) {
+  const auto next_term = std::ranges::upper_bound(state.terms, registration.highest_metadata_revision(), {},
+                                                  &pb::StoredTerm::first_revision);
+  return next_term != state.terms.begin() &&
+         std::prev(next_term)->term_id() != registration.metadata_term_id();
 }
 
 void reject_drive(Shard& shard, const pb::DriveReport& report, const std::string& state) {
@@ -86,7 +95,8 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
       return fmt::format("version {} of volume {}", entry.state_version(), entry.volume_id());
     }
   }
-  if (registration.highest_metadata_revision() <= known_revision) return {};
+  if (registration.highest_metadata_revision() <= known_revision && !has_diverged(state_, registration))
+    return {};
   return fmt::format("metadata revision {}", registration.highest_metadata_revision());
 }
 
@@ -142,7 +152,14 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
     if (registration.volumes_size() > 0) state_.edit_cluster().add_awaited_targets(target_name);
     return {};
   }
+  if (state_.get_feature_level() >= FeatureLevel::kLevel2 &&
+      sessions_.get_protocol_version(id) < kMaxControlProtocolVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the cluster is at feature level {}, which the release of target {} lacks; upgrade it",
+                      to_integer(state_.get_feature_level()), target_name);
+  }
   TWINBLOCK_RETURN_IF_ERROR(confirm_rollbacks(registration));
+  const bool is_new_cluster = state_.targets.empty() && state_.groups.empty();
   const bool is_new_target = !state_.targets.contains(target_name);
   Target& target = state_.add_target(target_name);
   std::vector<Drive*> previous_drives;
@@ -162,6 +179,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
     state_.shards[id].update = std::move(unsent_update);
     state_.shards[id].encoded_volumes = std::move(unsent_volumes);
     add_shard(id, target, registration);
+    if (is_new_cluster) initialize_feature_level(state_, state_.shards.at(id));
   }
   for (Drive* drive : previous_drives) detector_.update_availability(*drive);
   return status;
@@ -192,6 +210,10 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   shard.target = &target;
   shard.incarnation = registration.incarnation();
   shard.index = registration.shard_index();
+  shard.shard_count = registration.shard_count();
+  shard.protocol_version = sessions_.get_protocol_version(id);
+  shard.vote = {.has_revision = registration.highest_metadata_revision() != 0,
+                .has_followed_leader = registration.has_followed_leader()};
   shard.address = registration.address();
   target.shards[shard.index] = &shard;
   spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,
@@ -348,7 +370,7 @@ void TargetRegistry::save_progress() {
     auto next = advanced_drives_.upper_bound(last_saved_uuid_);
     last_saved_uuid_ =
         advanced_drives_.extract(next == advanced_drives_.end() ? advanced_drives_.begin() : next).value();
-    if (Drive* drive = state_.find_drive(last_saved_uuid_)) state_.edit_drive(*drive);
+    if (const Drive* drive = state_.find_drive(last_saved_uuid_)) state_.save_commit_sequence(*drive);
   }
   for (auto& [id, shard] : state_.shards) {
     if (!shard.is_silent && shard.sent_revision < state_.cluster->revision()) outbox_.get_update(shard);

@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "base/simulation_hooks.h"
+
 namespace twinblock::manager {
 namespace {
 
 constexpr std::string_view kClusterKey = "cluster";
+constexpr std::string_view kVotersKey = "voters";
 constexpr std::string_view kRevocationsKey = "revocations";
 constexpr std::string_view kDeletionsKey = "deletions";
 constexpr std::string_view kTargetPrefix = "target/";
 constexpr std::string_view kDrivePrefix = "drive/";
+constexpr size_t kMaxStoredTermCount = 32;
 
 std::string make_key(std::string_view prefix, const auto& id) { return fmt::format("{}{}", prefix, id); }
 
@@ -51,6 +55,7 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   GroupMetadata& metadata = state.edit_group(group);
   metadata.last_epoch = record.last_epoch();
   metadata.is_missing = record.is_missing();
+  metadata.is_unproven = record.is_unproven();
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
                                      group.get_active().unrepaired_volume_ids().end());
   metadata.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
@@ -85,6 +90,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   *record.mutable_active() = group.get_active();
   record.set_last_epoch(group.stored->last_epoch);
   record.set_is_missing(group.stored->is_missing);
+  record.set_is_unproven(group.stored->is_unproven);
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
                                           group.stored->unmirrored_writes.end());
   record.mutable_volume_ids_with_lost_blocks()->Add(group.stored->volume_ids_with_lost_blocks.begin(),
@@ -110,14 +116,59 @@ void encode_named_records(std::string_view prefix, const std::set<std::string>& 
 }
 
 Mutation encode_cluster(pb::StoredCluster cluster) {
-  cluster.set_format_version(kMetadataFormatVersion);
+  cluster.set_format_version(to_integer(decode_feature_level(cluster.feature_level())));
   return {std::string(kClusterKey), cluster.SerializeAsString()};
+}
+
+// Raises the revision, and adds the records that hold it around `mutations`.
+void add_revision(ClusterState& state, bool is_cluster_changed, std::vector<Mutation>& mutations) {
+  if (state.get_feature_level() < FeatureLevel::kLevel2) {
+    state.raise_revision();
+    mutations.insert(mutations.begin(), encode_cluster(*state.cluster));
+    return;
+  }
+  if (is_cluster_changed) mutations.insert(mutations.begin(), encode_cluster(*state.cluster));
+  state.raise_revision();
+  if (state.term_id == 0) {
+    state.term_id = state.environment.get_random()() | 1;
+    if (state.terms.size() >= kMaxStoredTermCount) state.terms.erase(state.terms.begin());
+    pb::StoredTerm& term = state.terms.emplace_back();
+    term.set_term_id(state.term_id);
+    term.set_first_revision(state.cluster->revision());
+  }
+  pb::StoredRevision record;
+  record.set_revision(state.cluster->revision());
+  record.mutable_terms()->Add(state.terms.begin(), state.terms.end());
+  mutations.insert(is_rule_enabled(ProtocolRule::kM1RevisionLast) ? mutations.end() : mutations.begin(),
+                   {std::string(kRevisionKey), record.SerializeAsString()});
+}
+
+Status load_revision(const MetadataSnapshot& snapshot, ClusterState& state) {
+  TWINBLOCK_RETURN_IF_ERROR(
+      decode_records<pb::StoredRevision>(snapshot, kRevisionKey, [&](const pb::StoredRevision& record) {
+        state.edit_cluster().set_revision(std::max(state.cluster->revision(), record.revision()));
+        state.terms.assign(record.terms().begin(), record.terms().end());
+        return true;
+      }));
+  state.loaded_revision = state.cluster->revision();
+  return decode_records<pb::StoredVoters>(snapshot, kVotersKey, [&](const pb::StoredVoters& record) {
+    state.edit_voters() = record;
+    return true;
+  });
 }
 
 }  // namespace
 
 Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster) {
   return store.commit({encode_cluster(cluster)});
+}
+
+Mutation encode_voters(const pb::StoredVoters& voters) {
+  return {std::string(kVotersKey), voters.SerializeAsString()};
+}
+
+Mutation encode_revoked_serials(const pb::StoredNumbers& serials) {
+  return {std::string(kRevocationsKey), serials.SerializeAsString()};
 }
 
 Mutation encode_group(const pb::StoredGroup& group) {
@@ -137,7 +188,7 @@ Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot) {
       }));
   if (cluster.format_version() > kMetadataFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "the metadata has format version {}, but this manager supports only version {}",
+                      "the metadata has format version {}, but this manager supports only up to version {}",
                       cluster.format_version(), kMetadataFormatVersion);
   }
   return cluster;
@@ -153,7 +204,7 @@ Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
   auto cluster = decode_cluster(snapshot);
   if (!cluster.is_ok()) return cluster.get_status();
   state.edit_cluster() = *cluster;
-  state.loaded_revision = cluster->revision();
+  TWINBLOCK_RETURN_IF_ERROR(load_revision(snapshot, state));
   TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kRevocationsKey, state.edit_revoked_serials()));
   TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kDeletionsKey, state.edit_deletion_keys()));
   TWINBLOCK_RETURN_IF_ERROR(
@@ -180,13 +231,8 @@ Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
 std::vector<Mutation> take_mutations(ClusterState& state) {
   const ChangeSet changes = state.take_changes();
   std::vector<Mutation> mutations;
-  if (changes.has_cluster || changes.has_revocations || !changes.groups.empty() || !changes.volumes.empty()) {
-    state.raise_revision();
-    mutations.push_back(encode_cluster(*state.cluster));
-  }
-  if (changes.has_revocations) {
-    mutations.push_back({std::string(kRevocationsKey), state.revoked_serials->SerializeAsString()});
-  }
+  if (changes.has_voters) mutations.push_back(encode_voters(*state.voters));
+  if (changes.has_revocations) mutations.push_back(encode_revoked_serials(*state.revoked_serials));
   if (changes.has_deletion_keys) {
     mutations.push_back({std::string(kDeletionsKey), state.deletion_keys->SerializeAsString()});
   }
@@ -201,7 +247,9 @@ std::vector<Mutation> take_mutations(ClusterState& state) {
       mutations.push_back(encode_volume(*volume->stored));
   }
   encode_named_records(kTargetPrefix, changes.targets, state.targets, mutations);
+  const bool needs_revision = changes.needs_revision || changes.has_cluster || !mutations.empty();
   encode_named_records(kDrivePrefix, changes.drives, state.drives, mutations);
+  if (needs_revision) add_revision(state, changes.has_cluster, mutations);
   return mutations;
 }
 

@@ -1,12 +1,13 @@
 // Maps ClusterState to and from the metadata store.
 //
 // A commit may apply any prefix of its mutations, so they are ordered to make every prefix consistent:
-//   1. "cluster", "revocations", "deletions": an id is reserved before any record uses it.
+//   1. "cluster", "voters", "revocations", "deletions": an id is reserved before any record uses it.
 //   2. Erasures of "volume/<id>": a group is treated as empty only after its volumes are gone.
 //   3. "group/<id>": a group exists before a volume refers to it.
 //   4. "volume/<id>".
 //   5. "target/<name>", "drive/<uuid>": a drive's groups record a rollback before its commit sequence is
 //   reset.
+//   6. "revision", from feature level 2 on: a store that has a revision has all of its changes.
 #pragma once
 
 #include <map>
@@ -20,12 +21,16 @@ namespace twinblock::manager {
 
 using MetadataSnapshot = std::map<std::string, std::string>;
 
-constexpr uint32_t kMetadataFormatVersion = 1;
+// The version written equals the feature level, so that release 1.0.0 refuses what it would misread.
+constexpr uint32_t kMetadataFormatVersion = 2;
+constexpr std::string_view kRevisionKey = "revision";
 constexpr std::string_view kGroupPrefix = "group/";
 constexpr std::string_view kVolumePrefix = "volume/";
 
 // Writes the cluster record alone.
 Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster);
+Mutation encode_voters(const pb::StoredVoters& voters);
+Mutation encode_revoked_serials(const pb::StoredNumbers& serials);
 Mutation encode_group(const pb::StoredGroup& group);
 Mutation encode_volume(const pb::StoredVolume& volume);
 

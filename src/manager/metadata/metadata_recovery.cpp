@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/metadata/recovery_evidence.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
 
@@ -22,20 +23,14 @@ constexpr std::string_view kRefusal =
     "the manager's metadata is lost or older than the drives, so it refuses to lead";
 constexpr std::string_view kRemedy = "start all targets and run `twinblock cluster recover-metadata`";
 
-struct ShardInventory {
-  std::string target_name;
-  pb::RegisterShard registration;
-  std::optional<pb::TargetUpdateResult> volumes;
-};
-
 // The volume ids that each node reports.
 using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
 
 // Derives the group and volume records from the inventories of all shards.
 class MetadataBuilder {
  public:
-  MetadataBuilder(const std::map<SessionId, ShardInventory>& shards, const AttachedVolumes& attached_volumes,
-                  pb::StoredCluster cluster)
+  MetadataBuilder(const ShardInventories& shards, const AttachedVolumes& attached_volumes,
+                  const RecoveryEvidence& evidence, pb::StoredCluster cluster)
       : cluster_(std::move(cluster)) {
     highest_number_ =
         std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
@@ -66,7 +61,10 @@ class MetadataBuilder {
     for (auto& [id, group] : groups_) {
       group.set_last_epoch(group.last_epoch() + kEpochMargin);
       // It is never used again, so that an absent drive which does have data in it still proves this stale.
-      if (group.active().epoch() == 0 && !referenced_group_ids_.contains(id)) group.set_is_missing(true);
+      if (!referenced_group_ids_.contains(id) &&
+          (group.active().epoch() == 0 || !evidence.is_proven(group.active())))
+        group.set_is_missing(true);
+      group.set_is_unproven(referenced_group_ids_.contains(id) && !evidence.is_proven(group.active()));
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
     cluster_.set_last_group_id(cluster_.last_group_id() + kGroupIdMargin);
@@ -74,6 +72,7 @@ class MetadataBuilder {
     cluster_.set_last_volume_id(base);
     cluster_.set_last_attachment_id(base);
     cluster_.set_recovery_base_id(base);
+    cluster_.set_feature_level(to_integer(evidence.get_feature_level()));
     cluster_.set_is_stale(false);
     cluster_.clear_awaited_targets();
   }
@@ -121,10 +120,7 @@ class MetadataBuilder {
   void add_groups(const pb::RegisterShard& registration) {
     highest_number_ = std::max(highest_number_, registration.highest_metadata_revision());
     for (const pb::DriveInventory& drive : registration.drives()) {
-      if (drive.report().health() == pb::DRIVE_HEALTH_FOREIGN ||
-          drive.report().health() == pb::DRIVE_HEALTH_FAILED) {
-        continue;
-      }
+      if (!is_readable(drive)) continue;
       drive_uuids_.insert(drive.report().drive_uuid());
       for (const pb::ReplicaReport& replica : drive.replicas()) {
         pb::StoredGroup& group = add_group(replica.group_id());
@@ -223,7 +219,8 @@ class MetadataRecovery final : public TermHandler {
       : context_(context), cluster_(std::move(cluster)), revoked_serials_(decode_revoked_serials(snapshot)) {
     cluster_.set_is_stale(true);
     for (const auto& [key, value] : snapshot) {
-      if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix)) old_keys_.insert(key);
+      if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix) || key == kRevisionKey)
+        old_keys_.insert(key);
     }
   }
 
@@ -237,27 +234,23 @@ class MetadataRecovery final : public TermHandler {
         continue;
       }
       co_await sleep_until(context_.environment, registration_deadline);
-      const auto [request, callback] = std::move(requests_.front());
+      const auto [peer, request, callback] = std::move(requests_.front());
       requests_.erase(requests_.begin());
       const Status inventory_status = co_await collect_inventories();
       if (!inventory_status.is_ok()) {
         callback(make_error_reply(inventory_status));
         continue;
       }
-      const MetadataBuilder builder(shards_, attached_volumes_, cluster_);
-      std::set<std::string> parts(cluster_.awaited_targets().begin(), cluster_.awaited_targets().end());
-      for (const auto& [id, shard] : shards_) parts.erase(shard.target_name);
-      parts.merge(builder.list_missing_parts());
-      if (!parts.empty() && !request.allow_missing_targets()) {
-        callback(make_error_reply(
-            make_error(ErrorCode::kUnavailable,
-                       "drives that may hold newer data have not reported ({}); start their targets, or pass "
-                       "--allow-missing-targets if they are lost for good",
-                       fmt::join(parts, ", "))));
+      const RecoveryEvidence evidence(shards_);
+      const MetadataBuilder builder(shards_, attached_volumes_, evidence, cluster_);
+      Status status = check_credentials(peer, evidence);
+      if (status.is_ok() && !request.allow_missing_targets()) status = check_completeness(evidence, builder);
+      if (!status.is_ok()) {
+        callback(make_error_reply(status));
         continue;
       }
       // The cluster record, which ends the refusal, has a commit of its own after all the others.
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(builder.encode_records(old_keys_)));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(encode_records(evidence, builder)));
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, builder.get_cluster()));
       mark_coverage("manager_metadata_recovered");
       pb::ControlMessage reply;
@@ -276,7 +269,8 @@ class MetadataRecovery final : public TermHandler {
   Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                         ReplyCallback callback) override {
     if (message.has_register_shard()) {
-      shards_[id] = {peer.name, std::move(*message.mutable_register_shard()), std::nullopt};
+      shards_[id] = {peer, context_.sessions.get_protocol_version(id),
+                     std::move(*message.mutable_register_shard()), std::nullopt};
       if (shards_[id].registration.volumes_size() > 0 &&
           std::ranges::count(cluster_.awaited_targets(), peer.name) == 0) {
         cluster_.add_awaited_targets(peer.name);
@@ -297,10 +291,10 @@ class MetadataRecovery final : public TermHandler {
     return {};
   }
 
-  void handle_admin_request(const PeerIdentity& /*peer*/, pb::AdminRequest request,
+  void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request,
                             ReplyCallback callback) override {
     if (request.has_recover_metadata() && requests_.size() < kMaxWaitingRequestCount) {
-      requests_.emplace_back(request.recover_metadata(), std::move(callback));
+      requests_.push_back({peer, request.recover_metadata(), std::move(callback)});
       events_.notify_all();
     } else {
       callback(request.has_get_status() ? make_status_reply() : make_refusal());
@@ -316,6 +310,53 @@ class MetadataRecovery final : public TermHandler {
   void collect_metrics(MetricsSink& /*sink*/) const override {}
 
  private:
+  struct Request {
+    PeerIdentity peer;
+    pb::RecoverMetadata arguments;
+    ReplyCallback callback;
+  };
+
+  // The lost metadata could not refuse these credentials when they connected.
+  Status check_credentials(const PeerIdentity& administrator, const RecoveryEvidence& evidence) const {
+    std::vector<PeerIdentity> peers{administrator,
+                                    {.role = Role::kManager,
+                                     .name = context_.options.manager_name,
+                                     .certificate_serial = context_.options.certificate_serial}};
+    for (const auto& [id, shard] : shards_) peers.push_back(shard.peer);
+    for (const PeerIdentity& peer : peers) {
+      if (!evidence.get_revoked_serials().contains(peer.certificate_serial)) continue;
+      return make_error(
+          ErrorCode::kPermissionDenied,
+          "the drives record that credential {} has been revoked; repeat the recovery without it",
+          format_principal(peer));
+    }
+    return {};
+  }
+
+  Status check_completeness(const RecoveryEvidence& evidence, const MetadataBuilder& builder) const {
+    std::set<std::string> parts(cluster_.awaited_targets().begin(), cluster_.awaited_targets().end());
+    for (const auto& [id, shard] : shards_) parts.erase(shard.peer.name);
+    parts.merge(builder.list_missing_parts());
+    parts.insert(evidence.get_incomplete_targets().begin(), evidence.get_incomplete_targets().end());
+    if (parts.empty()) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "drives that may hold newer data have not reported ({}); start their targets, or pass "
+                      "--allow-missing-targets if they are lost for good",
+                      fmt::join(parts, ", "));
+  }
+
+  std::vector<Mutation> encode_records(const RecoveryEvidence& evidence,
+                                       const MetadataBuilder& builder) const {
+    std::set<uint64_t> serials = evidence.get_revoked_serials();
+    serials.insert(revoked_serials_.begin(), revoked_serials_.end());
+    pb::StoredNumbers revocations;
+    revocations.mutable_values()->Add(serials.begin(), serials.end());
+    std::vector<Mutation> mutations = builder.encode_records(old_keys_);
+    mutations.push_back(encode_revoked_serials(revocations));
+    mutations.push_back(encode_voters(evidence.make_voters()));
+    return mutations;
+  }
+
   static pb::ControlMessage make_refusal() {
     return make_error_reply(make_error(ErrorCode::kUnavailable, "{}; {}", kRefusal, kRemedy));
   }
@@ -330,12 +371,12 @@ class MetadataRecovery final : public TermHandler {
     std::map<std::string, pb::TargetStatus> targets;
     for (const auto& [id, shard] : shards_) {
       for (const pb::DriveInventory& inventory : shard.registration.drives()) {
-        pb::DriveStatus& drive = *targets[shard.target_name].add_drives();
+        pb::DriveStatus& drive = *targets[shard.peer.name].add_drives();
         drive.set_uuid(inventory.report().drive_uuid());
         drive.set_path(inventory.report().path());
         drive.set_state(inventory.report().health() == pb::DRIVE_HEALTH_OK ? "up" : "failed");
       }
-      targets[shard.target_name].set_incarnation(shard.registration.incarnation());
+      targets[shard.peer.name].set_incarnation(shard.registration.incarnation());
     }
     for (auto& [name, target] : targets) {
       target.set_id(name);
@@ -369,7 +410,7 @@ class MetadataRecovery final : public TermHandler {
       co_return Status(ErrorCode::kUnavailable, "no target is connected; start all targets first");
     if (const auto shard = find_pending_shard(); shard != shards_.end()) {
       co_return make_error(ErrorCode::kTimeout, "target {} has not listed its volumes",
-                           shard->second.target_name);
+                           shard->second.peer.name);
     }
     co_return Status();
   }
@@ -379,9 +420,9 @@ class MetadataRecovery final : public TermHandler {
   std::set<uint64_t> revoked_serials_;
   std::set<std::string> old_keys_;
   bool has_unsaved_targets_ = false;
-  std::map<SessionId, ShardInventory> shards_;
+  ShardInventories shards_;
   AttachedVolumes attached_volumes_;
-  std::vector<std::pair<pb::RecoverMetadata, ReplyCallback>> requests_;
+  std::vector<Request> requests_;
   bool is_collecting_ = false;
   WaitQueue events_{context_.environment};
 };

@@ -125,7 +125,10 @@ Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
   }
   target.incoming_copy_count += drive.incoming_copy_count;
   drive.stored.record_.set_uuid(uuid);
-  if (drive.target != &target) edit_drive(drive).set_target_name(target.get_name());
+  if (drive.target != &target) {
+    edit_drive(drive).set_target_name(target.get_name());
+    ++drive_set_version;
+  }
   drive.target = &target;
   target.drives[uuid] = &drive;
   return drive;
@@ -139,6 +142,7 @@ void ClusterState::remove_drive(Drive& drive) {
   const std::string uuid = drive.get_uuid();
   drive.target->drives.erase(uuid);
   drives.erase(uuid);
+  ++drive_set_version;
 }
 
 void ClusterState::update_placeability(Drive& drive) {
@@ -241,6 +245,7 @@ Volume& ClusterState::add_volume(pb::StoredVolume stored) {
 }
 
 void ClusterState::link_groups(Volume& volume) {
+  volume.layout_revision = request_majority();
   for (const pb::VolumeExtent& extent : volume.get_record().extents()) {
     for (const uint32_t group_id : extent.group_ids()) {
       Group& group = groups.at(GroupId{group_id});
@@ -311,6 +316,12 @@ pb::StoredCluster& ClusterState::edit_cluster() {
   return cluster.record_;
 }
 
+pb::StoredVoters& ClusterState::edit_voters() {
+  changes_.has_voters = true;
+  request_round();
+  return voters.record_;
+}
+
 pb::StoredNumbers& ClusterState::edit_revoked_serials() {
   changes_.has_revocations = true;
   request_round();
@@ -329,9 +340,14 @@ pb::StoredTarget& ClusterState::edit_target(Target& target) {
   return target.stored.record_;
 }
 
-pb::StoredDrive& ClusterState::edit_drive(Drive& drive) {
+void ClusterState::save_commit_sequence(const Drive& drive) {
   changes_.drives.insert(drive.get_uuid());
   request_round();
+}
+
+pb::StoredDrive& ClusterState::edit_drive(Drive& drive) {
+  save_commit_sequence(drive);
+  changes_.needs_revision = true;
   return drive.stored.record_;
 }
 

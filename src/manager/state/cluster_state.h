@@ -16,14 +16,18 @@
 #include "io/network.h"
 #include "io/synchronization.h"
 #include "manager/manager.h"
+#include "manager/state/quorum.h"
 #include "manager/state/running_clock.h"
 #include "manager/state/volume.h"
+#include "protocol/feature_level.h"
 
 namespace twinblock::manager {
 
 // The records to write in the next commit.
 struct ChangeSet {
+  bool needs_revision = false;  // Even if no record other than those of drives has changed.
   bool has_cluster = false;
+  bool has_voters = false;
   bool has_revocations = false;
   bool has_deletion_keys = false;
   std::set<VolumeId> volumes;
@@ -37,6 +41,7 @@ struct ClusterState {
       : environment(owner), options(manager_options), clock(owner), work(owner), group_changes(owner) {}
 
   TimePoint get_time() const { return clock.get_time(); }
+  FeatureLevel get_feature_level() const { return decode_feature_level(cluster->feature_level()); }
   bool is_suspicious() const { return get_time() < suspicious_until; }
 
   Target& add_target(const std::string& name);
@@ -76,6 +81,7 @@ struct ClusterState {
 
   // Each of these marks a record for the next commit. The reference must not be kept across a co_await.
   pb::StoredCluster& edit_cluster();
+  pb::StoredVoters& edit_voters();
   pb::StoredNumbers& edit_revoked_serials();
   pb::StoredNumbers& edit_deletion_keys();
   pb::StoredTarget& edit_target(Target& target);
@@ -85,11 +91,22 @@ struct ClusterState {
   pb::StoredVolume& edit_volume(Volume& volume);
   // Causes no commit, because every heartbeat calls it. The next edit_drive() stores the value.
   static void raise_commit_sequence(Drive& drive, uint64_t commit_sequence);
+  // Stores that value without a new revision: a backup that lacks only this is not stale.
+  void save_commit_sequence(const Drive& drive);
   // These two are for the encoder of a commit.
   ChangeSet take_changes() { return std::exchange(changes_, {}); }
   void raise_revision() { cluster.record_.set_revision(cluster->revision() + 1); }
   // Raises the state version, saves the volume and sends it to the replicas.
   void publish_volume(Volume& volume);
+
+  // M1. Asks the targets to store the revision that will include every edit so far, and returns it.
+  uint64_t request_majority();
+  bool is_on_majority(uint64_t revision) const;
+  // As is_on_majority(), but a result of false also wakes the volume or group after the next votes.
+  bool poll_majority(const Volume& volume, uint64_t revision);
+  // Precondition: the group has a pending epoch.
+  bool poll_majority(const Group& group);
+  bool needs_majority(const pb::GroupRecord& record) const;
 
   // Each of these schedules a reconciliation.
   void wake_group(Group& group);
@@ -106,6 +123,8 @@ struct ClusterState {
 
   // Durable: these records, and the `stored` member of each target, drive, group, assignment and volume.
   Durable<pb::StoredCluster> cluster;
+  Durable<pb::StoredVoters> voters;
+  std::vector<pb::StoredTerm> terms;  // See StoredRevision. Only the encoder changes them.
   Durable<pb::StoredNumbers> revoked_serials;
   Durable<pb::StoredNumbers> deletion_keys;  // Idempotency keys of recent volume deletions.
   std::map<std::string, Target> targets;
@@ -115,6 +134,9 @@ struct ClusterState {
 
   // Derived from the records and the sessions.
   uint64_t loaded_revision = 0;  // Or that which a removed drive has been sent, if it is higher.
+  uint64_t term_id = 0;          // Set by this term's first commit at feature level 2.
+  QuorumProgress quorum;
+  uint64_t drive_set_version = 1;  // Raised when a drive is added, moved or removed.
   std::map<std::string, Volume*> volumes_by_name;
   boost::unordered_map<AttachmentId, Attachment> attachments;
   std::map<SessionId, Shard> shards;

@@ -50,6 +50,7 @@ struct GroupMetadata {
   pb::GroupRecord active;
   uint32_t last_epoch = 0;
   bool is_missing = false;
+  bool is_unproven = false;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;
   boost::container::flat_set<uint64_t> volume_ids_with_lost_blocks;
@@ -86,6 +87,7 @@ struct Group {
 
   // Scheduling.
   std::optional<pb::GroupRecord> pending;
+  uint64_t proposal_revision = 0;   // The first that includes the pending epoch.
   bool is_epoch_requested = false;  // The pending epoch, if any, is obsolete too.
   bool is_salvage_requested = false;
   bool is_woken = false;

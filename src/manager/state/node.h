@@ -35,6 +35,7 @@ struct Node {
   SessionId id{};
   std::string name;
   std::string principal;
+  uint32_t protocol_version = 0;  // Of the control protocol. Release 1.0.0 has 1.
   TimePoint last_contact_time;
   bool is_silent = false;
   TimePoint last_outage_time;  // When it returned from a silence.

@@ -16,12 +16,25 @@ enum class SessionId : uint64_t {};
 struct Drive;
 struct Target;
 
+// A shard's part in M1 and M2.
+struct ShardVote {
+  // From its registration.
+  bool has_revision = false;
+  bool has_followed_leader = false;
+  uint64_t requested_revision = 0;
+  uint64_t stored_revision = 0;
+  uint64_t drive_set_version = 0;  // Of the target list that it has been sent.
+};
+
 // One registration of a target shard.
 struct Shard {
   SessionId id{};
   Target* target = nullptr;
   uint64_t incarnation = 0;
   uint32_t index = 0;
+  uint32_t shard_count = 0;
+  uint32_t protocol_version = 0;  // Of the control protocol. Release 1.0.0 has 1.
+  ShardVote vote;
   std::string address;
   std::vector<Drive*> drives;
   std::vector<pb::DriveStatus> rejected_drives;

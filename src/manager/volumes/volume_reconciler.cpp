@@ -85,10 +85,13 @@ void VolumeReconciler::reconcile(Volume& volume) {
   }
   if (volume.running_fence_version == 0 && volume.stored->fence_version() != 0) {
     volume.running_fence_version = volume.stored->fence_version();
+    volume.running_fence_revision = state_.request_majority();
     // Groups that a later resize adds have never admitted the revoked attachments.
     volume.group_fences.resize(volume.groups.size());
   }
-  uint64_t distributed_version = volume.get_version();
+  // M1. Metadata without this layout would take the groups for empty, and replace their replicas.
+  uint64_t distributed_version =
+      state_.poll_majority(volume, volume.layout_revision) ? volume.get_version() : 0;
   bool are_groups_serving = true;
   for (size_t index = 0; index < volume.groups.size(); ++index) {
     const Group& group = *volume.groups[index];
@@ -101,7 +104,8 @@ void VolumeReconciler::reconcile(Volume& volume) {
   volume.needs_reconciliation =
       !are_groups_serving || distributed_version < volume.get_version() || volume.running_fence_version != 0;
   if (volume.running_fence_version != 0 &&
-      std::ranges::all_of(volume.group_fences, &GroupFence::is_complete)) {
+      std::ranges::all_of(volume.group_fences, &GroupFence::is_complete) &&
+      state_.poll_majority(volume, volume.running_fence_revision)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
     volume.group_fences = std::vector<GroupFence>();
     if (volume.stored->fence_version() == volume.completed_fence_version) {

@@ -40,6 +40,8 @@ constexpr ApiRoute kRoutes[] = {
      "Message"},
     {"POST", "/v1/recover-metadata", "recover_metadata", nullptr, "recoverMetadata",
      "Rebuild the metadata from the drives", "Message"},
+    {"POST", "/v1/confirm-metadata", "confirm_metadata", nullptr, "confirmMetadata",
+     "State that the metadata is current although targets are lost", "Message"},
 };
 
 // Returns the value of "{name}", which is empty if the pattern has none.

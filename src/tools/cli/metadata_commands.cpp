@@ -13,6 +13,7 @@ constexpr Duration kUnlimitedTimeout = 365 * 24h;
 
 struct MetadataOptions {
   bool allows_missing_targets = false;
+  bool accepts_unproven_groups = false;
   std::string config_path = "/etc/twinblock/manager.toml";
   std::string member_name;
   std::string peer_url;
@@ -38,14 +39,20 @@ Status recover_metadata(const MetadataOptions& options, AdminSession& session, c
   const Result<pb::AdminReply> reply = session.send_request(request, kRecoveryTimeout);
   if (!reply.is_ok()) return reply.get_status();
   const std::string& directory = session.get_config().local_directory;
-  if (directory.empty()) {
-    spdlog::warn(
-        "revocations may be lost; run this command again with --cluster naming the directory of `cluster "
-        "init`");
-  } else {
+  // The drives have no revocations at feature level 1.
+  if (!directory.empty()) {
     print_progress_step("restoring the revocations", 1, 2);
     TWINBLOCK_RETURN_IF_ERROR(restore_revocations(session, directory));
   }
+  print_message(global, reply->message());
+  return {};
+}
+
+Status confirm_metadata(const MetadataOptions& options, AdminSession& session, const GlobalOptions& global) {
+  pb::AdminRequest request;
+  request.mutable_confirm_metadata()->set_accept_unproven_groups(options.accepts_unproven_groups);
+  const Result<pb::AdminReply> reply = session.send_request(request);
+  if (!reply.is_ok()) return reply.get_status();
   print_message(global, reply->message());
   return {};
 }
@@ -89,6 +96,15 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
                     })
       .add_flag("--allow-missing-targets", options->allows_missing_targets,
                 "Proceed although some targets have not registered");
+
+  add_admin_command(command_line, "cluster confirm-metadata",
+                    "Continue without the absent targets; this states that they are lost for good, and that "
+                    "the managers were not started on a backup",
+                    [options](AdminSession& session, const GlobalOptions& global) {
+                      return confirm_metadata(*options, session, global);
+                    })
+      .add_flag("--accept-unproven-groups", options->accepts_unproven_groups,
+                "Also state that the targets which a metadata recovery missed hold no newer data");
 
   CLI::App& replace = command_line.add_command(
       "cluster replace-etcd-member",

@@ -78,6 +78,9 @@ TEST_F(FailoverTest, EpochIsPublishedOnlyAfterEveryInstallAndAbandonedIfReplicaD
   crash_target(*first);
   EXPECT_EQ(get_group().epoch(), 1);
   crash_target(spare);
+  EXPECT_EQ(get_group().epoch(), 1);
+  expect_admin("confirm_metadata {}");
+  simulation.run_for(20ms);
   EXPECT_EQ(get_group().epoch(), 3);
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name));
   EXPECT_THAT(get_problems(), HasSubstr("no second target"));
@@ -134,7 +137,7 @@ TEST_F(FailoverTest, ColdStartMergesWithoutReplacement) {
 }
 
 TEST_F(FailoverTest, ColdStartWaitsOneMinuteBeforeItReplacesAbsentReplica) {
-  start();
+  start(5);
   restart_cluster_without(*second);
   simulation.run_for(58s);
   EXPECT_EQ(get_group().epoch(), 1);
@@ -146,7 +149,7 @@ TEST_F(FailoverTest, ColdStartWaitsOneMinuteBeforeItReplacesAbsentReplica) {
 }
 
 TEST_F(FailoverTest, DrainOfAbsentTargetEndsColdStartWait) {
-  start();
+  start(5);
   restart_cluster_without(*second);
   simulation.run_for(10s);
   EXPECT_OK(change_target(second->name, "DRAIN").get_status());
@@ -448,7 +451,7 @@ TEST_F(FailoverTest, SalvageUsesSyncingAndFormerReplicas) {
 }
 
 TEST_F(FailoverTest, SalvageNamesTheVolumesWhoseLostRangesAnEarlierLeaderHad) {
-  start();
+  start(5);
   crash_target(*first);
   StubTarget& replacement = get_replica_target(1);
   crash_target(*second);
@@ -479,7 +482,7 @@ TEST_F(FailoverTest, ThreeCopiesSurviveTwoFailures) {
 }
 
 TEST_F(FailoverTest, EmptyGroupDoesNotAffectHealth) {
-  start();
+  start(5);
   expect_admin("delete_volume { name: 'v' }");
   first->crash();
   second->crash();

@@ -193,10 +193,9 @@ TEST_F(LeadershipTest, BackupDoesNotChooseWrongSurvivorIfANodeKnowsANewerEpoch) 
 
 TEST_F(LeadershipTest, AttachmentThatNeitherBackupNorDrivesKnowIsFenced) {
   start_with_one_group(2);
-  crash_manager(0);
   for (StubTarget& target : targets) target.crash();
+  simulation.run_for(1s);
   const auto backup = metadata.content;
-  start_manager_process(0);
   StubNode& node = add_node("a");
   const auto attachment_id = attach(node, "READ_ONLY");
   ASSERT_TRUE(attachment_id.is_ok());
@@ -228,7 +227,7 @@ TEST_F(LeadershipTest, DetachOfVolumeThatRecoveryMissedIsNotConfirmed) {
     if (target.count_replicas() > 0) target.crash();
   }
   replace_metadata({});
-  expect_admin("recover_metadata {}");
+  expect_admin("recover_metadata { allow_missing_targets: true }");
   get_process(node).resume();
   EXPECT_EQ(simulation.run_task(node.detach(*attachment_id)).get_code(), ErrorCode::kNotFound);
 }

@@ -24,7 +24,7 @@ class RestartTest : public MirrorFixture {
 };
 
 TEST_F(RestartTest, ReplicaWithDiscardedCommitWaitsForItsMirror) {
-  start();
+  start(5);
   crash_both_replicas();
   ++first->drives[0].discarded_record_count;
   first->start();
@@ -42,7 +42,7 @@ TEST_F(RestartTest, ReplicaWithDiscardedCommitWaitsForItsMirror) {
 }
 
 TEST_F(RestartTest, SalvageEndsTheWaitForAMirror) {
-  start();
+  start(5);
   crash_both_replicas();
   ++first->drives[0].discarded_record_count;
   first->start();
@@ -117,6 +117,7 @@ TEST_F(RestartTest, SalvageEpochListsWritesThatOneReplicaServedAlone) {
   crash_both_replicas();
   first->start();
   simulation.run_for(5s);
+  expect_admin("confirm_metadata {}");
   start_task(call_admin("salvage_volume { name: 'v' }"));
   simulation.run_for(1s);
   ASSERT_EQ(get_group().unmirrored_writes_size(), 1);
@@ -125,7 +126,7 @@ TEST_F(RestartTest, SalvageEpochListsWritesThatOneReplicaServedAlone) {
 
 // The registration of a dead process arrives after the manager has heard a higher commit sequence.
 TEST_F(RestartTest, DelayedRegistrationIsNotARollback) {
-  start();
+  start(5);
   const StubDrive snapshot = first->drives[0];
   first->drives[0].commit_sequence += 100;
   simulation.run_for(3s);

@@ -21,6 +21,7 @@ pb::DriveReport make_report(const StubDrive& drive, size_t index) {
 
 void StubTarget::start() {
   incarnation_ = environment.get_random()();
+  has_followed_leader_ = false;
   for (StubDrive& drive : drives) {
     opened_sequences_[drive.uuid] = drive.commit_sequence;
     for (auto& [id, replica] : drive.replicas) replica.set_is_serving(false);
@@ -53,6 +54,8 @@ void StubTarget::on_leader_connected() {
   registration.set_address(name + ":1");
   registration.set_rack(rack);
   registration.set_highest_metadata_revision(metadata_revision);
+  registration.set_metadata_term_id(metadata_term_id);
+  registration.set_has_followed_leader(has_followed_leader_);
   for (size_t index = 0; index < drives.size(); ++index) {
     pb::DriveInventory& inventory = *registration.add_drives();
     *inventory.mutable_report() = make_report(drives[index], index);
@@ -74,6 +77,10 @@ void StubTarget::on_leader_message(pb::ControlMessage& message) {
   if (update_observer) update_observer(message.target_update());
   if (is_holding_updates) {
     held_updates_.push_back(message.target_update());
+    if (is_holding_votes) return;
+    pb::TargetUpdateResult result;
+    store_revision(message.target_update(), result);
+    send_result(std::move(result));
   } else {
     apply_update(message.target_update());
   }
@@ -126,9 +133,22 @@ void StubTarget::apply_record(const pb::GroupRecord& record, bool is_active, pb:
   }
 }
 
+void StubTarget::store_revision(const pb::TargetUpdate& update, pb::TargetUpdateResult& result) {
+  has_followed_leader_ |= update.metadata_revision() != 0;
+  if (update.metadata_revision() > metadata_revision) {
+    metadata_revision = update.metadata_revision();
+    metadata_term_id = update.metadata_term_id();
+  }
+  if (update.has_vote_request()) result.set_stored_revision(metadata_revision);
+  if (update.vote_request().has_target_list()) {
+    target_list = update.vote_request().target_list();
+    target_list.set_revision(metadata_revision);
+  }
+}
+
 void StubTarget::apply_update(const pb::TargetUpdate& update) {
   pb::TargetUpdateResult result;
-  metadata_revision = std::max(metadata_revision, update.metadata_revision());
+  store_revision(update, result);
   if (update.has_revocations()) {
     revoked_serials.assign(update.revocations().certificate_serials().begin(),
                            update.revocations().certificate_serials().end());
@@ -171,6 +191,9 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   }
   result.set_has_volume_inventory(update.is_volume_inventory_requested());
   if (update.is_volume_inventory_requested()) {
+    *result.mutable_target_list() = target_list;
+    result.mutable_revocations()->mutable_certificate_serials()->Add(revoked_serials.begin(),
+                                                                     revoked_serials.end());
     for (const auto& [id, state] : volumes) *result.add_volume_inventory() = state;
     for (const uint64_t id : deleted_volume_ids_) result.add_deleted_volume_ids(id);
   }
@@ -188,6 +211,8 @@ void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
   for (size_t index = 0; index < drives.size(); ++index)
     *heartbeat.add_drives() = make_report(drives[index], index);
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
+  const std::vector<std::string> addresses = connection_->list_outdated_managers();
+  heartbeat.mutable_outdated_managers()->mutable_addresses()->Add(addresses.begin(), addresses.end());
   for (const auto& [group_id, epoch] : copy_epochs) {
     if (!completes_copies) break;
     pb::CopyComplete& completion = *heartbeat.add_completed_copies();

@@ -47,8 +47,11 @@ class StubTarget final : private ManagerConnection::Handler {
   std::vector<StubDrive> drives;
   std::map<uint64_t, pb::VolumeState> volumes;
   uint64_t metadata_revision = 0;
+  uint64_t metadata_term_id = 0;
+  pb::TargetList target_list;
 
   bool is_holding_updates = false;
+  bool is_holding_votes = false;  // Together with is_holding_updates.
   bool is_holding_repairs = false;
   bool completes_copies = true;
   bool crashes_after_registration = false;
@@ -67,6 +70,7 @@ class StubTarget final : private ManagerConnection::Handler {
  private:
   void on_leader_connected() override;
   void on_leader_message(pb::ControlMessage& message) override;
+  void store_revision(const pb::TargetUpdate& update, pb::TargetUpdateResult& result);
   void apply_update(const pb::TargetUpdate& update);
   void apply_record(const pb::GroupRecord& record, bool is_active, pb::TargetUpdateResult& result);
   void send_result(pb::TargetUpdateResult result);
@@ -75,6 +79,7 @@ class StubTarget final : private ManagerConnection::Handler {
   Network& network_;
   std::vector<std::string> addresses_;
   uint64_t incarnation_ = 0;
+  bool has_followed_leader_ = false;
   std::map<std::string, uint64_t> opened_sequences_;
   std::set<uint64_t> applied_volume_ids_;
   std::set<uint64_t> deleted_volume_ids_;

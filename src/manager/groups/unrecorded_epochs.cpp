@@ -1,0 +1,111 @@
+#include "manager/groups/unrecorded_epochs.h"
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock::manager {
+namespace {
+
+// A drive that knew a later activation would have proved the metadata stale, and not have been registered.
+bool has_registered(const Drive& drive) { return drive.has_been_reachable || drive.shard != nullptr; }
+
+bool is_proposed(const ReplicaAssignment& assignment) {
+  return assignment.stored->has_proposed_incarnation();
+}
+
+bool is_registered_member(const ReplicaAssignment& assignment) {
+  return is_proposed(assignment) && has_registered(*assignment.drive);
+}
+
+bool is_absent_member(const ReplicaAssignment& assignment) {
+  return is_proposed(assignment) && !has_registered(*assignment.drive);
+}
+
+bool is_continuous_member(const ReplicaAssignment& assignment) {
+  return is_registered_member(assignment) &&
+         assignment.drive->stored->incarnation() == assignment.stored->proposed_incarnation();
+}
+
+// A drive without its replica counts as rolled back. A later epoch may have deleted that replica.
+bool is_unreported_replica(const ReplicaAssignment& assignment) {
+  return assignment.replica != nullptr &&
+         (!has_registered(*assignment.drive) || assignment.stored->is_rolled_back());
+}
+
+}  // namespace
+
+void store_proposal(ClusterState& state, Group& group) {
+  if (state.get_feature_level() < FeatureLevel::kLevel2) return;
+  for (ReplicaAssignment& assignment : group.assignments) {
+    const pb::Replica* member =
+        group.pending ? find_replica(*group.pending, assignment.drive->get_uuid()) : nullptr;
+    if (member != nullptr) {
+      state.edit_assignment(group, assignment).set_proposed_incarnation(member->incarnation());
+    } else if (is_proposed(assignment)) {
+      state.edit_assignment(group, assignment).clear_proposed_incarnation();
+    }
+  }
+  if (group.pending) group.proposal_revision = state.request_majority();
+}
+
+// A group without volumes has no data to lose: a new volume waits for a majority before it is attached.
+bool has_inherited_proposal(const Group& group) {
+  return !group.pending && !group.volumes.empty() && is_rule_enabled(ProtocolRule::kM4) &&
+         std::ranges::any_of(group.assignments, is_proposed);
+}
+
+bool may_have_unrecorded_epoch(const Group& group) {
+  return has_inherited_proposal(group) || group.stored->is_unproven;
+}
+
+void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
+  if (!group.pending && (group.volumes.empty() || std::ranges::none_of(group.assignments, is_absent_member) ||
+                         std::ranges::any_of(group.assignments, is_continuous_member))) {
+    store_proposal(state, group);
+  }
+  if (!group.stored->is_unproven) return;
+  if (std::ranges::any_of(group.assignments, is_unreported_replica)) {
+    if (!group.is_salvage_requested) return;
+    mark_coverage("manager_unproven_group_salvaged");
+    // Any block may have been written in the unrecorded epoch, so no source proves one current (R5).
+    for (ReplicaAssignment& assignment : group.assignments) {
+      pb::StoredAssignment& stored = state.edit_assignment(group, assignment);
+      stored.set_is_rolled_back(true);
+      stored.set_complete_through_epoch(0);
+    }
+  }
+  state.edit_group(group).is_unproven = false;
+}
+
+std::set<std::string> list_unrecorded_epoch_witnesses(const Group& group) {
+  std::set<std::string> names;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (group.stored->is_unproven ? is_unreported_replica(assignment) : is_absent_member(assignment))
+      names.insert(assignment.drive->target->get_name());
+  }
+  return names;
+}
+
+void confirm_proposal_members(ClusterState& state) {
+  for (auto& [id, group] : state.groups) {
+    if (!has_inherited_proposal(group) || std::ranges::none_of(group.assignments, is_registered_member))
+      continue;
+    store_proposal(state, group);
+    state.wake_group(group);
+  }
+}
+
+int confirm_recorded_epochs(ClusterState& state, bool accepts_unproven_groups) {
+  int group_count = 0;
+  for (auto& [id, group] : state.groups) {
+    if (!has_inherited_proposal(group) && !(accepts_unproven_groups && group.stored->is_unproven)) continue;
+    store_proposal(state, group);
+    state.edit_group(group).is_unproven = false;
+    state.wake_group(group);
+    ++group_count;
+  }
+  return group_count;
+}
+
+}  // namespace twinblock::manager

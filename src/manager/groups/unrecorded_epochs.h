@@ -1,0 +1,31 @@
+// A group may have served in an epoch that the metadata does not record as active. Its recorded replicas
+// would then be former ones, so the group gets no new epoch until that is ruled out:
+//
+//   M4  An earlier leader proposed an epoch. The metadata may be a backup from before its activation.
+//   M5  A metadata recovery heard neither from every replica nor from enough other targets.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+// Call when group.pending has been set or reset. Stores its members, or erases them.
+void store_proposal(ClusterState& state, Group& group);
+
+bool has_inherited_proposal(const Group& group);
+bool may_have_unrecorded_epoch(const Group& group);
+// Applies the registrations so far, and a request for a salvage.
+void rule_out_unrecorded_epochs(ClusterState& state, Group& group);
+// The targets whose registration would end the wait.
+std::set<std::string> list_unrecorded_epoch_witnesses(const Group& group);
+
+// An operator states that the registered drives were not restored, so one member rules out an activation.
+void confirm_proposal_members(ClusterState& state);
+// An operator states that the metadata is no backup and, with `accepts_unproven_groups`, that the targets
+// which a recovery missed hold nothing newer. Returns the number of groups whose wait ends.
+int confirm_recorded_epochs(ClusterState& state, bool accepts_unproven_groups);
+
+}  // namespace twinblock::manager

@@ -1,0 +1,52 @@
+// What the targets that report to a metadata recovery prove about those that do not (M5).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "io/network.h"
+#include "manager/state/target.h"
+#include "protocol/feature_level.h"
+
+namespace twinblock::manager {
+
+struct ShardInventory {
+  PeerIdentity peer;
+  uint32_t protocol_version = 0;
+  pb::RegisterShard registration;
+  std::optional<pb::TargetUpdateResult> volumes;
+};
+
+using ShardInventories = std::map<SessionId, ShardInventory>;
+
+class RecoveryEvidence {
+ public:
+  // Precondition: every shard has listed its volumes.
+  explicit RecoveryEvidence(const ShardInventories& shards);
+
+  // The targets of the cluster that have not reported exactly the drives that the manager knew.
+  const std::set<std::string>& get_incomplete_targets() const { return incomplete_targets_; }
+  // Whether no later epoch can have acknowledged a write. `record` is the newest that was reported.
+  bool is_proven(const pb::GroupRecord& record) const;
+  const std::set<uint64_t>& get_revoked_serials() const { return revoked_serials_; }
+  FeatureLevel get_feature_level() const { return feature_level_; }
+  pb::StoredVoters make_voters() const;
+
+ private:
+  void add_drives(const ShardInventory& shard);
+
+  pb::TargetList target_list_;
+  std::map<std::string, std::set<std::string>> drive_uuids_;               // By target.
+  std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
+  std::set<std::string> incomplete_targets_;
+  std::set<std::string> voter_names_;
+  std::set<uint64_t> revoked_serials_;
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
+};
+
+// Whether the inventory of the drive describes its content.
+bool is_readable(const pb::DriveInventory& drive);
+
+}  // namespace twinblock::manager

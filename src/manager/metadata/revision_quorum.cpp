@@ -1,0 +1,282 @@
+#include "manager/metadata/revision_quorum.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/simulation_hooks.h"
+#include "manager/metadata/target_list.h"
+
+namespace twinblock::manager {
+namespace {
+
+using VoterNames = google::protobuf::RepeatedPtrField<std::string>;
+
+// Fewer voters tolerate no failure, so only an operator reduces their number further.
+constexpr size_t kMinVoterCount = 3;
+
+// What a target's registration says about the metadata, in increasing order of weight.
+enum class Evidence : uint8_t {
+  kNone,        // It is absent or blank.
+  kDrivesOnly,  // It has followed no leader since it started, so its drives may have been restored.
+  kContinuous,
+};
+
+int get_majority_count(const VoterNames& names) { return names.empty() ? 0 : names.size() / 2 + 1; }
+
+const Target* find_target(const ClusterState& state, const std::string& name) {
+  const auto entry = state.targets.find(name);
+  return entry == state.targets.end() ? nullptr : &entry->second;
+}
+
+// One shard votes for its target, so a revision costs one message per target.
+Shard* find_voting_shard(const Target* target) {
+  if (target == nullptr) return nullptr;
+  for (const auto& [index, shard] : target->shards) {
+    if (std::ranges::any_of(shard->drives, &Drive::is_reachable)) return shard;
+  }
+  return nullptr;
+}
+
+uint64_t get_stored_revision(const Target* target) {
+  const Shard* shard = find_voting_shard(target);
+  return shard == nullptr ? 0 : shard->vote.stored_revision;
+}
+
+bool is_replaced(const Target& target) {
+  return find_voting_shard(&target) == nullptr &&
+         std::ranges::all_of(target.drives, [](const auto& entry) { return entry.second->groups.empty(); });
+}
+
+Evidence get_evidence(const Target* target) {
+  if (target == nullptr) return Evidence::kNone;
+  bool has_revision = false;
+  bool has_followed_leader = true;
+  for (const auto& [index, shard] : target->shards) {
+    // Any shard may have been the one that voted.
+    if (target->shards.size() < shard->shard_count) return Evidence::kNone;
+    has_revision |= shard->vote.has_revision;
+    has_followed_leader &= shard->vote.has_followed_leader;
+  }
+  if (!has_revision) return Evidence::kNone;
+  return has_followed_leader || !is_rule_enabled(ProtocolRule::kM2ExtraVoter) ? Evidence::kContinuous
+                                                                              : Evidence::kDrivesOnly;
+}
+
+int count_voters(const ClusterState& state, const VoterNames& names, const auto& is_counted) {
+  return static_cast<int>(std::ranges::count_if(
+      names, [&](const std::string& name) { return is_counted(find_target(state, name)); }));
+}
+
+bool has_evidence(const Target* target) { return get_evidence(target) != Evidence::kNone; }
+bool has_continuous_evidence(const Target* target) { return get_evidence(target) == Evidence::kContinuous; }
+bool can_vote(const Target* target) { return find_voting_shard(target) != nullptr; }
+
+bool has_both_majorities(const ClusterState& state, const auto& is_counted) {
+  const auto has_majority = [&](const VoterNames& names) {
+    return count_voters(state, names, is_counted) >= get_majority_count(names);
+  };
+  return has_majority(state.voters->names()) && has_majority(state.voters->next_names());
+}
+
+// M2
+bool has_enough_registrations(const ClusterState& state) {
+  const auto is_sufficient = [&](const VoterNames& names) {
+    const int majority_count = get_majority_count(names);
+    return count_voters(state, names, has_continuous_evidence) >= majority_count ||
+           count_voters(state, names, has_evidence) >= std::min(majority_count + 1, names.size());
+  };
+  return !is_rule_enabled(ProtocolRule::kM2) ||
+         (is_sufficient(state.voters->names()) && is_sufficient(state.voters->next_names()));
+}
+
+uint64_t get_majority_revision(const ClusterState& state, const VoterNames& names) {
+  if (names.empty()) return std::numeric_limits<uint64_t>::max();
+  std::vector<uint64_t> revisions;
+  revisions.reserve(names.size());
+  for (const std::string& name : names) revisions.push_back(get_stored_revision(find_target(state, name)));
+  const auto lowest = revisions.begin() + (get_majority_count(names) - 1);
+  std::ranges::nth_element(revisions, lowest, std::greater());
+  return *lowest;
+}
+
+std::set<std::string> list_absent_voters(const ClusterState& state) {
+  std::set<std::string> names(state.voters->names().begin(), state.voters->names().end());
+  names.insert(state.voters->next_names().begin(), state.voters->next_names().end());
+  std::erase_if(names, [&](const std::string& name) {
+    const Target* target = find_target(state, name);
+    return can_vote(target) && (state.quorum.is_metadata_verified || has_evidence(target));
+  });
+  return names;
+}
+
+}  // namespace
+
+RevisionQuorum::RevisionQuorum(ClusterState& state, Outbox& outbox)
+    // The last commit of the previous term may be incomplete, or on no majority.
+    : state_(state), outbox_(outbox), voter_change_revision_(state.request_majority()) {
+  count_votes();
+}
+
+void RevisionQuorum::count_votes() {
+  QuorumProgress& quorum = state_.quorum;
+  bool can_plan_epochs_again = false;
+  if (!quorum.is_metadata_verified) {
+    if (state_.cluster->is_stale() || !has_enough_registrations(state_)) return;
+    can_plan_epochs_again = quorum.is_metadata_verified = true;
+    changes_.notify_all();
+  }
+  const bool had_majority = std::exchange(quorum.has_majority, has_both_majorities(state_, can_vote));
+  if (had_majority && !quorum.has_majority) mark_coverage("manager_lost_majority");
+  if (can_plan_epochs_again || had_majority != quorum.has_majority) {
+    for (auto& [id, group] : state_.groups) state_.wake_group(group);
+  }
+  if (state_.get_feature_level() < FeatureLevel::kLevel2) return;
+  update_voters();
+  if (quorum.confirmed_revision >= quorum.required_revision || state_.voters->names().empty()) return;
+  const uint64_t revision = std::min(get_majority_revision(state_, state_.voters->names()),
+                                     get_majority_revision(state_, state_.voters->next_names()));
+  if (revision <= quorum.confirmed_revision) return;
+  quorum.confirmed_revision = revision;
+  for (const GroupId id : std::exchange(quorum.waiting_groups, {})) state_.wake_group(state_.groups.at(id));
+  for (const VolumeId id : std::exchange(quorum.waiting_volumes, {})) {
+    if (Volume* volume = state_.find_volume(to_integer(id))) state_.wake_volume(*volume);
+  }
+  changes_.notify_all();
+  update_voters();
+}
+
+// M3. A target joins once it has stored a revision. It leaves when it is removed, or is absent and has been
+// replaced in all its groups, so that dead targets do not add up to a majority over the years.
+void RevisionQuorum::update_voters() {
+  if (!state_.voters->next_names().empty()) {
+    if (!state_.is_on_majority(voter_change_revision_)) return;
+    pb::StoredVoters& voters = state_.edit_voters();
+    voters.mutable_names()->Swap(voters.mutable_next_names());
+    voters.clear_next_names();
+  }
+  const VoterNames& names = state_.voters->names();
+  std::vector<std::string_view> next_names;
+  std::vector<std::string_view> replaced_names;
+  for (const auto& [name, target] : state_.targets) {
+    if (get_stored_revision(&target) == 0 && !std::binary_search(names.begin(), names.end(), name)) continue;
+    next_names.push_back(name);
+    if (is_replaced(target)) replaced_names.push_back(name);
+  }
+  if (state_.quorum.has_majority && !state_.is_starting && !state_.is_suspicious()) {
+    for (const std::string_view name : replaced_names) {
+      if (next_names.size() > kMinVoterCount) std::erase(next_names, name);
+    }
+  }
+  if (next_names.empty() || std::ranges::equal(next_names, names)) return;
+  mark_coverage("manager_voter_change");
+  pb::StoredVoters& voters = state_.edit_voters();
+  // The first voters of a cluster need no vote.
+  VoterNames& edited_names = names.empty() ? *voters.mutable_names() : *voters.mutable_next_names();
+  for (const std::string_view name : next_names) edited_names.Add(std::string(name));
+  voter_change_revision_ = state_.request_majority();
+}
+
+void RevisionQuorum::request_votes() {
+  if (state_.get_feature_level() < FeatureLevel::kLevel2) return;
+  const uint64_t revision = state_.quorum.required_revision;
+  for (const auto& [name, target] : state_.targets) {
+    Shard* shard = find_voting_shard(&target);
+    if (shard == nullptr || std::exchange(shard->vote.requested_revision, revision) == revision) continue;
+    if (std::exchange(listed_drive_set_version_, state_.drive_set_version) != state_.drive_set_version)
+      target_list_ = make_target_list(state_);
+    pb::VoteRequest& request = *outbox_.get_update(*shard).mutable_vote_request();
+    if (std::exchange(shard->vote.drive_set_version, state_.drive_set_version) != state_.drive_set_version)
+      *request.mutable_target_list() = target_list_;
+  }
+}
+
+void RevisionQuorum::handle_update_result(Shard& shard, const pb::TargetUpdateResult& result) {
+  // A vote for an earlier leader can arrive on the same connection. It is below this term's revisions.
+  if (result.stored_revision() <= shard.vote.stored_revision) return;
+  const bool is_first_vote = std::exchange(shard.vote.stored_revision, result.stored_revision()) == 0;
+  if (is_first_vote || state_.quorum.confirmed_revision < state_.quorum.required_revision)
+    state_.request_round();
+}
+
+Status RevisionQuorum::check_verification() const {
+  return state_.quorum.is_metadata_verified ? Status() : check_majority();
+}
+
+Status RevisionQuorum::check_majority() const {
+  const std::optional<pb::Problem> problem = find_quorum_problem(state_);
+  if (!problem) return {};
+  return make_error(ErrorCode::kUnavailable, "{}; {}", problem->description(), problem->action());
+}
+
+Task<Status> RevisionQuorum::wait_for_verification(TimePoint deadline) {
+  for (bool is_in_time = true; is_in_time && !state_.quorum.is_metadata_verified;)
+    is_in_time = co_await changes_.wait(deadline);
+  co_return check_verification();
+}
+
+Task<Status> RevisionQuorum::wait_for_majority(TimePoint deadline) {
+  for (const uint64_t revision = state_.request_majority(); !state_.is_on_majority(revision);) {
+    if (co_await changes_.wait(deadline)) continue;
+    co_return Status(ErrorCode::kTimeout,
+                     "the change is committed, but a majority of the targets has not stored it yet; see "
+                     "`twinblock cluster status`");
+  }
+  co_return Status();
+}
+
+void RevisionQuorum::confirm_drives() {
+  for (auto& [id, shard] : state_.shards) shard.vote.has_followed_leader = true;
+  count_votes();
+}
+
+Result<std::set<std::string>> RevisionQuorum::confirm_metadata() {
+  if (std::ranges::none_of(state_.targets, [](const auto& entry) { return can_vote(&entry.second); }))
+    return Status(ErrorCode::kUnavailable,
+                  "no target with a working drive is connected; start the targets first");
+  state_.quorum.is_metadata_verified = true;
+  changes_.notify_all();
+  std::set<std::string> absent_names;
+  if (!has_both_majorities(state_, can_vote)) {
+    mark_coverage("manager_forced_voter_change");
+    absent_names = list_absent_voters(state_);
+    spdlog::warn("an operator has withdrawn the votes of {}", fmt::join(absent_names, ", "));
+    pb::StoredVoters& voters = state_.edit_voters();
+    voters.Clear();
+    for (const auto& [name, target] : state_.targets) {
+      if (can_vote(&target)) voters.add_names(name);
+    }
+    state_.request_majority();
+  }
+  count_votes();
+  return absent_names;
+}
+
+std::optional<pb::Problem> find_quorum_problem(const ClusterState& state) {
+  if (state.quorum.is_metadata_verified && has_both_majorities(state, can_vote)) return std::nullopt;
+  const std::string absent_names = fmt::format("{}", fmt::join(list_absent_voters(state), ", "));
+  pb::Problem problem;
+  if (!state.quorum.is_metadata_verified && has_both_majorities(state, has_evidence)) {
+    problem.set_wait_cause(pb::WAIT_CAUSE_RESTARTED_VOTERS);
+    problem.set_description(
+        "the manager changes nothing: the targets that could prove its metadata current have restarted");
+    problem.set_action(fmt::format(
+        "start {}, or run `twinblock cluster confirm-drives` if no drive was restored from an image",
+        absent_names));
+    return problem;
+  }
+  problem.set_wait_cause(pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+  problem.set_description(
+      state.quorum.is_metadata_verified
+          ? "failovers, fences and volume changes wait for a majority of the targets"
+          : "the manager changes nothing until a majority of the targets has proved its metadata current");
+  problem.set_action(fmt::format(
+      "bring back {}; if they are lost for good and the managers were not started on a backup, run "
+      "`twinblock cluster confirm-metadata`",
+      absent_names));
+  return problem;
+}
+
+}  // namespace twinblock::manager

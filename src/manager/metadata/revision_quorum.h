@@ -1,0 +1,55 @@
+// Keeps old metadata from leading (M1 to M3).
+//
+// The store may return to any earlier state between two terms: a backup, or the disk of a retired server. So
+// a change takes effect only once a majority of the targets has stored its revision, and a leader does
+// nothing until a majority has registered. One target is in both, and proves an older store stale.
+//
+// The voters change in two steps. While the old and the new set are both stored, each needs its own majority.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "manager/outbox.h"
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+class RevisionQuorum {
+ public:
+  RevisionQuorum(ClusterState& state, Outbox& outbox);
+
+  // Call at the start of a round. Wakes what the new registrations and votes allow to proceed.
+  void count_votes();
+  // Call after the round's last edit.
+  void request_votes();
+  void handle_update_result(Shard& shard, const pb::TargetUpdateResult& result);
+
+  // Both fail with the cause and the remedy.
+  Status check_verification() const;
+  Status check_majority() const;
+  Task<Status> wait_for_verification(TimePoint deadline);
+  // Waits until a majority has a revision that includes every edit so far.
+  Task<Status> wait_for_majority(TimePoint deadline);
+
+  // An operator states that the drives of the registered targets were not restored.
+  void confirm_drives();
+  // An operator states that no absent target knows a later change. Returns the targets that lose their vote.
+  Result<std::set<std::string>> confirm_metadata();
+
+ private:
+  void update_voters();
+
+  ClusterState& state_;
+  Outbox& outbox_;
+  uint64_t voter_change_revision_ = 0;
+  pb::TargetList target_list_;
+  uint64_t listed_drive_set_version_ = 0;
+  WaitQueue changes_{state_.environment};
+};
+
+// Describes why the leader cannot change epochs, if it lacks a majority.
+std::optional<pb::Problem> find_quorum_problem(const ClusterState& state);
+
+}  // namespace twinblock::manager

@@ -1,0 +1,16 @@
+// The list of all targets that voters store, from which a metadata recovery learns what has not reported
+// (M5).
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+uint32_t compute_drive_set_checksum(const std::set<std::string>& drive_uuids);
+pb::TargetList make_target_list(const ClusterState& state);
+
+}  // namespace twinblock::manager

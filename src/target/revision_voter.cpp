@@ -1,0 +1,99 @@
+#include "target/revision_voter.h"
+
+#include <algorithm>
+
+#include "target/drive_records.h"
+
+namespace twinblock {
+namespace {
+
+// One slow drive does not delay the vote, and the other drives are spared the write.
+constexpr int kVotingDriveCount = 2;
+
+Task<bool> write_record(TargetDrive& drive, std::string key, std::string value) {
+  co_return co_await drive.commit_change([&] { return drive.get_store().put_record(key, value); });
+}
+
+}  // namespace
+
+void RevisionVoter::add_to_registration(pb::RegisterShard& registration) const {
+  registration.set_highest_metadata_revision(shard_.metadata_revision.number);
+  registration.set_metadata_term_id(shard_.metadata_revision.term_id);
+  registration.set_has_followed_leader(has_followed_leader_);
+}
+
+void RevisionVoter::add_to_inventory(pb::TargetUpdateResult& result) const {
+  for (const auto& drive : drives_) {
+    if (!drive->is_open()) continue;
+    const auto& records = drive->get_store().get_records();
+    result.mutable_revocations()->MergeFrom(decode_revocations(records));
+    if (pb::TargetList list = decode_target_list(records); list.revision() > result.target_list().revision())
+      *result.mutable_target_list() = std::move(list);
+  }
+  result.mutable_revocations()->MergeFrom(revocations_);
+}
+
+void RevisionVoter::adopt_revision(const pb::TargetUpdate& update) {
+  // A manager that waits for a metadata recovery sends no revision.
+  if (update.metadata_revision() == 0) return;
+  has_followed_leader_ = true;
+  const bool is_level_raised = shard_.metadata_revision.term_id == 0 && update.metadata_term_id() != 0;
+  shard_.metadata_revision = std::max(
+      shard_.metadata_revision, MetadataRevision{update.metadata_revision(), update.metadata_term_id()});
+  // Even a drive without replicas tells a manager with empty metadata that the cluster is not new. From
+  // feature level 2 on, the record also keeps release 1.0.0 from using the drive.
+  for (const auto& drive : drives_) {
+    if (drive->is_healthy() && (is_level_raised || !drive->has_metadata_revision()))
+      drive->store_metadata_revision();
+  }
+}
+
+void RevisionVoter::start_vote(const pb::TargetUpdate& update) {
+  if (update.has_revocations()) {
+    revocations_ = update.revocations();
+    ++content_version_;
+  }
+  if (!update.has_vote_request()) return;
+  if (update.vote_request().has_target_list()) {
+    target_list_ = update.vote_request().target_list();
+    target_list_->set_revision(update.metadata_revision());
+    ++content_version_;
+  }
+  ++request_count_;
+  int drive_count = 0;
+  for (const auto& drive : drives_) {
+    if (!drive->is_healthy() || ++drive_count > kVotingDriveCount) continue;
+    if (!std::exchange(drive_states_[drive->get_index()].is_writing, true)) tasks_.spawn(write_votes(*drive));
+  }
+}
+
+// The requests that arrive during one write share the next.
+Task<> RevisionVoter::write_votes(TargetDrive& drive) {
+  DriveState& state = drive_states_[drive.get_index()];
+  for (uint64_t answered_count = 0; std::exchange(answered_count, request_count_) != request_count_;) {
+    const MetadataRevision revision = shard_.metadata_revision;
+    if (const uint64_t version = content_version_; state.content_version != version) {
+      if (!co_await write_content(drive)) break;
+      state.content_version = version;
+    }
+    // The newest revision, because another write of this record may have been started meanwhile.
+    if (!co_await write_record(drive, std::string(kRevisionKey), encode_revision(shard_.metadata_revision)))
+      break;
+    pb::TargetUpdateResult& result = shard_.reporter->get_pending_result();
+    result.set_stored_revision(std::max(result.stored_revision(), revision.number));
+  }
+  state.is_writing = false;
+}
+
+Task<bool> RevisionVoter::write_content(TargetDrive& drive) {
+  std::vector<std::pair<std::string, std::string>> records =
+      encode_added_revocations(drive.get_store().get_records(), revocations_, shard_.metadata_revision);
+  if (target_list_)
+    records.emplace_back(kTargetListKey, encode_target_list(*target_list_, shard_.metadata_revision));
+  for (auto& [key, value] : records) {
+    if (!co_await write_record(drive, std::move(key), std::move(value))) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace twinblock
