@@ -63,8 +63,8 @@ enum RequestFlag : uint8_t {
   kRequestRangeLock = 1 << 4,
   // L7, kWrite: gets kLockNotHeld unless the range lock is held.
   kRequestUnderRangeLock = 1 << 5,
+  kRequestPreviousContent = 1 << 6,  // R7, kRead: returns the previous content of torn blocks.
   kRequestAcceptsVersion2 = 1 << 7,  // Only in version 1.
-  kRequestPreviousContent = 1 << 7,  // R7, kRead: returns the previous content of torn blocks.
 };
 
 // All zero in this release. A target refuses a request that sets one, except for `io_class`, which is a hint.
