@@ -1,0 +1,52 @@
+"""Every target loses power under load, on drives that drop what was not synced."""
+
+import os
+import time
+
+import pytest
+
+from harness.filtered_drive import FilteredDrive
+from harness.history import History
+
+
+class VolatileCacheDrive(FilteredDrive):
+    def __init__(self, cluster, target_id, sector_bytes):
+        parameters = ["cache=writeback", "cache-min-block-size=4096"]
+        super().__init__(cluster, target_id, ["cache"], parameters, sector_bytes)
+
+    def drop_unsynced_writes(self):
+        self.nbdkit.kill()
+        self.detach_device()
+        self.attach_device()
+
+
+@pytest.mark.parametrize("is_buffered, sector_bytes", [(False, 512), (False, 4096), (True, 4096)])
+def test_acknowledged_writes_survive_a_site_power_loss(start_cluster, request, is_buffered, sector_bytes):
+    cluster = start_cluster(targets=2, drive_size="128M", buffered_io=is_buffered)
+    target_ids = cluster.list_process_ids("target")
+    cluster.kill(*cluster.list_process_ids())
+    # The drives must be formatted for the sector size of their devices.
+    for path in cluster.directory.glob("manager-1/metadata.db*"):
+        path.unlink()
+    for path in map(cluster.get_drive_path, target_ids):
+        size_bytes = path.stat().st_size
+        os.truncate(path, 0)
+        os.truncate(path, size_bytes)
+    drives = [VolatileCacheDrive(cluster, target_id, sector_bytes) for target_id in target_ids]
+    for drive in drives:
+        request.addfinalizer(drive.detach_device)
+    cluster.start()
+    history = History(cluster, cluster.create_volume("volume", "4M"))
+    for round_index in range(3):
+        cluster.wait_until_healthy()
+        node = f"writer-{round_index}"
+        recorder = history.start_recorder(node, mode="exclusive", queue_depth=8)
+        time.sleep(1)
+        recorder.process.kill()
+        cluster.kill(*cluster.list_process_ids())
+        for drive in drives:
+            drive.drop_unsynced_writes()
+        cluster.start()
+        history.fence(node)
+        report = history.check()
+        assert report["operations"] > (round_index + 1) * (history.block_count + 8)
