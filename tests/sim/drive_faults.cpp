@@ -137,13 +137,28 @@ void FaultInjector::corrupt_last_commit() {
   for (TargetNode* target : choose_targets()) {
     if (target != &focused_target && draw_boolean(random_, 0.3)) continue;
     stop_node(*target, draw_boolean(random_), [&] {
-      if (target != &focused_target && !draw_boolean(random_, mirror_damage_probability)) return;
+      if (target != &focused_target && !draw_boolean(random_, mirror_damage_probability)) {
+        if (draw_boolean(random_, 0.3)) corrupt_map_page(*target);
+        return;
+      }
       Disk& disk = choose_disk(*target);
       std::vector<uint64_t> page_offsets = list_changed_pages(disk, *snapshots.at(disk.get_path()));
       if (page_offsets.size() > 2 && draw_boolean(random_, 0.8))
         page_offsets.erase(page_offsets.begin(), page_offsets.end() - 2);
       corrupt_pages(disk, page_offsets, draw_corruption());
     });
+  }
+}
+
+// The replica then cannot tell whether a write that its mirror has lost was acknowledged.
+void FaultInjector::corrupt_map_page(TargetNode& target) {
+  const BlockRange& block = draw_boolean(random_) ? damage_.get_working_set().front()
+                                                  : choose_element(random_, damage_.get_working_set());
+  for (const std::shared_ptr<Disk>& disk : target.disks) {
+    const std::optional<uint64_t> offset_bytes = find_map_page(*disk, block);
+    if (!offset_bytes) continue;
+    spdlog::info("FAULT a bit flips in the map page at offset {} of {}", *offset_bytes, disk->get_path());
+    damage_disk(DamageKind::kCorruption, *disk, [&] { disk->flip_bit(*offset_bytes); });
   }
 }
 

@@ -20,6 +20,16 @@ class Inspection {
     return simulation_.run_task(read_blocks(blocks));
   }
 
+  std::optional<uint64_t> find_map_page(const BlockRange& block) {
+    const auto store = simulation_.run_task(open_block_store(process_, *drive_, {}));
+    if (!store.is_ok()) return std::nullopt;
+    const uint64_t read_count = disk_->statistics.read_count;
+    RunBuffer metadata;
+    std::ignore = simulation_.run_task((*store)->read(block, ReadMode::kMetadata, metadata));
+    if (disk_->statistics.read_count == read_count) return std::nullopt;
+    return disk_->statistics.last_read_offset_bytes;
+  }
+
  private:
   Task<DriveImage> read_blocks(std::span<const BlockRange> blocks) {
     const auto store = co_await open_block_store(process_, *drive_, {});
@@ -61,6 +71,10 @@ DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks
 
 std::string read_drive_uuid(const Disk& disk) {
   return Inspection(disk, Disk::PowerLoss::kKeepAll).read_uuid();
+}
+
+std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block) {
+  return Inspection(disk, Disk::PowerLoss::kKeepAll).find_map_page(block);
 }
 
 std::shared_ptr<Disk> copy_disk(const Disk& disk) {

@@ -22,6 +22,8 @@ DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks
                             Disk::PowerLoss power_loss = Disk::PowerLoss::kKeepAll);
 // Empty if `disk` has no readable superblock.
 std::string read_drive_uuid(const Disk& disk);
+// The offset of the page that a metadata read of `block` loads, if there is one.
+std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block);
 
 // Unlike Disk::clone(), this draws no random number from `disk`.
 std::shared_ptr<Disk> copy_disk(const Disk& disk);

@@ -124,6 +124,8 @@ class FaultInjector {
   void zero_sectors() { corrupt_drive(Corruption::kZeroedSector); }
   void make_sectors_unreadable() { corrupt_drive(Corruption::kUnreadableSector); }
   void corrupt_during_outage();
+  void corrupt_map_page(TargetNode& target);
+  void corrupt_any_map_page() { corrupt_map_page(choose_target()); }
   void corrupt_last_commit();
   void corrupt_half_written_block();
   void take_snapshot();

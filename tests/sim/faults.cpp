@@ -63,6 +63,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"bit_rot", &FaultInjector::flip_bits, 3, Effect::kDestroysData},
       {"zeroed_sector", &FaultInjector::zero_sectors, 2, Effect::kDestroysData},
       {"bad_sector", &FaultInjector::make_sectors_unreadable, 1, Effect::kDestroysData},
+      {"map_page_rot", &FaultInjector::corrupt_any_map_page, 1, Effect::kDestroysData},
       {"outage_rot", &FaultInjector::corrupt_during_outage, 1, Effect::kDestroysData},
       {"target_loss", &FaultInjector::destroy_target, 1, Effect::kDestroysData},
       {"site_target_loss", &FaultInjector::destroy_target_in_power_loss, 1, Effect::kDestroysData},

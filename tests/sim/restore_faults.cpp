@@ -140,6 +140,7 @@ void FaultInjector::copy_drive(bool is_moved) {
       }))
     return;
   Disk& disk = choose_disk(origin);
+  if (damage_.get_drive_uuid(disk).empty()) return;
   const Duration duration = draw_fault_duration() + (is_moved ? 3s : 0s);
   if (is_moved) stop_node(origin, false, {}, duration);
   spdlog::info("FAULT {} gets a copy of {}", host.get_name(), disk.get_path());

@@ -22,6 +22,7 @@ class SimulatedDrive final : public Drive {
     co_await wait_for_device();
     ++disk_->statistics.read_count;
     disk_->statistics.read_bytes += data.size();
+    disk_->statistics.last_read_offset_bytes = offset_bytes;
     if (disk_->faults.reads_before_failure_count > 0) {
       --disk_->faults.reads_before_failure_count;
     } else if (consume_failure(disk_->faults.failing_read_count)) {
