@@ -79,6 +79,7 @@ pb::StoredDrive DamageLog::get_stored_drive(const std::string& drive_uuid) const
 
 void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
   Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
+  event.disk = &disk;
   drive_uuids_.erase(disk.shared_from_this());
   for (const auto& [group_id, records] : records_) event.epochs[group_id] = records.rbegin()->first;
   for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
@@ -146,6 +147,13 @@ bool DamageLog::try_record_metadata_replacement() {
 
 bool DamageLog::has_damage(const std::string& drive_uuid) const {
   return std::ranges::count(events_, drive_uuid, &Event::drive_uuid) > 0;
+}
+
+bool DamageLog::has_lost_drive(const TargetNode& target) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return (event.has_lost_commits || event.kind == DamageKind::kErasure) &&
+           std::ranges::any_of(target.disks, [&](const auto& disk) { return disk.get() == event.disk; });
+  });
 }
 
 const pb::Replica* DamageLog::find_serving_replica(GroupId group_id, const std::string& drive_uuid) const {

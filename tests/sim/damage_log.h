@@ -40,6 +40,8 @@ class DamageLog {
 
   bool has_damage() const { return !events_.empty(); }
   bool has_damage(const std::string& drive_uuid) const;
+  // One of its drives has been erased, restored or made unusable.
+  bool has_lost_drive(const TargetNode& target) const;
   bool is_metadata_replaced() const { return is_metadata_replaced_; }
   const ActiveRecords& get_active_records() const { return records_; }
   // The single blocks that the workload uses, sorted.
@@ -71,6 +73,7 @@ class DamageLog {
     DriveImage previous_image;
     std::map<GroupId, Epoch> epochs;
     std::map<const TargetNode*, uint64_t> start_counts;
+    const Disk* disk = nullptr;
     bool has_lost_commits = false;
     bool is_below_stored_sequence = false;  // The manager's metadata is a witness.
   };

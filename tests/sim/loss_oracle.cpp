@@ -167,6 +167,25 @@ bool LossOracle::may_wait(GroupId group_id) {
   });
 }
 
+bool LossOracle::has_failed(const TargetNode& target) const {
+  return target.is_destroyed || damage_.has_lost_drive(target);
+}
+
+bool LossOracle::may_lack_majority() const {
+  const auto failed_count =
+      std::ranges::count_if(cluster_.targets, std::bind_front(&LossOracle::has_failed, this));
+  return failed_count > 1 || 2 * failed_count >= std::ssize(cluster_.targets);
+}
+
+bool LossOracle::may_doubt_metadata() const {
+  const auto has_only_restarted = [this](const TargetNode& target) {
+    return target.get_start_count() > 1 && !has_failed(target);
+  };
+  return may_lack_majority() ||
+         (std::ranges::any_of(cluster_.targets, std::bind_front(&LossOracle::has_failed, this)) &&
+          std::ranges::any_of(cluster_.targets, has_only_restarted));
+}
+
 bool LossOracle::may_be_forgotten(const pb::VolumeRecord& volume) {
   const VolumeLayout layout(volume);
   return damage_.is_metadata_replaced() && std::ranges::all_of(layout.get_group_ids(), [this](GroupId id) {

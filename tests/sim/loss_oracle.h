@@ -22,6 +22,10 @@ class LossOracle {
   bool may_wait(GroupId group_id);
   // Each in_sync replica is missing or damaged.
   bool may_need_salvage(GroupId group_id);
+  // Several targets, or half of them, have lost their drives.
+  bool may_lack_majority() const;
+  // One target has lost its drives, and another has restarted.
+  bool may_doubt_metadata() const;
   // Neither the metadata nor a replica describes it any more.
   bool may_be_forgotten(const pb::VolumeRecord& volume);
   // A drive that has been a replica of the group, or of any group, is erased, unusable or restored.
@@ -40,6 +44,7 @@ class LossOracle {
   const pb::GroupRecord& get_record(GroupId group_id) const;
   // Each drive that an epoch of the group has named.
   std::vector<pb::Replica> list_past_replicas(GroupId group_id) const;
+  bool has_failed(const TargetNode& target) const;
   const Disk* find_disk(const pb::Replica& replica);
   bool is_missing(GroupId group_id, const pb::Replica& replica);
   bool has_unknown_tail(GroupId group_id, const pb::Replica& replica);

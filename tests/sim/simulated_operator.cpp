@@ -1,5 +1,7 @@
 #include "sim/simulated_operator.h"
 
+#include "protocol/volume_layout.h"
+
 namespace twinblock::sim {
 namespace {
 
@@ -14,6 +16,11 @@ bool requests_torn_block_decision(const pb::ClusterStatus& status) {
   return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
     return problem.action().find("--accept-torn-blocks") != std::string::npos;
   });
+}
+
+const pb::Problem* find_problem(const pb::ClusterStatus& status, pb::WaitCause cause) {
+  const auto problem = std::ranges::find(status.problems(), cause, &pb::Problem::wait_cause);
+  return problem == status.problems().end() ? nullptr : &*problem;
 }
 
 void restart_target(TargetNode& target) {
@@ -109,10 +116,12 @@ bool SimulatedOperator::erase_drives(const std::set<std::string>& drive_uuids) {
   return !drive_uuids.empty();
 }
 
-// First takes out the drives about which the statement would be false.
-bool SimulatedOperator::confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks) {
+std::set<std::string> SimulatedOperator::list_restored_drives(const pb::ClusterStatus& status) {
   std::set<std::string> drive_uuids;
-  if (accepts_torn_blocks) drive_uuids = oracle_.list_drives_with_damaged_tail();
+  for (const auto& [name, volume] : cluster_.volumes) {
+    const VolumeLayout layout(volume);
+    for (const GroupId id : layout.get_group_ids()) drive_uuids.merge(oracle_.list_restored_drives(id));
+  }
   for (const pb::Problem& problem : status.problems()) {
     for (const uint32_t id : problem.group_ids())
       drive_uuids.merge(oracle_.list_restored_drives(GroupId{id}));
@@ -122,6 +131,13 @@ bool SimulatedOperator::confirm_drives(const pb::ClusterStatus& status, bool acc
       if (drive.state() == "moved" && damage_.has_damage(drive.uuid())) drive_uuids.insert(drive.uuid());
     }
   }
+  return drive_uuids;
+}
+
+// First takes out the drives about which the statement would be false.
+bool SimulatedOperator::confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks) {
+  std::set<std::string> drive_uuids = list_restored_drives(status);
+  if (accepts_torn_blocks) drive_uuids.merge(oracle_.list_drives_with_damaged_tail());
   if (erase_drives(drive_uuids)) return true;
   pb::AdminRequest request;
   request.mutable_confirm_drives()->set_accept_torn_blocks(accepts_torn_blocks);
@@ -131,6 +147,7 @@ bool SimulatedOperator::confirm_drives(const pb::ClusterStatus& status, bool acc
 
 bool SimulatedOperator::accept_torn_blocks(const pb::ClusterStatus& status) {
   if (!oracle_.may_have_torn_blocks()) return false;
+  context_.count_operator_action("torn_blocks");
   if (oracle_.list_drives_with_damaged_tail().empty()) return confirm_drives(status, true);
   spdlog::info("OPERATOR does not accept the torn blocks");
   oracle_.allow_torn_blocks();
@@ -148,29 +165,82 @@ bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
   return true;
 }
 
+// Metadata that may be a backup is erased instead, and then recovered from the drives.
+bool SimulatedOperator::confirm_metadata(const pb::ClusterStatus& status, pb::WaitCause cause) {
+  if (damage_.is_metadata_replaced() && !has_erased_metadata_) {
+    if (!damage_.try_record_metadata_replacement()) return erase_drives(list_restored_drives(status));
+    spdlog::info("OPERATOR erases the metadata");
+    context_.count_operator_action("erase_metadata");
+    for (Node& manager : cluster_.managers) manager.crash();
+    cluster_.metadata.content.clear();
+    for (Node& manager : cluster_.managers) manager.start();
+    has_erased_metadata_ = true;
+    return true;
+  }
+  if (cause == pb::WAIT_CAUSE_RESTARTED_VOTERS) return confirm_drives(status, false);
+  pb::AdminRequest request;
+  request.mutable_confirm_metadata();
+  run_command("confirm_metadata", request);
+  return true;
+}
+
 bool SimulatedOperator::is_explained(const pb::Problem& problem) {
-  return std::ranges::all_of(problem.group_ids(), [&](uint32_t id) {
-    return problem.wait_cause() == pb::WAIT_CAUSE_NO_CURRENT_COPY ? oracle_.may_need_salvage(GroupId{id})
-                                                                  : oracle_.may_wait(GroupId{id});
-  });
+  const auto holds_for_groups = [&](bool (LossOracle::*predicate)(GroupId)) {
+    return std::ranges::all_of(problem.group_ids(),
+                               [&](uint32_t id) { return (oracle_.*predicate)(GroupId{id}); });
+  };
+  switch (problem.wait_cause()) {
+    case pb::WAIT_CAUSE_COLD_START:
+      return false;
+    case pb::WAIT_CAUSE_NO_TARGET_MAJORITY:
+      return oracle_.may_lack_majority();
+    case pb::WAIT_CAUSE_RESTARTED_VOTERS:
+    case pb::WAIT_CAUSE_PROPOSED_EPOCH:
+      return oracle_.may_doubt_metadata();
+    case pb::WAIT_CAUSE_NO_CURRENT_COPY:
+    case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
+      return holds_for_groups(&LossOracle::may_need_salvage);
+    case pb::WAIT_CAUSE_UNPROVEN_REPLICA:
+    case pb::WAIT_CAUSE_UNKNOWN_TAIL:
+    case pb::WAIT_CAUSE_MOVED_DRIVE:
+      return holds_for_groups(&LossOracle::may_wait);
+    default:
+      return true;
+  }
+}
+
+bool SimulatedOperator::resolve_wait(const pb::ClusterStatus& status, const pb::Problem& problem) {
+  context_.count_operator_action(pb::WaitCause_Name(problem.wait_cause()));
+  switch (problem.wait_cause()) {
+    case pb::WAIT_CAUSE_UNPROVEN_REPLICA:
+    case pb::WAIT_CAUSE_MOVED_DRIVE:
+      return confirm_drives(status, false);
+    case pb::WAIT_CAUSE_UNKNOWN_TAIL:
+      return confirm_drives(status, true);
+    case pb::WAIT_CAUSE_NO_CURRENT_COPY:
+    case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
+      return salvage_volumes(problem);
+    default:
+      return confirm_metadata(status, problem.wait_cause());
+  }
 }
 
 bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
   if (requests_metadata_recovery(status)) return recover_metadata(true);
   oracle_.inspect_groups();
+  // A manager that lacks a majority cannot judge its groups.
+  for (const pb::WaitCause cause : {pb::WAIT_CAUSE_NO_TARGET_MAJORITY, pb::WAIT_CAUSE_RESTARTED_VOTERS}) {
+    if (const pb::Problem* problem = find_problem(status, cause))
+      return is_explained(*problem) && resolve_wait(status, *problem);
+  }
   // One command ends the waits of all groups, so it would also end one that is a defect.
   if (!std::ranges::all_of(status.problems(), std::bind_front(&SimulatedOperator::is_explained, this)))
     return false;
-  const auto find_problem = [&](pb::WaitCause cause) -> const pb::Problem* {
-    const auto problem = std::ranges::find(status.problems(), cause, &pb::Problem::wait_cause);
-    return problem == status.problems().end() ? nullptr : &*problem;
-  };
-  if (find_problem(pb::WAIT_CAUSE_UNPROVEN_REPLICA) != nullptr ||
-      find_problem(pb::WAIT_CAUSE_MOVED_DRIVE) != nullptr)
-    return confirm_drives(status, false);
-  if (find_problem(pb::WAIT_CAUSE_UNKNOWN_TAIL) != nullptr) return confirm_drives(status, true);
-  if (const pb::Problem* problem = find_problem(pb::WAIT_CAUSE_NO_CURRENT_COPY))
-    return salvage_volumes(*problem);
+  for (const pb::WaitCause cause :
+       {pb::WAIT_CAUSE_PROPOSED_EPOCH, pb::WAIT_CAUSE_MOVED_DRIVE, pb::WAIT_CAUSE_UNPROVEN_REPLICA,
+        pb::WAIT_CAUSE_UNKNOWN_TAIL, pb::WAIT_CAUSE_INCOMPLETE_RECOVERY, pb::WAIT_CAUSE_NO_CURRENT_COPY}) {
+    if (const pb::Problem* problem = find_problem(status, cause)) return resolve_wait(status, *problem);
+  }
   return !has_refused_torn_blocks_ && requests_torn_block_decision(status) && accept_torn_blocks(status);
 }
 

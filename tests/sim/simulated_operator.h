@@ -22,12 +22,15 @@ class SimulatedOperator {
   bool repair_failed_drives(const pb::ClusterStatus& status);
   bool recover_metadata(bool allows_missing_targets);
   bool resolve_waits(const pb::ClusterStatus& status);
+  bool resolve_wait(const pb::ClusterStatus& status, const pb::Problem& problem);
+  bool confirm_metadata(const pb::ClusterStatus& status, pb::WaitCause cause);
   bool erase_drives(const std::set<std::string>& drive_uuids);
   bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
   bool accept_torn_blocks(const pb::ClusterStatus& status);
   bool salvage_volumes(const pb::Problem& problem);
 
   bool is_explained(const pb::Problem& problem);
+  std::set<std::string> list_restored_drives(const pb::ClusterStatus& status);
   void erase_disk(TargetNode& target, Disk& disk);
   void run_command(std::string_view action, const pb::AdminRequest& request);
 
@@ -36,6 +39,7 @@ class SimulatedOperator {
   DamageLog& damage_;
   LossOracle& oracle_;
   std::set<std::string> restarted_paths_;
+  bool has_erased_metadata_ = false;
   bool has_refused_torn_blocks_ = false;
 };
 
