@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/simulation_hooks.h"
+
 namespace twinblock {
 namespace {
 
 // For a peer that does not read its last replies.
 constexpr Duration kCloseTimeout = 30s;
+// For a client to read the errors that end an export.
+constexpr Duration kLastReplyTimeout = 1s;
 constexpr Duration kDrainPollInterval = 1ms;
 
 }  // namespace
@@ -31,7 +35,33 @@ Connection::RequestGuard::~RequestGuard() {
   connection_.update_state();
 }
 
+void Connection::open_session(std::shared_ptr<Export> exported, uint32_t queue_depth, uint32_t client_id) {
+  session_.emplace(std::move(exported), static_cast<Transport&>(*this), queue_depth, client_id);
+}
+
+void Connection::restore_session(const pb::ConnectionState& state) {
+  if (!session_ || !state.has_session()) return;
+  session_->restore_state(state.session());
+  aborted_input_bytes_ = state.aborted_input_bytes();
+  check_access();
+}
+
+ExportRequest Connection::bind_request(uint64_t tag) {
+  TWINBLOCK_CHECK(session_.has_value());
+  ExportRequest request(*session_, tag);
+  if (aborted_input_bytes_ > 0) request.abort_writes();
+  return request;
+}
+
+// F4: a command has arrived once its first byte has, even if this process was paused and has not read it.
+void Connection::abort_input_if_access_was_lost(size_t presented_bytes) {
+  if (is_closed() || !session_ || !session_->update_access()) return;
+  aborted_input_bytes_ = presented_bytes + stream_->get_unread_bytes();
+  aborted_deferred_bytes_ = deferred_input_.size();
+}
+
 size_t Connection::on_receive(ByteSpan bytes) {
+  abort_input_if_access_was_lost(bytes.size());
   size_t offset = 0;
   while (!is_closed() && !is_paused_ && offset < bytes.size()) {
     if (!has_capacity()) {
@@ -41,6 +71,7 @@ size_t Connection::on_receive(ByteSpan bytes) {
     const size_t consumed_bytes = handle_message(bytes.subspan(offset));
     if (consumed_bytes == 0) break;
     offset += consumed_bytes;
+    aborted_input_bytes_ -= std::min(aborted_input_bytes_, consumed_bytes);
   }
   return offset;
 }
@@ -52,6 +83,10 @@ bool Connection::has_capacity() const {
 
 bool Connection::is_idle() const {
   return request_count_ == 0 && (is_closed() || (stream_->get_queued_bytes() == 0 && !has_partial_request()));
+}
+
+bool Connection::has_answered_all_requests() const {
+  return is_idle() && has_delivered_replies() && stream_->get_unread_bytes() == 0;
 }
 
 void Connection::update_state() {
@@ -69,7 +104,10 @@ void Connection::pause_receiving() {
   if (!is_closed()) stream_->set_receiving(false);
 }
 
-void Connection::defer_message(ByteSpan message) { deferred_input_ += to_text(message); }
+void Connection::defer_message(ByteSpan message) {
+  deferred_input_ += to_text(message);
+  if (aborted_input_bytes_ > 0) aborted_deferred_bytes_ = deferred_input_.size();
+}
 
 void Connection::close_after_replies() {
   is_closing_ = true;
@@ -80,9 +118,15 @@ void Connection::close_after_replies() {
 
 void Connection::close() {
   if (is_closed()) return;
+  if (session_) session_->poll_delivery();
   stream_.reset();
   state_changes_.notify_all();
   handle_close();
+  if (!session_) return;
+  if (!requests_.is_empty()) mark_coverage("f4_cancelled_requests");
+  if (is_rule_enabled(ProtocolRule::kF4CancelOnClose)) requests_.cancel_all();
+  if (is_disconnected_) confirm_replies();
+  session_->abandon_writes();
 }
 
 ConnectionSet::~ConnectionSet() {
@@ -116,6 +160,23 @@ bool ConnectionSet::has_open_connection(const Export& exported) const {
   });
 }
 
+Task<bool> ConnectionSet::answer_last_requests(const Export& exported) {
+  TWINBLOCK_CHECK(!exported.get_status().is_ok());
+  const auto is_busy = [&](const auto& connection) {
+    return connection->get_export() == &exported && !connection->is_closed() &&
+           !connection->has_answered_all_requests();
+  };
+  const TimePoint deadline = environment_.get_time() + kLastReplyTimeout;
+  while (std::ranges::any_of(connections_, is_busy)) {
+    if (environment_.get_time() >= deadline) co_return false;
+    co_await sleep_for(environment_, kDrainPollInterval);
+  }
+  for (const auto& connection : connections_) {
+    if (connection->get_export() == &exported) connection->confirm_replies();
+  }
+  co_return true;
+}
+
 void ConnectionSet::close_connections(const Export& exported) {
   for (const auto& connection : connections_) {
     if (connection->get_export() == &exported) connection->close();
@@ -141,12 +202,11 @@ Connection* ConnectionSet::find_busy_connection() const {
 
 Task<> ConnectionSet::wait_until_drained(TimePoint deadline) {
   while (Connection* connection = find_busy_connection()) {
-    Environment& environment = connection->environment_;
-    if (environment.get_time() >= deadline && !connection->is_closed()) {
+    if (environment_.get_time() >= deadline && !connection->is_closed()) {
       connection->handle_drain_timeout();
       connection->close();
     }
-    co_await sleep_for(environment, kDrainPollInterval);
+    co_await sleep_for(environment_, kDrainPollInterval);
   }
 }
 
@@ -156,6 +216,8 @@ std::vector<SuspendedConnection> ConnectionSet::suspend_connections() {
     pb::ConnectionState state;
     if (connection->is_closed() || connection->is_closing_ || !connection->save_state(state)) continue;
     state.set_unread_input(connection->deferred_input_);
+    if (connection->session_) connection->session_->save_state(*state.mutable_session());
+    state.set_aborted_input_bytes(connection->aborted_deferred_bytes_ + connection->aborted_input_bytes_);
     connection->pause_receiving();
     suspended.push_back({std::move(connection->stream_), std::move(state)});
   }

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "frontend/export.h"
+#include "frontend/export_request.h"
 #include "io/network.h"
 #include "io/task_scope.h"
 #include "protocol/frontend.pb.h"
@@ -20,8 +20,9 @@ struct SuspendedConnection {
   pb::ConnectionState state;  // state.unread_input() precedes the unconsumed bytes of the stream.
 };
 
-// Closing a connection does not cancel its requests: the object lives until they have completed.
-class Connection : public StreamHandler {
+// A client takes the end of its connection for the failure of its requests, so closing a connection that has
+// a session cancels them (F4). Any other lives until its requests have completed.
+class Connection : public StreamHandler, private ExportSession::Transport {
  public:
   // A connection reads no further request while it is at either limit.
   static constexpr size_t kMaxRequestCount = 512;
@@ -33,7 +34,14 @@ class Connection : public StreamHandler {
   // Null until the peer has selected an export.
   virtual const Export* get_export() const = 0;
   bool is_closed() const { return stream_ == nullptr; }
+  // Precondition: the caller is not a request of this connection.
   void close();
+  // The client has stated that it will not resend the requests that have been answered.
+  void confirm_replies() {
+    if (session_) session_->confirm_all_replies();
+  }
+  // Continues from the state that the previous process saved. Call it before ConnectionSet::add.
+  void restore_session(const pb::ConnectionState& state);
 
  protected:
   // Counts a request, from the start of its task to its end.
@@ -50,6 +58,7 @@ class Connection : public StreamHandler {
 
   // Returns the number of bytes consumed, or 0 to wait for more.
   virtual size_t handle_message(ByteSpan bytes) = 0;
+  // Called before the requests are cancelled.
   virtual void handle_close() {}
   // A planned restart is about to close the connection, with requests unanswered.
   virtual void handle_drain_timeout() {}
@@ -61,6 +70,12 @@ class Connection : public StreamHandler {
   void send(ByteSpan bytes) {
     if (stream_ != nullptr) stream_->send(bytes);
   }
+  // The parameters are those of ExportSession.
+  void open_session(std::shared_ptr<Export> exported, uint32_t queue_depth, uint32_t client_id = 0);
+  // Binds the command that handle_message is being given. Precondition: open_session has been called.
+  ExportRequest bind_request(uint64_t tag);
+  // The client has stated that it ends the connection, so it will resend nothing.
+  void mark_disconnected() { is_disconnected_ = true; }
   void start_request(Task<> task) { requests_.spawn(std::move(task)); }
   void complete_handshake() { close_timer_.cancel(); }
   // Reads nothing more, and closes once all replies are sent.
@@ -81,8 +96,12 @@ class Connection : public StreamHandler {
   size_t on_receive(ByteSpan bytes) override;
   void on_close(const Status& /*status*/) override { close(); }
   void on_drain() override { update_state(); }
+  bool has_delivered_replies() const override { return !is_closed() && stream_->has_peer_read_all(); }
+  void check_access() override { abort_input_if_access_was_lost(0); }
+  void abort_input_if_access_was_lost(size_t presented_bytes);
   bool has_capacity() const;
   bool is_idle() const;
+  bool has_answered_all_requests() const;
 
   Environment& environment_;
   ConnectionSet* owner_ = nullptr;
@@ -92,7 +111,12 @@ class Connection : public StreamHandler {
   bool is_paused_ = false;
   bool is_closing_ = false;
   bool is_draining_ = false;
+  bool is_disconnected_ = false;
   std::string deferred_input_;
+  std::optional<ExportSession> session_;
+  // How much of the stream's input, and of deferred_input_, arrived before the latest loss of write access.
+  size_t aborted_input_bytes_ = 0;
+  size_t aborted_deferred_bytes_ = 0;
   Callback close_callback_{[this] { close(); }};
   Timer close_timer_{close_callback_};
   WaitQueue state_changes_;
@@ -104,12 +128,16 @@ class ConnectionSet {
  public:
   static constexpr size_t kMaxConnectionCount = 4096;
 
-  explicit ConnectionSet(Environment& environment) : removals_(environment), lifetimes_(environment) {}
+  explicit ConnectionSet(Environment& environment)
+      : environment_(environment), removals_(environment), lifetimes_(environment) {}
   ~ConnectionSet();
 
   // Closes `connection` if there are already kMaxConnectionCount.
   void add(std::unique_ptr<Connection> connection);
   bool has_open_connection(const Export& exported) const;
+  // Waits until the clients of `exported`, which must have failed or been closed, have read an error for each
+  // of their requests. Returns false if one takes too long: it may resend once its connection is closed.
+  Task<bool> answer_last_requests(const Export& exported);
   void close_connections(const Export& exported);
   // Waits for the requests, even unread ones, of the connections to `exported` that either end has closed.
   // Otherwise such a write could land over what its client sends after it has reconnected.
@@ -124,6 +152,7 @@ class ConnectionSet {
   Task<> run_connection(std::unique_ptr<Connection> connection);
   Connection* find_busy_connection() const;
 
+  Environment& environment_;
   std::list<std::unique_ptr<Connection>> connections_;
   WaitQueue removals_;
   TaskScope lifetimes_;

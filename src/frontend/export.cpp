@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/simulation_hooks.h"
+#include "frontend/export_session.h"
+
 namespace twinblock {
 namespace {
 
@@ -9,14 +12,22 @@ Task<Status> complete_with(Status status) { co_return status; }
 
 }  // namespace
 
-Export::Export(std::unique_ptr<Attachment> attachment, uint64_t instance_id)
-    : attachment_(std::move(attachment)), instance_id_(instance_id), reported_size_bytes_(get_size_bytes()) {
+Export::Export(Environment& environment, std::unique_ptr<Attachment> attachment, uint64_t instance_id,
+               std::unique_ptr<WriteRecordStorage> storage)
+    : environment_(environment),
+      attachment_(std::move(attachment)),
+      instance_id_(instance_id),
+      reported_size_bytes_(get_size_bytes()),
+      writes_(std::move(storage)),
+      gate_(environment) {
   attachment_->set_change_callback([this] { handle_attachment_change(); });
   handle_attachment_change();
 }
 
 void Export::handle_attachment_change() {
   if (attachment_->is_fenced()) fail("the attachment was fenced");
+  for (AutoUnlinkHook& session : sessions_)
+    static_cast<ExportSession&>(session).get_transport().check_access();
   if (std::exchange(reported_size_bytes_, get_size_bytes()) != get_size_bytes() && resize_callback_) {
     resize_callback_();
   }
@@ -24,12 +35,17 @@ void Export::handle_attachment_change() {
 
 void Export::fail(std::string_view cause) {
   if (!status_.is_ok()) return;
-  status_ = Status(ErrorCode::kFenced, std::string(cause));
+  stop_io(cause);
   spdlog::error("export {} fails all IO until it is attached again: {}", get_name(), cause);
 }
 
 void Export::close() {
-  if (status_.is_ok()) status_ = Status(ErrorCode::kFenced, "the volume was detached");
+  if (status_.is_ok()) stop_io("the volume was detached");
+}
+
+void Export::stop_io(std::string_view cause) {
+  status_ = Status(ErrorCode::kFenced, std::string(cause));
+  if (is_rule_enabled(ProtocolRule::kF4AbortOnFailure)) attachment_->abort_io();
 }
 
 bool Export::has_write_conflict() const {
@@ -46,39 +62,6 @@ Status Export::check_range(uint64_t offset_bytes, uint64_t size_bytes) const {
     return ErrorCode::kOutOfRange;
   }
   return {};
-}
-
-Status Export::check_read(uint64_t offset_bytes, uint64_t size_bytes) const {
-  return status_.is_ok() ? check_range(offset_bytes, size_bytes) : status_;
-}
-
-Status Export::check_write(uint64_t offset_bytes, uint64_t size_bytes) const {
-  return is_read_only() ? ErrorCode::kReadOnly : check_read(offset_bytes, size_bytes);
-}
-
-// These return the attachment's task instead of awaiting it, which saves a coroutine frame per IO.
-Task<Status> Export::read(uint64_t offset_bytes, MutableByteSpan data) {
-  Status status = check_read(offset_bytes, data.size());
-  if (!status.is_ok() || data.empty()) return complete_with(std::move(status));
-  return attachment_->read(offset_bytes, data);
-}
-
-Task<Status> Export::write(uint64_t offset_bytes, ByteSpan data) {
-  Status status = check_write(offset_bytes, data.size());
-  if (!status.is_ok() || data.empty()) return complete_with(std::move(status));
-  return attachment_->write(offset_bytes, data);
-}
-
-Task<Status> Export::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
-  Status status = check_write(offset_bytes, size_bytes);
-  if (!status.is_ok() || size_bytes == 0) return complete_with(std::move(status));
-  return attachment_->write_zeroes(offset_bytes, size_bytes);
-}
-
-Task<Status> Export::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
-  Status status = check_write(offset_bytes, data.size());
-  if (!status.is_ok()) return complete_with(std::move(status));
-  return attachment_->compare_and_write(offset_bytes, expected, data);
 }
 
 Task<Status> Export::flush() { return status_.is_ok() ? attachment_->flush() : complete_with(status_); }

@@ -5,6 +5,8 @@
 #include <string>
 
 #include "client/attachment.h"
+#include "frontend/operation_gate.h"
+#include "frontend/write_table.h"
 
 namespace twinblock {
 
@@ -13,9 +15,11 @@ constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
 
 // An attachment as the front ends see it. A connection or device stays bound to the Export that it was opened
 // on, and a failed Export never works again, so nothing that a kernel retries lands after a fence (F3).
+// Reads and writes go through ExportRequest.
 class Export {
  public:
-  Export(std::unique_ptr<Attachment> attachment, uint64_t instance_id);
+  Export(Environment& environment, std::unique_ptr<Attachment> attachment, uint64_t instance_id,
+         std::unique_ptr<WriteRecordStorage> storage = std::make_unique<VolatileWriteRecordStorage>());
 
   const std::string& get_name() const { return get_volume().name(); }
   const pb::VolumeRecord& get_volume() const { return attachment_->get_volume_state().volume(); }
@@ -27,8 +31,13 @@ class Export {
   bool has_write_conflict() const;
   // kFenced, with the cause, once the export has failed.
   const Status& get_status() const { return status_; }
+  const Attachment& get_attachment() const { return *attachment_; }
+  // Whether an NBD client has selected the export without naming it.
+  bool was_selected_as_default() const { return was_selected_as_default_; }
+  void mark_selected_as_default() { was_selected_as_default_ = true; }
+  WriteTable& get_write_table() { return writes_; }
 
-  // Fails all future IO. Only the first `cause` is kept.
+  // Fails all started and future IO. Only the first `cause` is kept.
   void fail(std::string_view cause);
   // The same for an export that is about to be detached, which is no error.
   void close();
@@ -36,29 +45,31 @@ class Export {
   // Fails with kInvalidArgument if the range is not sector-aligned, or with kOutOfRange.
   Status check_range(uint64_t offset_bytes, uint64_t size_bytes) const;
 
-  // As in Attachment, except that an empty range is allowed.
-  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data);
-  Task<Status> write(uint64_t offset_bytes, ByteSpan data);
-  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
-  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
   Task<Status> flush();
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
   // Precondition: close() was called.
   Task<Status> detach();
 
  private:
-  void handle_attachment_change();
-  Status check_read(uint64_t offset_bytes, uint64_t size_bytes) const;
-  Status check_write(uint64_t offset_bytes, uint64_t size_bytes) const;
+  friend class ExportRequest;
+  friend class ExportSession;
 
+  void handle_attachment_change();
+  void stop_io(std::string_view cause);
+
+  Environment& environment_;
   std::unique_ptr<Attachment> attachment_;
   uint64_t instance_id_;
   uint64_t reported_size_bytes_;
   Status status_;
+  bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;
+  WriteTable writes_;
+  OperationGate gate_;
+  IntrusiveList<AutoUnlinkHook> sessions_;
 };
 
-// By volume name.
+// By NBD export name, or by volume name for NVMe.
 using ExportTable = std::map<std::string, std::shared_ptr<Export>, std::less<>>;
 
 // Returns null if `exports` has no working export `name`.

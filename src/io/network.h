@@ -54,6 +54,11 @@ class Stream {
   // Whether the end of the peer's bytes has arrived, even if they are unread. An encrypted stream cannot
   // tell.
   virtual bool has_peer_closed() const { return false; }
+  // The bytes that have arrived and are not consumed, without those that on_receive is being given. An
+  // encrypted stream returns 0.
+  virtual size_t get_unread_bytes() const { return 0; }
+  // Whether the peer is known to have taken all sent bytes from its socket. Only a local peer can be.
+  virtual bool has_peer_read_all() const { return false; }
   virtual const PeerIdentity& get_peer() const = 0;
 };
 

@@ -129,9 +129,12 @@ def test_fenced_export_stays_failed_until_the_user_attaches(cluster, is_running_
     daemon.start()
     assert_export_is_refused(daemon, export)
 
-    daemon.attach("volume")
+    replacement = daemon.attach("volume")
     assert_nvme_connect_fails(export)
-    assert connect_nbd(daemon.get_uri("volume")).pread(4096, 0) == BLOCK
+    for name in ("volume", ""):
+        with pytest.raises(nbd.Error):
+            connect_nbd(daemon.get_uri(name))
+    assert connect_nbd(daemon.get_uri(replacement["nbd_export"])).pread(4096, 0) == BLOCK
 
 
 @pytest.mark.parametrize("address", ["127.0.0.1:4420", "[::1]:4420"])

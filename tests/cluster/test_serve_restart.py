@@ -3,6 +3,7 @@
 import os
 import signal
 
+import nbd
 import pytest
 
 from frontend_support import connect_nbd
@@ -66,3 +67,53 @@ def test_state_directory_of_another_user_is_refused(cluster, socket_path):
     os.chown(state_directory, 65534, 65534)
     result = cluster.run("serve", cluster.create_volume("volume"), nbd=socket_path, check=False)
     assert result.returncode == 1 and "is not a directory of user id" in result.stderr
+
+
+def test_socket_of_a_crashed_process_is_refused_to_others(cluster, socket_path):
+    cluster.create_volume("volume")
+    cluster.create_volume("other")
+    start_server(cluster, socket_path)[0].kill()
+    for arguments in (
+        ["other"],
+        ["volume", "--node", "other-node"],
+        ["other", "--state-directory", cluster.work_directory / "state"],
+    ):
+        result = cluster.run("serve", *arguments, nbd=socket_path, check=False, timeout_seconds=30)
+        assert result.returncode == 1 and f"remove {socket_path}" in result.stderr
+    start_server(cluster, socket_path)
+    connect_nbd(f"nbd+unix:///?socket={socket_path}").pwrite(BLOCK, 0)
+
+
+def test_name_of_a_failed_export_stays_unused_until_the_socket_is_removed(cluster, socket_path):
+    cluster.create_volume("volume")
+    server, (uri,) = start_server(cluster, socket_path, "--node", "fenced")
+    handle = connect_nbd(uri)
+    cluster.run("volume", "fence", "volume", node="fenced")
+    with pytest.raises(nbd.Error):
+        handle.pwrite(BLOCK, 0)
+    for _ in range(2):
+        assert server.terminate() == 0
+        server, (new_uri,) = start_server(cluster, socket_path)
+        connect_nbd(new_uri).pwrite(BLOCK, 0)
+        with pytest.raises(nbd.Error):
+            connect_nbd(uri)
+    assert server.terminate() == 0
+    socket_path.unlink()
+    assert start_server(cluster, socket_path)[1] == [uri]
+
+
+@pytest.mark.parametrize("has_state_directory", [True, False])
+def test_saved_state_does_not_widen_the_command(cluster, socket_path, has_state_directory):
+    cluster.create_volume("volume")
+    arguments = ["--state-directory", cluster.work_directory / "state"] * has_state_directory
+    server, (uri, _) = start_server(cluster, socket_path, "--nvme-tcp", "0", *arguments)
+    connect_nbd(uri).pwrite(BLOCK, 0)
+    for mode in ("exclusive", "read-only"):
+        server.kill()
+        server, endpoints = start_server(cluster, socket_path, "--mode", mode, *arguments)
+        assert endpoints == [uri]
+    handle = connect_nbd(uri)
+    with pytest.raises(nbd.Error):
+        handle.pwrite(bytes(len(BLOCK)), 0)
+    assert handle.is_read_only() and handle.pread(len(BLOCK), 0) == BLOCK
+    cluster.serve("volume", node="writer")

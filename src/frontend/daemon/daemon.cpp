@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/simulation_hooks.h"
 #include "frontend/daemon/control_socket.h"
 #include "frontend/daemon/saved_state.h"
 #include "frontend/nbd/nbd_connection.h"
@@ -21,7 +22,25 @@ pb::Frontend find_available_frontend() {
   return is_existing_path("/sys/module/nbd") ? pb::FRONTEND_NBD_DEVICE : pb::FRONTEND_NBD;
 }
 
+bool has_same_device(const auto& left, const auto& right) {
+  return std::ranges::all_of(std::array{pb::FRONTEND_UBLK, pb::FRONTEND_NBD_DEVICE},
+                             [&](pb::Frontend device) {
+                               return contains_frontend(left, device) == contains_frontend(right, device);
+                             });
+}
+
 }  // namespace
+
+std::string get_nbd_socket_path(const DaemonOptions& options) {
+  if (!options.nbd_socket_path.empty()) return options.nbd_socket_path;
+  return options.state_directory / "nbd.sock";
+}
+
+bool is_no_longer_requested(const DaemonOptions& options, const pb::ExportRecord& record) {
+  return (record.is_from_command_line() || !options.has_control_socket) && !options.initial_exports.empty() &&
+         std::ranges::count(options.initial_exports, record.volume_name(),
+                            &pb::DaemonAttachRequest::volume_name) == 0;
+}
 
 Daemon::Daemon(Environment& environment, DaemonPlatform& platform, ClientNode& node, DaemonOptions options)
     : environment_(environment),
@@ -30,19 +49,23 @@ Daemon::Daemon(Environment& environment, DaemonPlatform& platform, ClientNode& n
       registry_(environment, platform, node, options_.allowed_host_nqn, [this] { return save_state(); }),
       control_connections_(environment) {}
 
-Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
+Task<Status> Daemon::start(pb::DaemonState previous_state) {
+  owned_socket_path_ = previous_state.nbd_socket_path();
+  const std::set<std::string> replaced_names = limit_to_options(previous_state);
   // Hosts reconnect to the port that they know, so a port that the kernel chose is kept.
   if (!previous_state.exports().empty() || previous_state.is_drained()) {
     registry_.get_nvme_server().set_address(previous_state.nvme_address());
   }
   co_await registry_.resume(previous_state);
   if (!options_.has_control_socket && !previous_state.is_drained()) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(check_resumed_exports());
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_resumed_exports(replaced_names));
   }
   Status first_error;
   TaskScope attachments(environment_);
   for (const pb::DaemonAttachRequest& request : options_.initial_exports) {
-    if (previous_state.is_drained() || registry_.has_export(request.volume_name())) continue;
+    const std::string& name = request.volume_name();
+    if (previous_state.is_drained() || (registry_.has_export(name) && !replaced_names.contains(name)))
+      continue;
     attachments.spawn(attach_initial_export(request, first_error));
   }
   co_await attachments.wait_for_all();
@@ -64,9 +87,31 @@ Task<Status> Daemon::start(const pb::DaemonState& previous_state) {
       });
 }
 
-Status Daemon::check_resumed_exports() const {
+// F3: saved state never gives more than the command line asks for. Returns the volumes to attach anew.
+std::set<std::string> Daemon::limit_to_options(pb::DaemonState& state) const {
+  std::set<std::string> replaced_names;
+  if (state.is_drained() || !is_rule_enabled(ProtocolRule::kF3SavedMode)) return replaced_names;
+  for (pb::ExportRecord& record : *state.mutable_exports()) {
+    if (is_no_longer_requested(options_, record))
+      record.set_failure("the command line no longer names the volume");
+    const auto found = std::ranges::find(options_.initial_exports, record.volume_name(),
+                                         &pb::DaemonAttachRequest::volume_name);
+    if (found == options_.initial_exports.end()) continue;
+    pb::DaemonAttachRequest request = *found;
+    apply_default_frontends(request);
+    if (request.mode() == record.mode() && has_same_device(request.frontends(), record.frontends())) {
+      *record.mutable_frontends() = request.frontends();
+    } else {
+      record.set_failure("the command line asks for another mode or kernel device");
+      replaced_names.insert(record.volume_name());
+    }
+  }
+  return replaced_names;
+}
+
+Status Daemon::check_resumed_exports(const std::set<std::string>& replaced_names) const {
   for (const pb::ExportRecord& record : registry_.get_records()) {
-    if (record.failure().empty()) continue;
+    if (record.failure().empty() || replaced_names.contains(record.volume_name())) continue;
     return make_error(
         ErrorCode::kFenced,
         "cannot resume volume {} after a crash: {}. An NBD client that reconnects could replay old "
@@ -78,18 +123,22 @@ Status Daemon::check_resumed_exports() const {
 
 Task<> Daemon::attach_initial_export(pb::DaemonAttachRequest request, Status& first_error) {
   apply_default_frontends(request);
-  const Status status = co_await registry_.attach(request);
+  const Status status = co_await registry_.attach(request, ExportRegistry::Origin::kCommandLine);
   if (status.is_ok() || !first_error.is_ok()) co_return;
   first_error = make_error(status.get_code(), "cannot attach volume {}: {}", request.volume_name(), status);
 }
 
 Task<Status> Daemon::stop() {
   co_await close_listeners();
-  co_return co_await registry_.detach_all();
+  const Status status = co_await registry_.detach_all();
+  close_nbd_listener(false);
+  const Status save_status = save_state();
+  co_return status.is_ok() ? save_status : status;
 }
 
 Task<pb::DaemonState> Daemon::suspend() {
   co_await close_listeners();
+  close_nbd_listener(true);
   pb::DaemonState state;
   co_await registry_.suspend(state);
   state.MergeFrom(get_state());
@@ -98,8 +147,10 @@ Task<pb::DaemonState> Daemon::suspend() {
 
 pb::DaemonState Daemon::get_state() const {
   pb::DaemonState state;
-  state.set_format_version(kDaemonFormatVersion);
+  state.set_format_version(kDaemonStateVersion);
   state.set_node_name(options_.node_name);
+  state.set_nbd_socket_path(owned_socket_path_);
+  registry_.get_nbd_names().save_state(state);
   state.set_nvme_address(registry_.get_nvme_server().get_address());
   for (pb::ExportRecord& record : registry_.get_records()) *state.add_exports() = std::move(record);
   return state;
@@ -115,17 +166,15 @@ void Daemon::apply_default_frontends(pb::DaemonAttachRequest& request) const {
   if (request.frontends().empty()) request.add_frontends(find_available_frontend());
 }
 
-std::string Daemon::get_nbd_socket_path() const {
-  if (!options_.nbd_socket_path.empty()) return options_.nbd_socket_path;
-  return options_.state_directory / "nbd.sock";
-}
-
 // The NBD socket comes last, because scripts take its existence as the sign that the node is ready.
 Task<Status> Daemon::open_listeners(std::vector<int> frontends) {
   if (nvme_listener_ == nullptr && contains_frontend(frontends, pb::FRONTEND_NVME_TCP)) {
     NvmeServer& server = registry_.get_nvme_server();
     std::string address = options_.nvme_address.empty() ? kDefaultNvmeAddress : options_.nvme_address;
-    if (address.ends_with(":0") && !server.get_address().empty()) address = server.get_address();
+    if (address.ends_with(":0") && !server.get_address().empty()) {
+      address.replace(address.size() - 1, 1,
+                      server.get_address().substr(server.get_address().rfind(':') + 1));
+    }
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listener(
         nvme_listener_, address, std::bind_front(&NvmeServer::accept_connection, &server)));
     server.set_address(nvme_listener_->get_address());
@@ -133,12 +182,14 @@ Task<Status> Daemon::open_listeners(std::vector<int> frontends) {
     TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
   }
   if (nbd_listener_ == nullptr && contains_frontend(frontends, pb::FRONTEND_NBD)) {
+    owned_socket_path_ = std::filesystem::absolute(get_nbd_socket_path(options_));
+    TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listener(
-        nbd_listener_, "unix:" + get_nbd_socket_path(), [this](std::unique_ptr<Stream> stream) {
+        nbd_listener_, "unix:" + get_nbd_socket_path(options_), [this](std::unique_ptr<Stream> stream) {
           registry_.get_nbd_connections().add(
               std::make_unique<NbdConnection>(environment_, std::move(stream), registry_.get_nbd_exports()));
         }));
-    spdlog::info("NBD listens on {}", get_nbd_socket_path());
+    spdlog::info("NBD listens on {}", get_nbd_socket_path(options_));
   }
   co_return {};
 }
@@ -163,8 +214,21 @@ Task<> Daemon::close_listeners() {
   control_listener_.reset();
   control_connections_.begin_drain();
   co_await control_connections_.wait_until_drained(kNoDeadline);
-  nbd_listener_.reset();
   nvme_listener_.reset();
+}
+
+// A missing socket file is the operator's statement that its clients have stopped, so the daemon leaves the
+// file for as long as that matters.
+void Daemon::close_nbd_listener(bool is_planned_restart) {
+  const std::string path = get_nbd_socket_path(options_);
+  if (!platform_.has_socket_file(path)) registry_.get_nbd_names().clear_restrictions();
+  if (nbd_listener_ != nullptr) {
+    nbd_listener_.reset();
+    if (is_planned_restart || registry_.get_nbd_names().has_restrictions()) {
+      platform_.create_socket_file(path);
+    }
+  }
+  if (!platform_.has_socket_file(path)) owned_socket_path_.clear();
 }
 
 Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply) {
@@ -197,7 +261,7 @@ Task<Status> Daemon::handle_attach(pb::DaemonAttachRequest request) {
     co_return make_error(ErrorCode::kInvalidArgument, "an export cannot have both ublk and nbd-device");
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listeners({frontends.begin(), frontends.end()}));
-  co_return co_await registry_.attach(std::move(request));
+  co_return co_await registry_.attach(std::move(request), ExportRegistry::Origin::kControlSocket);
 }
 
 pb::DaemonReply Daemon::describe_exports() const {
@@ -211,8 +275,8 @@ pb::DaemonReply Daemon::describe_exports() const {
 
 pb::ExportDescription Daemon::describe_export(const std::string& volume_name) const {
   pb::ExportDescription description = registry_.describe_export(volume_name);
-  if (registry_.get_nbd_exports().contains(volume_name)) {
-    description.set_nbd_socket_path(std::filesystem::absolute(get_nbd_socket_path()));
+  if (!description.nbd_export_name().empty()) {
+    description.set_nbd_socket_path(std::filesystem::absolute(get_nbd_socket_path(options_)));
   }
   if (!description.subsystem_nqn().empty()) {
     description.set_nvme_address(registry_.get_nvme_server().get_address());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "frontend/daemon/export_registry.h"
 
@@ -24,13 +25,18 @@ struct DaemonOptions {
   std::function<Status()> request_restart;
 };
 
+std::string get_nbd_socket_path(const DaemonOptions& options);
+// Whether an earlier command line named the volume of `record`, and this one names only others.
+bool is_no_longer_requested(const DaemonOptions& options, const pb::ExportRecord& record);
+
 // The process behind `twinblock serve`: its listeners, its control requests and its saved state.
 class Daemon {
  public:
   Daemon(Environment& environment, DaemonPlatform& platform, ClientNode& node, DaemonOptions options);
 
-  // Resumes `previous_state`, attaches the initial exports that it lacks, and only then opens the listeners.
-  Task<Status> start(const pb::DaemonState& previous_state);
+  // Resumes `previous_state` as far as the options allow, attaches the other initial exports, and only then
+  // opens the listeners.
+  Task<Status> start(pb::DaemonState previous_state);
   // Removes the devices and detaches all volumes. Precondition: start() has completed or was cancelled.
   Task<Status> stop();
   // Completes all started IO and keeps the attachments. Returns the state for the next process.
@@ -40,14 +46,15 @@ class Daemon {
  private:
   pb::DaemonState get_state() const;
   Status save_state() const;
-  Status check_resumed_exports() const;
+  std::set<std::string> limit_to_options(pb::DaemonState& state) const;
+  Status check_resumed_exports(const std::set<std::string>& replaced_names) const;
   Task<> attach_initial_export(pb::DaemonAttachRequest request, Status& first_error);
   void apply_default_frontends(pb::DaemonAttachRequest& request) const;
   Task<Status> open_listeners(std::vector<int> frontends);
   Task<Status> open_listener(std::unique_ptr<Listener>& listener, std::string address,
                              Network::AcceptCallback callback);
   Task<> close_listeners();
-  std::string get_nbd_socket_path() const;
+  void close_nbd_listener(bool is_planned_restart);
 
   Task<Status> handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply);
   Task<Status> handle_attach(pb::DaemonAttachRequest request);
@@ -58,6 +65,7 @@ class Daemon {
   DaemonOptions options_;
   ExportRegistry registry_;
   ConnectionSet control_connections_;
+  std::string owned_socket_path_;  // As pb::DaemonState::nbd_socket_path.
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> nvme_listener_;
   std::unique_ptr<Listener> control_listener_;

@@ -1,9 +1,13 @@
 #include "frontend/daemon/daemon_platform.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <boost/algorithm/hex.hpp>
 #include <random>
 
-#include "base/files.h"
 #include "frontend/daemon/saved_state.h"
+#include "frontend/daemon/write_record_file.h"
 #include "frontend/nbd/nbd_device.h"
 #include "frontend/nvme_tcp/peer_filter.h"
 #include "frontend/ublk/ublk_device.h"
@@ -39,10 +43,28 @@ class LinuxPlatform final : public DaemonPlatform {
     return filtered;
   }
 
-  bool has_socket_file(const std::string& path) const override { return is_existing_path(path); }
+  bool has_socket_file(const std::string& path) const override {
+    std::error_code ignored_error;
+    return std::filesystem::is_socket(path, ignored_error);
+  }
+
+  void create_socket_file(const std::string& path) override {
+    if (mknod(path.c_str(), S_IFSOCK | S_IRUSR | S_IWUSR, 0) != 0) {
+      spdlog::error("{}; stop the NBD clients of this socket", make_system_error(errno, "create " + path));
+    }
+  }
 
   Status save_state(const pb::DaemonState& state) override {
     return state_directory_.empty() ? Status() : write_state_file(state_directory_, state);
+  }
+
+  Result<std::unique_ptr<WriteRecordStorage>> open_write_records(const pb::ExportRecord& record) override {
+    if (!state_directory_.empty()) return open_write_record_file(get_write_record_path(record));
+    return std::make_unique<VolatileWriteRecordStorage>(to_bytes(record.write_records()));
+  }
+
+  void remove_write_records(const pb::ExportRecord& record) override {
+    if (!state_directory_.empty()) unlink(get_write_record_path(record).c_str());
   }
 
   uint64_t draw_random_value() override {
@@ -73,6 +95,10 @@ class LinuxPlatform final : public DaemonPlatform {
   }
 
  private:
+  std::filesystem::path get_write_record_path(const pb::ExportRecord& record) const {
+    return state_directory_ / (boost::algorithm::hex_lower(record.volume_uuid()) + kWriteRecordExtension);
+  }
+
   UringEnvironment& environment_;
   std::filesystem::path state_directory_;
 };

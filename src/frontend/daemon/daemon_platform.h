@@ -21,8 +21,14 @@ class DaemonPlatform {
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    Network::AcceptCallback callback) = 0;
   virtual bool has_socket_file(const std::string& path) const = 0;
+  // Creates a socket file with no listener, as a crash leaves one.
+  virtual void create_socket_file(const std::string& path) = 0;
   // The state outlives a crash of the process, but not a reboot.
   virtual Status save_state(const pb::DaemonState& state) = 0;
+  // Returns the records that are kept for record.volume_uuid(). They last as long as the saved state does.
+  virtual Result<std::unique_ptr<WriteRecordStorage>> open_write_records(const pb::ExportRecord& record) = 0;
+  // An open storage stays usable.
+  virtual void remove_write_records(const pb::ExportRecord& record) = 0;
   // Unrelated to the values of any other process.
   virtual uint64_t draw_random_value() = 0;
 

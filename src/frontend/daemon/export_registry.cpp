@@ -42,6 +42,9 @@ std::vector<pb::ExportRecord> ExportRegistry::get_records() const {
     if (entry.record.attachment_id() == 0) continue;
     pb::ExportRecord& record = records.emplace_back(entry.record);
     record.set_failure(entry.get_failure());
+    if (entry.exported != nullptr) {
+      record.set_was_selected_as_default(entry.exported->was_selected_as_default());
+    }
     record.clear_device_index();
     if (entry.device != nullptr && entry.device->get_index())
       record.set_device_index(*entry.device->get_index());
@@ -58,12 +61,13 @@ pb::ExportDescription ExportRegistry::describe_export(const std::string& volume_
   if (entry.exported != nullptr) description.set_size_bytes(entry.exported->get_size_bytes());
   if (entry.device != nullptr && entry.device->get_index())
     description.set_device_path(entry.device->get_path());
+  description.set_nbd_export_name(entry.record.nbd_export_name());
   if (nvme_exports_.contains(volume_name))
     description.set_subsystem_nqn(nvme::get_subsystem_nqn(*entry.exported));
   return description;
 }
 
-Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request) {
+Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request, Origin origin) {
   const auto [position, is_new] = entries_.try_emplace(request.volume_name());
   Entry& entry = position->second;
   if (entry.is_changing) co_return make_changing_error(request.volume_name());
@@ -80,6 +84,7 @@ Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request) {
   entry.record.set_volume_name(request.volume_name());
   entry.record.set_mode(request.mode());
   *entry.record.mutable_frontends() = request.frontends();
+  entry.record.set_is_from_command_line(origin == Origin::kCommandLine);
   entry.record.set_instance_id(1 + platform_.draw_random_value() % kMaxInstanceId);
   Status status = co_await open_export(entry, request.preempt());
   if (!status.is_ok()) {
@@ -96,10 +101,26 @@ Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request) {
 Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options) {
   options.volume_name = entry.record.volume_name();
   options.mode = entry.record.mode();
+  const bool is_new_export = entry.record.attachment_id() == 0;
   Result<std::unique_ptr<Attachment>> attachment = co_await node_.attach(std::move(options));
   if (!attachment.is_ok()) co_return attachment.get_status();
   entry.record.set_attachment_id(to_integer((*attachment)->get_id()));
-  entry.exported = std::make_shared<Export>(std::move(*attachment), entry.record.instance_id());
+  const pb::VolumeState& volume = (*attachment)->get_volume_state();
+  entry.record.set_volume_uuid(volume.volume().uuid());
+  Result<std::unique_ptr<WriteRecordStorage>> storage = platform_.open_write_records(entry.record);
+  entry.record.clear_write_records();
+  if (!storage.is_ok()) {
+    std::ignore = co_await (*attachment)->detach();
+    co_return storage.get_status();
+  }
+  entry.exported = std::make_shared<Export>(environment_, std::move(*attachment), entry.record.instance_id(),
+                                            std::move(*storage));
+  if (is_new_export) entry.exported->get_write_table().inherit_entries(volume.attach_count());
+  if (entry.record.was_selected_as_default()) entry.exported->mark_selected_as_default();
+  if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
+      contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
+    entry.record.set_nbd_export_name(nbd_names_.select_name(entry.record));
+  }
   co_return save_state_();
 }
 
@@ -116,10 +137,25 @@ Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt) {
 
 void ExportRegistry::publish_export(Entry& entry) {
   const std::string& name = entry.record.volume_name();
-  if (contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) nbd_exports_[name] = entry.exported;
+  if (contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
+    nbd_exports_[entry.record.nbd_export_name()] = entry.exported;
+    update_default_export();
+  }
   if (contains_frontend(entry.record.frontends(), pb::FRONTEND_NVME_TCP))
     nvme_exports_[name] = entry.exported;
   entry.exported->set_resize_callback([this, &entry] { handle_resize(entry); });
+}
+
+void ExportRegistry::update_default_export() {
+  nbd_exports_.erase(NbdNames::kDefaultName);
+  std::vector<const pb::ExportRecord*> records;  // Also of exports that are being closed.
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.record.nbd_export_name().empty()) records.push_back(&entry.record);
+  }
+  if (records.size() == 1 && nbd_exports_.size() == 1 &&
+      nbd_names_.is_allowed(NbdNames::kDefaultName, *records[0])) {
+    nbd_exports_.emplace(NbdNames::kDefaultName, nbd_exports_.begin()->second);
+  }
 }
 
 void ExportRegistry::handle_resize(Entry& entry) {
@@ -130,22 +166,67 @@ void ExportRegistry::handle_resize(Entry& entry) {
 }
 
 Task<Status> ExportRegistry::close_export(Entry& entry) {
-  nbd_exports_.erase(entry.record.volume_name());
+  const bool has_failed = !entry.get_failure().empty();
+  entry.record.set_failure(has_failed ? entry.get_failure() : "the volume was being detached");
+  nbd_exports_.erase(entry.record.nbd_export_name());
+  update_default_export();
   nvme_exports_.erase(entry.record.volume_name());
-  if (entry.exported != nullptr) entry.exported->set_resize_callback({});
+  if (entry.exported != nullptr) {
+    entry.exported->set_resize_callback({});
+    // F4: IO stops before anyone sees it fail. Only the ublk driver completes its IO during a removal.
+    if (!contains_frontend(entry.record.frontends(), pb::FRONTEND_UBLK)) entry.exported->close();
+  }
   Status status;
   if (entry.device != nullptr) {
     co_await resizes_.wait_for_all();
     status = co_await entry.device->remove();
     entry.device.reset();
   }
+  if (entry.exported != nullptr) entry.exported->close();
+  co_await close_nbd_connections(entry, has_failed);
+  entry.record.clear_nbd_export_name();
+  update_default_export();
   if (const std::shared_ptr<Export> exported = std::move(entry.exported)) {
-    exported->close();
-    nbd_connections_.close_connections(*exported);
     nvme_server_.get_connections().close_connections(*exported);
     if (Status detach_status = co_await exported->detach(); status.is_ok()) status = std::move(detach_status);
   }
   co_return status;
+}
+
+// Also decides what the next export needs to know about the clients of this one.
+Task<> ExportRegistry::close_nbd_connections(Entry& entry, bool has_failed) {
+  const pb::ExportRecord& record = entry.record;
+  // A stop has interrupted the resumption of an export that has a name but no Export.
+  bool has_clients = true;
+  has_failed |= entry.exported == nullptr;
+  bool has_abandoned_writes = false;
+  if (Export* exported = entry.exported.get()) {
+    has_clients = nbd_connections_.has_open_connection(*exported);
+    if (!record.nbd_export_name().empty() && !co_await nbd_connections_.answer_last_requests(*exported)) {
+      has_failed = true;
+    }
+    nbd_connections_.close_connections(*exported);
+    has_abandoned_writes = exported->get_write_table().has_abandoned_entries();
+    has_clients |= has_abandoned_writes;
+  }
+  const bool has_volume_name = record.nbd_export_name() == record.volume_name();
+  if (has_failed || !has_abandoned_writes || record.nbd_export_name().empty())
+    platform_.remove_write_records(record);
+  if (record.nbd_export_name().empty()) co_return;
+
+  // A restriction makes a stopping daemon leave its socket file, which an ordinary stop should not.
+  if (has_failed && (has_clients || !is_stopping_)) {
+    constexpr auto kSuccessor = NbdNames::Successor::kSameVolumeReadOnly;
+    if (has_volume_name) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
+    nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
+  } else if (has_clients) {
+    constexpr auto kSuccessor = NbdNames::Successor::kSameVolume;
+    if (has_volume_name && !is_stopping_) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
+    // A crash loses the first of these facts.
+    if (entry.exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {
+      nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
+    }
+  }
 }
 
 Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
@@ -166,7 +247,6 @@ Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
     co_return make_error(ErrorCode::kBusy, "{} is in use: unmount it, or pass --force",
                          entry.device->get_path());
   }
-  entry.record.set_failure("the volume was being detached");
   const Status status = co_await close_export(entry);
   entries_.erase(position);
   TWINBLOCK_CO_RETURN_IF_ERROR(save_state_());
@@ -182,6 +262,7 @@ Task<> ExportRegistry::detach_and_record_error(std::string volume_name, Status& 
 
 // Precondition: no attach, detach or resume is running. They may have been cancelled.
 Task<Status> ExportRegistry::detach_all() {
+  is_stopping_ = true;
   std::vector<std::string> names;
   for (auto& [name, entry] : entries_) {
     entry.is_changing = false;
@@ -195,6 +276,7 @@ Task<Status> ExportRegistry::detach_all() {
 }
 
 Task<> ExportRegistry::resume(const pb::DaemonState& state) {
+  nbd_names_.restore_state(state);
   for (const pb::ExportRecord& record : state.exports()) {
     entries_[record.volume_name()] = {.record = record,
                                       .device = platform_.make_device(record, nbd_connections_)};
@@ -238,6 +320,12 @@ Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restar
       entry, {.attach_timeout = kResumeTimeout, .resumed_attachment_id = previous_id}));
   if (!entry.record.failure().empty()) co_return ErrorCode::kFenced;
   if (entry.device == nullptr) co_return {};
+  // F4. A connection aborts its unread commands instead, but ublk does not mark the requests that it
+  // reissues.
+  if (entry.exported->is_shared() && contains_frontend(entry.record.frontends(), pb::FRONTEND_UBLK) &&
+      entry.exported->get_attachment().get_access_generation() > entry.record.access_generation()) {
+    co_return {ErrorCode::kFenced, "a reservation aborted the node's writes during the restart"};
+  }
   const Status status = co_await entry.device->recover(entry.exported, is_planned_restart);
   co_return status.get_code() == ErrorCode::kNotFound ? co_await entry.device->create(entry.exported)
                                                       : status;
@@ -246,17 +334,21 @@ Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restar
 void ExportRegistry::resume_connection(const pb::ConnectionState& state) {
   std::unique_ptr<Stream> stream = platform_.adopt_socket(state);
   if (state.has_nvme()) {
-    nvme_server_.resume_connection(std::move(stream), state.nvme());
+    nvme_server_.resume_connection(std::move(stream), state);
   } else if (const auto found = entries_.find(state.nbd().volume_name());
              found != entries_.end() && found->second.exported != nullptr) {
-    nbd_connections_.add(
-        std::make_unique<NbdConnection>(environment_, std::move(stream), found->second.exported));
+    auto connection =
+        std::make_unique<NbdConnection>(environment_, std::move(stream), found->second.exported);
+    connection->restore_session(state);
+    nbd_connections_.add(std::move(connection));
   }
 }
 
 Task<> ExportRegistry::suspend(pb::DaemonState& state) {
   for (auto& [name, entry] : entries_) {
-    if (entry.exported != nullptr) entry.exported->set_resize_callback({});
+    if (entry.exported == nullptr) continue;
+    entry.exported->set_resize_callback({});
+    entry.record.set_access_generation(entry.exported->get_attachment().get_access_generation());
   }
   co_await resizes_.wait_for_all();
   const std::array connection_sets{&nbd_connections_, &nvme_server_.get_connections()};
@@ -274,6 +366,11 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
           co_await platform_.release_socket(std::move(connection.stream), deadline, connection.state);
       if (status.is_ok()) *state.add_connections() = std::move(connection.state);
     }
+  }
+  for (auto& [name, entry] : entries_) {
+    if (entry.exported == nullptr) continue;
+    const ByteSpan records = std::as_bytes(entry.exported->get_write_table().get_records());
+    entry.record.set_write_records(std::string(to_text(records)));
   }
   state.set_is_drained(true);
 }

@@ -2,6 +2,7 @@
 
 #include "client/client_node.h"
 #include "frontend/daemon/daemon_platform.h"
+#include "frontend/daemon/nbd_names.h"
 #include "frontend/nvme_tcp/server.h"
 
 namespace twinblock {
@@ -11,14 +12,19 @@ namespace twinblock {
 // - An export continues in a new process only by resuming its attachment, which the manager refuses if anyone
 //   has fenced it. After a crash, a shared export does not continue at all.
 // - An export that cannot continue stays listed as failed. Its device is removed, which fails the IO that the
-//   kernel holds, and no front end offers it. Only attach() replaces it, under a new instance id.
+//   kernel holds, and no front end offers it. Only attach() replaces it, under a new instance id
+//   and a new NBD export name.
 class ExportRegistry {
  public:
+  enum class Origin : uint8_t { kCommandLine, kControlSocket };
+
   // `save_state` is called before an attachment is used, and after each other change of get_records().
   ExportRegistry(Environment& environment, DaemonPlatform& platform, ClientNode& node,
                  std::string allowed_host_nqn, std::function<Status()> save_state);
 
   const ExportTable& get_nbd_exports() const { return nbd_exports_; }
+  NbdNames& get_nbd_names() { return nbd_names_; }
+  const NbdNames& get_nbd_names() const { return nbd_names_; }
   ConnectionSet& get_nbd_connections() { return nbd_connections_; }
   NvmeServer& get_nvme_server() { return nvme_server_; }
   const NvmeServer& get_nvme_server() const { return nvme_server_; }
@@ -27,7 +33,7 @@ class ExportRegistry {
   pb::ExportDescription describe_export(const std::string& volume_name) const;
   bool has_export(const std::string& volume_name) const { return entries_.contains(volume_name); }
 
-  Task<Status> attach(pb::DaemonAttachRequest request);
+  Task<Status> attach(pb::DaemonAttachRequest request, Origin origin);
   // Fails with kBusy if the export's device is mounted or an NVMe host is connected, unless `force` is set.
   Task<Status> detach(std::string volume_name, bool force);
   Task<Status> detach_all();
@@ -53,6 +59,8 @@ class ExportRegistry {
   Task<Status> recover_export(Entry& entry, bool is_planned_restart);
   Task<Status> close_export(Entry& entry);
   Task<> detach_and_record_error(std::string volume_name, Status& first_error);
+  Task<> close_nbd_connections(Entry& entry, bool has_failed);
+  void update_default_export();
   void publish_export(Entry& entry);
   void handle_resize(Entry& entry);
   void resume_connection(const pb::ConnectionState& state);
@@ -62,6 +70,8 @@ class ExportRegistry {
   ClientNode& node_;
   std::function<Status()> save_state_;
   std::map<std::string, Entry> entries_;
+  bool is_stopping_ = false;
+  NbdNames nbd_names_;
   ExportTable nbd_exports_;
   ExportTable nvme_exports_;
   ConnectionSet nbd_connections_;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <fstream>
 #include <thread>
 
@@ -29,9 +30,15 @@ Result<pb::DaemonState> parse_state(const FileDescriptor& file, std::string_view
   if (!state.ParseFromFileDescriptor(file.get())) {
     return make_error(ErrorCode::kDataLoss, "{} is damaged", source);
   }
-  if (state.format_version() != kDaemonFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "{} has format version {}, but this program reads {}",
-                      source, state.format_version(), kDaemonFormatVersion);
+  if (state.format_version() == 0 || state.format_version() > kDaemonStateVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} has format version {}, but this program reads 1 to {}", source,
+                      state.format_version(), kDaemonStateVersion);
+  }
+  for (pb::ExportRecord& record : *state.mutable_exports()) {
+    if (state.format_version() == 1 && std::ranges::count(record.frontends(), pb::FRONTEND_NBD) > 0) {
+      record.set_nbd_export_name(record.volume_name());
+    }
   }
   set_close_on_exec(state, true);
   return state;

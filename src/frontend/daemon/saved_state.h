@@ -11,7 +11,8 @@
 
 namespace twinblock {
 
-constexpr uint32_t kDaemonFormatVersion = 1;
+// Version 1 lacks the write records and the fields that frontend.proto marks.
+constexpr uint32_t kDaemonStateVersion = 2;
 
 // $TWINBLOCK_STATE_DIRECTORY; else /run/twinblock for root, and $XDG_RUNTIME_DIR/twinblock for others.
 std::filesystem::path get_default_state_directory();

@@ -2,23 +2,29 @@
 
 #include <sys/stat.h>
 
+#include "base/simulation_hooks.h"
 #include "frontend/daemon/saved_state.h"
+#include "frontend/daemon/write_record_file.h"
 
 namespace twinblock {
 namespace {
 
-void discard_replaced_exports(const DaemonOptions& options, const DaemonPlatform& platform,
-                              pb::DaemonState& state) {
-  if (state.is_drained()) return;
-  if (!platform.has_socket_file(options.nbd_socket_path) || state.node_name() != options.node_name)
-    state.Clear();
-  const auto is_replaced = [&](const pb::ExportRecord& record) {
-    return std::ranges::none_of(options.initial_exports, [&](const pb::DaemonAttachRequest& request) {
-      return request.volume_name() == record.volume_name() && request.mode() == record.mode();
-    });
-  };
-  auto& records = *state.mutable_exports();
-  records.erase(std::remove_if(records.begin(), records.end(), is_replaced), records.end());
+// Returns why the clients of the existing socket file are not those of a daemon with `options`.
+std::optional<std::string> find_socket_conflict(const DaemonOptions& options, const pb::DaemonState& state) {
+  const bool is_named_by_state =
+      options.has_control_socket
+          ? state.nbd_socket_path() == std::filesystem::absolute(get_nbd_socket_path(options))
+          : !state.nbd_socket_path().empty();
+  if (!options.nbd_socket_path.empty() && !is_named_by_state && state.format_version() != 1) {
+    return fmt::format("did not keep its state in {}", options.state_directory.string());
+  }
+  for (const pb::ExportRecord& record : state.exports()) {
+    if (!options.has_control_socket && state.node_name() != options.node_name) {
+      return fmt::format("ran as node {}", state.node_name());
+    }
+    if (is_no_longer_requested(options, record)) return fmt::format("served volume {}", record.volume_name());
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -36,10 +42,25 @@ Result<std::filesystem::path> create_socket_state_directory(const std::string& s
   return std::filesystem::path(path);
 }
 
-Status select_resumed_state(const DaemonOptions& options, const DaemonPlatform& platform,
-                            pb::DaemonState& state) {
-  if (!options.has_control_socket && !options.nbd_socket_path.empty())
-    discard_replaced_exports(options, platform, state);
+Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state) {
+  const std::string socket_path = get_nbd_socket_path(options);
+  if (!state.is_drained() && !platform.has_socket_file(socket_path)) {
+    state.clear_nbd_socket_path();
+    state.clear_nbd_name_restrictions();
+    for (pb::ExportRecord& record : *state.mutable_exports()) record.clear_nbd_export_name();
+    if (!options.has_control_socket) {
+      for (const pb::ExportRecord& record : state.exports()) platform.remove_write_records(record);
+      state.Clear();
+    }
+  } else if (!state.is_drained() && is_rule_enabled(ProtocolRule::kF3SocketOwner)) {
+    if (const std::optional<std::string> conflict = find_socket_conflict(options, state)) {
+      return make_error(
+          ErrorCode::kBusy,
+          "the socket {0} belongs to a process that {1}. If that process has ended, its NBD clients "
+          "may reconnect: stop them, remove {0}, and start again",
+          socket_path, *conflict);
+    }
+  }
   if (state.exports().empty() || state.node_name() == options.node_name) return {};
   return make_error(ErrorCode::kInvalidArgument, "the state directory {} has exports of node {}, not of {}",
                     options.state_directory.string(), state.node_name(), options.node_name);
@@ -48,7 +69,11 @@ Status select_resumed_state(const DaemonOptions& options, const DaemonPlatform& 
 void remove_socket_state_directory(const std::filesystem::path& state_directory) {
   const Result<pb::DaemonState> state = load_previous_state(state_directory);
   std::error_code ignored_error;
-  if (state.is_ok() && state->exports().empty()) std::filesystem::remove_all(state_directory, ignored_error);
+  if (!state.is_ok() || !state->exports().empty() || !state->nbd_socket_path().empty()) return;
+  for (const auto& file : std::filesystem::directory_iterator(state_directory, ignored_error)) {
+    if (file.path().extension() == kWriteRecordExtension) return;
+  }
+  std::filesystem::remove_all(state_directory, ignored_error);
 }
 
 }  // namespace twinblock

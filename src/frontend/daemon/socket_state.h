@@ -12,9 +12,8 @@ namespace twinblock {
 // Returns SOCKET.state, which it creates if necessary. Fails if that belongs to another user.
 Result<std::filesystem::path> create_socket_state_directory(const std::string& socket_path);
 // Reduces the previous `state` to what a daemon with `options` resumes. Fails if that daemon must not start.
-Status select_resumed_state(const DaemonOptions& options, const DaemonPlatform& platform,
-                            pb::DaemonState& state);
-// Does nothing if the directory still lists an export.
+Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state);
+// Does nothing if the directory still has anything for the next process.
 void remove_socket_state_directory(const std::filesystem::path& state_directory);
 
 }  // namespace twinblock

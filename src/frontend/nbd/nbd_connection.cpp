@@ -79,8 +79,15 @@ NbdConnection::NbdConnection(Environment& environment, std::unique_ptr<Stream> s
 
 NbdConnection::NbdConnection(Environment& environment, std::unique_ptr<Stream> stream,
                              std::shared_ptr<Export> exported)
-    : Connection(environment, std::move(stream)), export_(std::move(exported)) {
+    : Connection(environment, std::move(stream)) {
   complete_handshake();
+  bind_export(std::move(exported));
+}
+
+// NBD negotiates no queue depth. Of the clients that resend, QEMU has 16 requests outstanding and Linux 128.
+void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
+  export_ = std::move(exported);
+  open_session(export_, kMaxRequestCount);
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {
@@ -150,24 +157,20 @@ size_t NbdConnection::handle_option(ByteSpan bytes) {
   return sizeof(header) + payload.size();
 }
 
-// The empty name selects the default export, which exists if there is only one.
-std::shared_ptr<Export> NbdConnection::find_export(std::string_view name) const {
-  if (name.empty() && exports_->size() == 1) name = exports_->begin()->first;
-  return find_working_export(*exports_, name);
-}
-
 void NbdConnection::handle_export_name(std::string_view name) {
-  std::shared_ptr<Export> exported = find_export(name);
+  std::shared_ptr<Export> exported = find_working_export(*exports_, name);
   if (exported == nullptr) {
     reject_peer("the requested export does not exist or has failed");
     return;
   }
-  start_request(select_export(std::move(exported), nbd::kOptionExportName));
+  start_request(select_export(std::move(exported), name, nbd::kOptionExportName));
 }
 
 // Sends the last reply of the handshake. export_ is null until then, so no two handshakes wait for each
 // other.
-Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, uint32_t option) {
+Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::string_view name,
+                                    uint32_t option) {
+  if (name.empty()) exported->mark_selected_as_default();
   complete_handshake();
   is_selecting_export_ = true;
   co_await get_owner().wait_for_closed_connections(*exported);
@@ -175,7 +178,7 @@ Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, uint32_t o
     reject_peer("the requested export has failed or was detached");
     co_return;
   }
-  export_ = std::move(exported);
+  bind_export(std::move(exported));
   if (option == nbd::kOptionGo) {
     send_option_reply(option, nbd::kReplyAck);
   } else {
@@ -191,7 +194,7 @@ void NbdConnection::handle_info_or_go(uint32_t option, ByteSpan payload) {
     send_option_reply(option, nbd::kReplyInvalid, to_bytes("the lengths in the option are inconsistent"));
     return;
   }
-  std::shared_ptr<Export> exported = find_export(*name);
+  std::shared_ptr<Export> exported = find_working_export(*exports_, *name);
   if (exported == nullptr) {
     send_option_reply(option, nbd::kReplyUnknownExport, to_bytes("the export does not exist or has failed"));
     return;
@@ -202,7 +205,7 @@ void NbdConnection::handle_info_or_go(uint32_t option, ByteSpan payload) {
   send_option_reply(option, nbd::kReplyInfo, get_object_bytes(export_info));
   send_option_reply(option, nbd::kReplyInfo, get_object_bytes(block_size_info));
   if (option == nbd::kOptionGo) {
-    start_request(select_export(std::move(exported), option));
+    start_request(select_export(std::move(exported), *name, option));
   } else {
     send_option_reply(option, nbd::kReplyAck);
   }
@@ -214,6 +217,7 @@ void NbdConnection::list_exports(ByteSpan payload) {
     return;
   }
   for (const auto& [name, exported] : *exports_) {
+    if (name.empty()) continue;  // The default export is also listed under its own name.
     Buffer entry(get_object_bytes(big_uint32_t(name.size())));
     entry.append(to_bytes(name));
     send_option_reply(nbd::kOptionList, nbd::kReplyServer, entry);
@@ -242,6 +246,7 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
   const auto request = load_object<nbd::Request>(bytes);
   if (request.magic != nbd::kRequestMagic) return reject_peer("wrong request magic");
   if (request.command == nbd::kDisconnect) {
+    mark_disconnected();
     close_after_replies();
     return sizeof(request);
   }
@@ -266,41 +271,29 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
 Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
   Buffer read_data(request.command == nbd::kRead ? request.size_bytes.value() : 0);
   const size_t zero_bytes =
-      requires_allocation(request) ? std::min<size_t>(request.size_bytes, kZeroChunkBytes) : 0;
+      requires_allocation(request) ? std::min<size_t>(request.size_bytes, ExportRequest::kZeroChunkBytes) : 0;
   const RequestGuard guard(*this, payload.size() + read_data.size() + zero_bytes);
   has_written_ |= request.command != nbd::kRead && request.command != nbd::kFlush;
+  ExportRequest bound_request = bind_request(request.cookie);
   Status status;
   switch (request.command) {
     case nbd::kRead:
-      status = co_await export_->read(request.offset_bytes, read_data);
+      status = co_await bound_request.read(request.offset_bytes, read_data);
       break;
     case nbd::kWrite:
-      status = co_await export_->write(request.offset_bytes, payload);
+      status = co_await bound_request.write(request.offset_bytes, payload);
       break;
     case nbd::kFlush:
       status = co_await export_->flush();
       break;
     default:
       status = co_await (requires_allocation(request)
-                             ? write_allocated_zeroes(request.offset_bytes, request.size_bytes)
-                             : export_->write_zeroes(request.offset_bytes, request.size_bytes));
+                             ? bound_request.write_allocated_zeroes(request.offset_bytes, request.size_bytes)
+                             : bound_request.write_zeroes(request.offset_bytes, request.size_bytes));
   }
+  bound_request.record_reply();
   send_reply(request, to_nbd_error(status.get_code(), request.command));
   if (status.is_ok() && !read_data.empty()) send(read_data);
-}
-
-// Writes zeros as data. A planned restart waits for this, so it ends when the connection closes.
-Task<Status> NbdConnection::write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
-  static const std::vector<std::byte> kZeros(kZeroChunkBytes);
-  TWINBLOCK_CO_RETURN_IF_ERROR(export_->check_range(offset_bytes, size_bytes));
-  for (const uint64_t end_offset = offset_bytes + size_bytes; offset_bytes < end_offset;) {
-    if (is_closed()) co_return ErrorCode::kUnavailable;
-    const size_t chunk_bytes =
-        std::min(end_offset - offset_bytes, kZeroChunkBytes - offset_bytes % kBlockSize);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await export_->write(offset_bytes, std::span(kZeros).first(chunk_bytes)));
-    offset_bytes += chunk_bytes;
-  }
-  co_return {};
 }
 
 void NbdConnection::send_reply(const nbd::Request& request, nbd::Error error) {

@@ -11,8 +11,6 @@ uint16_t get_nbd_transmission_flags(const Export& exported);
 // that FUA, flush and multi-connection require.
 class NbdConnection final : public Connection {
  public:
-  static constexpr size_t kZeroChunkBytes = 1 << 20;
-
   // Starts with the handshake. `exports` must outlive the connection.
   NbdConnection(Environment& environment, std::unique_ptr<Stream> stream, const ExportTable& exports);
   // Starts in the transmission phase.
@@ -31,14 +29,13 @@ class NbdConnection final : public Connection {
   size_t handle_option(ByteSpan bytes);
   void handle_export_name(std::string_view name);
   void handle_info_or_go(uint32_t option, ByteSpan payload);
-  Task<> select_export(std::shared_ptr<Export> exported, uint32_t option);
+  Task<> select_export(std::shared_ptr<Export> exported, std::string_view name, uint32_t option);
+  void bind_export(std::shared_ptr<Export> exported);
   void list_exports(ByteSpan payload);
-  std::shared_ptr<Export> find_export(std::string_view name) const;
   void send_option_reply(uint32_t option, nbd::OptionReplyType type, ByteSpan payload = {});
 
   size_t handle_request(ByteSpan bytes);
   Task<> execute_request(nbd::Request request, ByteSpan payload);
-  Task<Status> write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
   void send_reply(const nbd::Request& request, nbd::Error error);
 
   const ExportTable* exports_ = nullptr;

@@ -17,8 +17,6 @@ constexpr uint32_t kConfigurationEnable = 1;
 constexpr uint32_t kConfigurationShutdown = 3U << 14;
 constexpr uint32_t kStatusShutdownComplete = 2U << 2;
 constexpr Duration kKeepAliveGranularity = 1s;
-// The first may have been sent before a response was. The second shows that the host has run since.
-constexpr uint32_t kConfirmingKeepAliveCount = 2;
 
 enum LogPage : uint8_t {
   kLogErrors = 0x01,
@@ -58,27 +56,10 @@ NvmeController::NvmeController(NvmeServer& server, std::shared_ptr<Export> expor
 
 bool NvmeController::is_enabled() const { return (state_.configuration() & kConfigurationEnable) != 0; }
 
-void NvmeController::add_queue(uint16_t queue_id, NvmeQueue& queue) {
-  prevent_write_replay();
-  queues_[queue_id] = &queue;
-}
-
-void NvmeController::record_write_response() {
-  state_.set_awaited_keep_alive_count(kConfirmingKeepAliveCount);
-}
-
 void NvmeController::handle_queue_close(uint16_t queue_id, bool has_executing_writes) {
-  if (queue_id == 0) {
-    close_queues();
-  } else if (has_executing_writes || state_.awaited_keep_alive_count() > 0) {
-    state_.set_may_have_lost_responses(true);
-  }
-  // Linux closes its IO queues before it sends the shutdown notification.
-  if (queue_id == 0 || has_executing_writes) prevent_write_replay();
-}
-
-void NvmeController::prevent_write_replay() {
-  if (state_.may_have_lost_responses() && export_->is_shared()) {
+  if (queue_id == 0) close_queues();
+  // Those writes are cancelled, and on a shared volume F5 would not apply their resends.
+  if (has_executing_writes && export_->is_shared()) {
     export_->fail("an NVMe connection to a shared volume was lost, and its host may resend writes");
   }
 }
@@ -113,7 +94,6 @@ std::optional<CommandResult> NvmeController::execute_admin_command(const nvme::C
     case nvme::kSetFeatures:
       return set_feature(command);
     case nvme::kKeepAlive:
-      state_.set_awaited_keep_alive_count(std::max(state_.awaited_keep_alive_count(), 1U) - 1);
       restart_keep_alive_timer();
       return nvme::kSuccess;
     case nvme::kAbort:
@@ -155,14 +135,14 @@ CommandResult NvmeController::access_property(const nvme::Command& command) {
 
 void NvmeController::set_configuration(uint32_t configuration) {
   state_.set_configuration(configuration);
-  if ((configuration & kConfigurationShutdown) != 0) {
-    state_.clear_awaited_keep_alive_count();
-    state_.clear_may_have_lost_responses();
+  if ((configuration & kConfigurationShutdown) != 0 && export_ != nullptr) {
+    // Linux closes its IO queues before it sends the shutdown notification.
+    export_->get_write_table().remove_abandoned_entries(get_id());
+    for (const auto& [queue_id, queue] : queues_) queue->confirm_replies();
   }
   if (is_enabled()) return;
   close_queues(1);
   state_.clear_event_request_ids();
-  prevent_write_replay();
 }
 
 CommandResult NvmeController::get_log_page(const nvme::Command& command) {

@@ -15,27 +15,25 @@ class NvmeServer;
 // One association of a host with a subsystem: its properties, admin commands and events. Its queues share
 // ownership. It ends when its admin queue closes or its keep-alive timer expires.
 //
-// A host that reconnects resends each write whose response it has not processed. On a shared volume that
-// write could land a second time, over another node's (F3). So a shared export fails if an IO queue closes
-// while a response may be unprocessed, unless the host then shuts the controller down, which ends its
-// retries.
+// A host that reconnects resends each write whose response it has not processed (F5). Commands on the admin
+// queue say nothing about that, except a shutdown, which ends the host's retries.
 class NvmeController {
  public:
   // `exported` is null for a discovery controller.
   NvmeController(NvmeServer& server, std::shared_ptr<Export> exported, pb::NvmeControllerState state);
 
-  Export* get_export() const { return export_.get(); }
+  const std::shared_ptr<Export>& get_export() const { return export_; }
   const pb::NvmeControllerState& get_state() const { return state_; }
   uint16_t get_id() const { return state_.controller_id(); }
   bool is_enabled() const;
-  // Precondition: this is not a discovery controller.
-  nvme::IoContext get_io_context() const { return {*export_, state_.host_id(), get_id()}; }
+  nvme::IoContext get_io_context(ExportRequest& request) const {
+    return {request, state_.host_id(), get_id()};
+  }
 
   bool has_queue(uint16_t queue_id) const { return queues_.contains(queue_id); }
-  void add_queue(uint16_t queue_id, NvmeQueue& queue);
+  void add_queue(uint16_t queue_id, NvmeQueue& queue) { queues_[queue_id] = &queue; }
   void remove_queue(uint16_t queue_id) { queues_.erase(queue_id); }
   void close_queues(uint16_t first_queue_id = 0);
-  void record_write_response();
   void handle_queue_close(uint16_t queue_id, bool has_executing_writes);
 
   // Returns nothing for a command that completes later.
@@ -46,7 +44,6 @@ class NvmeController {
  private:
   nvme::CommandResult access_property(const nvme::Command& command);
   void set_configuration(uint32_t configuration);
-  void prevent_write_replay();
   nvme::CommandResult get_log_page(const nvme::Command& command);
   nvme::CommandResult read_change_log(bool retains_event);
   nvme::CommandResult get_feature(const nvme::Command& command) const;

@@ -37,26 +37,26 @@ uint64_t to_bytes_saturated(uint64_t sector_count) {
 uint64_t get_offset_bytes(const Command& command) { return to_bytes_saturated(command.get_first_sector()); }
 uint64_t get_size_bytes(const Command& command) { return to_bytes_saturated(command.get_sector_count()); }
 
-Task<CommandResult> execute_compare(Export& exported, Command command, Buffer expected) {
+Task<CommandResult> execute_compare(ExportRequest& request, Command command, Buffer expected) {
   Buffer stored(expected.size());
-  const Status status = co_await exported.read(get_offset_bytes(command), stored);
+  const Status status = co_await request.read(get_offset_bytes(command), stored);
   if (!status.is_ok()) co_return to_status_code(status);
   co_return std::ranges::equal(stored, expected) ? kSuccess : kCompareFailure;
 }
 
-Task<CommandResult> execute_dataset_management(Export& exported, Command command, ByteSpan data) {
+Task<CommandResult> execute_dataset_management(ExportRequest& request, Command command, ByteSpan data) {
   std::vector<DatasetRange> ranges((command.dword10 & 0xff) + 1);
   if (data.size() < ranges.size() * sizeof(DatasetRange)) co_return kInvalidSglLength;
   if ((command.dword11 & kDatasetDeallocate) == 0) co_return kSuccess;  // The other attributes are hints.
   std::memcpy(ranges.data(), data.data(), ranges.size() * sizeof(DatasetRange));
   for (const DatasetRange& range : ranges) {
-    const Status status =
-        exported.check_range(to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count));
+    const Status status = request.get_export().check_range(to_bytes_saturated(range.first_sector),
+                                                           to_bytes_saturated(range.sector_count));
     if (!status.is_ok()) co_return to_status_code(status);
   }
   for (const DatasetRange& range : ranges) {
-    const Status status = co_await exported.write_zeroes(to_bytes_saturated(range.first_sector),
-                                                         to_bytes_saturated(range.sector_count));
+    const Status status = co_await request.write_zeroes(to_bytes_saturated(range.first_sector),
+                                                        to_bytes_saturated(range.sector_count));
     if (!status.is_ok()) co_return to_status_code(status);
   }
   co_return kSuccess;
@@ -94,14 +94,15 @@ Task<CommandResult> execute_reservation_change(IoContext context, Command comman
   if (has_other_key) request.set_other_key(load_object<uint64_t>(data.subspan(sizeof(uint64_t))));
   request.set_ignore_current_key(ignores_current_key);
   request.set_host_id(std::string(context.host_id));
-  co_return to_status_code((co_await context.exported.change_reservation(std::move(request))).get_status());
+  co_return to_status_code(
+      (co_await context.request.get_export().change_reservation(std::move(request))).get_status());
 }
 
 Task<CommandResult> execute_reservation_report(IoContext context, Command command) {
   constexpr size_t kEntrySizeBytes = 64;  // Also the size of the header.
   // Fabrics hosts have 128-bit identifiers, which only the extended structure can hold.
   if ((command.dword11 & 1) == 0) co_return kHostIdentifierInconsistent;
-  const Result<pb::Reservation> reservation = co_await context.exported.change_reservation({});
+  const Result<pb::Reservation> reservation = co_await context.request.get_export().change_reservation({});
   if (!reservation.is_ok()) co_return to_status_code(reservation.get_status());
 
   StructureBuilder report((1 + reservation->registrants_size()) * kEntrySizeBytes);
@@ -134,7 +135,8 @@ bool is_data_modifying(const Command& command) {
 }
 
 Task<CommandResult> execute_io_command(IoContext context, Command command, ByteSpan data) {
-  Export& exported = context.exported;
+  ExportRequest& request = context.request;
+  Export& exported = request.get_export();
   if (command.opcode == kRead || command.opcode == kWrite || command.opcode == kCompare) {
     if (const StatusCode status = check_transfer(command); status != kSuccess) co_return status;
   } else if (command.namespace_id != kNamespaceId &&
@@ -144,21 +146,21 @@ Task<CommandResult> execute_io_command(IoContext context, Command command, ByteS
   switch (command.opcode) {
     case kRead: {
       CommandResult result{Buffer(command.sgl_size_bytes)};
-      result.status = to_status_code(co_await exported.read(get_offset_bytes(command), result.data));
+      result.status = to_status_code(co_await request.read(get_offset_bytes(command), result.data));
       co_return result;
     }
     case kWrite:
-      co_return to_status_code(co_await exported.write(get_offset_bytes(command), data));
+      co_return to_status_code(co_await request.write(get_offset_bytes(command), data));
     case kFlush:
       if (exported.has_write_conflict()) co_return kReservationConflict;
       co_return to_status_code(co_await exported.flush());
     case kWriteZeroes:
       co_return to_status_code(
-          co_await exported.write_zeroes(get_offset_bytes(command), get_size_bytes(command)));
+          co_await request.write_zeroes(get_offset_bytes(command), get_size_bytes(command)));
     case kCompare:
-      co_return co_await execute_compare(exported, command, Buffer(data));
+      co_return co_await execute_compare(request, command, Buffer(data));
     case kDatasetManagement:
-      co_return co_await execute_dataset_management(exported, command, data);
+      co_return co_await execute_dataset_management(request, command, data);
     case kReservationRegister:
     case kReservationAcquire:
     case kReservationRelease:
@@ -170,7 +172,7 @@ Task<CommandResult> execute_io_command(IoContext context, Command command, ByteS
   }
 }
 
-Task<FusedStatuses> execute_compare_and_write(Export& exported, Command compare, ByteSpan expected,
+Task<FusedStatuses> execute_compare_and_write(ExportRequest& request, Command compare, ByteSpan expected,
                                               Command write, ByteSpan data) {
   if (compare.opcode != kCompare || write.opcode != kWrite ||
       compare.get_first_sector() != write.get_first_sector() ||
@@ -184,7 +186,7 @@ Task<FusedStatuses> execute_compare_and_write(Export& exported, Command compare,
   const uint64_t offset_bytes = get_offset_bytes(write);
   if (offset_bytes % kBlockSize + data.size() > kBlockSize)
     co_return {kAtomicWriteUnitExceeded, kAtomicWriteUnitExceeded};
-  const StatusCode status = to_status_code(co_await exported.compare_and_write(offset_bytes, expected, data));
+  const StatusCode status = to_status_code(co_await request.compare_and_write(offset_bytes, expected, data));
   // kFusedCommandFailed states that nothing was written, which is unknown after most errors.
   const bool has_compare_failed = status == kCompareFailure || status == kLbaOutOfRange;
   co_return {status, has_compare_failed ? kFusedCommandFailed : status};

@@ -1,14 +1,14 @@
-// Translates the NVM command set to calls on an Export. Data from the host need only be valid until the task
-// first suspends.
+// Translates the NVM command set to calls on an ExportRequest. Data from the host need only be valid until
+// the task first suspends.
 #pragma once
 
-#include "frontend/export.h"
+#include "frontend/export_request.h"
 #include "frontend/nvme_tcp/nvme_protocol.h"
 
 namespace twinblock::nvme {
 
 struct IoContext {
-  Export& exported;
+  ExportRequest& request;
   std::string_view host_id;
   uint16_t controller_id;
 };
@@ -19,7 +19,7 @@ bool is_data_modifying(const Command& command);
 Task<CommandResult> execute_io_command(IoContext context, Command command, ByteSpan data);
 
 using FusedStatuses = std::pair<StatusCode, StatusCode>;  // Of the Compare and the Write command.
-Task<FusedStatuses> execute_compare_and_write(Export& exported, Command compare, ByteSpan expected,
+Task<FusedStatuses> execute_compare_and_write(ExportRequest& request, Command compare, ByteSpan expected,
                                               Command write, ByteSpan data);
 
 }  // namespace twinblock::nvme

@@ -69,6 +69,7 @@ bool NvmeQueue::save_state(pb::ConnectionState& connection_state) const {
 void NvmeQueue::bind_controller(std::shared_ptr<NvmeController> controller) {
   controller_ = std::move(controller);
   controller_->add_queue(queue_id_, *this);
+  if (queue_id_ != 0) open_session(controller_->get_export(), entry_count_, controller_->get_id());
   complete_handshake();
 }
 
@@ -156,8 +157,10 @@ std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) 
   if (is_second && !unpaired_key_ && status == nvme::kSuccess) status = nvme::kFusedCommandMissing;
 
   const bool is_fused = queue_id_ != 0 && (command.get_fusion() == nvme::kFusedFirst || unpaired_key_);
-  if (!is_fused && data.size() >= get_host_data_bytes(command, status)) {
-    start_command(command, status, data);
+  Transfer transfer{command, status, get_host_data_bytes(command, status)};
+  if (queue_id_ != 0) transfer.request.emplace(bind_request(command.command_id));
+  if (!is_fused && data.size() >= transfer.size_bytes) {
+    start_command(transfer, data);
     return std::nullopt;
   }
   // Before Connect, which has not yet checked the host, only one small transfer may take memory.
@@ -165,18 +168,18 @@ std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) 
                                  ? !operations_.empty() || command.sgl_size_bytes > sizeof(nvme::ConnectData)
                                  : !unpaired_key_ && operations_.size() >= entry_count_;
   if (is_over_limit) return FatalError{nvme::kPduSequenceError};
-  add_transfer(command, status, data);
+  add_transfer(std::move(transfer), data);
   return std::nullopt;
 }
 
-void NvmeQueue::add_transfer(const nvme::Command& command, nvme::StatusCode status, ByteSpan capsule_data) {
+void NvmeQueue::add_transfer(Transfer new_transfer, ByteSpan capsule_data) {
+  const nvme::Command command = new_transfer.command;
   uint16_t key = unpaired_key_.value_or(0);
   while (!unpaired_key_ && operations_.contains(key)) ++key;
   unpaired_key_ = command.get_fusion() == nvme::kFusedFirst ? std::optional(key) : std::nullopt;
   Operation& operation = operations_[key];
   const auto transfer_tag = static_cast<uint16_t>(2 * key + operation.size());
-  Transfer& transfer =
-      operation.emplace_back(Transfer{command, status, get_host_data_bytes(command, status)});
+  Transfer& transfer = operation.emplace_back(std::move(new_transfer));
   transfer.data.append(capsule_data);
   if (transfer.data.size() < transfer.size_bytes) {
     send_pdu(nvme::TransferPdu{.header = {.type = nvme::kReadyToTransfer},
@@ -207,9 +210,9 @@ std::optional<FatalError> NvmeQueue::handle_host_data(const nvme::ParsedPdu& pdu
   if (!pdu.is_data_intact) transfer.status = nvme::kTransientTransportError;
   if (pdu.data.size() == transfer.size_bytes && found->second.size() == 1 && unpaired_key_ != key) {
     // All data is in this PDU, so it need not be copied.
-    const Transfer complete = std::move(transfer);
+    Transfer complete = std::move(transfer);
     operations_.erase(found);
-    start_command(complete.command, complete.status, pdu.data);
+    start_command(complete, pdu.data);
     return std::nullopt;
   }
   transfer.data.reserve(transfer.size_bytes);
@@ -225,13 +228,14 @@ void NvmeQueue::start_if_complete(uint16_t key) {
   if (operation.size() == 2) {
     start_request(execute_fused(std::move(operation)));
   } else {
-    start_command(operation[0].command, operation[0].status, operation[0].data);
+    start_command(operation[0], operation[0].data);
   }
 }
 
-void NvmeQueue::start_command(const nvme::Command& command, nvme::StatusCode status, ByteSpan data) {
-  if (status != nvme::kSuccess) {
-    send_response(command.command_id, status);
+void NvmeQueue::start_command(Transfer& transfer, ByteSpan data) {
+  const nvme::Command& command = transfer.command;
+  if (transfer.status != nvme::kSuccess) {
+    send_response(command.command_id, transfer.status);
   } else if (command.is_connect()) {
     if (controller_ != nullptr || is_connecting_) {
       send_response(command.command_id, nvme::kCommandSequenceError);
@@ -240,8 +244,8 @@ void NvmeQueue::start_command(const nvme::Command& command, nvme::StatusCode sta
     } else {
       start_request(execute_connect(command, load_object<nvme::ConnectData>(data)));
     }
-  } else if (queue_id_ != 0) {
-    start_request(execute_io(command, data));
+  } else if (transfer.request) {
+    start_request(execute_io(command, std::move(*transfer.request), data));
   } else if (std::optional<nvme::CommandResult> result = controller_->execute_admin_command(command)) {
     complete_command(command, std::move(*result));
   }
@@ -264,31 +268,29 @@ Task<> NvmeQueue::execute_connect(nvme::Command command, nvme::ConnectData data)
   send_response(command.command_id, nvme::kSuccess, controller_->get_id());
 }
 
-Task<> NvmeQueue::execute_io(nvme::Command command, ByteSpan data) {
+Task<> NvmeQueue::execute_io(nvme::Command command, ExportRequest request, ByteSpan data) {
   const RequestGuard guard(*this, command.sgl_size_bytes);
   const bool is_write = nvme::is_data_modifying(command);
   if (is_write) ++executing_write_count_;
   nvme::CommandResult result =
-      co_await nvme::execute_io_command(controller_->get_io_context(), command, data);
-  if (is_write) end_write();
+      co_await nvme::execute_io_command(controller_->get_io_context(request), command, data);
+  if (is_write) --executing_write_count_;
+  request.record_reply();
   complete_command(command, std::move(result));
-}
-
-void NvmeQueue::end_write() {
-  --executing_write_count_;
-  controller_->record_write_response();
 }
 
 Task<> NvmeQueue::execute_fused(Operation operation) {
   Transfer& compare = operation[0];
   Transfer& write = operation[1];
+  TWINBLOCK_CHECK(write.request.has_value());
   const RequestGuard guard(*this, compare.data.size() + write.data.size());
   if (compare.status == nvme::kSuccess && write.status == nvme::kSuccess) {
     ++executing_write_count_;
     std::tie(compare.status, write.status) = co_await nvme::execute_compare_and_write(
-        *controller_->get_export(), compare.command, compare.data, write.command, write.data);
-    end_write();
+        *write.request, compare.command, compare.data, write.command, write.data);
+    --executing_write_count_;
   }
+  write.request->record_reply();
   const bool has_failed = compare.status != nvme::kSuccess || write.status != nvme::kSuccess;
   for (const Transfer& transfer : operation) {
     send_response(transfer.command.command_id, has_failed && transfer.status == nvme::kSuccess

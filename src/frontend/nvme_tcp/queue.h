@@ -18,7 +18,9 @@ class NvmeQueue final : public Connection {
             const pb::NvmeQueueState& state);
   ~NvmeQueue() override;
 
-  const Export* get_export() const override { return controller_ ? controller_->get_export() : nullptr; }
+  const Export* get_export() const override {
+    return controller_ ? controller_->get_export().get() : nullptr;
+  }
   void send_response(uint16_t command_id, nvme::StatusCode status, uint64_t value = 0);
 
  private:
@@ -27,6 +29,7 @@ class NvmeQueue final : public Connection {
     nvme::Command command;
     nvme::StatusCode status;
     size_t size_bytes;
+    std::optional<ExportRequest> request;  // On an IO queue.
     Buffer data;
   };
   // A command that waits for data, or a fused pair. A transfer tag is 2 * its key + the index in here.
@@ -43,11 +46,11 @@ class NvmeQueue final : public Connection {
   std::optional<nvme::FatalError> handle_host_data(const nvme::ParsedPdu& pdu);
   void terminate(nvme::FatalError error, ByteSpan input);
 
-  void add_transfer(const nvme::Command& command, nvme::StatusCode status, ByteSpan capsule_data);
+  void add_transfer(Transfer new_transfer, ByteSpan capsule_data);
   void start_if_complete(uint16_t key);
-  void start_command(const nvme::Command& command, nvme::StatusCode status, ByteSpan data);
+  void start_command(Transfer& transfer, ByteSpan data);
   Task<> execute_connect(nvme::Command command, nvme::ConnectData data);
-  Task<> execute_io(nvme::Command command, ByteSpan data);
+  Task<> execute_io(nvme::Command command, ExportRequest request, ByteSpan data);
   Task<> execute_fused(Operation operation);
   void end_write();
   void bind_controller(std::shared_ptr<NvmeController> controller);

@@ -33,7 +33,9 @@ void NvmeServer::accept_connection(std::unique_ptr<Stream> stream) {
   connections_.add(std::make_unique<NvmeQueue>(*this, std::move(stream)));
 }
 
-void NvmeServer::resume_connection(std::unique_ptr<Stream> stream, const pb::NvmeQueueState& state) {
+void NvmeServer::resume_connection(std::unique_ptr<Stream> stream,
+                                   const pb::ConnectionState& connection_state) {
+  const pb::NvmeQueueState& state = connection_state.nvme();
   std::shared_ptr<NvmeController> controller = find_controller(state.controller_id());
   if (state.has_controller()) {
     const std::string& volume_name = state.controller().volume_name();
@@ -42,7 +44,9 @@ void NvmeServer::resume_connection(std::unique_ptr<Stream> stream, const pb::Nvm
     controller = add_controller(std::move(exported), state.controller());
   }
   if (controller == nullptr) return;
-  connections_.add(std::make_unique<NvmeQueue>(*this, std::move(stream), controller, state));
+  auto queue = std::make_unique<NvmeQueue>(*this, std::move(stream), controller, state);
+  queue->restore_session(connection_state);
+  connections_.add(std::move(queue));
   controller->report_events();
 }
 
@@ -70,7 +74,7 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
 
   if (queue_id != 0) {
     std::shared_ptr<NvmeController> controller = find_controller(data.controller_id);
-    if (controller == nullptr || exported == nullptr || controller->get_export() != exported.get() ||
+    if (controller == nullptr || exported == nullptr || controller->get_export() != exported ||
         !controller->is_enabled()) {
       co_return reject_data_field(offsetof(nvme::ConnectData, controller_id));
     }

@@ -27,7 +27,7 @@ class NvmeServer {
   void accept_connection(std::unique_ptr<Stream> stream);
   // Continues a connection of the previous process, or closes it if its export is gone. The admin queue of a
   // controller must be resumed first.
-  void resume_connection(std::unique_ptr<Stream> stream, const pb::NvmeQueueState& state);
+  void resume_connection(std::unique_ptr<Stream> stream, const pb::ConnectionState& connection_state);
   void report_events();
 
   // Executes a Connect command.

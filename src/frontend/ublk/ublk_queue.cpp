@@ -30,7 +30,7 @@ int to_error_number(ErrorCode code) {
 
 UblkQueue::UblkQueue(UringEnvironment& environment, std::shared_ptr<Export> exported)
     : environment_(environment),
-      export_(std::move(exported)),
+      session_(std::move(exported), *this, kDepth),
       ring_(environment),
       requests_(environment),
       poller_(environment) {}
@@ -72,21 +72,33 @@ Task<> UblkQueue::drain() {
   while (ring_.has_unsubmitted_commands()) co_await sleep_for(environment_, 1ms);
 }
 
+void UblkQueue::check_access() {
+  if (!poller_.is_empty()) start_requests();
+}
+
 Task<> UblkQueue::poll_requests() {
   while (true) {
-    while (const std::optional<UblkRing::Completion> completion = ring_.take_completion()) {
-      if (completion->result == UBLK_IO_RES_OK) {
-        requests_.spawn(execute_request(completion->tag));
-      } else if (completion->result != UBLK_IO_RES_ABORT) {
-        spdlog::error("ublk command for {} failed: {}", export_->get_name(),
-                      make_system_error(-completion->result, "fetch"));
-      }
-    }
+    start_requests();
     co_await ring_.wait_for_completion();
   }
 }
 
-Task<> UblkQueue::execute_request(uint16_t tag) {
+void UblkQueue::start_requests() {
+  // F4: the requests that are in the ring arrived before this process learned of the loss.
+  const bool was_access_lost = session_.update_access();
+  while (const std::optional<UblkRing::Completion> completion = ring_.take_completion()) {
+    if (completion->result == UBLK_IO_RES_OK) {
+      ExportRequest request(session_, completion->tag);
+      if (was_access_lost) request.abort_writes();
+      requests_.spawn(execute_request(completion->tag, std::move(request)));
+    } else if (completion->result != UBLK_IO_RES_ABORT) {
+      spdlog::error("ublk command for {} failed: {}", session_.get_export().get_name(),
+                    make_system_error(-completion->result, "fetch"));
+    }
+  }
+}
+
+Task<> UblkQueue::execute_request(uint16_t tag, ExportRequest bound_request) {
   const auto request = load_object<ublksrv_io_desc>(descriptors_.subspan(tag * sizeof(ublksrv_io_desc)));
   const uint64_t offset_bytes = request.start_sector * kSectorSize;
   const uint64_t size_bytes = uint64_t{request.nr_sectors} * kSectorSize;
@@ -95,22 +107,23 @@ Task<> UblkQueue::execute_request(uint16_t tag) {
   switch (ublksrv_get_op(&request)) {
     case UBLK_IO_OP_READ:
       data = {get_buffer(tag), size_bytes};
-      status = co_await export_->read(offset_bytes, data);
+      status = co_await bound_request.read(offset_bytes, data);
       break;
     case UBLK_IO_OP_WRITE:
       data = {get_buffer(tag), size_bytes};
-      status = co_await export_->write(offset_bytes, data);
+      status = co_await bound_request.write(offset_bytes, data);
       break;
     case UBLK_IO_OP_FLUSH:
-      status = co_await export_->flush();
+      status = co_await session_.get_export().flush();
       break;
     case UBLK_IO_OP_DISCARD:
     case UBLK_IO_OP_WRITE_ZEROES:
-      status = co_await export_->write_zeroes(offset_bytes, size_bytes);
+      status = co_await bound_request.write_zeroes(offset_bytes, size_bytes);
       break;
     default:
       break;
   }
+  bound_request.record_reply();
   queue_command(kCommitAndFetchRequest, tag,
                 status.is_ok() ? static_cast<int32_t>(data.size()) : -to_error_number(status.get_code()));
 }
@@ -124,7 +137,11 @@ void UblkQueue::queue_command(uint32_t opcode, uint16_t tag, int32_t result) {
 
 void UblkQueue::submit_commands() {
   ring_.submit_commands();
-  if (ring_.has_unsubmitted_commands()) environment_.arm_timer(retry_timer_, environment_.get_time() + 1ms);
+  if (has_delivered_replies()) {
+    session_.confirm_all_replies();
+  } else {
+    environment_.arm_timer(retry_timer_, environment_.get_time() + 1ms);
+  }
 }
 
 }  // namespace twinblock

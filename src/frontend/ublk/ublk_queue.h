@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "frontend/export.h"
+#include "frontend/export_request.h"
 #include "frontend/ublk/ublk_ring.h"
 #include "io/task_scope.h"
 
@@ -10,7 +10,7 @@ namespace twinblock {
 
 // Serves the single hardware queue of a ublk device. It has a ring of its own, which the event loop polls, so
 // a request reaches the client library without leaving the thread.
-class UblkQueue {
+class UblkQueue final : private ExportSession::Transport {
  public:
   static constexpr uint16_t kDepth = 128;
   static constexpr uint32_t kMaxRequestBytes = 512 << 10;
@@ -18,7 +18,7 @@ class UblkQueue {
   UblkQueue(UringEnvironment& environment, std::shared_ptr<Export> exported);
   // Unless the device has been deleted, the ring and the buffers remain until exec or exit, because the
   // driver keeps delivering requests to them for as long as this thread exists.
-  ~UblkQueue();
+  ~UblkQueue() override;
 
   // Opens /dev/ublkc<device_index> and fetches a request for each tag.
   Status start(uint32_t device_index);
@@ -27,14 +27,17 @@ class UblkQueue {
   void mark_device_deleted() { is_device_deleted_ = true; }
 
  private:
+  bool has_delivered_replies() const override { return !ring_.has_unsubmitted_commands(); }
+  void check_access() override;
   Task<> poll_requests();
-  Task<> execute_request(uint16_t tag);
+  void start_requests();
+  Task<> execute_request(uint16_t tag, ExportRequest bound_request);
   void queue_command(uint32_t opcode, uint16_t tag, int32_t result);
   void submit_commands();
   std::byte* get_buffer(uint16_t tag) const { return buffers_.data() + size_t{tag} * kMaxRequestBytes; }
 
   UringEnvironment& environment_;
-  std::shared_ptr<Export> export_;
+  ExportSession session_;
   UblkRing ring_;
   bool is_device_deleted_ = false;
   FileDescriptor character_device_;

@@ -113,6 +113,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
 
   std::vector<std::pair<Attachment*, std::string_view>> revocations;
   Attachment* resumed_attachment = nullptr;
+  uint32_t access_generation = 0;  // F4: the commands that a node keeps across a restart are bound to it.
   if (request.resume_kind() == pb::RESUME_KIND_REPLACE) {
     const auto attachment = find_own_attachment(session_id, request.resumed_attachment_id());
     if (!attachment.is_ok()) return attachment.get_status();
@@ -120,6 +121,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
     if (resumed_attachment == nullptr || resumed_attachment->volume != &volume) {
       return make_fenced_error(request.resumed_attachment_id());
     }
+    access_generation = volume.get_attachment_record(*resumed_attachment).access_generation();
     revocations.emplace_back(resumed_attachment, "its node resumes with a new attachment");
   }
   bool is_undecided = false;
@@ -148,7 +150,12 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
     remember_key(*state_.edit_volume(volume).mutable_preemption_keys(), request.idempotency_key(),
                  kMaxPreemptionKeyCount);
   }
-  return AttachAttempt{&registry_.add_attachment(volume, node, request)};
+  Attachment& attachment = registry_.add_attachment(volume, node, request);
+  pb::VolumeState& volume_state = *state_.edit_volume(volume).mutable_state();
+  volume_state.mutable_attachments()->rbegin()->set_access_generation(access_generation);
+  if (request.resume_kind() == pb::RESUME_KIND_NONE)
+    volume_state.set_attach_count(volume_state.attach_count() + 1);
+  return AttachAttempt{&attachment};
 }
 
 Task<Result<NodeService::AttachAttempt>> NodeService::decide_attach(SessionId session_id,

@@ -1,5 +1,6 @@
 #include "platform/uring/socket_stream.h"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -7,6 +8,7 @@
 #include <system_error>
 
 #include "base/prefetch.h"
+#include "platform/uring/socket_delivery.h"
 
 namespace twinblock {
 namespace {
@@ -57,6 +59,17 @@ void SocketStream::set_receiving(bool is_receiving) {
   if (std::exchange(is_receiving_, is_receiving) || !is_receiving) return;
   should_present_input_ = true;
   context_.environment.schedule(receive_call_);
+}
+
+size_t SocketStream::get_unread_bytes() const {
+  int socket_bytes = 0;
+  ioctl(socket_.get(), FIONREAD, &socket_bytes);
+  return input_.size() + socket_bytes;
+}
+
+bool SocketStream::has_peer_read_all() const {
+  return get_queued_bytes() == 0 && send_error_number_ == 0 && !may_have_lost_output_ &&
+         has_peer_read_socket(socket_.get());
 }
 
 void SocketStream::send(ByteSpan bytes) {
@@ -177,7 +190,8 @@ void SocketStream::receive() {
   const ssize_t result = recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
   if (result == 0) return report_close({ErrorCode::kUnavailable, "the peer closed the connection"});
   if (result < 0) {
-    if (errno != EAGAIN) return report_close(make_connection_error(errno));
+    may_have_lost_output_ = errno != EAGAIN;
+    if (may_have_lost_output_) return report_close(make_connection_error(errno));
     if (send_error_number_ != 0) return report_close(make_connection_error(send_error_number_));
     is_readable_ = false;
     return;
@@ -217,6 +231,7 @@ bool SocketStream::deliver(ByteSpan bytes) {
 void SocketStream::report_close(const Status& status) {
   // After a half-close the peer may still read the replies to its last requests.
   if (get_queued_bytes() > 0) transmit({});
+  may_have_lost_output_ |= get_queued_bytes() > 0;
   is_closed_ = true;
   read_poll_.cancel();
   write_poll_.cancel();

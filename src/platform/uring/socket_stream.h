@@ -28,6 +28,8 @@ class SocketStream final : public Stream {
     pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
     return poll(&state, 1, 0) > 0;
   }
+  size_t get_unread_bytes() const override;
+  bool has_peer_read_all() const override;
   const PeerIdentity& get_peer() const override { return peer_; }
 
   // Returns the stream to its initial state, without a handler, for the user of an authenticating network.
@@ -63,6 +65,7 @@ class SocketStream final : public Stream {
   bool has_peer_closed_ = false;
   bool should_present_input_ = false;
   bool is_closed_ = false;
+  bool may_have_lost_output_ = false;
   bool is_awaiting_input_ = false;  // Nothing has arrived since the last flush.
   bool is_output_held_ = false;
   bool is_requester_ = false;

@@ -4,6 +4,18 @@
 #include "sim/cluster.h"
 
 namespace twinblock::sim {
+namespace {
+
+struct MappedWriteRecords final : WriteRecordStorage {
+  explicit MappedWriteRecords(std::shared_ptr<WriteRecordStorage> mapped_file)
+      : file(std::move(mapped_file)) {}
+  std::span<WriteRecord> get_records() override { return file->get_records(); }
+  Status grow_to(size_t record_count) override { return file->grow_to(record_count); }
+
+  std::shared_ptr<WriteRecordStorage> file;
+};
+
+}  // namespace
 
 pb::DaemonReply DaemonProcess::describe_exports() const {
   return daemon_ ? daemon_->describe_exports() : pb::DaemonReply();
@@ -27,6 +39,9 @@ void DaemonProcess::kill() {
   sockets_.kill_daemon([this] {
     // A killed process runs no destructor, so what these save is discarded.
     const pb::DaemonState saved_state = saved_state_;
+    for (auto& [volume_uuid, file] : write_records_) {
+      file = std::make_shared<VolatileWriteRecordStorage>(std::as_bytes(file->get_records()));
+    }
     tasks_.cancel_all();
     exit_process();
     saved_state_ = saved_state;
@@ -36,6 +51,7 @@ void DaemonProcess::kill() {
 void DaemonProcess::remove_sockets_and_state() {
   sockets_.remove_socket_files();
   saved_state_.Clear();
+  write_records_.clear();
 }
 
 void DaemonProcess::destroy_daemon() {
@@ -103,6 +119,13 @@ Task<> DaemonProcess::run_restart() {
 Status DaemonProcess::save_state(const pb::DaemonState& state) {
   saved_state_ = state;
   return {};
+}
+
+Result<std::unique_ptr<WriteRecordStorage>> DaemonProcess::open_write_records(
+    const pb::ExportRecord& record) {
+  std::shared_ptr<WriteRecordStorage>& file = write_records_[record.volume_uuid()];
+  if (file == nullptr) file = std::make_shared<VolatileWriteRecordStorage>();
+  return std::make_unique<MappedWriteRecords>(file);
 }
 
 Task<Status> DaemonProcess::release_socket(std::unique_ptr<Stream> stream, TimePoint deadline,

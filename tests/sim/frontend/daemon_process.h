@@ -39,6 +39,11 @@ class DaemonProcess final : private DaemonPlatform {
     return sockets_.has_socket_file("unix:" + path);
   }
   Status save_state(const pb::DaemonState& state) override;
+  void create_socket_file(const std::string& path) override { sockets_.create_socket_file("unix:" + path); }
+  Result<std::unique_ptr<WriteRecordStorage>> open_write_records(const pb::ExportRecord& record) override;
+  void remove_write_records(const pb::ExportRecord& record) override {
+    write_records_.erase(record.volume_uuid());
+  }
   uint64_t draw_random_value() override { return context_.random(); }
   Task<Status> release_socket(std::unique_ptr<Stream> stream, TimePoint deadline,
                               pb::ConnectionState& state) override;
@@ -63,7 +68,8 @@ class DaemonProcess final : private DaemonPlatform {
   State state_ = State::kExited;
   Status start_status_;
   pb::DaemonState saved_state_;
-  std::vector<std::unique_ptr<Stream>> released_sockets_;  // By descriptor.
+  std::map<std::string, std::shared_ptr<WriteRecordStorage>> write_records_;  // By volume UUID.
+  std::vector<std::unique_ptr<Stream>> released_sockets_;                     // By descriptor.
   std::unique_ptr<ClientNode> node_;
   std::unique_ptr<Daemon> daemon_;
   TaskScope tasks_{process_};

@@ -1,6 +1,5 @@
 #include "sim/frontend/front_end_machine.h"
 
-#include "frontend/daemon/saved_state.h"
 
 namespace twinblock::sim {
 namespace {
@@ -188,7 +187,6 @@ Task<Status> FrontEndMachine::call_daemon(pb::DaemonRequest request) {
   ReplyCollector collector(host_process_);
   const auto socket = sockets_.connect("unix:" + get_control_socket_path(kStateDirectory).string());
   if (!socket) co_return ErrorCode::kUnavailable;
-  request.set_format_version(kDaemonFormatVersion);
   const std::string body = request.SerializeAsString();
   socket->stream->set_handler(collector);
   socket->stream->send(get_object_bytes(static_cast<uint32_t>(body.size())));
@@ -239,7 +237,7 @@ void FrontEndMachine::connect_export(const pb::ExportDescription& description, i
   const bool uses_nbd = description.subsystem_nqn().empty();
   if (uses_nbd) {
     target.address = "unix:" + description.nbd_socket_path();
-    target.export_name = description.volume_name();
+    target.export_name = description.nbd_export_name();
     // The empty name selects the only export of `serve VOLUME`.
     if (!options_.has_control_socket && target.export_name == record.volume_name() &&
         draw_boolean(context_.random))

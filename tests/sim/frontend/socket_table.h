@@ -20,6 +20,7 @@ class SocketTable {
   // Returns nothing if no process listens on `address`.
   std::optional<ConnectedSocket> connect(const std::string& address);
   bool has_socket_file(const std::string& address) const { return socket_files_.contains(address); }
+  void create_socket_file(const std::string& address) { socket_files_.insert(address); }
   void remove_socket_files() { socket_files_.clear(); }
   // Runs `destroy_daemon` with the effects of SIGKILL: queued output is lost, and socket files remain.
   void kill_daemon(const std::function<void()>& destroy_daemon);

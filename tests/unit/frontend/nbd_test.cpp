@@ -23,6 +23,8 @@ class NbdTest : public FrontendFixture {
 };
 
 TEST_F(NbdTest, SelectsAnExportByNameOrAsTheDefault) {
+  EXPECT_EQ(connect(""), nullptr);
+  exports[""] = exports["volume"];
   EXPECT_NE(connect(""), nullptr);
   EXPECT_EQ(connect("other"), nullptr);
   const auto client = connect();
@@ -56,7 +58,7 @@ TEST_F(NbdTest, NoHoleWritesZerosAsDataAndIsNeverFast) {
   nbd::Request request{.flags = nbd::kFlagNoHole | nbd::kFlagFastZero,
                        .command = nbd::kWriteZeroes,
                        .offset_bytes = kSectorSize,
-                       .size_bytes = 2 * NbdConnection::kZeroChunkBytes};
+                       .size_bytes = 2 * ExportRequest::kZeroChunkBytes};
   EXPECT_EQ(run(client->execute_request(request)), nbd::kNotSupported);
   EXPECT_TRUE(contains_bytes(0, expected));
 
@@ -146,10 +148,40 @@ TEST_F(NbdTest, SharedExportFailsIfARestartClosesAConnectionThatHasWritten) {
       simulation.run_for(1s);
       connections.begin_drain();
       run(connections.wait_until_drained(process.get_time() + 1s));
+      simulation.run_for(10s);
       EXPECT_EQ(status, kConnectionLost);
+      EXPECT_TRUE(is_volume_zero());
       EXPECT_EQ(exports["volume"]->get_status().is_ok(), mode == pb::ATTACHMENT_MODE_EXCLUSIVE || !is_write);
     }
   }
+}
+
+TEST_F(NbdTest, ClosedExportStopsItsStartedWrites) {
+  const auto client = connect();
+  volume->latency = 5s;
+  std::optional<uint32_t> status;
+  TaskScope writes(process);
+  writes.spawn(store_value(client->write(0, block), status));
+  simulation.run_for(1s);
+  exports["volume"]->close();
+  run(writes.wait_for_all());
+  EXPECT_EQ(status, nbd::kIoError);
+  EXPECT_TRUE(is_volume_zero());
+}
+
+TEST_F(NbdTest, LossOfAccessStopsTheRemainingZeroChunks) {
+  const auto client = connect();
+  volume->latency = 1s;
+  std::optional<uint32_t> status;
+  TaskScope writes(process);
+  const nbd::Request request{
+      .flags = nbd::kFlagNoHole, .command = nbd::kWriteZeroes, .size_bytes = kVolumeSizeBytes};
+  writes.spawn(store_value(client->execute_request(request), status));
+  simulation.run_for(500ms);
+  ++volume->access_generation;
+  run(writes.wait_for_all());
+  EXPECT_EQ(status, nbd::kNotPermitted);
+  EXPECT_EQ(volume->started_write_count, 1);
 }
 
 TEST_F(NbdTest, ClosesAConnectionThatNeverSelectsAnExport) {

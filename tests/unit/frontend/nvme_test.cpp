@@ -193,6 +193,8 @@ TEST_F(NvmeTest, FusedCompareAndWrite) {
     EXPECT_EQ(execute_pair(host, compare, zeros, write, block), StatusPair(nvme::kSuccess, nvme::kSuccess));
     EXPECT_TRUE(contains_bytes(0, block));
     EXPECT_EQ(execute_pair(host, compare, block, write, zeros), StatusPair(nvme::kSuccess, nvme::kSuccess));
+    // Otherwise the same pair from the next host would count as a resend.
+    run(host.admin->execute_command(make_shutdown_command()));
   }
 }
 
@@ -249,6 +251,8 @@ TEST_F(NvmeTest, WriteOfALostConnectionCannotOvertakeTheReconnectedHost) {
     simulation.run_for(100ms);
     if (mode == pb::ATTACHMENT_MODE_SHARED) {
       EXPECT_EQ(get_connect_status(make_options()), nvme::kConnectInvalidParameters);
+      simulation.run_for(10s);
+      EXPECT_TRUE(is_volume_zero());
       continue;
     }
     volume->latency = 1ms;
@@ -299,52 +303,75 @@ class NvmeSharedWriteTest : public NvmeTest {
     queue.reset();
     simulation.run_for(100ms);
   }
-  bool has_export_failed() { return !exports["volume"]->get_status().is_ok(); }
+  void overwrite_from_other_node() { std::ranges::fill(volume->content, std::byte{0}); }
+  void expect_refused_resend(NvmeInitiator& queue) {
+    overwrite_from_other_node();
+    EXPECT_EQ(run(queue.write(0, block)), nvme::kInternalError);
+    EXPECT_EQ(volume->started_write_count, 1);
+    EXPECT_EQ(run(queue.write(kBlockSize, block)), nvme::kSuccess);
+  }
+  void expect_applied_write() {
+    overwrite_from_other_node();
+    EXPECT_EQ(run(connect().io->write(0, block)), nvme::kSuccess);
+    EXPECT_TRUE(contains_bytes(0, block));
+  }
 
   Host host;
 };
 
-TEST_F(NvmeSharedWriteTest, FailsIfTheResponseMayHaveBeenLost) {
-  execute_admin_command({.opcode = nvme::kKeepAlive});
-  close_queue(host.io);
-  execute_admin_command({.opcode = nvme::kKeepAlive});
+TEST_F(NvmeSharedWriteTest, KeepAlivesDoNotConfirmAResponse) {
+  for (int count = 0; count < 3; ++count) execute_admin_command({.opcode = nvme::kKeepAlive});
   close_queue(host.admin);
-  EXPECT_EQ(get_connect_status(make_options()), nvme::kConnectInvalidParameters);
+  expect_refused_resend(*connect().io);
 }
 
-TEST_F(NvmeSharedWriteTest, FailsAtAControllerReset) {
+TEST_F(NvmeSharedWriteTest, RefusesAResendAfterAControllerReset) {
   nvme::Command disable = make_enable_command();
   disable.dword12 = 0;
   execute_admin_command(disable);
-  EXPECT_TRUE(has_export_failed());
+  expect_refused_resend(*connect().io);
 }
 
-TEST_F(NvmeSharedWriteTest, FailsIfOnlyTheIoQueueReconnects) {
+TEST_F(NvmeSharedWriteTest, RefusesAResendIfOnlyTheIoQueueReconnects) {
   close_queue(host.io);
   NvmeConnectOptions options = make_options();
   options.controller_id = 1;
   options.queue_id = 1;
-  EXPECT_EQ(get_connect_status(options), nvme::kSuccess);
-  EXPECT_TRUE(has_export_failed());
+  const auto queue = open_connection<NvmeInitiator>();
+  EXPECT_EQ(run(queue->connect_queue(options)).status, nvme::kSuccess);
+  expect_refused_resend(*queue);
 }
 
-TEST_F(NvmeSharedWriteTest, FailsIfTheHostReconnectsBesideAHalfOpenConnection) {
-  const Host reconnected_host = connect();
-  EXPECT_NE(run(reconnected_host.io->write(0, block)), nvme::kSuccess);
-  EXPECT_EQ(volume->started_write_count, 1);
-}
+TEST_F(NvmeSharedWriteTest, RefusesAResendBesideAHalfOpenConnection) { expect_refused_resend(*connect().io); }
 
-TEST_F(NvmeSharedWriteTest, ContinuesAfterTwoKeepAlives) {
-  for (int count = 0; count < 2; ++count) execute_admin_command({.opcode = nvme::kKeepAlive});
+TEST_F(NvmeSharedWriteTest, ReusedCommandIdConfirmsAResponse) {
+  EXPECT_EQ(run(host.io->read(kBlockSize, zeros)), nvme::kSuccess);
   close_queue(host.admin);
-  EXPECT_FALSE(has_export_failed());
+  expect_applied_write();
 }
 
-TEST_F(NvmeSharedWriteTest, ContinuesAfterAShutdown) {
+TEST_F(NvmeSharedWriteTest, ShutdownConfirmsAllResponses) {
   close_queue(host.io);
   execute_admin_command(make_shutdown_command());
   close_queue(host.admin);
-  EXPECT_FALSE(has_export_failed());
+  expect_applied_write();
+}
+
+TEST_F(NvmeTest, WriteThatWaitsForItsDataIsAbortedByALossOfAccess) {
+  NvmeConnectOptions options = make_options();
+  options.max_capsule_data_bytes = 0;
+  const Host host = connect(options);
+  host.io->ignore_transfer_requests();
+  std::optional<uint32_t> status;
+  TaskScope writes(process);
+  writes.spawn(store_value(host.io->write(0, block), status));
+  simulation.run_for(1s);
+  ++volume->access_generation;
+  host.io->send_pdu({nvme::TransferPdu{.header = {nvme::kHostData}, .size_bytes = kBlockSize}, block, {}},
+                    block);
+  run(writes.wait_for_all());
+  EXPECT_EQ(status, nvme::kReservationConflict);
+  EXPECT_TRUE(is_volume_zero());
 }
 
 TEST_F(NvmeTest, FlushConflictsWithAReservationThatExcludesWrites) {

@@ -1,0 +1,42 @@
+#include "frontend/daemon/nbd_names.h"
+
+#include <fmt/format.h>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+
+bool NbdNames::is_allowed(const std::string& name, const pb::ExportRecord& record) const {
+  const auto found = restrictions_.find(name);
+  if (found == restrictions_.end()) return restrictions_.size() < kMaxRestrictionCount;
+  return found->second.volume_uuid() == record.volume_uuid() &&
+         (found->second.allows_writes() || record.mode() == pb::ATTACHMENT_MODE_READ_ONLY);
+}
+
+std::string NbdNames::select_name(const pb::ExportRecord& record) const {
+  if (is_allowed(record.volume_name(), record)) return record.volume_name();
+  mark_coverage("f3_new_export_name");
+  return fmt::format("{}~{:012x}", record.volume_name(), record.instance_id());
+}
+
+void NbdNames::restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor) {
+  if (!is_allowed(name, record) || !is_rule_enabled(ProtocolRule::kF3ExportName)) return;
+  pb::NbdNameRestriction& restriction = restrictions_[name];
+  // The clients of a read-only export have no writes, but those of an export before it may have.
+  if (record.mode() != pb::ATTACHMENT_MODE_READ_ONLY) {
+    restriction.set_allows_writes(successor == Successor::kSameVolume);
+  } else if (restriction.volume_uuid().empty()) {
+    restriction.set_allows_writes(true);
+  }
+  restriction.set_volume_uuid(record.volume_uuid());
+}
+
+void NbdNames::save_state(pb::DaemonState& state) const {
+  state.mutable_nbd_name_restrictions()->insert(restrictions_.begin(), restrictions_.end());
+}
+
+void NbdNames::restore_state(const pb::DaemonState& state) {
+  restrictions_ = {state.nbd_name_restrictions().begin(), state.nbd_name_restrictions().end()};
+}
+
+}  // namespace twinblock

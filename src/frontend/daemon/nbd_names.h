@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/frontend.pb.h"
+
+namespace twinblock {
+
+// Decides which export may have which name on the NBD socket (F3). The name is all that a reconnecting client
+// sends, so it must not lead the client of an earlier export to another volume, or past a fence.
+class NbdNames {
+ public:
+  // Selects the only export.
+  static constexpr const char* kDefaultName = "";
+  // At this limit, no new export gets a name that another could have had.
+  static constexpr size_t kMaxRestrictionCount = 4096;
+
+  enum class Successor : uint8_t { kSameVolume, kSameVolumeReadOnly };
+
+  bool has_restrictions() const { return !restrictions_.empty(); }
+  bool is_allowed(const std::string& name, const pb::ExportRecord& record) const;
+  // Returns the volume's name if it is allowed, else one with the instance id.
+  std::string select_name(const pb::ExportRecord& record) const;
+  // Limits who gets `name` after the export of `record`. Does nothing if that export could not have it.
+  void restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor);
+  void clear_restrictions() { restrictions_.clear(); }
+
+  void save_state(pb::DaemonState& state) const;
+  void restore_state(const pb::DaemonState& state);
+
+ private:
+  std::map<std::string, pb::NbdNameRestriction> restrictions_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,291 @@
+// F5. After a lost connection or a crash of the daemon, a client sends each write again whose reply it lacks.
+// Nothing marks a resend, so a write counts as one if it contains the range and the data of an abandoned
+// write, its original. It may contain more, because a kernel merges adjacent requests.
+//
+// A write that is applied twice is still linearizable if one of the two times is invisible:
+// - If nothing overwrote the original, the second time changes nothing.
+// - If nobody read the original, the write takes effect at the second time.
+// Otherwise reads would return A, B, A. The write is then not applied: it succeeds if the range already has
+// its data, and fails if not, and both results are also right for a new write. If the volume has had another
+// attachment since the original, that counts as a read of it, and on a shared volume as a write too.
+//
+// A resend runs alone, so that no read or write changes these facts after they were checked.
+#include "frontend/export_request.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "base/checksum.h"
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+using Entry = WriteTable::Entry;
+using Kind = WriteRecord::Kind;
+using Operation = OperationGate::Operation;
+
+constexpr uint8_t kConflictFlags = WriteRecord::kObserved | WriteRecord::kOverwritten;
+
+ByteSpan get_zeros(size_t size_bytes) {
+  static const std::vector<std::byte> kZeros(ExportRequest::kZeroChunkBytes);
+  return std::span(kZeros).first(size_bytes);
+}
+
+}  // namespace
+
+uint32_t ExportRequest::Write::compute_checksum(const ByteRange& part) const {
+  if (data.empty()) return 0;
+  const uint32_t checksum =
+      compute_crc32c(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
+  return expected.empty() ? checksum : checksum ^ std::rotl(compute_crc32c(expected), 1);
+}
+
+ExportRequest::ExportRequest(ExportSession& session, uint64_t tag)
+    : session_(session),
+      export_(session.get_export()),
+      tag_(tag),
+      access_generation_(export_.attachment_->get_access_generation()) {
+  session_.record_command(tag);
+}
+
+ExportRequest::~ExportRequest() {
+  while (!writes_.empty()) {
+    writes_.front().end_sequence = export_.gate_.advance_sequence();
+    export_.writes_.abandon_entry(writes_.front());
+  }
+}
+
+Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
+  Operation operation(export_.gate_, OperationGate::Mode::kConcurrent);
+  if (!operation.has_started()) co_await operation.wait_for_start();
+  TWINBLOCK_CO_RETURN_IF_ERROR(export_.get_status());
+  TWINBLOCK_CO_RETURN_IF_ERROR(export_.check_range(offset_bytes, data.size()));
+  if (data.empty()) co_return {};
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await export_.attachment_->read(offset_bytes, data));
+  record_read({offset_bytes, data.size()}, operation);
+  co_return {};
+}
+
+Task<Status> ExportRequest::write(uint64_t offset_bytes, ByteSpan data) {
+  return execute_write({Kind::kData, {offset_bytes, data.size()}, data});
+}
+
+Task<Status> ExportRequest::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+  return execute_write({Kind::kZeroes, {offset_bytes, size_bytes}});
+}
+
+Task<Status> ExportRequest::write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+  return execute_write(
+      {.kind = Kind::kZeroes, .range = {offset_bytes, size_bytes}, .allocates_zeroes = true});
+}
+
+Task<Status> ExportRequest::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
+  return execute_write({Kind::kCompareAndWrite, {offset_bytes, data.size()}, data, expected});
+}
+
+Status ExportRequest::check_write(const ByteRange& range) const {
+  if (export_.is_read_only()) return ErrorCode::kReadOnly;
+  TWINBLOCK_RETURN_IF_ERROR(export_.get_status());
+  if (access_generation_ != export_.attachment_->get_access_generation() &&
+      is_rule_enabled(ProtocolRule::kF4BindAccess)) {
+    mark_coverage("f4_aborted_write");
+    return ErrorCode::kReservationConflict;
+  }
+  return export_.check_range(range.offset_bytes, range.size_bytes);
+}
+
+Task<Status> ExportRequest::execute_write(Write write) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
+  if (write.range.size_bytes == 0) co_return {};
+  const bool is_resend = !find_originals(write).empty();
+  Operation operation(export_.gate_,
+                      is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent);
+  Buffer stable_data;
+  Buffer stable_expected;
+  if (is_resend || !operation.has_started()) {
+    write.data = stable_data = Buffer(write.data);
+    write.expected = stable_expected = Buffer(write.expected);
+    if (!operation.has_started()) co_await operation.wait_for_start();
+    if (is_resend) co_return co_await execute_resend(write, operation);
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
+  }
+  const Result<Entry*> entry = record_write_start(write, 0);
+  if (!entry.is_ok()) co_return entry.get_status();
+  const Status status = co_await apply_write(write);
+  record_write_end(**entry, operation, status);
+  if (status.get_code() == ErrorCode::kMiscompare) export_.writes_.remove_entry(**entry);
+  co_return status;
+}
+
+Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& operation) {
+  // Nodes are not told of new attachments. The reply to a reservation report has the current volume state.
+  if (std::ranges::any_of(find_originals(write), [&](const Entry* original) {
+        const uint8_t flags = get_flags(*original);
+        return export_.is_shared() ? flags != kConflictFlags : flags == WriteRecord::kOverwritten;
+      })) {
+    const Result<pb::Reservation> report = co_await export_.change_reservation({});
+    TWINBLOCK_CO_RETURN_IF_ERROR(report.get_status());
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
+
+  // The reply to the resend can be lost too, so its record inherits the flags.
+  WriteTable::Entries originals = find_originals(write);
+  uint8_t flags = 0;
+  for (const Entry* original : originals) flags |= get_flags(*original);
+  const Result<Entry*> entry = record_write_start(write, flags);
+  if (!entry.is_ok()) co_return entry.get_status();
+  // Each of several equal originals may be resent, so only one is removed: that with the fewest flags.
+  std::ranges::sort(originals, {}, [&](const Entry* original) {
+    return std::tuple(original->range.offset_bytes, original->range.size_bytes,
+                      std::popcount(get_flags(*original)), original->index);
+  });
+  originals.erase(std::ranges::unique(originals, {}, &Entry::range).begin(), originals.end());
+  for (Entry* original : originals) export_.writes_.remove_entry(*original);
+
+  mark_coverage(flags == kConflictFlags ? "f5_resend_compared" : "f5_resend_applied");
+  Status status = ErrorCode::kMiscompare;
+  if (flags != kConflictFlags) {
+    status = co_await apply_write(write);
+  } else if (write.kind != Kind::kCompareAndWrite) {
+    status = co_await compare_content(write);
+  }
+  record_write_end(**entry, operation, status);
+  // A miscompare would state that the original wrote nothing.
+  if (status.get_code() != ErrorCode::kMiscompare || originals.empty()) co_return status;
+  mark_coverage("f5_resend_refused");
+  spdlog::warn(
+      "export {}: failed a write of size_bytes={} at offset_bytes={}, because it repeats a write of a lost "
+      "connection, and the range has changed since",
+      export_.get_name(), write.range.size_bytes, write.range.offset_bytes);
+  co_return ErrorCode::kIoError;
+}
+
+Task<Status> ExportRequest::apply_write(const Write& write) {
+  Attachment& attachment = *export_.attachment_;
+  const auto [offset_bytes, size_bytes] = write.range;
+  if (write.kind == Kind::kData) return attachment.write(offset_bytes, write.data);
+  if (write.kind == Kind::kCompareAndWrite) {
+    return attachment.compare_and_write(offset_bytes, write.expected, write.data);
+  }
+  return write.allocates_zeroes ? write_zero_chunks(write.range)
+                                : attachment.write_zeroes(offset_bytes, size_bytes);
+}
+
+Task<Status> ExportRequest::write_zero_chunks(ByteRange range) {
+  const size_t max_chunk_bytes = should_inject_fault("small_zero_chunk") ? kBlockSize : kZeroChunkBytes;
+  for (uint64_t offset_bytes = range.offset_bytes; offset_bytes < range.get_end();) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(range));
+    const size_t chunk_bytes =
+        std::min(range.get_end() - offset_bytes, max_chunk_bytes - offset_bytes % kBlockSize);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await export_.attachment_->write(offset_bytes, get_zeros(chunk_bytes)));
+    offset_bytes += chunk_bytes;
+  }
+  co_return {};
+}
+
+// Fails with kMiscompare unless `write` would change nothing.
+Task<Status> ExportRequest::compare_content(const Write& write) {
+  if (export_.has_write_conflict()) co_return ErrorCode::kReservationConflict;
+  Buffer stored;
+  for (uint64_t position = 0; position < write.range.size_bytes; position += stored.size()) {
+    stored.resize(std::min(write.range.size_bytes - position, kZeroChunkBytes));
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await export_.attachment_->read(write.range.offset_bytes + position, stored));
+    const ByteSpan expected =
+        write.data.empty() ? get_zeros(stored.size()) : write.data.subspan(position, stored.size());
+    if (!std::ranges::equal(stored, expected)) co_return ErrorCode::kMiscompare;
+  }
+  co_return {};
+}
+
+WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
+  if (!export_.writes_.has_abandoned_entries() || !is_rule_enabled(ProtocolRule::kF5ResendCheck)) return {};
+  WriteTable::Entries originals;
+  ByteRange checksum_range;
+  uint32_t checksum = 0;
+  for (Entry* entry : export_.writes_.find_abandoned_entries(write.range)) {
+    const WriteRecord& record = export_.writes_.get_record(*entry);
+    if (record.kind != write.kind) continue;
+    if (std::exchange(checksum_range, record.range) != record.range)
+      checksum = write.compute_checksum(record.range);
+    if (record.checksum == checksum) originals.push_back(entry);
+  }
+  return originals;
+}
+
+// Returns what other attachments may have done to a write that started at `attach_count`.
+uint8_t ExportRequest::get_foreign_flags(uint32_t attach_count) const {
+  const pb::VolumeState& volume = export_.attachment_->get_volume_state();
+  const bool was_alone = volume.attachments_size() <= 1 && volume.attach_count() == attach_count;
+  if (!export_.is_shared()) return was_alone ? 0 : WriteRecord::kObserved;
+  // The count stays 0 under a manager of release 1.0.0.
+  return was_alone && attach_count != 0 ? 0 : kConflictFlags;
+}
+
+// Returns those of kConflictFlags that apply.
+uint8_t ExportRequest::get_flags(const Entry& original) const {
+  const WriteRecord& record = export_.writes_.get_record(original);
+  return (record.flags & kConflictFlags) | get_foreign_flags(record.attach_count);
+}
+
+WriteTable::Entries ExportRequest::find_overlapping_writes(const ByteRange& range) const {
+  return export_.writes_.find_overlapping_entries(range, export_.gate_.get_oldest_sequence());
+}
+
+Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t flags) {
+  // The result of a compare-and-write reveals earlier writes, and depends on its own place among them.
+  const uint8_t read_flag = write.kind == Kind::kCompareAndWrite ? WriteRecord::kObserved : 0;
+  for (const Entry* other : find_overlapping_writes(write.range)) {
+    export_.writes_.get_record(*other).flags |= WriteRecord::kOverwritten | read_flag;
+    if (other->end_sequence == WriteTable::kNever) {
+      const bool is_reading = export_.writes_.get_record(*other).kind == Kind::kCompareAndWrite;
+      flags |= is_reading ? kConflictFlags : uint8_t{WriteRecord::kOverwritten};
+    }
+    if (other->session != nullptr) other->session->schedule_poll();
+  }
+  const pb::VolumeState& volume = export_.attachment_->get_volume_state();
+  flags |= get_foreign_flags(volume.attach_count());
+  Result<Entry*> entry = export_.writes_.add_entry({.range = write.range,
+                                                    .checksum = write.compute_checksum(write.range),
+                                                    .attach_count = volume.attach_count(),
+                                                    .kind = write.kind,
+                                                    .flags = static_cast<uint8_t>(flags | read_flag)});
+  if (entry.is_ok()) {
+    (*entry)->session = &session_;
+    (*entry)->client_id = session_.client_id_;
+    writes_.push_back(**entry);
+  }
+  return entry;
+}
+
+void ExportRequest::record_write_end(Entry& entry, const Operation& operation, const Status& status) {
+  entry.end_sequence = export_.gate_.advance_sequence();
+  if (!status.is_ok()) return;
+  for (Entry* other : find_overlapping_writes(entry.range)) {
+    if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;
+    other->replacement_sequence = std::min(other->replacement_sequence, entry.end_sequence);
+    export_.writes_.get_record(*other).flags |= WriteRecord::kReplaced;
+  }
+}
+
+void ExportRequest::record_read(const ByteRange& range, const Operation& operation) {
+  const ExportSession* polled_session = nullptr;
+  for (const Entry* entry : find_overlapping_writes(range)) {
+    // A poll may have removed `entry`. Its record is then unused, and its flags have no effect.
+    uint8_t& flags = export_.writes_.get_record(*entry).flags;
+    if ((flags & WriteRecord::kObserved) != 0 ||
+        entry->replacement_sequence < operation.get_start_sequence()) {
+      continue;
+    }
+    if (entry->session != nullptr && entry->reply_number != WriteTable::kNever) {
+      // Whoever receives this read's data has received the earlier replies of its session.
+      if (entry->session == &session_) continue;
+      if (std::exchange(polled_session, entry->session) != entry->session) entry->session->poll_delivery();
+    }
+    flags |= WriteRecord::kObserved;
+  }
+}
+
+}  // namespace twinblock

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "frontend/export_session.h"
+
+namespace twinblock {
+
+// One command of a client, from its arrival to its reply. All IO of the front ends goes through it.
+//
+// F4: it is bound to the export and the write access that it found on arrival, however late its data comes.
+// Its owner must destroy its task before the client can see it fail in any other way than by its reply.
+class ExportRequest {
+ public:
+  static constexpr size_t kZeroChunkBytes = 1 << 20;
+
+  // `tag` is the client's identifier for the command. `session` must outlive the request.
+  ExportRequest(ExportSession& session, uint64_t tag);
+  // Precondition: no operation of `other` is running.
+  ExportRequest(ExportRequest&& other) = default;
+  // Abandons the writes if record_reply() was not called.
+  ~ExportRequest();
+
+  Export& get_export() const { return export_; }
+  // For a command that arrived before the latest loss of write access. Its writes fail.
+  void abort_writes() { access_generation_.reset(); }
+  // Call it when the reply is queued for the client.
+  void record_reply() { session_.record_reply(tag_, writes_); }
+
+  // As in Attachment, except that an empty range is allowed. A write that may be a resend, and cannot be
+  // applied again, fails with kIoError.
+  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data);
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data);
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
+  // Writes zeros as data, kZeroChunkBytes at a time.
+  Task<Status> write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
+
+ private:
+  struct Write {
+    WriteRecord::Kind kind;
+    ByteRange range;
+    ByteSpan data;
+    ByteSpan expected;
+    bool allocates_zeroes = false;
+
+    // Precondition: `range` contains `part`.
+    uint32_t compute_checksum(const ByteRange& part) const;
+  };
+
+  Status check_write(const ByteRange& range) const;
+  Task<Status> execute_write(Write write);
+  Task<Status> execute_resend(const Write& write, const OperationGate::Operation& operation);
+  Task<Status> apply_write(const Write& write);
+  Task<Status> write_zero_chunks(ByteRange range);
+  Task<Status> compare_content(const Write& write);
+
+  WriteTable::Entries find_originals(const Write& write) const;
+  uint8_t get_foreign_flags(uint32_t attach_count) const;
+  uint8_t get_flags(const WriteTable::Entry& original) const;
+  Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags);
+  void record_write_end(WriteTable::Entry& entry, const OperationGate::Operation& operation,
+                        const Status& status);
+  void record_read(const ByteRange& range, const OperationGate::Operation& operation);
+  WriteTable::Entries find_overlapping_writes(const ByteRange& range) const;
+
+  ExportSession& session_;
+  Export& export_;
+  uint64_t tag_;
+  std::optional<uint32_t> access_generation_;
+  WriteTable::EntryList writes_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,98 @@
+#include "frontend/export_session.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kMinPollInterval = 50ms;
+
+}  // namespace
+
+ExportSession::ExportSession(std::shared_ptr<Export> exported, Transport& transport, uint32_t queue_depth,
+                             uint32_t client_id)
+    : export_(std::move(exported)),
+      transport_(transport),
+      queue_depth_(queue_depth),
+      client_id_(client_id),
+      access_generation_(export_->attachment_->get_access_generation()) {
+  export_->sessions_.push_back(*this);
+}
+
+bool ExportSession::update_access() {
+  const uint32_t generation = export_->attachment_->get_access_generation();
+  return std::exchange(access_generation_, generation) < generation;
+}
+
+ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
+  constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
+  return last_replies_[tag * kFibonacciMultiplier >> (64 - kReplyIndexBits)];
+}
+
+// A client reuses a tag only after it has received the reply with that tag.
+void ExportSession::record_command(uint64_t tag) {
+  if (const Reply& reply = get_last_reply(tag); reply.tag == tag) confirm_replies(reply.number);
+}
+
+void ExportSession::record_reply(uint64_t tag, WriteTable::EntryList& writes) {
+  get_last_reply(tag) = {tag, ++reply_count_};
+  for (WriteTable::Entry& entry : writes) {
+    entry.reply_number = reply_count_;
+    if ((export_->writes_.get_record(entry).flags & WriteRecord::kOverwritten) != 0) schedule_poll();
+  }
+  answered_writes_.splice(answered_writes_.end(), writes);
+  if (reply_count_ > queue_depth_) confirm_replies(reply_count_ - queue_depth_);
+  if (!is_rule_enabled(ProtocolRule::kF5ReplyEvidence)) confirm_all_replies();
+}
+
+void ExportSession::confirm_replies(uint64_t last_reply_number) {
+  while (!answered_writes_.empty() && answered_writes_.front().reply_number <= last_reply_number) {
+    export_->writes_.remove_entry(answered_writes_.front());
+  }
+}
+
+// The reader of the socket may be a proxy. On a shared volume a reply that it drops would be enough to
+// replace another node's write, so only the client's own messages count there.
+void ExportSession::poll_delivery() {
+  if (!answered_writes_.empty() && !export_->is_shared() && transport_.has_delivered_replies()) {
+    confirm_all_replies();
+  }
+}
+
+void ExportSession::schedule_poll() {
+  if (export_->is_shared() || (poll_timer_.is_armed() && poll_interval_ == kMinPollInterval)) return;
+  poll_interval_ = kMinPollInterval;
+  export_->environment_.arm_timer(poll_timer_, export_->environment_.get_time() + poll_interval_);
+}
+
+void ExportSession::run_scheduled_poll() {
+  poll_delivery();
+  if (answered_writes_.empty()) return;
+  poll_interval_ *= 2;
+  export_->environment_.arm_timer(poll_timer_, export_->environment_.get_time() + poll_interval_);
+}
+
+void ExportSession::abandon_writes() {
+  while (!answered_writes_.empty()) export_->writes_.abandon_entry(answered_writes_.front());
+}
+
+void ExportSession::save_state(pb::SessionState& state) const {
+  state.set_access_generation(access_generation_);
+  for (const WriteTable::Entry& entry : answered_writes_) state.add_write_indexes(entry.index);
+}
+
+void ExportSession::restore_state(const pb::SessionState& state) {
+  access_generation_ = state.access_generation();
+  ++reply_count_;
+  for (const uint32_t index : state.write_indexes()) {
+    WriteTable::Entry* entry = export_->writes_.adopt_entry(index);
+    if (entry == nullptr) continue;
+    entry->session = this;
+    entry->client_id = client_id_;
+    entry->reply_number = reply_count_;
+    answered_writes_.push_back(*entry);
+  }
+  schedule_poll();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "frontend/export.h"
+#include "protocol/frontend.pb.h"
+
+namespace twinblock {
+
+// One ordered channel of replies from an export: an NBD connection, an NVMe IO queue or a ublk queue.
+//
+// It keeps the record of each answered write until there is evidence that the client has the reply (F5). A
+// client takes replies in order, so evidence for one covers all earlier ones. When the session ends, the
+// remaining writes are abandoned: the client may send them again.
+class ExportSession : public AutoUnlinkHook {
+ public:
+  class Transport {
+   public:
+    virtual ~Transport() = default;
+    // Whether all replies have left the kernel's buffers at the client. It may take system calls.
+    virtual bool has_delivered_replies() const = 0;
+    // The volume's state has changed, so update_access() may return true.
+    virtual void check_access() = 0;
+  };
+
+  // The client has at most `queue_depth` requests outstanding. Its sessions have the same `client_id`, or 0.
+  ExportSession(std::shared_ptr<Export> exported, Transport& transport, uint32_t queue_depth,
+                uint32_t client_id = 0);
+  ExportSession(const ExportSession&) = delete;
+  // Precondition: it has no ExportRequest.
+  ~ExportSession() { abandon_writes(); }
+
+  Export& get_export() const { return *export_; }
+  Transport& get_transport() const { return transport_; }
+  // Returns whether a reservation has aborted the node's writes since the last call. The caller must then
+  // abort the commands that have arrived but have no ExportRequest yet.
+  bool update_access();
+
+  // The client has all replies so far, or has stated that it will resend nothing.
+  void confirm_all_replies() { confirm_replies(reply_count_); }
+  // Confirms the replies if the transport has delivered them.
+  void poll_delivery();
+  void abandon_writes();
+
+  // For a planned restart. The next process has the same write table, in which these writes are abandoned.
+  void save_state(pb::SessionState& state) const;
+  void restore_state(const pb::SessionState& state);
+
+ private:
+  friend class ExportRequest;
+
+  struct Reply {
+    uint64_t tag = 0;
+    uint64_t number = 0;
+  };
+  static constexpr int kReplyIndexBits = 9;
+
+  Reply& get_last_reply(uint64_t tag);
+  void record_command(uint64_t tag);
+  void record_reply(uint64_t tag, WriteTable::EntryList& writes);
+  void confirm_replies(uint64_t last_reply_number);
+  void schedule_poll();
+  void run_scheduled_poll();
+
+  std::shared_ptr<Export> export_;
+  Transport& transport_;
+  uint32_t queue_depth_;
+  uint32_t client_id_;
+  uint32_t access_generation_;
+  uint64_t reply_count_ = 0;
+  WriteTable::EntryList answered_writes_;  // In the order of their replies.
+  // By a hash of the tag. A collision only delays a confirmation.
+  std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
+  Duration poll_interval_{};
+  Callback poll_callback_{[this] { run_scheduled_poll(); }};
+  Timer poll_timer_{poll_callback_};
+};
+
+}  // namespace twinblock

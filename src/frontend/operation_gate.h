@@ -1,0 +1,65 @@
+#pragma once
+
+#include "io/synchronization.h"
+
+namespace twinblock {
+
+// Numbers the reads and writes of an export, and lets one of them run alone. They start in arrival order.
+class OperationGate {
+ public:
+  enum class Mode : uint8_t { kConcurrent, kAlone };
+
+  // One read or write, from its arrival to its completion or cancellation.
+  class Operation : public AutoUnlinkHook {
+   public:
+    Operation(OperationGate& gate, Mode mode) : gate_(gate), mode_(mode), start_(gate.environment_) {
+      gate_.waiting_.push_back(*this);
+      gate_.start_operations();
+    }
+    Operation(const Operation&) = delete;
+    ~Operation() {
+      unlink();
+      gate_.start_operations();
+    }
+
+    bool has_started() const { return start_sequence_ != 0; }
+    // Precondition: !has_started().
+    [[nodiscard]] Waiter wait_for_start() { return start_.wait(); }
+    uint64_t get_start_sequence() const { return start_sequence_; }
+
+   private:
+    friend class OperationGate;
+
+    OperationGate& gate_;
+    Mode mode_;
+    uint64_t start_sequence_ = 0;
+    WaitQueue start_;
+  };
+
+  explicit OperationGate(Environment& environment) : environment_(environment) {}
+
+  uint64_t advance_sequence() { return ++sequence_; }
+  // Precondition: an operation is running.
+  uint64_t get_oldest_sequence() const { return running_.front().start_sequence_; }
+
+ private:
+  bool can_start(Mode mode) const {
+    return running_.empty() || (mode == Mode::kConcurrent && running_.front().mode_ == Mode::kConcurrent);
+  }
+  void start_operations() {
+    while (!waiting_.empty() && can_start(waiting_.front().mode_)) {
+      Operation& operation = waiting_.front();
+      waiting_.pop_front();
+      running_.push_back(operation);
+      operation.start_sequence_ = advance_sequence();
+      operation.start_.notify_one();
+    }
+  }
+
+  Environment& environment_;
+  uint64_t sequence_ = 0;
+  IntrusiveList<Operation> waiting_;
+  IntrusiveList<Operation> running_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,132 @@
+#include "frontend/write_table.h"
+
+#include <atomic>
+#include <bit>
+
+namespace twinblock {
+namespace {
+
+constexpr int kBitsPerSizeClass = 4;
+
+}  // namespace
+
+WriteTable::SizeClassAndOffset::type WriteTable::SizeClassAndOffset::operator()(const Entry& entry) const {
+  return {(static_cast<int>(std::bit_width(entry.range.size_bytes)) - 1) / kBitsPerSizeClass,
+          entry.range.offset_bytes};
+}
+
+WriteTable::WriteTable(std::unique_ptr<WriteRecordStorage> storage)
+    : storage_(std::move(storage)), records_(storage_->get_records()) {
+  for (const WriteRecord& record : records_) {
+    Entry& entry = append_entry();
+    if (record.kind == WriteRecord::Kind::kUnused) continue;
+    index_entry(entry);
+    entry.end_sequence = 0;
+    if ((record.flags & WriteRecord::kReplaced) != 0) entry.replacement_sequence = 0;
+    abandon_entry(entry);
+  }
+}
+
+WriteTable::Entry& WriteTable::append_entry() {
+  Entry& entry = entries_.emplace_back();
+  entry.index = entries_.size() - 1;
+  unused_entries_.push_back(entry);
+  return entry;
+}
+
+void WriteTable::index_entry(Entry& entry) {
+  entry.AutoUnlinkHook::unlink();
+  entry.range = get_record(entry).range;
+  entry.reply_number = entry.end_sequence = entry.replacement_sequence = kNever;
+  overlap_index_.insert(entry);
+  used_size_classes_ |= 1U << SizeClassAndOffset()(entry).first;
+}
+
+Result<WriteTable::Entry*> WriteTable::add_entry(const WriteRecord& record) {
+  if (unused_entries_.empty()) {
+    if (entries_.size() == records_.size()) {
+      TWINBLOCK_RETURN_IF_ERROR(storage_->grow_to(std::max(kInitialRecordCount, 2 * records_.size())));
+      records_ = storage_->get_records();
+    }
+    append_entry();
+  }
+  Entry& entry = unused_entries_.front();
+  get_record(entry) = record;
+  // The process can be killed between two stores, and this record may be about to replace another.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  index_entry(entry);
+  return &entry;
+}
+
+void WriteTable::remove_entry(Entry& entry) {
+  adopt_entry(entry.index);
+  get_record(entry).kind = WriteRecord::Kind::kUnused;
+  entry.OverlapHook::unlink();
+  entry.AutoUnlinkHook::unlink();
+  unused_entries_.push_front(entry);
+}
+
+void WriteTable::abandon_entry(Entry& entry) {
+  TWINBLOCK_CHECK(entry.end_sequence != kNever);
+  entry.session = nullptr;
+  entry.AutoUnlinkHook::unlink();
+  abandoned_entries_.push_back(entry);
+  abandoned_index_.insert(entry);
+  if (++abandoned_count_ > kMaxAbandonedCount) remove_entry(abandoned_entries_.front());
+}
+
+WriteTable::Entry* WriteTable::adopt_entry(uint32_t index) {
+  if (index >= entries_.size() || !entries_[index].AbandonedHook::is_linked()) return nullptr;
+  Entry& entry = entries_[index];
+  entry.AbandonedHook::unlink();
+  entry.AutoUnlinkHook::unlink();
+  --abandoned_count_;
+  return &entry;
+}
+
+void WriteTable::remove_abandoned_entries(uint32_t client_id) {
+  for (auto position = abandoned_entries_.begin(); position != abandoned_entries_.end();) {
+    if (Entry& entry = *position++; entry.client_id == client_id) remove_entry(entry);
+  }
+}
+
+void WriteTable::inherit_entries(uint32_t attach_count) {
+  for (const Entry& entry : abandoned_entries_) {
+    WriteRecord& record = get_record(entry);
+    // An attachment between the two may have done anything.
+    if (record.attach_count + 1 != attach_count)
+      record.flags |= WriteRecord::kObserved | WriteRecord::kOverwritten;
+    record.attach_count = attach_count;
+  }
+}
+
+WriteTable::Entries WriteTable::find_overlapping_entries(const ByteRange& range, uint64_t oldest_sequence) {
+  Entries found;
+  for (uint32_t classes = used_size_classes_; classes != 0; classes &= classes - 1) {
+    const int size_class = std::countr_zero(classes);
+    const uint64_t max_size_bytes = UINT64_MAX >> (64 - (size_class + 1) * kBitsPerSizeClass);
+    const std::pair end_key(size_class, range.get_end());
+    auto position = overlap_index_.lower_bound(
+        {size_class, range.offset_bytes - std::min(range.offset_bytes, max_size_bytes)});
+    while (position != overlap_index_.end() && SizeClassAndOffset()(*position) < end_key) {
+      Entry& entry = *position++;
+      if (entry.replacement_sequence < oldest_sequence) {
+        entry.OverlapHook::unlink();
+      } else if (entry.range.get_end() > range.offset_bytes) {
+        found.push_back(&entry);
+      }
+    }
+  }
+  return found;
+}
+
+WriteTable::Entries WriteTable::find_abandoned_entries(const ByteRange& range) {
+  Entries found;
+  for (auto position = abandoned_index_.lower_bound(range.offset_bytes);
+       position != abandoned_index_.end() && position->range.offset_bytes < range.get_end(); ++position) {
+    if (range.contains(position->range)) found.push_back(&*position);
+  }
+  return found;
+}
+
+}  // namespace twinblock

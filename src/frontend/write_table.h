@@ -1,0 +1,156 @@
+#pragma once
+
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "io/environment.h"
+
+namespace twinblock {
+
+class ExportSession;
+
+struct ByteRange {
+  uint64_t offset_bytes = 0;
+  uint64_t size_bytes = 0;
+
+  uint64_t get_end() const { return offset_bytes + size_bytes; }
+  bool contains(const ByteRange& other) const {
+    return offset_bytes <= other.offset_bytes && other.get_end() <= get_end();
+  }
+  bool operator==(const ByteRange& other) const = default;
+};
+
+// A write whose reply the client is not known to have received. An array of these is part of the daemon's
+// saved state.
+struct WriteRecord {
+  enum class Kind : uint8_t { kUnused, kData, kZeroes, kCompareAndWrite };
+  enum Flag : uint8_t {
+    kObserved = 1,     // A read may have returned its data to someone who lacks its reply.
+    kOverwritten = 2,  // Another write may have changed a part of its range afterwards.
+    kReplaced = 4,     // A later write has changed all of it.
+  };
+
+  ByteRange range;
+  uint32_t checksum = 0;      // CRC32C of the data.
+  uint32_t attach_count = 0;  // pb::VolumeState::attach_count, as known when the write started.
+  Kind kind = Kind::kUnused;
+  uint8_t flags = 0;
+  std::array<uint8_t, 6> reserved{};
+};
+static_assert(sizeof(WriteRecord) == 32);
+
+// Memory that the next daemon process finds as this one left it.
+class WriteRecordStorage {
+ public:
+  virtual ~WriteRecordStorage() = default;
+  virtual std::span<WriteRecord> get_records() = 0;
+  // Appends unused records. Invalidates the result of get_records() if it succeeds.
+  virtual Status grow_to(size_t record_count) = 0;
+};
+
+// For an export that does not resume after a crash.
+class VolatileWriteRecordStorage final : public WriteRecordStorage {
+ public:
+  explicit VolatileWriteRecordStorage(ByteSpan saved_records = {})
+      : records_(saved_records.size() / sizeof(WriteRecord)) {
+    const MutableByteSpan bytes = std::as_writable_bytes(std::span(records_));
+    std::ranges::copy(saved_records.first(bytes.size()), bytes.begin());
+  }
+
+  std::span<WriteRecord> get_records() override { return records_; }
+  Status grow_to(size_t record_count) override {
+    records_.resize(record_count);
+    return {};
+  }
+
+ private:
+  std::vector<WriteRecord> records_;
+};
+
+// Allocates and indexes the WriteRecords of one export. The rules are in export_request.cpp.
+class WriteTable {
+  template <int kTag>
+  using Hook = boost::intrusive::set_base_hook<boost::intrusive::tag<std::integral_constant<int, kTag>>,
+                                               boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  using OverlapHook = Hook<0>;
+  using AbandonedHook = Hook<1>;
+
+ public:
+  static constexpr size_t kInitialRecordCount = 1024;
+  // Beyond it, the oldest abandoned write is dropped.
+  static constexpr size_t kMaxAbandonedCount = 1 << 16;
+  static constexpr uint64_t kNever = UINT64_MAX;
+
+  // It is in the list of its request, then in that of its session, and abandoned if that session ends.
+  struct Entry : AutoUnlinkHook, OverlapHook, AbandonedHook {
+    uint32_t index = 0;
+    ByteRange range;
+    ExportSession* session = nullptr;  // Null once abandoned.
+    uint32_t client_id = 0;
+    uint64_t reply_number = kNever;  // Counts the replies of `session`.
+    // On the scale of Export's operation sequence:
+    uint64_t end_sequence = kNever;
+    uint64_t replacement_sequence = kNever;
+  };
+  using EntryList = IntrusiveList<Entry>;
+  using Entries = boost::container::small_vector<Entry*, 8>;
+
+  // The records that `storage` already has become abandoned writes.
+  explicit WriteTable(std::unique_ptr<WriteRecordStorage> storage);
+
+  std::span<const WriteRecord> get_records() const { return records_.first(entries_.size()); }
+  // Valid until the next add_entry().
+  WriteRecord& get_record(const Entry& entry) { return records_[entry.index]; }
+  bool has_abandoned_entries() const { return abandoned_count_ > 0; }
+
+  Result<Entry*> add_entry(const WriteRecord& record);
+  void remove_entry(Entry& entry);
+  // Precondition: the write is not executing.
+  void abandon_entry(Entry& entry);
+  // Undoes abandon_entry(). Returns null if the record at `index` is not an abandoned write.
+  Entry* adopt_entry(uint32_t index);
+  void remove_abandoned_entries(uint32_t client_id);
+  // Takes over the abandoned writes of an earlier export, for the attachment that made `attach_count`.
+  void inherit_entries(uint32_t attach_count);
+
+  // Omits the writes that were replaced before `oldest_sequence`, which must never decrease.
+  Entries find_overlapping_entries(const ByteRange& range, uint64_t oldest_sequence);
+  // Returns the abandoned writes that lie within `range`, by offset.
+  Entries find_abandoned_entries(const ByteRange& range);
+
+ private:
+  // Entries of similar size are adjacent, so that a large one does not lengthen the search among small ones.
+  struct SizeClassAndOffset {
+    using type = std::pair<int, uint64_t>;  // NOLINT(readability-identifier-naming): Boost requires it.
+    type operator()(const Entry& entry) const;
+  };
+  struct Offset {
+    using type = uint64_t;  // NOLINT(readability-identifier-naming): Boost requires it.
+    type operator()(const Entry& entry) const { return entry.range.offset_bytes; }
+  };
+  template <typename IndexHook, typename Key>
+  using Index = boost::intrusive::multiset<Entry, boost::intrusive::base_hook<IndexHook>,
+                                           boost::intrusive::key_of_value<Key>,
+                                           boost::intrusive::constant_time_size<false>>;
+
+  Entry& append_entry();
+  void index_entry(Entry& entry);
+
+  std::unique_ptr<WriteRecordStorage> storage_;
+  std::span<WriteRecord> records_;
+  std::deque<Entry> entries_;  // Parallel to the start of records_.
+  EntryList unused_entries_;
+  EntryList abandoned_entries_;  // Oldest first.
+  size_t abandoned_count_ = 0;
+  Index<OverlapHook, SizeClassAndOffset> overlap_index_;
+  Index<AbandonedHook, Offset> abandoned_index_;
+  uint32_t used_size_classes_ = 0;  // A bit mask.
+};
+
+}  // namespace twinblock

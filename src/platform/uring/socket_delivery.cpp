@@ -1,0 +1,78 @@
+#include "platform/uring/socket_delivery.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include <cstring>
+
+#include "base/file_descriptor.h"
+#include "platform/uring/socket_address.h"
+
+namespace twinblock {
+namespace {
+
+void copy_host(const SocketAddress& address, void* destination) {
+  if (address.get_family() == AF_INET) {
+    std::memcpy(destination, &reinterpret_cast<const sockaddr_in&>(address.storage).sin_addr,
+                sizeof(in_addr));
+  } else {
+    std::memcpy(destination, &reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr,
+                sizeof(in6_addr));
+  }
+}
+
+// Looks up the other end of a TCP connection with sock_diag(7).
+bool is_peer_receive_queue_empty(const SocketAddress& local, const SocketAddress& peer) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 query;
+  } request{};
+  request.header = {
+      .nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
+  request.query.sdiag_family = peer.get_family();
+  request.query.sdiag_protocol = IPPROTO_TCP;
+  request.query.id = {.idiag_sport = htons(get_port(peer)),
+                      .idiag_dport = htons(get_port(local)),
+                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
+  copy_host(peer, request.query.id.idiag_src);
+  copy_host(local, request.query.id.idiag_dst);
+  struct {
+    nlmsghdr header;
+    inet_diag_msg socket;
+  } reply{};
+  const FileDescriptor netlink(
+      socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
+  // If no connection matches, the kernel reports a listener on the same port.
+  return send(netlink.get(), &request, sizeof(request), 0) > 0 &&
+         recv(netlink.get(), &reply, sizeof(reply), 0) == sizeof(reply) &&
+         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && reply.socket.idiag_state != TCP_LISTEN &&
+         reply.socket.idiag_rqueue == 0;
+}
+
+}  // namespace
+
+bool has_peer_read_socket(int socket) {
+  // For a Unix socket this counts unread bytes, and for TCP unacknowledged ones.
+  int pending_bytes = 0;
+  SocketAddress local;
+  SocketAddress peer;
+  if (ioctl(socket, SIOCOUTQ, &pending_bytes) != 0 || pending_bytes != 0 ||
+      getsockname(socket, local.get_pointer(), &local.size_bytes) != 0) {
+    return false;
+  }
+  if (local.get_family() != AF_UNIX && (getpeername(socket, peer.get_pointer(), &peer.size_bytes) != 0 ||
+                                        !is_peer_receive_queue_empty(local, peer))) {
+    return false;
+  }
+  // A peer that closes with unread bytes also empties the queue, after it has set an error on this socket.
+  pollfd state{.fd = socket};
+  return poll(&state, 1, 0) >= 0 && (state.revents & POLLERR) == 0;
+}
+
+}  // namespace twinblock

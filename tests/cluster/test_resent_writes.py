@@ -1,0 +1,159 @@
+"""Writes that an NBD client sends again, or was told had failed (rules F4 and F5)."""
+
+import select
+import socket
+import struct
+import threading
+
+import nbd
+import pytest
+
+from frontend_support import Daemon, connect_nbd
+from harness.machine import wait_until
+
+OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
+NBD_REPLY_MAGIC = struct.pack(">I", 0x67446698)
+
+
+def start_write(handle, data, offset_bytes=0):
+    return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset_bytes)
+
+
+def wait_for_unread_reply(handle):
+    assert select.select([handle.aio_get_fd()], [], [], 60)[0]
+
+
+def overwrite_from_other_node(cluster, **options):
+    server = cluster.serve("volume", node="other", **options)
+    connect_nbd(server.get_uri()).pwrite(NEW_BLOCK, 0)
+    assert server.terminate() == 0
+
+
+def read_from_other_node(cluster):
+    return connect_nbd(cluster.serve("volume", node="reader", mode="read-only").get_uri()).pread(4096, 0)
+
+
+class ReplyDroppingProxy(threading.Thread):
+    """Forwards two NBD connections. It drops the first reply, and ends that connection at `disconnection`."""
+
+    def __init__(self, socket_path, server_path):
+        super().__init__(daemon=True)
+        self.listener = socket.create_server(str(socket_path), family=socket.AF_UNIX)
+        self.server_path = server_path
+        self.dropped_reply, self.disconnection = threading.Event(), threading.Event()
+        self.start()
+
+    def run(self):
+        with self.listener:
+            for _ in range(2):
+                with self.listener.accept()[0] as client, socket.socket(socket.AF_UNIX) as server:
+                    server.connect(str(self.server_path))
+                    self.forward_bytes({client: server, server: client})
+
+    def forward_bytes(self, destinations):
+        while data := (source := select.select(list(destinations), [], [])[0][0]).recv(1 << 16):
+            if data.startswith(NBD_REPLY_MAGIC) and not self.dropped_reply.is_set():
+                self.dropped_reply.set()
+                self.disconnection.wait()
+                return
+            destinations[source].sendall(data)
+
+
+@pytest.fixture
+def daemon(cluster):
+    cluster.create_volume("volume")
+    return Daemon(cluster)
+
+
+@pytest.mark.parametrize(
+    "reader, is_reply_read, is_applied",
+    [
+        ("same node", False, False),
+        ("other node", False, False),
+        (None, False, True),
+        ("same node", True, True),
+    ],
+)
+def test_repeated_write_fails_only_if_reads_would_go_backwards(
+    cluster, daemon, reader, is_reply_read, is_applied
+):
+    daemon.attach("volume")
+    uri = daemon.get_uri("volume")
+    first, second = connect_nbd(uri), connect_nbd(uri)
+    if is_reply_read:
+        first.pwrite(OLD_BLOCK, 0)
+    else:
+        start_write(first, OLD_BLOCK)
+        wait_for_unread_reply(first)
+    if reader is not None:
+        assert (
+            second.pread(4096, 0) if reader == "same node" else read_from_other_node(cluster)
+        ) == OLD_BLOCK
+    second.pwrite(NEW_BLOCK, 0)
+    daemon.process.kill()
+    if reader == "other node":
+        cluster.run("volume", "fence", "volume", node="reader")
+    daemon.start()
+
+    handle = connect_nbd(uri)
+    assert handle.pread(4096, 0) == NEW_BLOCK
+    if is_applied:
+        handle.pwrite(OLD_BLOCK, 0)
+    else:
+        with pytest.raises(nbd.Error, match="EIO"):
+            handle.pwrite(OLD_BLOCK, 0)
+    assert handle.pread(4096, 0) == (OLD_BLOCK if is_applied else NEW_BLOCK)
+
+
+def test_qemu_does_not_resend_over_the_write_of_another_node(cluster, daemon):
+    daemon.attach("volume", mode="shared")
+    proxy_path = cluster.work_directory / "proxy.sock"
+    proxy = ReplyDroppingProxy(proxy_path, daemon.socket_path)
+    options = f"driver=nbd,server.type=unix,server.path={proxy_path},export=volume,reconnect-delay=60"
+    qemu = cluster.spawn("qemu", ["qemu-io", "--image-opts", options, "-c", "write -P 1 0 4k"])
+    assert proxy.dropped_reply.wait(60)
+    overwrite_from_other_node(cluster, mode="shared")
+    daemon.run("daemon", "restart")
+    proxy.disconnection.set()
+    qemu.wait()
+    assert read_from_other_node(cluster) == NEW_BLOCK
+    assert "repeats a write of a lost connection" in daemon.process.stderr_path.read_text()
+    assert daemon.get_exports()["volume"]["state"] == "ok"
+
+
+def test_resend_is_recognized_after_a_detach_and_an_attach(cluster, daemon):
+    daemon.attach("volume")
+    handle = connect_nbd(daemon.get_uri("volume"))
+    start_write(handle, OLD_BLOCK)
+    wait_for_unread_reply(handle)
+    del handle
+    daemon.run("detach", "volume")
+    overwrite_from_other_node(cluster)
+    daemon.attach("volume")
+    handle = connect_nbd(daemon.get_uri("volume"))
+    with pytest.raises(nbd.Error, match="EIO"):
+        handle.pwrite(OLD_BLOCK, 0)
+    assert handle.pread(4096, 0) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("ending", ["detach", "SIGTERM"])
+def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon, ending):
+    cluster.run("volume", "update", "volume", iops_limit=20)
+    other = connect_nbd(cluster.serve("volume", node="other", mode="shared").get_uri())
+    daemon.attach("volume", mode="shared")
+    handle = connect_nbd(daemon.get_uri("volume"))
+    cookies = [start_write(handle, OLD_BLOCK[:512], index * 4096) for index in reversed(range(80))]
+    wait_for_unread_reply(handle)  # The last write waits for about 8 s.
+    if ending == "detach":
+        command = [cluster.binary_path, "detach", "volume", "--state-directory", daemon.state_directory]
+        process = cluster.spawn("detach", command)
+    else:
+        process = daemon.process
+        process.popen.terminate()
+    with pytest.raises(nbd.Error):
+        while not handle.aio_command_completed(cookies[-1]):
+            handle.poll(-1)
+    other.pwrite(NEW_BLOCK, 0)
+    assert process.wait() == 0
+    wait_until(lambda: len(cluster.show_volume("volume")["attachments"]) == 1, "the detach")
+    assert other.pread(4096, 0) == NEW_BLOCK

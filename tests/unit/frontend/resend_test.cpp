@@ -1,0 +1,208 @@
+// Rules F4 and F5, without a wire protocol.
+#include "unit/frontend/frontend_fixture.h"
+
+namespace twinblock {
+namespace {
+
+constexpr uint32_t kQueueDepth = 8;
+
+struct Client final : ExportSession::Transport {
+  explicit Client(std::shared_ptr<Export> exported) : session(std::move(exported), *this, kQueueDepth) {}
+  bool has_delivered_replies() const override { return has_read_replies; }
+  void check_access() override {}
+
+  bool has_read_replies = false;
+  uint64_t next_tag = 0;
+  ExportSession session;
+};
+
+class ResendTest : public FrontendFixture {
+ protected:
+  ResendTest() { reconnect(); }
+
+  void reconnect() {
+    first = std::make_unique<Client>(exports["volume"]);
+    second = std::make_unique<Client>(exports["volume"]);
+  }
+
+  // Only the volume and the write records survive.
+  void crash_daemon() {
+    const std::span records = exports["volume"]->get_write_table().get_records();
+    auto storage = std::make_unique<VolatileWriteRecordStorage>(std::as_bytes(records));
+    auto attachment =
+        std::make_unique<MemoryAttachment>(process, "volume", kVolumeSizeBytes, volume->get_mode());
+    attachment->content = volume->content;
+    volume = attachment.get();
+    exports["volume"] = std::make_shared<Export>(process, std::move(attachment), 1, std::move(storage));
+    reconnect();
+  }
+
+  static Task<ErrorCode> execute_request(Client& client,
+                                         std::function<Task<Status>(ExportRequest&)> operation) {
+    ExportRequest request(client.session, client.next_tag++);
+    const Status status = co_await operation(request);
+    request.record_reply();
+    co_return status.get_code();
+  }
+  static Task<ErrorCode> start_write(Client& client, ByteSpan data, uint64_t offset_bytes = 0) {
+    return execute_request(client, [=](ExportRequest& request) { return request.write(offset_bytes, data); });
+  }
+  ErrorCode write_bytes(Client& client, ByteSpan data, uint64_t offset_bytes = 0) {
+    return run(start_write(client, data, offset_bytes));
+  }
+  void read_block(Client& client, uint64_t offset_bytes = 0) {
+    Buffer data(kBlockSize);
+    run(execute_request(client, [&](ExportRequest& request) { return request.read(offset_bytes, data); }));
+  }
+  void read_and_overwrite() {
+    read_block(*second);
+    EXPECT_EQ(write_bytes(*second, new_block), ErrorCode::kOk);
+  }
+  void expect_applied_write() {
+    EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kOk);
+    EXPECT_TRUE(contains_bytes(0, old_block));
+  }
+  void expect_refused_write() {
+    EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kIoError);
+    EXPECT_TRUE(contains_bytes(0, new_block));
+  }
+
+  std::unique_ptr<Client> first;
+  std::unique_ptr<Client> second;
+  std::vector<std::byte> old_block = make_random_bytes(kBlockSize);
+  std::vector<std::byte> new_block = make_random_bytes(kBlockSize);
+};
+
+TEST_F(ResendTest, WriteThatWasReadAndOverwrittenFailsUntilTheClientHasTheError) {
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  crash_daemon();
+  expect_refused_write();
+  reconnect();
+  expect_refused_write();
+  crash_daemon();
+  expect_refused_write();
+  expect_applied_write();
+}
+
+TEST_F(ResendTest, ReadAndOverwriteAfterTheCrashCountToo) {
+  write_bytes(*first, old_block);
+  crash_daemon();
+  read_and_overwrite();
+  expect_refused_write();
+}
+
+TEST_F(ResendTest, WriteThatWasOnlyReadIsApplied) {
+  write_bytes(*first, old_block);
+  read_block(*second);
+  crash_daemon();
+  expect_applied_write();
+}
+
+TEST_F(ResendTest, ClientThatWaitsForEachWriteCanRestoreEarlierData) {
+  write_bytes(*first, old_block);
+  read_block(*first);
+  write_bytes(*second, new_block);
+  read_block(*second);
+  crash_daemon();
+  read_block(*second);
+  expect_applied_write();
+}
+
+TEST_F(ResendTest, EachKindOfEvidenceConfirmsAReply) {
+  const std::function<void()> confirmations[] = {[&] { first->has_read_replies = true; },
+                                                 [&] {
+                                                   --first->next_tag;
+                                                   read_block(*first, kBlockSize);
+                                                 },
+                                                 [&] {
+                                                   for (uint32_t count = 0; count < kQueueDepth; ++count)
+                                                     read_block(*first, kBlockSize);
+                                                 }};
+  for (const auto& confirm_reply : confirmations) {
+    old_block = make_random_bytes(kBlockSize);
+    new_block = make_random_bytes(kBlockSize);
+    write_bytes(*first, old_block);
+    confirm_reply();
+    read_and_overwrite();
+    crash_daemon();
+    expect_applied_write();
+  }
+}
+
+TEST_F(ResendTest, PlannedRestartAbandonsNoWriteAndForgetsNone) {
+  for (const bool loses_connection : {true, false}) {
+    old_block = make_random_bytes(kBlockSize);
+    new_block = make_random_bytes(kBlockSize);
+    write_bytes(*first, old_block);
+    read_and_overwrite();
+    pb::SessionState state;
+    first->session.save_state(state);
+    crash_daemon();
+    first->session.restore_state(state);
+    if (loses_connection) reconnect();
+    loses_connection ? expect_refused_write() : expect_applied_write();
+  }
+}
+
+TEST_F(ResendTest, ResendIsRecognizedInsideAMergedWrite) {
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  reconnect();
+  old_block.resize(2 * kBlockSize);
+  expect_refused_write();
+}
+
+TEST_F(ResendTest, LaterWriteWaitsForAResend) {
+  write_bytes(*first, old_block);
+  read_block(*second);
+  reconnect();
+  volume->latency = 1s;
+  std::optional<ErrorCode> result;
+  TaskScope resend(process);
+  resend.spawn(store_value(start_write(*first, old_block), result));
+  volume->latency = 1ms;
+  EXPECT_EQ(write_bytes(*second, new_block), ErrorCode::kOk);
+  EXPECT_EQ(result, ErrorCode::kOk);
+  EXPECT_TRUE(contains_bytes(0, new_block));
+}
+
+TEST_F(ResendTest, ResendToASharedVolumeSucceedsOnlyIfItChangesNothing) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  reconnect();
+  write_bytes(*first, old_block);
+  reconnect();
+  EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kOk);
+  reconnect();
+  std::ranges::copy(new_block, volume->content.begin());
+  expect_refused_write();
+  EXPECT_EQ(volume->started_write_count, 1);
+}
+
+TEST_F(ResendTest, ResentCompareAndWriteDoesNotReportAMiscompare) {
+  const std::vector<std::byte> zeros(kBlockSize);
+  const auto swap_block = [&](ExportRequest& request) {
+    return request.compare_and_write(0, zeros, old_block);
+  };
+  EXPECT_EQ(run(execute_request(*first, swap_block)), ErrorCode::kOk);
+  reconnect();
+  EXPECT_EQ(run(execute_request(*first, swap_block)), ErrorCode::kIoError);
+  EXPECT_EQ(run(execute_request(*first, swap_block)), ErrorCode::kMiscompare);
+}
+
+TEST_F(ResendTest, EachRangeOfARequestNeedsTheAccessOfItsArrival) {
+  write_bytes(*first, old_block);
+  ExportRequest request(first->session, 100);
+  EXPECT_TRUE(run(request.write_zeroes(kBlockSize, kBlockSize)).is_ok());
+  ++volume->access_generation;
+  EXPECT_EQ(run(request.write_zeroes(0, kBlockSize)).get_code(), ErrorCode::kReservationConflict);
+  EXPECT_TRUE(contains_bytes(0, old_block));
+}
+
+TEST_F(ResendTest, QueueDepthBoundsTheRecordsOfASession) {
+  for (int count = 0; count < 100; ++count) write_bytes(*first, old_block);
+  EXPECT_EQ(exports["volume"]->get_write_table().get_records().size(), kQueueDepth + 1);
+}
+
+}  // namespace
+}  // namespace twinblock
