@@ -233,9 +233,7 @@ class SeedExecution {
       return true;
     return std::ranges::any_of(context_.get_operations(), [&](const history::Operation& operation) {
       return operation.volume_id == volume.volume_id() && operation.block_index == block_index &&
-             operation.kind != history::OperationKind::kRead &&
-             (operation.outcome == history::Outcome::kFailed ||
-              operation.outcome == history::Outcome::kPending);
+             operation.kind != history::OperationKind::kRead && history::is_indeterminate(operation.outcome);
     });
   }
 

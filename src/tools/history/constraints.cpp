@@ -72,7 +72,7 @@ class ConstraintBuilder {
       Step& step = steps_.emplace_back(Step{timed});
       step.is_discard = operation.kind == OperationKind::kDiscard;
       step.is_miscompare = operation.outcome == Outcome::kMiscompare;
-      step.is_optional = operation.outcome == Outcome::kFailed || operation.outcome == Outcome::kPending;
+      step.is_optional = is_indeterminate(operation.outcome);
       step.last_reader_invoke_ns.fill(kBeginningOfTime);
       if (is_read || operation.kind == OperationKind::kCompareAndWrite)
         step.read_mask = operation.sector_mask;

@@ -47,7 +47,7 @@ std::string format_request(const Operation& operation) {
 }  // namespace
 
 std::string format_operation(const Operation& operation) {
-  constexpr std::array kOutcomeNames = {"pending", "ok", "miscompare", "failed"};
+  constexpr std::array kOutcomeNames = {"pending", "ok", "miscompare", "failed", "fenced"};
   return fmt::format("{} .. {} attachment {}: {}: {}", format_time(operation.invoke_ns),
                      format_time(operation.response_ns), operation.attachment_id, format_request(operation),
                      kOutcomeNames.at(static_cast<size_t>(operation.outcome)));

@@ -28,7 +28,12 @@ enum class Outcome : uint8_t {
   kOk,
   kMiscompare,
   kFailed,  // A write with this outcome may or may not have taken effect.
+  kFenced,  // The same, but it cannot take effect after its response (C4).
 };
+
+constexpr bool is_indeterminate(Outcome outcome) {
+  return outcome != Outcome::kOk && outcome != Outcome::kMiscompare;
+}
 
 // The part of one request that concerns one block.
 struct Operation {

@@ -115,7 +115,7 @@ class FileRecorder final : public Recorder {
 };
 
 bool is_valid_operation(const Operation& operation) {
-  return operation.kind <= OperationKind::kCompareAndWrite && operation.outcome <= Outcome::kFailed &&
+  return operation.kind <= OperationKind::kCompareAndWrite && operation.outcome <= Outcome::kFenced &&
          operation.sector_mask != 0 && operation.invoke_ns >= 0 && operation.response_ns >= 0 &&
          (operation.outcome != Outcome::kMiscompare || operation.kind == OperationKind::kCompareAndWrite);
 }

@@ -10,8 +10,9 @@
 namespace twinblock::history {
 namespace {
 
-Outcome convert_status(const Status& status) {
+Outcome convert_status(const Status& status, bool is_fenced_status_final) {
   if (status.is_ok()) return Outcome::kOk;
+  if (status.get_code() == ErrorCode::kFenced && is_fenced_status_final) return Outcome::kFenced;
   return status.get_code() == ErrorCode::kMiscompare ? Outcome::kMiscompare : Outcome::kFailed;
 }
 
@@ -72,6 +73,7 @@ Task<Result<std::unique_ptr<RecordedAttachment>>> RecordedAttachment::attach(Cli
     co_return attachment.get_status();
   }
   auto recorded = std::make_unique<RecordedAttachment>(std::move(*attachment), recording);
+  recorded->is_fenced_status_final_ = true;
   ++recording.statistics.attach_count;
   recording.recorder.add_attach({recorded->get_volume_id(), to_integer(recorded->attachment_->get_id()),
                                  std::move(node_name), convert_mode(options.mode), invoke_ns,
@@ -150,7 +152,7 @@ Task<Status> RecordedAttachment::execute_request(OperationKind kind, SectorRange
     }
     if (value != nullptr) *value = operations.front()->value;
   }
-  pending.record_outcome(convert_status(status), response_ns);
+  pending.record_outcome(convert_status(status, is_fenced_status_final_), response_ns);
   update_statistics(kind, status, Duration(response_ns - request.invoke_ns));
   co_return status;
 }

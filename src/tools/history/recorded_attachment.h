@@ -63,6 +63,8 @@ class RecordedAttachment {
 
   std::unique_ptr<Attachment> attachment_;
   Recording& recording_;
+  bool is_fenced_status_final_ =
+      false;  // C4 holds for an attachment of a ClientNode, not behind a front end.
 };
 
 }  // namespace twinblock::history

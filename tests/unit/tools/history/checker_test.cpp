@@ -125,6 +125,17 @@ TEST_F(CheckerTest, RejectsFailedWriteOverLaterWrite) {
   EXPECT_EQ(get_verdict(), Verdict::kOk);
 }
 
+TEST_F(CheckerTest, RejectsWriteThatTakesEffectAfterItReturnedFenced) {
+  add_write(20, 30, 2).outcome = Outcome::kFenced;
+  add_write(0, 10, 1);
+  add_read(60, 70, 2);
+  EXPECT_EQ(get_verdict(), Verdict::kOk);
+  add_read(40, 50, 1);
+  EXPECT_EQ(get_verdict(), Verdict::kViolation);
+  history.operations.front().outcome = Outcome::kFailed;
+  EXPECT_EQ(get_verdict(), Verdict::kOk);
+}
+
 TEST_F(CheckerTest, RejectsWriteThatTakesEffectAfterFenceOrConflictingAttach) {
   history.attaches.push_back({.attachment_id = 1, .node = "a", .invoke_ns = 0, .response_ns = 1});
   add_write(2, 10, 1).outcome = Outcome::kFailed;
