@@ -35,9 +35,12 @@ typedef enum twinblock_status {
   TWINBLOCK_TIMEOUT = 7,
   TWINBLOCK_UNAVAILABLE = 8,
   TWINBLOCK_IO_ERROR = 9,
-  TWINBLOCK_DATA_LOSS = 10, /* No replica has an intact copy of a block. Overwriting it clears the error. */
+  /* No replica has an intact copy of a block, until it is overwritten. Or the replicas have lost writes that
+   * this attachment has seen, until a salvage or a new attach. */
+  TWINBLOCK_DATA_LOSS = 10,
   TWINBLOCK_UNSUPPORTED_VERSION = 11,
-  TWINBLOCK_FENCED = 12, /* Permanent: detach, and attach again. */
+  /* Permanent: detach, and attach again. The write may have taken effect, but cannot do so from now on. */
+  TWINBLOCK_FENCED = 12,
   TWINBLOCK_READ_ONLY = 13,
   TWINBLOCK_MISCOMPARE = 14, /* Nothing was written. */
   TWINBLOCK_RESERVATION_CONFLICT = 15
@@ -70,12 +73,15 @@ typedef struct twinblock_node_options {
   twinblock_threading threading;
 } twinblock_node_options;
 
-/* `options` may be NULL. Does not wait for the cluster. A node cannot be used in a child process after fork.
- */
+/* `options` may be NULL. Does not wait for the cluster. The process may exit with open nodes.
+ *
+ * After fork, every call of the child on an inherited node or volume fails with TWINBLOCK_INVALID_ARGUMENT
+ * and frees nothing; such a volume reports size 0 and is fenced. The child may open nodes of its own. A child
+ * that is forked inside a callback must not return from it. */
 TWINBLOCK_API twinblock_status twinblock_open_node(const twinblock_node_options* options,
                                                    twinblock_node** node);
 /* Detaches the remaining volumes and frees the node, also if a detach fails. No other call on the node or its
- * volumes may be in progress. */
+ * volumes may be in progress. Pending callbacks run first, and their submits fail with TWINBLOCK_FENCED. */
 TWINBLOCK_API twinblock_status twinblock_close_node(twinblock_node* node);
 /* For TWINBLOCK_THREADING_CALLER: runs the event loop until a callback has run or `timeout_us` have passed. 0
  * does not wait, and a negative value waits indefinitely. `callback_count` may be NULL. */
@@ -104,7 +110,7 @@ TWINBLOCK_API twinblock_status twinblock_attach(twinblock_node* node, const char
                                                 const twinblock_attach_options* options,
                                                 twinblock_volume** volume);
 /* Waits for the callbacks of pending requests, and frees the volume, also on failure. On success, no write of
- * this attachment can take effect any more. Only callbacks may use the volume during this call. */
+ * this attachment can take effect any more. Only its own callbacks may use the volume during this call. */
 TWINBLOCK_API twinblock_status twinblock_detach(twinblock_volume* volume);
 /* Follows a resize. */
 TWINBLOCK_API uint64_t twinblock_get_size_bytes(const twinblock_volume* volume);
@@ -119,7 +125,7 @@ typedef enum twinblock_operation {
   TWINBLOCK_OPERATION_WRITE_ZEROES = 3,
   /* Within one block: atomically writes `data` if the range equals `expected`. */
   TWINBLOCK_OPERATION_COMPARE_AND_WRITE = 4,
-  /* Completed writes are already durable, so this only reports whether the attachment is usable. */
+  /* Completed writes are already durable, so this only asks the targets whether the attachment is fenced. */
   TWINBLOCK_OPERATION_FLUSH = 5
 } twinblock_operation;
 

@@ -24,13 +24,14 @@ constexpr std::array kErrorCodes = {ErrorCode::kOk,
                                     ErrorCode::kReservationConflict};
 static_assert(kErrorCodes.size() == TWINBLOCK_RESERVATION_CONFLICT + 1);
 
-thread_local std::string last_error;
+// Has no destructor, because exit handlers and other destructors may still call the library.
+thread_local std::array<char, 2048> last_error{};
 
 }  // namespace
 
 twinblock_status report_status(const Status& status) {
   if (status.is_ok()) return TWINBLOCK_OK;
-  last_error = status.get_message();
+  last_error[status.get_message().copy(last_error.data(), last_error.size() - 1)] = '\0';
   const auto* const code = std::ranges::find(kErrorCodes, status.get_code());
   return code == kErrorCodes.end() ? TWINBLOCK_IO_ERROR
                                    : static_cast<twinblock_status>(code - kErrorCodes.begin());
@@ -49,4 +50,4 @@ const char* twinblock_get_status_name(twinblock_status status) {
   return twinblock::get_error_name(twinblock::kErrorCodes[index]).data();
 }
 
-const char* twinblock_get_last_error() { return twinblock::last_error.c_str(); }
+const char* twinblock_get_last_error() { return twinblock::last_error.data(); }

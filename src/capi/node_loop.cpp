@@ -1,6 +1,7 @@
 #include "capi/node_loop.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <csignal>
@@ -11,6 +12,13 @@ namespace {
 
 // Longer than a typical IO. Waking a sleeping thread would take about as long as the IO itself.
 constexpr Duration kSpinTime = 200us;
+// Only a callback that blocks delays a halt. It may be waiting for the thread that exits.
+constexpr Duration kHaltTimeout = 5s;
+constexpr Duration kHaltCheckInterval = 100ms;
+
+Status make_exit_error() {
+  return {ErrorCode::kUnavailable, "the node has stopped because the process exits"};
+}
 
 }  // namespace
 
@@ -25,12 +33,14 @@ class NodeLoop::Completion {
   }
   bool is_complete() const { return is_complete_; }
 
-  Status wait() {
+  Status wait(const std::atomic<bool>& is_halted) {
     const TimePoint spin_end = std::chrono::steady_clock::now() + kSpinTime;
     while (!is_complete_ && std::chrono::steady_clock::now() < spin_end) std::this_thread::yield();
     // Also waits for complete() to stop using this object.
     std::unique_lock lock(mutex_);
-    condition_.wait(lock, [this] { return is_complete(); });
+    while (!condition_.wait_for(lock, kHaltCheckInterval, [this] { return is_complete(); })) {
+      if (is_halted) return make_exit_error();
+    }
     return status_;
   }
 
@@ -54,12 +64,19 @@ Result<std::unique_ptr<NodeLoop>> NodeLoop::create(const NodeConfig& config, boo
   } catch (const std::system_error& error) {
     return make_system_error(error.code().value(), "create the thread of the event loop");
   }
-  TWINBLOCK_RETURN_IF_ERROR(startup.wait());
+  TWINBLOCK_RETURN_IF_ERROR(startup.wait(loop->is_halted_));
+  loop->exit_hook_.emplace(std::bind_front(&NodeLoop::halt_thread, loop.get()));
   return loop;
 }
 
 NodeLoop::~NodeLoop() {
   if (!thread_.joinable()) return;
+  exit_hook_.reset();
+  if (is_halted_) {
+    std::ignore = state_.release();  // Only its thread may destroy it.
+    thread_.detach();
+    return;
+  }
   if (const std::lock_guard lock(stop_mutex_); state_) post([this] { is_stopping_ = true; });
   thread_.join();
 }
@@ -90,7 +107,26 @@ void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
   state_.reset();
 }
 
+// Stops the thread for good, before exit() destroys the state of the libraries that it uses.
+void NodeLoop::halt_thread() {
+  if (is_loop_thread()) {
+    is_halted_ = true;
+    return;
+  }
+  post([this] {
+    is_halted_ = true;
+    for (;;) pause();
+  });
+  const TimePoint deadline = std::chrono::steady_clock::now() + kHaltTimeout;
+  while (!is_halted_ && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(kSpinTime);
+}
+
 Status NodeLoop::check_caller(bool is_blocking) const {
+  if (is_inherited()) {
+    return {ErrorCode::kInvalidArgument,
+            "the node belongs to the parent process; open a new node after fork"};
+  }
+  if (is_halted_) return make_exit_error();
   if (!is_loop_thread()) {
     if (has_own_thread_) return {};
     return {ErrorCode::kInvalidArgument,
@@ -118,7 +154,7 @@ Status NodeLoop::run_blocking(const std::function<Task<Status>()>& create_task) 
     start_task();
     while (!completion.is_complete()) state_->environment->run_once(kNoDeadline);
   }
-  return completion.wait();
+  return completion.wait(is_halted_);
 }
 
 Result<size_t> NodeLoop::poll(TimePoint deadline) {

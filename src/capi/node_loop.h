@@ -4,8 +4,10 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
+#include "capi/process_events.h"
 #include "client/client_node.h"
 #include "config/cluster_config.h"
 #include "io/task_scope.h"
@@ -21,6 +23,8 @@ class NodeLoop {
 
   // Fails if this thread may not submit work, or may not block.
   Status check_caller(bool is_blocking) const;
+  // In a forked child. The ring and the sockets are the parent's, so even the destructor must not run.
+  bool is_inherited() const { return fork_generation_ != get_fork_generation(); }
   bool is_loop_thread() const { return std::this_thread::get_id() == loop_thread_id_; }
 
   // From another thread.
@@ -38,6 +42,7 @@ class NodeLoop {
   void run_application_callback(Function callback) {
     is_in_callback_ = true;
     callback();
+    TWINBLOCK_CHECK(!is_inherited() && "a child that was forked inside a callback must not return from it");
     is_in_callback_ = false;
     ++callback_count_;
   }
@@ -54,15 +59,19 @@ class NodeLoop {
 
   Status create_state(const NodeConfig& config);
   void run_thread(const NodeConfig& config, Completion& startup);
+  void halt_thread();
   static Task<> complete_task(Task<Status> task, Completion& completion);
 
   std::unique_ptr<State> state_;
+  uint64_t fork_generation_ = get_fork_generation();
   std::thread::id loop_thread_id_;
   bool has_own_thread_ = false;
   std::mutex stop_mutex_;  // Keeps the loop alive until the call that posts the stop has returned.
   bool is_stopping_ = false;
   bool is_in_callback_ = false;
   size_t callback_count_ = 0;
+  std::atomic<bool> is_halted_ = false;
+  std::optional<ExitHook> exit_hook_;
   std::thread thread_;
 };
 

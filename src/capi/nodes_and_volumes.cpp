@@ -50,10 +50,16 @@ Task<Status> attach_volume(twinblock_node& node, AttachOptions options, twinbloc
   co_return Status();
 }
 
+// Returns after the last callback of the volume.
 Task<Status> detach_volume(twinblock_volume& volume) {
   volume.is_detaching = true;
   const Status status = co_await volume.attachment->detach();
   while (volume.pending_request_count > 0) co_await volume.idle_notification.wait();
+  co_return status;
+}
+
+Task<Status> detach_and_free_volume(twinblock_volume& volume) {
+  const Status status = co_await detach_volume(volume);
   volume.node.volumes.remove_if([&volume](const twinblock_volume& other) { return &other == &volume; });
   co_return status;
 }
@@ -65,10 +71,9 @@ Task<> detach_and_keep_error(twinblock_volume& volume, Status& last_error) {
 Task<Status> detach_all_volumes(twinblock_node& node) {
   Status last_error;
   TaskScope tasks(node.loop->get_environment());
-  for (auto next = node.volumes.begin(); next != node.volumes.end();) {
-    tasks.spawn(detach_and_keep_error(*next++, last_error));
-  }
+  for (twinblock_volume& volume : node.volumes) tasks.spawn(detach_and_keep_error(volume, last_error));
   co_await tasks.wait_for_all();
+  node.volumes.clear();  // Only now, because a callback of one volume may submit to another.
   co_return last_error;
 }
 
@@ -127,11 +132,13 @@ twinblock_status twinblock_attach(twinblock_node* node, const char* volume_name,
 
 twinblock_status twinblock_detach(twinblock_volume* volume) {
   if (volume == nullptr) return TWINBLOCK_OK;
-  return report_status(volume->node.loop->run_blocking([volume] { return detach_volume(*volume); }));
+  return report_status(volume->node.loop->run_blocking([volume] { return detach_and_free_volume(*volume); }));
 }
 
 uint64_t twinblock_get_size_bytes(const twinblock_volume* volume) {
-  return volume != nullptr ? volume->size_bytes.load() : 0;
+  return volume != nullptr && !volume->node.loop->is_inherited() ? volume->size_bytes.load() : 0;
 }
 
-bool twinblock_is_fenced(const twinblock_volume* volume) { return volume == nullptr || volume->is_fenced; }
+bool twinblock_is_fenced(const twinblock_volume* volume) {
+  return volume == nullptr || volume->node.loop->is_inherited() || volume->is_fenced;
+}

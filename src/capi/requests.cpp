@@ -45,7 +45,7 @@ Task<Status> create_operation(Attachment& attachment, const twinblock_request& r
       return attachment.compare_and_write(request.offset_bytes, to_input(request.expected),
                                           to_input(request.data));
     default:
-      return attachment.flush();
+      return attachment.check_attachment();
   }
 }
 
@@ -53,7 +53,7 @@ Task<> run_request(twinblock_volume& volume, twinblock_request request) {
   NodeLoop& loop = *volume.node.loop;
   const Status status = co_await create_operation(*volume.attachment, request);
   // Only these can complete without suspending, and so inside twinblock_submit.
-  if (!status.is_ok() || request.size_bytes == 0 || request.operation == TWINBLOCK_OPERATION_FLUSH) {
+  if (!status.is_ok() || request.size_bytes == 0) {
     co_await sleep_for(loop.get_environment(), 0s);
   }
   if (status.get_code() == ErrorCode::kFenced) volume.is_fenced = true;
