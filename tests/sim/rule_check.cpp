@@ -43,6 +43,7 @@ std::vector<Rule> list_rules() {
       {ProtocolRule::kL3, "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
       {ProtocolRule::kL4Continuity, "L4: the lock was held throughout", {"locked_rejoin"}},
       {ProtocolRule::kL6Revocation, "L6: a probe revokes range locks"},
+      {ProtocolRule::kL6SecondProbe, "L6: the second probe", {"stall"}},
       {ProtocolRule::kL7, "L7: a write needs its range lock"},
       {ProtocolRule::kL8KeepVersion, "L8: a received write keeps its version", {}, Search::kSlow},
       {ProtocolRule::kE4Rollback,
@@ -76,6 +77,21 @@ std::vector<Rule> list_rules() {
   };
 }
 
+// These cannot violate a guarantee, and have unit tests instead. docs/testing.md gives the reasons.
+constexpr std::array kRedundantRules = {ProtocolRule::kF1Drain, ProtocolRule::kLateLockRequest};
+
+bool check_rule_list() {
+  const std::vector<Rule> rules = list_rules();
+  bool is_complete = true;
+  for (size_t index = 0; index < list_rule_names().size(); ++index) {
+    const auto id = static_cast<ProtocolRule>(index);
+    if (std::ranges::count(rules, id, &Rule::id) + std::ranges::count(kRedundantRules, id) > 0) continue;
+    fmt::print("MISSED  {} has no row in list_rules()\n", list_rule_names()[index]);
+    is_complete = false;
+  }
+  return is_complete;
+}
+
 bool check_rule(const Rule& rule, RunnerOptions options) {
   const RunOptions intact_options{.allowed_faults = {rule.faults.begin(), rule.faults.end()},
                                   .destroys_data = rule.search == Search::kDestructive};
@@ -105,7 +121,7 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
 
 bool check_rules(RunnerOptions options, bool includes_slow_rules) {
   options.prints_failures = false;
-  bool are_all_caught = true;
+  bool are_all_caught = check_rule_list();
   for (const Rule& rule : list_rules()) {
     if (includes_slow_rules || rule.search != Search::kSlow) are_all_caught &= check_rule(rule, options);
   }
