@@ -8,7 +8,6 @@
 namespace twinblock {
 namespace {
 
-constexpr uint32_t kRequestFormatVersion = 1;
 constexpr uint32_t kMaxRequestBytes = 4096;
 
 Buffer encode_message(const google::protobuf::MessageLite& message) {
@@ -51,11 +50,11 @@ class ControlConnection final : public Connection {
   Task<> execute_request(pb::DaemonRequest request) {
     const RequestGuard guard(*this, 0);
     pb::DaemonReply reply;
-    const Status status = request.format_version() == kRequestFormatVersion
+    const Status status = request.format_version() == kDaemonRequestVersion
                               ? co_await handler_(request, reply)
                               : make_error(ErrorCode::kUnsupportedVersion,
                                            "the request has format version {}, but the daemon reads {}",
-                                           request.format_version(), kRequestFormatVersion);
+                                           request.format_version(), kDaemonRequestVersion);
     reply.set_error_code(static_cast<uint32_t>(status.get_code()));
     if (!status.is_ok()) reply.set_error_message(std::string(status.get_message()));
     send(encode_message(reply));
@@ -87,7 +86,7 @@ Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory
     return make_error(ErrorCode::kUnavailable, "{}; start the daemon with `twinblock serve`",
                       make_system_error(errno, "connect to " + path));
   }
-  request.set_format_version(kRequestFormatVersion);
+  request.set_format_version(kDaemonRequestVersion);
   const Buffer message = encode_message(request);
   uint32_t size_bytes = 0;
   if (std::cmp_equal(::send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL),

@@ -8,6 +8,8 @@
 
 namespace twinblock {
 
+constexpr uint32_t kDaemonRequestVersion = 1;
+
 // Adds the exports that the request concerns to the reply.
 using DaemonRequestHandler = std::function<Task<Status>(const pb::DaemonRequest&, pb::DaemonReply&)>;
 

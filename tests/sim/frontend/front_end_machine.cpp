@@ -1,5 +1,7 @@
 #include "sim/frontend/front_end_machine.h"
 
+#include "frontend/daemon/control_socket.h"
+#include "frontend/daemon/saved_state.h"
 
 namespace twinblock::sim {
 namespace {
@@ -187,6 +189,7 @@ Task<Status> FrontEndMachine::call_daemon(pb::DaemonRequest request) {
   ReplyCollector collector(host_process_);
   const auto socket = sockets_.connect("unix:" + get_control_socket_path(kStateDirectory).string());
   if (!socket) co_return ErrorCode::kUnavailable;
+  request.set_format_version(kDaemonRequestVersion);
   const std::string body = request.SerializeAsString();
   socket->stream->set_handler(collector);
   socket->stream->send(get_object_bytes(static_cast<uint32_t>(body.size())));
