@@ -241,6 +241,43 @@ TEST(Library, PreemptionFencesTheHolder) {
   EXPECT_TRUE(read_bytes(second, 0, kBlock) == Bytes(kBlock));
 }
 
+TEST(Library, FlushReportsAFenceDuringAPause) {
+  Node paused_node({.node_name = "node-1", .threading = TWINBLOCK_THREADING_CALLER});
+  Volume paused(paused_node, "data");
+  Node other_node({.node_name = "node-2"});
+  const Volume other(other_node, "data", {.preempt = true});
+  EXPECT_EQ(paused.flush(), TWINBLOCK_FENCED);
+}
+
+TEST(Library, NewProcessFencesItsPredecessorByReservation) {
+  constexpr auto kType = TWINBLOCK_RESERVATION_WRITE_EXCLUSIVE;
+  const std::vector<std::vector<twinblock_reservation_change>> takeovers = {
+      {{TWINBLOCK_ACTION_REPLACE, kType, 1, 2}},
+      {{TWINBLOCK_ACTION_PREEMPT, kType, 1, 1}},
+      {{TWINBLOCK_ACTION_PREEMPT_AND_ABORT, kType, 1, 1}},
+      {{TWINBLOCK_ACTION_UNREGISTER, kType, 1},
+       {TWINBLOCK_ACTION_REGISTER, kType, 0, 2},
+       {TWINBLOCK_ACTION_PREEMPT, kType, 2, 1}}};
+  for (const auto& takeover : takeovers) {
+    SCOPED_TRACE(takeover.front().action);
+    Node old_node({.node_name = "node-1"});
+    Volume old_volume(old_node, "data", kShared);
+    ASSERT_EQ(old_volume.change_reservation({TWINBLOCK_ACTION_REPLACE, kType, 0, 1, true}), TWINBLOCK_OK);
+    ASSERT_EQ(old_volume.change_reservation({TWINBLOCK_ACTION_ACQUIRE, kType, 1}), TWINBLOCK_OK);
+    Node new_node({.node_name = "node-1"});
+    Volume new_volume(new_node, "data", kShared);
+    // These name no key of the old process, so both keep writing.
+    ASSERT_EQ(new_volume.change_reservation({TWINBLOCK_ACTION_REPLACE, kType, 1, 1}), TWINBLOCK_OK);
+    ASSERT_EQ(new_volume.change_reservation({TWINBLOCK_ACTION_PREEMPT, kType, 1, 77}), TWINBLOCK_OK);
+    ASSERT_EQ(old_volume.write(0, Bytes(kBlock, std::byte{1})), TWINBLOCK_OK);
+
+    for (const auto& change : takeover) ASSERT_EQ(new_volume.change_reservation(change), TWINBLOCK_OK);
+    ASSERT_EQ(new_volume.write(0, Bytes(kBlock, std::byte{2})), TWINBLOCK_OK);
+    EXPECT_EQ(old_volume.write(0, Bytes(kBlock, std::byte{3})), TWINBLOCK_FENCED);
+    EXPECT_TRUE(read_bytes(new_volume, 0, kBlock) == Bytes(kBlock, std::byte{2}));
+  }
+}
+
 TEST(Library, ReservationExcludesOtherNodes) {
   constexpr auto kType = TWINBLOCK_RESERVATION_WRITE_EXCLUSIVE;
   Node first_node({.node_name = "node-1"});

@@ -7,6 +7,12 @@ import pytest
 from harness.machine import BINARY_DIRECTORY
 
 SANITIZED_SCENARIOS = [
+    "CallbacksMayUseEveryVolumeDuringClose",
+    "ExitHandlerMayCloseANode",
+    "ExitsFromACallback",
+    "ExitsWithOpenNodes",
+    "ForkedChildCannotUseInheritedNode",
+    "ForkedChildOpensItsOwnNode",
     "MatchesReference",
     "RefusesBlockingCallInCallback",
     "RejectsBadRequestsAndChangesNothing",
@@ -14,6 +20,8 @@ SANITIZED_SCENARIOS = [
 OTHER_SCENARIOS = [
     "BoundsPendingRequestsAndDrainsThemOnDetach",
     "CounterOf64NodesIsExact",
+    "FlushReportsAFenceDuringAPause",
+    "NewProcessFencesItsPredecessorByReservation",
     "PreemptionFencesTheHolder",
     "RejectsBadNames",
     "ReservationExcludesOtherNodes",

@@ -265,9 +265,16 @@ Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId sessi
     if (attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY) {
       co_return Status(ErrorCode::kReadOnly, "a read-only attachment cannot change reservations");
     }
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        apply_reservation_request(volume_state.attachments(index).node_name(), request, volume_state));
+    const pb::AttachmentRecord& sender = volume_state.attachments(index);
+    const std::vector<AttachmentId> displaced_ids = list_displaced_attachments(sender, request, volume_state);
+    TWINBLOCK_CO_RETURN_IF_ERROR(apply_reservation_request(sender.node_name(), request, volume_state));
     remember_key(keys, request.idempotency_key(), kMaxPendingReservationCommandCount);
+    for (const AttachmentId id : displaced_ids) {
+      mark_coverage("manager_reservation_takeover");
+      registry_.revoke_attachment(
+          state_.attachments.at(id),
+          "a newer attachment of its node has replaced or preempted its reservation key");
+    }
     reconciler_.start_fence(*volume);
     outbox_.notify_subscribers(*volume);
   }

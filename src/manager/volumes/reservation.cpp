@@ -1,7 +1,7 @@
 #include "manager/volumes/reservation.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 namespace twinblock::manager {
 namespace {
@@ -79,9 +79,11 @@ class ReservationCommand {
     }
   }
 
+  bool is_removed(const std::string& node_name) const { return removed_keys_.contains(node_name); }
+  uint64_t get_removed_key(const std::string& node_name) const { return removed_keys_.at(node_name); }
   bool is_aborted(const std::string& node_name) const {
     return request_.action() == pb::RESERVATION_ACTION_PREEMPT_AND_ABORT && node_name != node_name_ &&
-           removed_nodes_.contains(node_name);
+           is_removed(node_name);
   }
 
  private:
@@ -114,7 +116,7 @@ class ReservationCommand {
   void remove_registrants(const std::function<bool(const pb::Registrant&)>& should_remove) {
     for (auto registrant = registrants_.begin(); registrant != registrants_.end();) {
       const bool is_removed = should_remove(*registrant);
-      if (is_removed) removed_nodes_.insert(registrant->node_name());
+      if (is_removed) removed_keys_[registrant->node_name()] = registrant->key();
       registrant = is_removed ? registrants_.erase(registrant) : std::next(registrant);
     }
     if (std::ranges::none_of(registrants_, &pb::Registrant::is_holder))
@@ -190,7 +192,7 @@ class ReservationCommand {
   const pb::ReservationRequest& request_;
   pb::Reservation& reservation_;
   google::protobuf::RepeatedPtrField<pb::Registrant>& registrants_;
-  std::set<std::string> removed_nodes_;
+  std::map<std::string, uint64_t> removed_keys_;  // By node name.
 };
 
 }  // namespace
@@ -203,8 +205,31 @@ Status apply_reservation_request(const std::string& node_name, const pb::Reserva
     const uint32_t generation = attachment.access_generation();
     update_access(state.reservation(), attachment);
     if (command.is_aborted(attachment.node_name())) attachment.set_access_generation(generation + 1);
+    if (command.is_removed(attachment.node_name()) && !attachment.has_removed_registration_key())
+      attachment.set_removed_registration_key(command.get_removed_key(attachment.node_name()));
   }
   return {};
+}
+
+std::vector<AttachmentId> list_displaced_attachments(const pb::AttachmentRecord& sender,
+                                                     const pb::ReservationRequest& request,
+                                                     const pb::VolumeState& state) {
+  const auto registrant = find_registrant(state.reservation().registrants(), sender.node_name());
+  if (registrant == state.reservation().registrants().end()) return {};
+  const uint64_t key = request.other_key();
+  const bool is_replacement = request.action() == pb::RESERVATION_ACTION_REPLACE && key != registrant->key();
+  const bool is_preemption = request.action() == pb::RESERVATION_ACTION_PREEMPT ||
+                             request.action() == pb::RESERVATION_ACTION_PREEMPT_AND_ABORT;
+  std::vector<AttachmentId> ids;
+  for (const pb::AttachmentRecord& other : state.attachments()) {
+    if (other.node_name() != sender.node_name() || other.attachment_id() >= sender.attachment_id() ||
+        other.mode() == pb::ATTACHMENT_MODE_READ_ONLY)
+      continue;
+    const bool has_key = key == registrant->key() ||
+                         (other.has_removed_registration_key() && key == other.removed_registration_key());
+    if (is_replacement || (is_preemption && has_key)) ids.push_back(AttachmentId{other.attachment_id()});
+  }
+  return ids;
 }
 
 void update_access(const pb::Reservation& reservation, pb::AttachmentRecord& attachment) {

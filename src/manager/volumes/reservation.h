@@ -2,7 +2,9 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
+#include "base/ids.h"
 #include "base/status.h"
 #include "protocol/node_control.pb.h"
 
@@ -14,6 +16,13 @@ constexpr int kMaxRegistrantCount = 1024;
 // kReservationConflict or kInvalidArgument, and then changes nothing.
 Status apply_reservation_request(const std::string& node_name, const pb::ReservationRequest& request,
                                  pb::VolumeState& state);
+
+// F6: the attachments of one node share its registration, so none can take access away from another. A
+// request that replaces or preempts the key of the sender's older attachments must therefore fence them. Call
+// this before the request is applied.
+std::vector<AttachmentId> list_displaced_attachments(const pb::AttachmentRecord& sender,
+                                                     const pb::ReservationRequest& request,
+                                                     const pb::VolumeState& state);
 
 // Derives can_read and can_write, and raises access_generation if write access is lost.
 void update_access(const pb::Reservation& reservation, pb::AttachmentRecord& attachment);
