@@ -11,6 +11,9 @@
 
 namespace twinblock {
 
+// A drive proves nothing about an incarnation that is followed by this many others.
+constexpr int kMaxWitnessedIncarnationCount = 16;
+
 // The counter of one drive in one incarnation. It is final once this object or its process is gone.
 class CommitCounter {
  public:

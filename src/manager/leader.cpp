@@ -13,6 +13,7 @@
 #include "manager/metadata/revision_quorum.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_service.h"
+#include "manager/witness_service.h"
 
 namespace twinblock::manager {
 namespace {
@@ -296,6 +297,10 @@ class Leader final : public TermHandler {
         co_return co_await volume_service_.salvage_volume(request.salvage_volume().name());
       case pb::AdminRequest::kChangeTarget:
         co_return co_await maintenance_.change_target(request.change_target());
+      case pb::AdminRequest::kStopCluster:
+        co_return co_await witnesses_.stop_cluster();
+      case pb::AdminRequest::kConfirmDrives:
+        co_return witnesses_.confirm_drives(request.confirm_drives());
       case pb::AdminRequest::kRebalance:
         co_return maintenance_.start_rebalance();
       case pb::AdminRequest::kRevokeCredential:
@@ -386,10 +391,12 @@ class Leader final : public TermHandler {
   FailureDetector detector_{state_, context_.startup_timeout};
   GroupReconciler groups_{state_, placement_, detector_, outbox_};
   VolumeReconciler volumes_{state_, outbox_};
-  TargetRegistry targets_{state_, detector_, outbox_, context_.sessions};
+  DriveRegistry drives_{state_, detector_, outbox_};
+  TargetRegistry targets_{state_, detector_, drives_, outbox_, context_.sessions};
   AttachmentRegistry attachments_{state_, detector_, volumes_, outbox_};
   NodeService node_service_{state_, attachments_, volumes_, outbox_};
   VolumeService volume_service_{state_, placement_, attachments_, volumes_, outbox_};
+  WitnessService witnesses_{state_, detector_, drives_, outbox_};
   MaintenanceService maintenance_{state_, placement_, detector_};
 
   WaitQueue registration_end_{context_.environment};

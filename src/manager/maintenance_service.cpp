@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/replica_trust.h"
 #include "manager/volumes/node_service.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
@@ -28,17 +29,11 @@ std::string describe_group(const Group& group) {
 
 // Fails if a group would have no running in_sync replica once `drives` and all stopping drives are gone.
 Status check_last_copies(const DriveList& drives) {
-  const auto is_survivor = [&](const ReplicaAssignment& assignment) {
-    return assignment.is_running() && is_in_sync(*assignment.replica) &&
-           !assignment.drive->stored->is_stopping() && std::ranges::count(drives, assignment.drive) == 0;
-  };
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
       const ReplicaAssignment& assignment = *group->find_assignment(drive->get_uuid());
       if (!group->has_data() || !drive->is_reachable() || !group->is_eligible(assignment)) continue;
-      if (group->get_active().phase() == pb::GROUP_PHASE_SERVING &&
-          std::ranges::any_of(group->assignments, is_survivor))
-        continue;
+      if (may_evict(*group, drives)) continue;
       return make_error(
           ErrorCode::kBusy,
           "target {} holds the last in_sync copy of {}; wait until `twinblock cluster wait` succeeds",

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr int kHeartbeatsPerLatencyWindow = 5;
+constexpr Duration kSealTimeout = 2s;
 constexpr Duration kOldLockAge = 1s;
 
 std::string get_advertised_address(const std::string& bound_address, const std::string& host) {
@@ -33,6 +34,13 @@ void ManagerSession::connect(Network& network) {
   connection_ = std::make_unique<ManagerConnection>(shard_.environment, network,
                                                     shard_.options.manager_addresses, handler);
   tasks_.spawn(send_heartbeats());
+}
+
+Task<Status> ManagerSession::seal() {
+  seal_.start();
+  // A manager of release 1.0.0 stores no seal.
+  const bool can_be_stored = is_registered() && connection_->get_leader_protocol_version() > 1;
+  return seal_.wait_for_manager(shard_.environment.get_time() + (can_be_stored ? kSealTimeout : 0s));
 }
 
 pb::TargetUpdateResult& ManagerSession::get_pending_result() {

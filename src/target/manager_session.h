@@ -11,6 +11,7 @@
 #include "target/revision_voter.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
+#include "target/target_stop.h"
 
 namespace twinblock {
 
@@ -23,6 +24,10 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   void connect(Network& network);
   void send_registration();
   bool is_registered() const { return connection_ != nullptr && connection_->is_connected(); }
+
+  // See TargetShard::seal().
+  Task<Status> seal();
+  bool is_sealed() const { return seal_.is_started(); }
 
   pb::TargetUpdateResult& get_pending_result() override;
   void request_heartbeat() override;
@@ -68,6 +73,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   DataServer& server_;
   RevisionVoter voter_{shard_, drives_};
+  ShardSeal seal_{shard_, drives_};
   pb::ControlMessage pending_result_;
   std::list<PendingState> pending_states_;
   uint64_t last_drain_id_ = 0;

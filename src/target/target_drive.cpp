@@ -62,8 +62,9 @@ Task<Status> TargetDrive::open_store() {
   const auto records = decode_records((*store)->get_records());
   if (!records.is_ok()) co_return records.get_status();
 
+  opened_commit_sequence_ = (*store)->get_statistics().commit_sequence;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await witness_.start(shard_, **store, get_path()));
   store_ = std::move(*store);
-  opened_commit_sequence_ = store_->get_statistics().commit_sequence;
   stored_revision_ = records->highest_metadata_revision.number;
   shard_.metadata_revision = std::max(shard_.metadata_revision, records->highest_metadata_revision);
   for (const pb::VolumeState& descriptor : records->volumes) {
@@ -106,6 +107,13 @@ void TargetDrive::start() {
   };
   tasks_.spawn(scrub_drive(shard_.agent, *store_, budget_.throttle, shard_.options.scrub_period,
                            list_serving_groups, report_damage));
+}
+
+Task<> TargetDrive::seal() {
+  for (const auto& [group_id, replica] : replicas_) replica->retire();
+  if (!check_result(co_await store_->drain())) co_return;
+  final_commit_sequence_ = store_->get_statistics().commit_sequence;
+  shard_.reporter->request_heartbeat();
 }
 
 bool TargetDrive::check_result(const Status& status) {
@@ -279,6 +287,7 @@ pb::DriveReport TargetDrive::make_report() const {
   report.set_capacity_bytes(statistics.capacity_bytes);
   report.set_used_bytes(statistics.used_bytes);
   report.set_commit_sequence(statistics.commit_sequence);
+  if (final_commit_sequence_) report.set_final_commit_sequence(*final_commit_sequence_);
   report.set_mean_commit_latency_us((mean_commit_latency_ + 999ns) / 1us);
   return report;
 }
@@ -287,6 +296,7 @@ pb::DriveInventory TargetDrive::make_inventory() const {
   pb::DriveInventory inventory;
   *inventory.mutable_report() = make_report();
   inventory.set_opened_commit_sequence(opened_commit_sequence_);
+  witness_.add_to_inventory(inventory);
   if (is_open()) inventory.set_discarded_record_count(store_->get_statistics().discarded_record_count);
   for (const auto& [group_id, replica] : replicas_) {
     if (replica->is_stored()) *inventory.add_replicas() = replica->make_report();

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "io/task_scope.h"
+#include "target/drive_witness.h"
 #include "target/shard_context.h"
 
 namespace twinblock {
@@ -24,6 +25,8 @@ class TargetDrive {
   void refuse(const Status& reason);
   // Makes the replicas known to the shard, and starts the scrub.
   void start();
+  // E6: ends the service of all replicas, and reports the final commit sequence once their IO has finished.
+  Task<> seal();
 
   size_t get_index() const { return index_; }
   const std::string& get_path() const { return drive_->get_path(); }
@@ -78,11 +81,13 @@ class TargetDrive {
   ShardContext& shard_;
   std::unique_ptr<Drive> drive_;
   size_t index_;
+  DriveWitness witness_;
   std::unique_ptr<BlockStore> store_;
   pb::DriveHealth health_ = pb::DRIVE_HEALTH_FAILED;
   Status error_{ErrorCode::kTimeout, "the drive has not yet completed its recovery"};
   std::string drive_uuid_;
   uint64_t opened_commit_sequence_ = 0;
+  std::optional<uint64_t> final_commit_sequence_;
   std::optional<TimePoint> oldest_io_start_;
   int stalled_check_count_ = 0;
   uint64_t window_commit_count_ = 0;

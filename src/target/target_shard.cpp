@@ -6,6 +6,7 @@
 #include "target/manager_session.h"
 #include "target/replica.h"
 #include "target/target_drive.h"
+#include "target/target_stop.h"
 
 namespace twinblock {
 namespace {
@@ -48,6 +49,13 @@ class Shard final : public TargetShard {
   }
 
   bool is_registered() const override { return session_.is_registered(); }
+
+  Task<Status> prepare_stop() override {
+    if (session_.is_sealed()) co_return Status();
+    co_return co_await request_planned_stop(context_.environment, networks_.control, context_.options);
+  }
+
+  Task<Status> seal() override { return session_.seal(); }
 
   void collect_metrics(MetricsSink& sink) const override {
     const MetricsSink::Labels labels{{"shard", std::to_string(context_.options.shard_index)}};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/metrics_sink.h"
+#include "io/commit_counters.h"
 #include "io/drive.h"
 #include "io/environment.h"
 #include "io/network.h"
@@ -23,6 +24,8 @@ struct TargetShardOptions {
   std::string advertised_host;  // Replaces the host of the bound address, if set.
   std::vector<std::string> manager_addresses;
   StoreOptions store;
+  // Must outlive the shard. Without them, a crash leaves no witness (E6).
+  CommitCounters* commit_counters = nullptr;
   // Formats a blank drive, under a new UUID, instead of reporting it as failed. For local clusters.
   bool format_blank_drives = false;
   Duration scrub_period = 168h;
@@ -40,6 +43,12 @@ class TargetShard {
   // Whether the drives are open and a leader has the registration.
   virtual bool is_registered() const = 0;
   virtual void collect_metrics(MetricsSink& sink) const = 0;
+
+  // A clean stop calls prepare_stop() on one shard of the target, and then seal() on all.
+  // Moves the target's epochs away. Fails with kBusy if it holds a last in_sync copy for 10 s.
+  virtual Task<Status> prepare_stop() = 0;
+  // Stops serving for good, and waits up to 2 s until the manager has the final commit sequences (E6).
+  virtual Task<Status> seal() = 0;
 };
 
 // Listens, then opens the drives and registers in the background. A bad drive is reported, not fatal.

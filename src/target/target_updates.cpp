@@ -8,6 +8,7 @@ namespace twinblock {
 
 void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   voter_.adopt_revision(update);
+  seal_.handle_update(update);
   if (update.has_revocations()) {
     const auto& serials = update.revocations().certificate_serials();
     server_.set_revoked_serials({serials.begin(), serials.end()});
@@ -132,6 +133,7 @@ TargetDrive* ManagerSession::find_drive(const std::string& drive_uuid) const {
 }
 
 void ManagerSession::apply_record(const pb::GroupRecord& record, bool is_active) {
+  if (is_sealed()) return;
   const GroupId group_id{record.group_id()};
   TargetDrive* drive = nullptr;
   for (const pb::Replica& member : record.replicas()) {

@@ -58,11 +58,31 @@ TargetNode::TargetNode(RunContext& context, const std::string& name) : Node(cont
 
 void TargetNode::lose_power() {
   Node::lose_power();
+  counters_.reboot();
   for (const std::shared_ptr<Disk>& disk : disks) {
     disk->lose_power(choose_value(
         context_.random,
         {Disk::PowerLoss::kRandomSectors, Disk::PowerLoss::kRandomPages, Disk::PowerLoss::kLoseAll}));
   }
+}
+
+void TargetNode::begin_clean_stop() {
+  if (is_running() && !is_stopping()) stop_tasks_.spawn(stop_cleanly());
+}
+
+Task<> TargetNode::stop_cleanly() {
+  co_await sleep_for(process_, 0s);  // Continues inside the process.
+  const Status status = co_await shards_.front()->prepare_stop();
+  spdlog::info("planned stop: {}", status);
+  for (const auto& shard : shards_) {
+    const Status seal_status = co_await shard->seal();
+    spdlog::info("seal: {}", seal_status);
+  }
+}
+
+void TargetNode::destroy_program() {
+  stop_tasks_.cancel_all();
+  shards_.clear();
 }
 
 void TargetNode::start_program() {
@@ -73,6 +93,7 @@ void TargetNode::start_program() {
                              .shard_count = static_cast<uint32_t>(scenario.shards_per_target),
                              .manager_addresses = list_manager_addresses(scenario),
                              .store = scenario.store,
+                             .commit_counters = &counters_,
                              .format_blank_drives = true};
   if (scenario.rack_count > 0)
     options.rack = fmt::format("rack-{}", process_.get_index() % scenario.rack_count);

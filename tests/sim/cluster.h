@@ -1,9 +1,11 @@
 // The production managers and targets on simulated machines.
 #pragma once
 
+#include "io/task_scope.h"
 #include "manager/manager.h"
 #include "protocol/manager_connection.h"
 #include "sim/run_context.h"
+#include "sim_environment/commit_counters.h"
 #include "sim_environment/metadata_service.h"
 #include "target/target_shard.h"
 
@@ -62,6 +64,9 @@ class TargetNode final : public Node {
   TargetNode(RunContext& context, const std::string& name);
 
   void lose_power() override;
+  // As SIGTERM: the planned stop and the seal. The program keeps running until crash() or lose_power().
+  void begin_clean_stop();
+  bool is_stopping() const { return !stop_tasks_.is_empty(); }
   // Whether `incarnation` belongs to a start of this target after its first `start_count` ones.
   bool has_started_since(size_t start_count, uint64_t incarnation) const {
     return std::ranges::count(std::span(incarnations_).subspan(start_count), incarnation) > 0;
@@ -74,10 +79,13 @@ class TargetNode final : public Node {
 
  private:
   void start_program() override;
-  void destroy_program() override { shards_.clear(); }
+  void destroy_program() override;
+  Task<> stop_cleanly();
 
+  HostCounters counters_;
   std::vector<std::unique_ptr<TargetShard>> shards_;
   std::vector<uint64_t> incarnations_;
+  TaskScope stop_tasks_{process_};
 };
 
 std::vector<std::string> list_manager_addresses(const Scenario& scenario);

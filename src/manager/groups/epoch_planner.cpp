@@ -1,6 +1,7 @@
 #include "manager/groups/epoch_planner.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/replica_trust.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -22,6 +23,7 @@ class EpochPlanner {
     record_.set_epoch(group.stored->last_epoch + 1);
     record_.set_copy_count(group.get_active().copy_count());
     record_.set_last_salvage_epoch(group.get_active().last_salvage_epoch());
+    record_.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
     for (const uint64_t id : group.unrepaired_volume_ids) {
       if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
     }
@@ -39,7 +41,7 @@ class EpochPlanner {
       plan_empty_group();
     } else if (add_in_sync_replicas()) {
       if (record_.phase() == pb::GROUP_PHASE_SERVING) add_syncing_replicas();
-    } else if (group_.is_salvage_requested || can_continue_salvage()) {
+    } else if ((group_.is_salvage_requested && may_salvage(group_)) || can_continue_salvage()) {
       plan_salvage();
     }
     if (members_.empty()) return std::nullopt;
@@ -93,8 +95,8 @@ class EpochPlanner {
                                                                     Availability minimum) const {
     std::vector<const ReplicaAssignment*> assignments = current_assignments_;
     std::erase_if(assignments, [&](const ReplicaAssignment* assignment) {
-      return !group_.is_eligible(*assignment) || get_availability(*assignment->drive) < minimum ||
-             (must_be_running && !assignment->is_running()) || group_.awaits_merge_source(*assignment);
+      return get_trust(group_, *assignment) == Trust::kNone ||
+             get_availability(*assignment->drive) < minimum || (must_be_running && !assignment->is_running());
     });
     return assignments;
   }
@@ -129,20 +131,29 @@ class EpochPlanner {
   // A restarted replica may lack its last commits, which every other replica of the active epoch has.
   void plan_merge(const std::vector<const ReplicaAssignment*>& in_sync_assignments) {
     record_.set_phase(pb::GROUP_PHASE_MERGING);
-    const bool needs_every_source = std::ranges::any_of(
-        in_sync_assignments,
-        [](const ReplicaAssignment* assignment) { return assignment->stored->may_lack_last_commit(); });
+    const bool needs_every_source =
+        std::ranges::any_of(in_sync_assignments, [&](const ReplicaAssignment* assignment) {
+          return get_trust(group_, *assignment) == Trust::kInMerge;
+        });
     for (const ReplicaAssignment* assignment : current_assignments_) {
       if (!assignment->is_merge_source() || !assignment->drive->is_reachable()) continue;
-      if (group_.is_eligible(*assignment)) {
+      if (get_trust(group_, *assignment) != Trust::kNone) {
         if (needs_every_source) add_replica(*assignment->drive, pb::REPLICA_STATE_IN_SYNC);
-      } else if (needs_every_source || (assignment->drive->availability >= Availability::kQuarantined &&
+      } else if (needs_every_source || (is_proven(group_, *assignment) &&
+                                        assignment->drive->availability >= Availability::kQuarantined &&
                                         can_add(*assignment->drive))) {
         if (is_rule_enabled(ProtocolRule::kE4MergeSyncing))
           add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
       }
     }
-    if (members_.size() == 1) record_.set_phase(pb::GROUP_PHASE_SERVING);
+    if (members_.size() == 1) return record_.set_phase(pb::GROUP_PHASE_SERVING);
+    for (pb::Replica& replica : *record_.mutable_replicas()) {
+      const ReplicaAssignment& assignment = *group_.find_assignment(replica.drive_uuid());
+      replica.set_has_unknown_tail(has_unknown_tail(group_, assignment));
+      replica.set_has_damaged_map(
+          assignment.stored->is_damaged() ||
+          (assignment.replica->has_damaged_map() && !assignment.stored->is_copy_complete()));
+    }
   }
 
   static void remove_rejoining_assignments(std::vector<const ReplicaAssignment*>& assignments) {
@@ -161,7 +172,8 @@ class EpochPlanner {
     return std::ranges::all_of(
                assignments,
                [](const ReplicaAssignment* assignment) { return assignment->stored->is_damaged(); }) &&
-           assignments.size() < select_eligible_assignments(false, Availability::kUnknown).size();
+           std::ssize(assignments) <
+               std::ranges::count_if(group_.assignments, std::bind_front(&Group::is_eligible, &group_));
   }
 
   void remove_surplus(std::vector<const ReplicaAssignment*>& assignments) const {
@@ -237,7 +249,7 @@ class EpochPlanner {
     record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
                                              group_.stored->unmirrored_writes.end());
     for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);
-    if (group_.is_salvage_requested) {
+    if (group_.is_salvage_requested && may_salvage(group_)) {
       for (const ReplicaAssignment* assignment : ranked_assignments_) add_salvage_source(*assignment);
     }
     if (!members_.empty()) return;
@@ -251,8 +263,9 @@ class EpochPlanner {
     pb::Replica* replica = add_replica(*assignment.drive, pb::REPLICA_STATE_IN_SYNC);
     if (replica == nullptr) return;
     pb::SalvageSource& source = *replica->mutable_salvage_source();
-    source.set_complete_through_epoch(
-        group_.is_eligible(assignment) ? record_.epoch() - 1 : assignment.stored->complete_through_epoch());
+    source.set_complete_through_epoch(get_trust(group_, assignment) == Trust::kComplete
+                                          ? record_.epoch() - 1
+                                          : assignment.stored->complete_through_epoch());
     if (assignment.replica == nullptr || assignment.stored->is_rolled_back() ||
         assignment.stored->is_damaged())
       return;

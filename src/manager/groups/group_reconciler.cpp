@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/epoch_planner.h"
+#include "manager/groups/replica_trust.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "protocol/group_record.h"
 
@@ -59,7 +60,9 @@ bool has_lost_replica(const Group& group) {
 bool is_cold_start(const ClusterState& state) {
   const size_t stable_count = std::ranges::count_if(state.targets, [&](const auto& entry) {
     const Target& target = entry.second;
-    return !target.shards.empty() && state.get_time() - target.restart_time >= kColdStartTimeout;
+    return !target.shards.empty() && std::ranges::none_of(target.drives, [](const auto& drive) {
+      return drive.second->is_stopped();
+    }) && state.get_time() - target.restart_time >= kColdStartTimeout;
   });
   return 2 * stable_count < state.targets.size();
 }
@@ -72,14 +75,9 @@ void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) 
   }
 }
 
-bool is_fully_replicated(const Group& group) {
-  return !group.needs_epoch() && group.count_running_copies() == group.get_active().replicas_size() &&
-         group.get_active().replicas_size() >= group.get_copy_count();
-}
-
 // Most events concern such a group, whose plan is its active record.
 bool is_steady(const Group& group) {
-  return is_fully_replicated(group) && group.get_active().replicas_size() == group.get_copy_count() &&
+  return group.is_fully_replicated() && group.get_active().replicas_size() == group.get_copy_count() &&
          group.stored->move_source == nullptr && !group.is_salvage_requested &&
          std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
            return assignment.drive->is_placeable();
@@ -106,22 +104,28 @@ void record_lost_ranges(ClusterState& state, Group& group, const pb::CopyComplet
 // Updates what salvage may assume about an assignment when `next` replaces the active record.
 void update_history(const Group& group, const pb::GroupRecord& next, const ReplicaAssignment& assignment,
                     pb::StoredAssignment& stored) {
-  const bool acknowledged_writes =
-      group.get_active().phase() == pb::GROUP_PHASE_SERVING && is_writable(group.get_active());
-  if (group.is_eligible(assignment)) {
+  const pb::Replica* next_replica = find_replica(next, stored.drive_uuid());
+  const bool stays_in_sync = next_replica != nullptr && is_in_sync(*next_replica);
+  const bool is_salvage_repeated =
+      group.get_active().phase() == pb::GROUP_PHASE_SALVAGING && next.phase() == pb::GROUP_PHASE_SALVAGING;
+  const uint64_t serving_incarnation =
+      assignment.replica == nullptr ? 0 : get_serving_incarnation(group, assignment);
+  if (group.is_eligible(assignment) && !is_salvage_repeated) {
     stored.set_was_in_sync(true);
     stored.set_complete_through_epoch(next.epoch() - 1);
+    stored.set_complete_incarnation(serving_incarnation);
   } else if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING) {
     if (next.phase() != pb::GROUP_PHASE_SALVAGING) stored.set_complete_through_epoch(0);
-  } else if (!acknowledged_writes && stored.complete_through_epoch() != 0 &&
+  } else if (!group.acknowledges_writes() && stored.complete_through_epoch() != 0 &&
              stored.complete_through_epoch() + 1 == group.get_active().epoch()) {
     stored.set_complete_through_epoch(next.epoch() - 1);
   }
   const bool is_merge = next.phase() == pb::GROUP_PHASE_MERGING;
-  if (!is_merge) stored.set_may_lack_last_commit(false);
+  stored.set_serving_incarnation(is_merge ? serving_incarnation : 0);
+  if (!is_merge && stays_in_sync) stored.set_may_lack_last_commit(false);
   // A syncing replica that has restarted keeps its join epoch only for the merge.
-  stored.set_is_rejoin_due(is_merge && !group.is_eligible(assignment) &&
-                           (stored.is_rejoin_due() || !assignment.is_running()));
+  stored.set_is_rejoin_due(is_merge && assignment.replica != nullptr && !is_in_sync(*assignment.replica) &&
+                           !stays_in_sync && (stored.is_rejoin_due() || !assignment.is_running()));
   stored.set_is_copy_complete(false);
   stored.set_is_rolled_back(false);
   stored.set_is_damaged(false);
@@ -254,7 +258,7 @@ void GroupReconciler::reconcile(Group& group) {
   if (!group.needs_epoch() && group.get_active().epoch() != 0) {
     publish_active_epoch(group);
     permit_copies(group);
-    if (is_fully_replicated(group) && group.is_serving()) delete_former_replicas(group);
+    if (may_delete_former_replicas(group)) delete_former_replicas(group);
   }
   update_health(group);
   for (const auto& [id, volume] : group.volumes) {
@@ -391,6 +395,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
     for (const auto& [id, volume] : group.volumes)
       state_.get_shard_versions(*volume, assignment.drive->shard->id).sent = 0;
   }
+  if (record.accepts_torn_blocks()) state_.edit_group(group).accepts_torn_blocks = false;
   const bool is_urgent = !is_promotion(group.get_active(), record);
   state_.set_active_record(group, std::move(record));
   state_.edit_group(group).is_missing = false;
@@ -480,15 +485,10 @@ void GroupReconciler::delete_former_replicas(Group& group) {
 }
 
 void GroupReconciler::update_health(Group& group) {
-  const auto is_available = [&](const ReplicaAssignment& assignment) {
-    return group.is_eligible(assignment) && assignment.drive->is_reachable() &&
-           !group.awaits_merge_source(assignment) && !group.is_epoch_disputed &&
-           !may_have_unrecorded_epoch(group) && (!assignment.stored->is_damaged() || group.pending);
-  };
   if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
     group.health = Health::kOk;
-  } else if (std::ranges::any_of(group.assignments, is_available)) {
-    group.health = group.is_waiting_for_cold_start() ? Health::kUnavailable : Health::kDegraded;
+  } else if (get_wait_cause(group) == pb::WAIT_CAUSE_NONE) {
+    group.health = Health::kDegraded;
   } else if (!group.has_data() && group.pending) {
     // A new group is not a fault while its first epoch is being installed.
     group.health = group.pending->replicas_size() >= group.get_copy_count() ? Health::kOk : Health::kDegraded;
@@ -503,12 +503,13 @@ void GroupReconciler::update_health(Group& group) {
   } else if (state_.get_time() >= *group.change_start_time + kChangeGraceTime) {
     group.health = std::max(group.health, Health::kDegraded);
   }
-  set_membership(state_.incomplete_groups, group, !is_fully_replicated(group) || group.health != Health::kOk);
+  set_membership(state_.incomplete_groups, group,
+                 !group.is_fully_replicated() || group.health != Health::kOk);
   const bool has_full_record =
       (group.pending ? *group.pending : group.get_active()).replicas_size() >= group.get_copy_count();
   set_membership(
       state_.short_groups, group,
-      !has_full_record || (!group.has_data() && !is_fully_replicated(group)) || group.is_salvage_requested);
+      !has_full_record || (!group.has_data() && !group.is_fully_replicated()) || group.is_salvage_requested);
 }
 
 }  // namespace twinblock::manager

@@ -4,7 +4,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "manager/groups/unrecorded_epochs.h"
+#include "manager/groups/replica_trust.h"
+#include "manager/health/group_waits.h"
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
@@ -21,6 +22,7 @@ using GroupList = std::vector<const Group*>;
 
 std::string get_drive_state(const Drive& drive, TimePoint now) {
   if (drive.shard == nullptr || drive.shard->is_silent) return "down";
+  if (drive.is_stopped()) return "stopped";
   if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return "hung";
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return "failed";
   if (drive.stored->is_slow()) return "slow";
@@ -36,6 +38,7 @@ std::string get_target_state(const Target& target, TimePoint now) {
     if (drive->shard != nullptr) drives.push_back(drive);
   }
   if (drives.empty()) return "up";
+  if (std::ranges::all_of(drives, &Drive::is_stopped)) return "stopped";
   if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_stopping(); }))
     return "stopping";
   if (now < target.excluded_until ||
@@ -82,10 +85,14 @@ class StatusBuilder {
 
  private:
   void add_problem(std::string description, std::string action, const GroupList& groups = {}) {
-    if (status_.problems_size() == kMaxProblemCount) return;
-    pb::Problem& problem = *status_.add_problems();
+    pb::Problem problem;
     problem.set_description(std::move(description));
     problem.set_action(std::move(action));
+    add_problem(std::move(problem), groups);
+  }
+
+  void add_problem(pb::Problem problem, const GroupList& groups) {
+    if (status_.problems_size() == kMaxProblemCount) return;
     boost::unordered_flat_set<VolumeId> volume_ids;
     for (const Group* group : groups) {
       for (const auto& [id, volume] : group->volumes) {
@@ -95,6 +102,7 @@ class StatusBuilder {
     }
     problem.set_volume_count(volume_ids.size());
     std::ranges::sort(*problem.mutable_volumes());
+    *status_.add_problems() = std::move(problem);
   }
 
   void add_copy_progress(const Group& group) {
@@ -115,38 +123,18 @@ class StatusBuilder {
   }
 
   void add_groups() {
-    GroupList unavailable_groups;
-    GroupList unproven_groups;
+    std::map<pb::WaitCause, GroupList, std::greater<>> waiting_groups;
     GroupList unwritable_groups;
     GroupList short_groups;
     GroupList copying_groups;
-    GroupList cold_start_groups;
-    std::set<std::string_view> awaited_targets;
-    std::set<std::string_view> cold_start_targets;
     for (const GroupId id : state_.incomplete_groups) {
       const Group& group = state_.groups.at(id);
       add_copy_progress(group);
       const pb::GroupRecord& record = group.pending ? *group.pending : group.get_active();
       if (group.health == Health::kOk) continue;
-      if (group.is_waiting_for_cold_start()) {
-        cold_start_groups.push_back(&group);
-        for (const ReplicaAssignment& assignment : group.assignments) {
-          if (group.is_eligible(assignment) && !assignment.drive->is_reachable())
-            cold_start_targets.insert(assignment.drive->target->get_name());
-        }
-      } else if (group.health == Health::kUnavailable) {
-        const bool has_unproven_copy =
-            std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
-              return group.is_eligible(assignment) && assignment.drive->is_reachable() &&
-                     group.awaits_merge_source(assignment);
-            });
-        (has_unproven_copy ? unproven_groups : unavailable_groups).push_back(&group);
-        for (const ReplicaAssignment& assignment : group.assignments) {
-          const bool is_awaited = has_unproven_copy
-                                      ? assignment.is_merge_source() && !assignment.drive->is_reachable()
-                                      : group.is_eligible(assignment);
-          if (is_awaited) awaited_targets.insert(assignment.drive->target->get_name());
-        }
+      if (group.health == Health::kUnavailable) {
+        waiting_groups[get_wait_cause(group)].push_back(&group);
+        status_.set_unavailable_group_count(status_.unavailable_group_count() + 1);
       } else if (record.phase() == pb::GROUP_PHASE_SERVING &&
                  record.replicas_size() < group.get_copy_count()) {
         (is_writable(record) ? short_groups : unwritable_groups).push_back(&group);
@@ -154,8 +142,6 @@ class StatusBuilder {
         copying_groups.push_back(&group);
       }
     }
-    status_.set_unavailable_group_count(unavailable_groups.size() + unproven_groups.size() +
-                                        cold_start_groups.size());
     status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + copying_groups.size());
     status_.set_health(get_health_name(status_.unavailable_group_count() > 0 ? Health::kUnavailable
                                        : status_.degraded_group_count() > 0  ? Health::kDegraded
@@ -168,21 +154,7 @@ class StatusBuilder {
       if (!groups.empty())
         add_problem(fmt::format("{} groups {}", groups.size(), description), std::move(action), groups);
     };
-    const std::string unavailable_action =
-        awaited_targets.empty()
-            ? "run `twinblock volume salvage` on the affected volumes"
-            : fmt::format(
-                  "bring back {}; if the data is lost for good, run `twinblock volume salvage` "
-                  "on the affected volumes",
-                  fmt::join(awaited_targets, ", "));
-    add_group_problem(unavailable_groups, "have no reachable in_sync copy", unavailable_action);
-    add_group_problem(
-        unproven_groups,
-        "have only a copy whose last commit was torn or corrupted, and which may lack an acknowledged write",
-        unavailable_action);
-    add_group_problem(cold_start_groups, "wait up to 60 s after a cold start for their absent replicas",
-                      fmt::format("start {}, or end the wait with `twinblock target drain`",
-                                  fmt::join(cold_start_targets, ", ")));
+    for (const auto& [cause, groups] : waiting_groups) add_problem(describe_wait(cause, groups), groups);
     add_group_problem(unwritable_groups, "have one copy and no second target, so their writes fail",
                       "start or add a target");
     add_group_problem(short_groups, "lack a copy and have no target for it", "start or add a target");
@@ -206,12 +178,19 @@ class StatusBuilder {
         {"failed", "check the device and restart the target, or run `twinblock drive replace`"},
         {"slow", "replace it once it is drained, or run `twinblock drive resume`"},
         {"foreign", "it belongs to another cluster: take it out of the configuration, or format it"},
+        {"moved",
+         "start the target that had it; if that is gone and this is no clone, run `twinblock cluster "
+         "confirm-drives`"},
         {"duplicate", "it is a copy of another drive: take it out of the configuration, or format it"}};
     std::string description = fmt::format("drive {:?} of target {} is ", drive.path(), target.get_name());
     if (const auto action = kActions.find(drive.state()); action != kActions.end()) {
       description += drive.state();
       if (!drive.error_message().empty()) description += fmt::format(": {:?}", drive.error_message());
-      add_problem(std::move(description), std::string(action->second), groups);
+      pb::Problem problem;
+      problem.set_description(std::move(description));
+      problem.set_action(std::string(action->second));
+      if (drive.state() == "moved") problem.set_wait_cause(pb::WAIT_CAUSE_MOVED_DRIVE);
+      add_problem(std::move(problem), groups);
     } else if (static_cast<double>(drive.used_bytes()) >
                kNearlyFullFraction * static_cast<double>(drive.capacity_bytes())) {
       add_problem(description + fmt::format("{}% full", 100 * drive.used_bytes() /
@@ -286,6 +265,9 @@ class StatusBuilder {
     if (status.state() == "down") {
       add_problem(fmt::format("target {} is down", status.id()),
                   fmt::format("start it, or forget it with `twinblock target remove {}`", status.id()),
+                  list_affected_groups(drives));
+    } else if (status.state() == "stopped") {
+      add_problem(fmt::format("target {} is sealed and serves no IO", status.id()), "restart it",
                   list_affected_groups(drives));
     } else if (status.state() == "quarantined") {
       add_problem(fmt::format("target {} fails repeatedly or is unreachable for nodes", status.id()),

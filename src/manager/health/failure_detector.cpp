@@ -66,7 +66,7 @@ Availability FailureDetector::compute_availability(const Drive& drive) const {
         now < return_deadline_ || (state_.is_starting && !drive.has_been_reachable && drive.shard == nullptr);
     return is_expected ? Availability::kUnknown : Availability::kDown;
   }
-  if (drive.report.health() != pb::DRIVE_HEALTH_OK) return Availability::kDown;
+  if (drive.report.health() != pb::DRIVE_HEALTH_OK || drive.is_stopped()) return Availability::kDown;
   if (drive.stored->is_stopping() || now < std::max(drive.excluded_until, drive.target->excluded_until)) {
     return Availability::kExcluded;
   }
@@ -78,8 +78,8 @@ void FailureDetector::update_availability(Drive& drive) {
   Availability availability = compute_availability(drive);
   const bool is_reachable = availability >= Availability::kExcluded;
   if (drive.is_reachable() && !is_reachable) {
-    if (!drive.stored->is_stopping() && !isolation_start_time_ && now >= return_deadline_ &&
-        !is_timeout_stretched_) {
+    if (!drive.stored->is_stopping() && !drive.is_stopped() && !isolation_start_time_ &&
+        now >= return_deadline_ && !is_timeout_stretched_) {
       record_failure(drive.failure_history, now);
     }
     // E4: a later leader needs the last commit sequence to detect a rollback.

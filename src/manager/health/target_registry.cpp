@@ -9,9 +9,8 @@
 namespace twinblock::manager {
 namespace {
 
-// Fits in one etcd transaction.
-constexpr int kMaxSavedDriveCount = 100;
 constexpr Duration kRateInterval = 1s;
+constexpr int kMaxIncarnationCount = 256;
 constexpr size_t kMaxTextLength = 4096;
 
 Status validate_registration(const std::string& target_name, const pb::RegisterShard& registration) {
@@ -19,7 +18,8 @@ Status validate_registration(const std::string& target_name, const pb::RegisterS
   if (!registration.rack().empty()) TWINBLOCK_RETURN_IF_ERROR(validate_name("rack", registration.rack()));
   const auto is_oversized = [](const pb::DriveInventory& drive) {
     return drive.report().drive_uuid().size() > kMaxNameLength ||
-           drive.report().path().size() > kMaxTextLength;
+           drive.report().path().size() > kMaxTextLength ||
+           std::max(drive.history().starts_size(), drive.witnesses_size()) > kMaxIncarnationCount;
   };
   if (registration.address().empty() || registration.address().size() > kMaxTextLength ||
       std::ranges::any_of(registration.drives(), is_oversized)) {
@@ -38,16 +38,6 @@ bool has_diverged(const ClusterState& state, const pb::RegisterShard& registrati
                                                   &pb::StoredTerm::first_revision);
   return next_term != state.terms.begin() &&
          std::prev(next_term)->term_id() != registration.metadata_term_id();
-}
-
-void reject_drive(Shard& shard, const pb::DriveReport& report, const std::string& state) {
-  spdlog::warn("drive {:?} of target {} is {}: {:?}", report.path(), shard.target->get_name(), state,
-               report.error_message());
-  pb::DriveStatus& status = shard.rejected_drives.emplace_back();
-  status.set_uuid(report.drive_uuid());
-  status.set_path(report.path());
-  status.set_state(state);
-  status.set_error_message(report.error_message());
 }
 
 void update_rates(Shard& shard, TimePoint now) {
@@ -100,48 +90,6 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
   return fmt::format("metadata revision {}", registration.highest_metadata_revision());
 }
 
-// A replica confirms an install only once it is durable. This also exposes a clone whose commit sequence has
-// overtaken the recorded one.
-bool TargetRegistry::lacks_active_epoch(const Drive& drive, const pb::DriveInventory& inventory) {
-  std::map<GroupId, uint32_t> installed_epochs;
-  for (const pb::ReplicaReport& report : inventory.replicas()) {
-    installed_epochs[GroupId{report.group_id()}] = report.installed_epoch();
-  }
-  for (const auto& [id, group] : drive.groups) {
-    const ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
-    if (assignment.replica != nullptr && !assignment.stored->is_rolled_back() &&
-        installed_epochs[id] < group->get_active().epoch())
-      return true;
-  }
-  return false;
-}
-
-// A registration that was delayed, in the network or by a pause of this manager, looks like a rollback, which
-// would take the replicas out of service for good. A second registration is newer than the first refusal.
-Status TargetRegistry::confirm_rollbacks(const pb::RegisterShard& registration) {
-  Status status;
-  for (const pb::DriveInventory& inventory : registration.drives()) {
-    const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
-    if (drive == nullptr || inventory.report().health() != pb::DRIVE_HEALTH_OK ||
-        inventory.report().capacity_bytes() == 0)
-      continue;
-    const bool is_behind = drive->stored->incarnation() != registration.incarnation() &&
-                           inventory.opened_commit_sequence() < drive->stored->commit_sequence();
-    if (!is_behind && !lacks_active_epoch(*drive, inventory)) {
-      suspected_incarnations_.erase(drive->get_uuid());
-      continue;
-    }
-    uint64_t& suspected_incarnation = suspected_incarnations_[drive->get_uuid()];
-    if (std::exchange(suspected_incarnation, registration.incarnation()) == registration.incarnation())
-      continue;
-    mark_coverage("manager_unconfirmed_rollback");
-    status = make_error(ErrorCode::kUnavailable,
-                        "drive {:?} seems to be rolled back; register again to confirm it",
-                        inventory.report().path());
-  }
-  return status;
-}
-
 Status TargetRegistry::register_shard(SessionId id, const std::string& target_name,
                                       const pb::RegisterShard& registration) {
   TWINBLOCK_RETURN_IF_ERROR(validate_registration(target_name, registration));
@@ -158,7 +106,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
                       "the cluster is at feature level {}, which the release of target {} lacks; upgrade it",
                       to_integer(state_.get_feature_level()), target_name);
   }
-  TWINBLOCK_RETURN_IF_ERROR(confirm_rollbacks(registration));
+  TWINBLOCK_RETURN_IF_ERROR(drives_.confirm_rollbacks(registration));
   const bool is_new_cluster = state_.targets.empty() && state_.groups.empty();
   const bool is_new_target = !state_.targets.contains(target_name);
   Target& target = state_.add_target(target_name);
@@ -218,91 +166,13 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   target.shards[shard.index] = &shard;
   spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,
                shard.address, registration.drives_size());
-  // Of two clones, the more recent one is registered and the other is refused.
-  std::vector<const pb::DriveInventory*> inventories;
-  for (const pb::DriveInventory& inventory : registration.drives()) inventories.push_back(&inventory);
-  std::ranges::sort(inventories, std::greater(), &pb::DriveInventory::opened_commit_sequence);
-  for (const pb::DriveInventory* inventory : inventories) register_drive(shard, *inventory);
+  drives_.register_drives(shard, registration);
+  drives_.resolve_moved_drives();
   register_volumes(shard, registration);
   // Even an empty update acknowledges the registration.
   outbox_.get_update(shard);
   outbox_.send_revocations(shard);
   detector_.handle_registration(shard);
-}
-
-void TargetRegistry::register_drive(Shard& shard, const pb::DriveInventory& inventory) {
-  const pb::DriveReport& report = inventory.report();
-  const Drive* known_drive = state_.find_drive(report.drive_uuid());
-  if (report.health() == pb::DRIVE_HEALTH_FOREIGN) return reject_drive(shard, report, "foreign");
-  // The inventory of a drive that failed to open says nothing about its contents.
-  if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED ||
-      report.capacity_bytes() == 0) {
-    return reject_drive(shard, report, "failed");
-  }
-  const bool is_restarted = known_drive == nullptr || known_drive->stored->incarnation() != shard.incarnation;
-  const bool is_rolled_back = known_drive != nullptr && is_restarted &&
-                              is_rule_enabled(ProtocolRule::kE4Rollback) &&
-                              inventory.opened_commit_sequence() < known_drive->stored->commit_sequence();
-  if (known_drive != nullptr &&
-      (known_drive->shard != nullptr || (is_rolled_back && known_drive->target != shard.target))) {
-    mark_coverage("manager_duplicate_drive");
-    return reject_drive(shard, report, "duplicate");
-  }
-  Drive& drive = state_.add_drive(report.drive_uuid(), *shard.target);
-  drive.shard = &shard;
-  drive.report = report;
-  shard.drives.push_back(&drive);
-  if (is_restarted) {
-    if (known_drive != nullptr) shard.target->restart_time = state_.get_time();
-    state_.edit_drive(drive).set_incarnation(shard.incarnation);
-    state_.edit_drive(drive).set_commit_sequence(0);
-    state_.edit_drive(drive).set_is_stopping(false);
-    state_.edit_drive(drive).set_path(report.path());
-    state_.edit_drive(drive).set_capacity_bytes(report.capacity_bytes());
-    state_.update_placeability(drive);
-  }
-  if (inventory.discarded_record_count() != drive.stored->discarded_record_count()) {
-    state_.edit_drive(drive).set_discarded_record_count(inventory.discarded_record_count());
-    // After a metadata recovery the stored count is missing, but a running replica has already merged.
-    for (const auto& [id, group] : drive.groups) {
-      ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
-      if (assignment.replica == nullptr || assignment.replica->incarnation() == shard.incarnation) continue;
-      mark_coverage("manager_discarded_commit");
-      state_.edit_assignment(*group, assignment).set_may_lack_last_commit(true);
-    }
-  }
-  advance_commit_sequence(drive);
-  register_replicas(drive, inventory, is_rolled_back);
-}
-
-void TargetRegistry::register_replicas(Drive& drive, const pb::DriveInventory& inventory,
-                                       bool is_rolled_back) {
-  std::map<GroupId, const pb::ReplicaReport*> reports;
-  for (const pb::ReplicaReport& report : inventory.replicas()) {
-    Group& group = *state_.find_group(report.group_id());
-    state_.add_assignment(group, drive);
-    reports[group.get_id()] = &report;
-  }
-  is_rolled_back |= is_rule_enabled(ProtocolRule::kE4Rollback) && lacks_active_epoch(drive, inventory);
-  if (is_rolled_back) {
-    mark_coverage("manager_rolled_back_drive");
-    spdlog::warn("drive {:?} of target {} has been rolled back; its replicas are no longer in_sync",
-                 drive.stored->path(), drive.target->get_name());
-  }
-  for (const auto& [id, group] : drive.groups) {
-    ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
-    assignment.progress = {};
-    const auto report = reports.find(id);
-    if (report != reports.end() && report->second->is_serving()) {
-      assignment.progress.activation_sent = assignment.progress.activation_confirmed =
-          report->second->installed_epoch();
-    }
-    if (is_rolled_back) {
-      state_.edit_assignment(*group, assignment).set_is_rolled_back(true);
-      state_.edit_assignment(*group, assignment).set_complete_through_epoch(0);
-    }
-    state_.wake_group(*group);
-  }
 }
 
 void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& registration) {
@@ -334,30 +204,11 @@ void TargetRegistry::unregister_shard(Shard& shard, bool is_closed_by_peer) {
   target.is_known_dead = is_closed_by_peer && !shard.is_silent;
   for (Drive* drive : remove_shard(shard)) detector_.update_availability(*drive);
   if (target.is_known_dead) detector_.handle_process_exit(target);
-}
-
-void TargetRegistry::advance_commit_sequence(Drive& drive) {
-  if (drive.report.commit_sequence() <= drive.stored->commit_sequence()) return;
-  ClusterState::raise_commit_sequence(drive, drive.report.commit_sequence());
-  advanced_drives_.insert(drive.get_uuid());
+  drives_.resolve_moved_drives();
 }
 
 void TargetRegistry::handle_heartbeat(Shard& shard, pb::ShardHeartbeat heartbeat) {
-  for (pb::DriveReport& report : *heartbeat.mutable_drives()) {
-    // The path tells a clone from the registered drive.
-    const auto entry = std::ranges::find_if(shard.drives, [&](const Drive* drive) {
-      return drive->get_uuid() == report.drive_uuid() && drive->report.path() == report.path();
-    });
-    if (entry == shard.drives.end()) continue;
-    Drive& drive = **entry;
-    const bool is_health_changed = report.health() != drive.report.health();
-    drive.report = std::move(report);
-    advance_commit_sequence(drive);
-    if (!is_health_changed) continue;
-    spdlog::warn("drive {:?} of target {} reports {}: {:?}", drive.report.path(), shard.target->get_name(),
-                 pb::DriveHealth_Name(drive.report.health()), drive.report.error_message());
-    detector_.update_availability(drive);
-  }
+  for (pb::DriveReport& report : *heartbeat.mutable_drives()) drives_.handle_report(shard, std::move(report));
   detector_.handle_agent_report(shard, heartbeat.unreachable_targets());
   heartbeat.clear_drives();
   heartbeat.clear_completed_copies();
@@ -366,12 +217,7 @@ void TargetRegistry::handle_heartbeat(Shard& shard, pb::ShardHeartbeat heartbeat
 }
 
 void TargetRegistry::save_progress() {
-  for (int count = 0; count < kMaxSavedDriveCount && !advanced_drives_.empty(); ++count) {
-    auto next = advanced_drives_.upper_bound(last_saved_uuid_);
-    last_saved_uuid_ =
-        advanced_drives_.extract(next == advanced_drives_.end() ? advanced_drives_.begin() : next).value();
-    if (const Drive* drive = state_.find_drive(last_saved_uuid_)) state_.save_commit_sequence(*drive);
-  }
+  drives_.save_commit_sequences();
   for (auto& [id, shard] : state_.shards) {
     if (!shard.is_silent && shard.sent_revision < state_.cluster->revision()) outbox_.get_update(shard);
   }

@@ -54,6 +54,7 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   state.set_active_record(group, std::move(*record.mutable_active()));
   GroupMetadata& metadata = state.edit_group(group);
   metadata.last_epoch = record.last_epoch();
+  metadata.accepts_torn_blocks = record.accepts_torn_blocks();
   metadata.is_missing = record.is_missing();
   metadata.is_unproven = record.is_unproven();
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
@@ -89,6 +90,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   pb::StoredGroup record;
   *record.mutable_active() = group.get_active();
   record.set_last_epoch(group.stored->last_epoch);
+  record.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
   record.set_is_missing(group.stored->is_missing);
   record.set_is_unproven(group.stored->is_unproven);
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),

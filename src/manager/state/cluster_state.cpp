@@ -59,19 +59,9 @@ bool Group::is_eligible(const ReplicaAssignment& assignment) const {
   return is_in_sync(*assignment.replica) || assignment.stored->is_copy_complete();
 }
 
-bool Group::awaits_merge_source(const ReplicaAssignment& assignment) const {
-  if (!assignment.stored->may_lack_last_commit() || !is_rule_enabled(ProtocolRule::kE4LastCommit))
-    return false;
-  bool has_absent_source = false;
-  for (const ReplicaAssignment& other : assignments) {
-    if (other.replica == nullptr) continue;
-    if (!other.is_merge_source() || !other.drive->is_reachable()) {
-      has_absent_source = true;
-    } else if (!other.stored->may_lack_last_commit() && !other.stored->is_damaged()) {
-      return false;
-    }
-  }
-  return has_absent_source;
+bool Group::is_fully_replicated() const {
+  return !needs_epoch() && count_running_copies() == get_active().replicas_size() &&
+         get_active().replicas_size() >= get_copy_count();
 }
 
 bool Group::has_slow_drive() const {

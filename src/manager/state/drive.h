@@ -30,6 +30,8 @@ struct Drive {
   Target* target = nullptr;
   Shard* shard = nullptr;
   pb::DriveReport report;
+  pb::IncarnationHistory history;    // From its last registration in this term.
+  bool is_move_unconfirmed = false;  // It, or a clone of it, waits at another location.
   Availability availability = Availability::kUnknown;
   bool has_been_reachable = false;  // In this term.
   uint64_t sent_revision = 0;
@@ -46,6 +48,10 @@ struct Drive {
   Duration slow_duration{};
 
   const std::string& get_uuid() const { return stored->uuid(); }
+  // Its incarnation will not serve again.
+  bool is_stopped() const {
+    return shard != nullptr && (shard->is_seal_requested || report.has_final_commit_sequence());
+  }
   bool is_reachable() const { return availability >= Availability::kExcluded; }
   bool is_placeable() const { return availability == Availability::kUp && !stored->is_draining(); }
 };

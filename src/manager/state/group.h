@@ -51,6 +51,7 @@ struct GroupMetadata {
   uint32_t last_epoch = 0;
   bool is_missing = false;
   bool is_unproven = false;
+  bool accepts_torn_blocks = false;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;
   boost::container::flat_set<uint64_t> volume_ids_with_lost_blocks;
@@ -106,8 +107,13 @@ struct Group {
   const ReplicaAssignment* find_assignment(std::string_view drive_uuid) const;
   // E2: the assignment may be in_sync in the next epoch.
   bool is_eligible(const ReplicaAssignment& assignment) const;
-  // E4: the assignment may lack an acknowledged write, so it must first merge with an absent replica.
-  bool awaits_merge_source(const ReplicaAssignment& assignment) const;
+  bool acknowledges_writes() const {
+    return get_active().phase() == pb::GROUP_PHASE_SERVING && is_writable(get_active());
+  }
+  bool is_served_alone() const {
+    return get_active().phase() == pb::GROUP_PHASE_SERVING && !is_writable(get_active());
+  }
+  bool is_fully_replicated() const;
   int count_running_copies() const;
   // A running replica is so slow that its queue can hold a request for seconds.
   bool has_slow_drive() const;

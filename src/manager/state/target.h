@@ -40,6 +40,7 @@ struct Shard {
   std::vector<pb::DriveStatus> rejected_drives;
   TimePoint last_contact_time;
   bool is_silent = false;
+  bool is_seal_requested = false;
   pb::ShardHeartbeat heartbeat;  // The latest, for its totals.
   uint64_t reads_per_second = 0;
   uint64_t writes_per_second = 0;

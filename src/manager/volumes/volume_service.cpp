@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/health/cluster_status.h"
+#include "manager/health/group_waits.h"
 #include "manager/volumes/node_service.h"
 #include "protocol/names.h"
 #include "protocol/uuid.h"
@@ -266,6 +267,7 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
   }
   if (state_.placeable_drives.empty())
     co_return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_salvage(groups));
   spdlog::warn("salvaging {} groups of volume {}", groups.size(), name);
   for (Group* group : groups) {
     if (!is_being_salvaged(group)) group->lost_ranges.clear();

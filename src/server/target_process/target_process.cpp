@@ -4,14 +4,15 @@
 #include <sys/prctl.h>
 
 #include <atomic>
+#include <mutex>
 #include <random>
 
 #include "config/process_config.h"
 #include "io/task_scope.h"
-#include "protocol/manager_connection.h"
 #include "server/metrics/metrics_server.h"
 #include "server/process/process_support.h"
 #include "server/process/server_process.h"
+#include "server/target_process/counter_files.h"
 #include "server/transport/cluster_transport.h"
 #include "target/target_shard.h"
 
@@ -20,9 +21,7 @@ namespace {
 
 constexpr Duration kRegistrationPollInterval = 10ms;
 constexpr Duration kMaxRegistrationPollInterval = 500ms;
-constexpr Duration kLeaderTimeout = 1s;
-constexpr Duration kPlannedStopTimeout = 10s;
-constexpr Duration kPlannedStopRetryInterval = 200ms;
+constexpr Duration kMaxSealTime = 3s;
 
 template <typename Value>
 Value take_value_or_exit(Result<Value> result) {
@@ -38,6 +37,12 @@ class TargetProcess {
   [[noreturn]] void run_shards() {
     metrics_ =
         take_value_or_exit(retry_while_busy([&] { return start_metrics_server(config_.metrics_address); }));
+    if (auto counters = open_counter_files(get_counter_directory()); counters.is_ok()) {
+      commit_counters_ = std::move(*counters);
+    } else {
+      spdlog::warn("there are no commit counters, so after a crash the drives need their mirrors: {}",
+                   counters.get_status());
+    }
     for (uint32_t shard_index = 1; shard_index < config_.shard_count; ++shard_index)
       std::thread(&TargetProcess::run_shard, this, shard_index).detach();
     run_shard(0);
@@ -64,7 +69,11 @@ class TargetProcess {
     }
     TaskScope tasks(*environment);
     tasks.spawn(report_registration(*environment, *shard));
-    if (shard_index == 0) tasks.spawn(exit_on_signal(*environment, transport->get_networks().control));
+    {
+      const std::scoped_lock lock(seal_requests_mutex_);
+      seal_requests_.emplace_back([&] { environment->post([&] { tasks.spawn(seal_shard(*shard)); }); });
+    }
+    if (shard_index == 0) tasks.spawn(exit_on_signal(*environment, *shard));
     environment->run(wait_forever(*environment));
     std::abort();
   }
@@ -84,6 +93,7 @@ class TargetProcess {
         .advertised_host = config_.advertised_host,
         .manager_addresses = config_.cluster.manager_addresses,
         .store = {.log_size_bytes = config_.log_size_bytes, .cache_size_bytes = config_.cache_size_bytes},
+        .commit_counters = commit_counters_.get(),
         .format_blank_drives = config_.format_blank_drives,
         .scrub_period = std::chrono::seconds(config_.scrub_period_seconds),
         .max_recovery_mib_per_second = config_.max_recovery_mib_per_second};
@@ -113,13 +123,13 @@ class TargetProcess {
     if (++registered_shard_count_ == config_.shard_count) notify_service_manager(kRegisteredNotification);
   }
 
-  Task<> exit_on_signal(UringEnvironment& environment, Network& control_network) {
+  Task<> exit_on_signal(UringEnvironment& environment, TargetShard& shard) {
     const int signal_number = co_await signals_.wait_for_signal(environment);
     announce_stop(signal_number);
     if (signal_number == SIGTERM) {
       TaskScope tasks(environment);
       tasks.spawn(exit_on_interrupt(environment));
-      const Status status = co_await prepare_stop(environment, control_network);
+      const Status status = co_await shard.prepare_stop();
       if (status.get_code() == ErrorCode::kBusy) {
         spdlog::error(
             "stopping with a last in_sync copy; its data is intact, but unavailable until this target starts "
@@ -128,6 +138,7 @@ class TargetProcess {
       } else if (!status.is_ok()) {
         spdlog::warn("stopping without a planned epoch change: {}", status);
       }
+      co_await seal_shards(environment);
     }
     exit_process({});
   }
@@ -138,28 +149,20 @@ class TargetProcess {
     exit_process({});
   }
 
-  // A service manager kills a process that ignores SIGTERM, so a target with a last copy can only delay its
-  // exit. It serves meanwhile, which lets a mirror that has just restarted finish its copy.
-  Task<Status> prepare_stop(Environment& environment, Network& control_network) const {
-    ManagerConnection manager(environment, control_network, config_.cluster.manager_addresses, nullptr);
-    for (const TimePoint deadline = environment.get_time() + kLeaderTimeout; !manager.is_connected();) {
-      if (environment.get_time() > deadline)
-        co_return Status(ErrorCode::kUnavailable, "no leading manager is reachable");
-      co_await sleep_for(environment, kRegistrationPollInterval);
+  // The last shard to finish ends the process.
+  Task<> seal_shards(Environment& environment) {
+    {
+      const std::scoped_lock lock(seal_requests_mutex_);
+      unsealed_shard_count_ = seal_requests_.size();
+      for (const std::function<void()>& request_seal : seal_requests_) request_seal();
     }
-    pb::AdminRequest request;
-    request.mutable_change_target()->set_target_name(get_name());
-    request.mutable_change_target()->set_action(pb::TARGET_ACTION_PREPARE_STOP);
-    const TimePoint deadline = environment.get_time() + kPlannedStopTimeout;
-    Status status = (co_await manager.call_admin(request, deadline)).get_status();
-    if (status.get_code() == ErrorCode::kBusy)
-      spdlog::warn("delaying the stop by up to {} s; SIGINT stops at once: {}", kPlannedStopTimeout / 1s,
-                   status);
-    while (status.get_code() == ErrorCode::kBusy && environment.get_time() + kLeaderTimeout < deadline) {
-      co_await sleep_for(environment, kPlannedStopRetryInterval);
-      status = (co_await manager.call_admin(request, deadline)).get_status();
-    }
-    co_return status;
+    co_await sleep_for(environment, kMaxSealTime);
+  }
+
+  Task<> seal_shard(TargetShard& shard) {
+    if (const Status status = co_await shard.seal(); !status.is_ok())
+      spdlog::warn("stopping without a seal, so after a reboot the drives need their mirrors: {}", status);
+    if (--unsealed_shard_count_ == 0) exit_process({});
   }
 
   const std::string& get_name() const { return config_.cluster.credential.identity.name; }
@@ -174,6 +177,10 @@ class TargetProcess {
   const SignalReceiver signals_;
   const uint64_t incarnation_ = draw_incarnation();
   std::unique_ptr<MetricsServer> metrics_;
+  std::unique_ptr<CommitCounters> commit_counters_;
+  std::mutex seal_requests_mutex_;
+  std::vector<std::function<void()>> seal_requests_;  // One for each shard that has started.
+  std::atomic<size_t> unsealed_shard_count_ = 0;
   std::atomic<uint32_t> listening_shard_count_ = 0;
   std::atomic<uint32_t> registered_shard_count_ = 0;
 };

@@ -19,6 +19,7 @@ using std::filesystem::path;
 
 constexpr uint64_t kMinDriveSizeBytes = 32 << 20;
 constexpr uint32_t kMaxDriveCount = 256;
+constexpr Duration kLeaderTimeout = 5s;
 
 struct UpOptions {
   std::string directory;
@@ -98,9 +99,28 @@ Status start_cluster(const UpOptions& options, const GlobalOptions& global) {
   return {};
 }
 
+Status seal_drives(const std::string& directory) {
+  const auto session = AdminSession::open(directory);
+  if (!session.is_ok()) return session.get_status();
+  TWINBLOCK_RETURN_IF_ERROR((*session)->fetch_status(kLeaderTimeout).get_status());
+  pb::AdminRequest request;
+  request.mutable_stop_cluster();
+  return (*session)->send_request(request).get_status();
+}
+
 Status stop_cluster(const UpOptions& options, const GlobalOptions& global) {
   const auto processes = select_processes(options.directory, options.process_ids);
   if (!processes.is_ok()) return processes.get_status();
+  const auto is_any_running = [&](ProcessKind kind) {
+    return std::ranges::any_of(
+        *processes, [&](const LocalProcess& process) { return process.kind == kind && process.is_running; });
+  };
+  Status seal_status;
+  if (options.process_ids.empty() && is_any_running(ProcessKind::kTarget)) {
+    seal_status = is_any_running(ProcessKind::kManager)
+                      ? seal_drives(options.directory)
+                      : Status(ErrorCode::kUnavailable, "no manager is running");
+  }
   // The managers go first, so that they start no failover. SIGINT skips the planned stop of a target, and
   // etcd would spend seconds on handing over its leadership.
   for (const ProcessKind kind : {ProcessKind::kManager, ProcessKind::kTarget, ProcessKind::kEtcd}) {
@@ -108,7 +128,11 @@ Status stop_cluster(const UpOptions& options, const GlobalOptions& global) {
     TWINBLOCK_RETURN_IF_ERROR(
         stop_processes({selection.begin(), selection.end()}, kind == ProcessKind::kEtcd ? SIGKILL : SIGINT));
   }
-  print_message(global, fmt::format("stopped; the data remains in {}", options.directory));
+  std::string message = fmt::format("stopped; the data remains in {}", options.directory);
+  if (!seal_status.is_ok())
+    message +=
+        fmt::format("; the drives are not sealed ({}), so start every target after a reboot", seal_status);
+  print_message(global, message);
   return {};
 }
 

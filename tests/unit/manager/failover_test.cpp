@@ -142,7 +142,7 @@ TEST_F(FailoverTest, ColdStartWaitsOneMinuteBeforeItReplacesAbsentReplica) {
   simulation.run_for(58s);
   EXPECT_EQ(get_group().epoch(), 1);
   EXPECT_EQ(get_status().health(), "unavailable");
-  EXPECT_THAT(get_problems(), HasSubstr("start " + second->name + ", or end the wait"));
+  EXPECT_THAT(get_problems(), HasSubstr("bring back " + second->name + "; to end the wait"));
   simulation.run_for(7s);
   EXPECT_THAT(describe_replicas(), ElementsAre(first->name, EndsWith("syncing")));
   EXPECT_TRUE(complete_copies(1s));

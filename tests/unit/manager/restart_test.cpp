@@ -15,6 +15,11 @@ class RestartTest : public MirrorFixture {
     second->crash();
     start_manager_process(0);
   }
+  void power_off_both_replicas() {
+    crash_both_replicas();
+    first->lose_power();
+    second->lose_power();
+  }
   // Leaves `second` in_sync, and returns the target of the syncing replica.
   StubTarget& replace_first_replica() {
     first->crash();
@@ -25,7 +30,7 @@ class RestartTest : public MirrorFixture {
 
 TEST_F(RestartTest, ReplicaWithDiscardedCommitWaitsForItsMirror) {
   start(5);
-  crash_both_replicas();
+  power_off_both_replicas();
   ++first->drives[0].discarded_record_count;
   first->start();
   simulation.run_for(10s);
@@ -41,19 +46,23 @@ TEST_F(RestartTest, ReplicaWithDiscardedCommitWaitsForItsMirror) {
   EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
 }
 
-TEST_F(RestartTest, SalvageEndsTheWaitForAMirror) {
+TEST_F(RestartTest, OnlyAcceptingTornBlocksEndsTheWaitForAMirror) {
   start(5);
-  crash_both_replicas();
+  power_off_both_replicas();
   ++first->drives[0].discarded_record_count;
   first->start();
   simulation.run_for(5s);
   set_copies_completing(true);
-  expect_admin("salvage_volume { name: 'v' }");
+  EXPECT_EQ(run_admin("salvage_volume { name: 'v' }").get_code(), ErrorCode::kBusy);
+  expect_admin("confirm_drives {}");
+  simulation.run_for(90s);
+  EXPECT_EQ(get_status().problems(0).wait_cause(), pb::WAIT_CAUSE_UNKNOWN_TAIL);
+  expect_admin("confirm_drives { accept_torn_blocks: true }");
   EXPECT_TRUE(wait_for_health("ok"));
   EXPECT_EQ(&get_replica_target(0), first);
 }
 
-TEST_F(RestartTest, ReplicasThatAllDiscardedACommitMerge) {
+TEST_F(RestartTest, ReplicasThatDiscardedOnlyCommitsAboveTheirCountersMerge) {
   start();
   crash_both_replicas();
   for (StubTarget* target : {first, second}) {
@@ -80,8 +89,8 @@ TEST_F(RestartTest, OnlyInSyncReplicaMergesWithSyncingOne) {
 TEST_F(RestartTest, RestartedSyncingReplicaRejoinsAfterTheMerge) {
   start();
   StubTarget& replacement = replace_first_replica();
-  second->crash();
-  replacement.crash();
+  second->lose_power();
+  replacement.lose_power();
   ++second->drives[0].discarded_record_count;
   second->start();
   simulation.run_for(120s);

@@ -5,8 +5,9 @@
 namespace twinblock::manager {
 namespace {
 
-pb::DriveReport make_report(const StubDrive& drive, size_t index) {
+pb::DriveReport make_report(const StubDrive& drive, size_t index, bool is_sealed) {
   pb::DriveReport report;
+  if (is_sealed) report.set_final_commit_sequence(drive.commit_sequence);
   report.set_drive_uuid(drive.uuid);
   report.set_path(fmt::format("/drive-{}", index + 1));
   report.set_health(drive.health);
@@ -21,9 +22,14 @@ pb::DriveReport make_report(const StubDrive& drive, size_t index) {
 
 void StubTarget::start() {
   incarnation_ = environment.get_random()();
-  has_followed_leader_ = false;
+  has_followed_leader_ = is_sealed_ = false;
   for (StubDrive& drive : drives) {
     opened_sequences_[drive.uuid] = drive.commit_sequence;
+    if (keeps_witnesses) {
+      pb::IncarnationStart& start = *drive.history.add_starts();
+      start.set_incarnation(incarnation_);
+      start.set_opened_commit_sequence(drive.commit_sequence++);
+    }
     for (auto& [id, replica] : drive.replicas) replica.set_is_serving(false);
   }
   connection_ =
@@ -31,7 +37,24 @@ void StubTarget::start() {
   tasks_.spawn(send_heartbeats());
 }
 
+void StubTarget::lose_power() {
+  crash();
+  counters_.clear();
+}
+
+void StubTarget::seal() {
+  is_sealed_ = true;
+  send_heartbeat();
+}
+
 void StubTarget::crash() {
+  for (const StubDrive& drive : drives) {
+    if (connection_ == nullptr || !keeps_witnesses) break;
+    pb::CommitWitness& counter = counters_[drive.uuid].emplace_back();
+    counter.set_incarnation(incarnation_);
+    counter.set_commit_sequence(drive.commit_sequence);
+    counter.set_is_final(true);
+  }
   tasks_.cancel_all();
   connection_.reset();
   held_updates_.clear();
@@ -58,8 +81,11 @@ void StubTarget::on_leader_connected() {
   registration.set_has_followed_leader(has_followed_leader_);
   for (size_t index = 0; index < drives.size(); ++index) {
     pb::DriveInventory& inventory = *registration.add_drives();
-    *inventory.mutable_report() = make_report(drives[index], index);
+    *inventory.mutable_report() = make_report(drives[index], index, is_sealed_);
     inventory.set_opened_commit_sequence(opened_sequences_[drives[index].uuid]);
+    *inventory.mutable_history() = drives[index].history;
+    for (const pb::CommitWitness& counter : counters_[drives[index].uuid])
+      *inventory.add_witnesses() = counter;
     inventory.set_discarded_record_count(drives[index].discarded_record_count);
     for (const auto& [id, replica] : drives[index].replicas) *inventory.add_replicas() = replica;
   }
@@ -149,6 +175,7 @@ void StubTarget::store_revision(const pb::TargetUpdate& update, pb::TargetUpdate
 void StubTarget::apply_update(const pb::TargetUpdate& update) {
   pb::TargetUpdateResult result;
   store_revision(update, result);
+  if (update.is_seal_requested()) seal();
   if (update.has_revocations()) {
     revoked_serials.assign(update.revocations().certificate_serials().begin(),
                            update.revocations().certificate_serials().end());
@@ -209,7 +236,7 @@ void StubTarget::send_result(pb::TargetUpdateResult result) {
 
 void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
   for (size_t index = 0; index < drives.size(); ++index)
-    *heartbeat.add_drives() = make_report(drives[index], index);
+    *heartbeat.add_drives() = make_report(drives[index], index, is_sealed_);
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
   const std::vector<std::string> addresses = connection_->list_outdated_managers();
   heartbeat.mutable_outdated_managers()->mutable_addresses()->Add(addresses.begin(), addresses.end());

@@ -19,6 +19,7 @@ struct StubDrive {
   uint32_t latency_us = 100;
   pb::DriveHealth health = pb::DRIVE_HEALTH_OK;
   std::map<uint32_t, pb::ReplicaReport> replicas;
+  pb::IncarnationHistory history;
 };
 
 class StubTarget final : private ManagerConnection::Handler {
@@ -34,6 +35,9 @@ class StubTarget final : private ManagerConnection::Handler {
   // Starts a new incarnation.
   void start();
   void crash();
+  // Also erases the commit counters.
+  void lose_power();
+  void seal();
   // Processes the updates that is_holding_updates has held back.
   void release_updates();
   void release_repairs();
@@ -50,6 +54,7 @@ class StubTarget final : private ManagerConnection::Handler {
   uint64_t metadata_term_id = 0;
   pb::TargetList target_list;
 
+  bool keeps_witnesses = true;  // Release 1.0.0 does not.
   bool is_holding_updates = false;
   bool is_holding_votes = false;  // Together with is_holding_updates.
   bool is_holding_repairs = false;
@@ -79,6 +84,8 @@ class StubTarget final : private ManagerConnection::Handler {
   Network& network_;
   std::vector<std::string> addresses_;
   uint64_t incarnation_ = 0;
+  bool is_sealed_ = false;
+  std::map<std::string, std::vector<pb::CommitWitness>> counters_;  // By drive UUID.
   bool has_followed_leader_ = false;
   std::map<std::string, uint64_t> opened_sequences_;
   std::set<uint64_t> applied_volume_ids_;

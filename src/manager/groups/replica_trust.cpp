@@ -1,0 +1,132 @@
+#include "manager/groups/replica_trust.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/simulation_hooks.h"
+#include "manager/groups/unrecorded_epochs.h"
+#include "manager/health/drive_witnesses.h"
+
+namespace twinblock::manager {
+namespace {
+
+pb::WaitCause get_missing_proof(const ReplicaAssignment& assignment, uint64_t incarnation) {
+  if (is_witnessed(*assignment.drive, incarnation)) return pb::WAIT_CAUSE_NONE;
+  if (assignment.stored->may_lack_last_commit() && is_rule_enabled(ProtocolRule::kE4LastCommit))
+    return pb::WAIT_CAUSE_UNKNOWN_TAIL;
+  return is_confirmed(*assignment.drive, incarnation) || !is_rule_enabled(ProtocolRule::kE6Proof)
+             ? pb::WAIT_CAUSE_NONE
+             : pb::WAIT_CAUSE_UNPROVEN_REPLICA;
+}
+
+pb::WaitCause get_missing_member_proof(const Group& group, const ReplicaAssignment& member) {
+  // An epoch with one replica acknowledges no write, so its install record is the witness.
+  if (group.is_served_alone()) return pb::WAIT_CAUSE_NONE;
+  return get_missing_proof(member, get_serving_incarnation(group, member));
+}
+
+// Whether the reachable members supply every write of the last serving epoch to an unproven replica. A proven
+// in_sync member does not count: it serves by itself, as one that stayed up does, and the others rejoin.
+bool are_merge_sources_complete(const Group& group) {
+  boost::container::flat_set<const Target*> targets;
+  int source_count = 0;
+  bool has_known_tail = false;
+  bool has_proven_syncing_source = false;
+  for (const ReplicaAssignment& member : group.assignments) {
+    if (!member.is_merge_source() || !member.drive->is_reachable()) continue;
+    // A record cannot name two drives of one target.
+    if (!targets.insert(member.drive->target).second) return false;
+    if (count_missing_commits(*member.drive, get_serving_incarnation(group, member)) == 0) ++source_count;
+    has_known_tail |= !has_unknown_tail(group, member) && !member.stored->is_damaged();
+    has_proven_syncing_source |= !is_in_sync(*member.replica) && is_proven(group, member);
+  }
+  const bool is_any_tail_unknown = std::ranges::any_of(
+      group.assignments, [&](const ReplicaAssignment& member) { return has_unknown_tail(group, member); });
+  const int required_count =
+      is_rule_enabled(ProtocolRule::kE6AllMembers) ? group.get_active().replicas_size() : 2;
+  return has_proven_syncing_source ||
+         (source_count >= required_count && (has_known_tail || !is_any_tail_unknown));
+}
+
+}  // namespace
+
+pb::WaitCause get_missing_confirmation(const Group& group) {
+  // M5: its salvage relies on no drive.
+  if (group.stored->is_unproven) return pb::WAIT_CAUSE_NONE;
+  if (has_inherited_proposal(group)) return pb::WAIT_CAUSE_PROPOSED_EPOCH;
+  pb::WaitCause cause = pb::WAIT_CAUSE_NONE;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.drive->is_move_unconfirmed) return pb::WAIT_CAUSE_MOVED_DRIVE;
+    const pb::WaitCause proof = get_missing_proof(group, assignment);
+    // The confirmation of an intact drive comes first, because it gives up no data.
+    if (cause == pb::WAIT_CAUSE_NONE || proof == pb::WAIT_CAUSE_UNPROVEN_REPLICA) cause = proof;
+  }
+  return cause;
+}
+
+uint64_t get_serving_incarnation(const Group& group, const ReplicaAssignment& assignment) {
+  TWINBLOCK_CHECK(assignment.replica != nullptr);
+  const bool is_unmerged =
+      group.get_active().phase() == pb::GROUP_PHASE_MERGING && !assignment.stored->is_copy_complete();
+  return is_unmerged ? assignment.stored->serving_incarnation() : assignment.replica->incarnation();
+}
+
+bool is_proven(const Group& group, const ReplicaAssignment& assignment) {
+  return assignment.replica != nullptr && get_missing_member_proof(group, assignment) == pb::WAIT_CAUSE_NONE;
+}
+
+bool has_unknown_tail(const Group& group, const ReplicaAssignment& assignment) {
+  return assignment.replica != nullptr &&
+         get_missing_member_proof(group, assignment) == pb::WAIT_CAUSE_UNKNOWN_TAIL;
+}
+
+Trust get_trust(const Group& group, const ReplicaAssignment& assignment) {
+  if (!group.is_eligible(assignment) || !assignment.drive->is_reachable()) return Trust::kNone;
+  if (is_proven(group, assignment)) return Trust::kComplete;
+  // The install record precedes a copy or salvage of the same epoch, and does not prove it.
+  if (!is_in_sync(*assignment.replica) || group.get_active().phase() == pb::GROUP_PHASE_SALVAGING)
+    return Trust::kNone;
+  return are_merge_sources_complete(group) ? Trust::kInMerge : Trust::kNone;
+}
+
+pb::WaitCause get_missing_proof(const Group& group, const ReplicaAssignment& assignment) {
+  // A source of a salvage was proven when it installed that epoch.
+  const bool is_salvage_source =
+      assignment.replica != nullptr && group.get_active().phase() == pb::GROUP_PHASE_SALVAGING;
+  if (!assignment.drive->is_reachable() || is_salvage_source) return pb::WAIT_CAUSE_NONE;
+  if (assignment.is_merge_source() && !is_proven(group, assignment))
+    return get_missing_member_proof(group, assignment);
+  if (group.is_eligible(assignment) || assignment.stored->complete_through_epoch() == 0)
+    return pb::WAIT_CAUSE_NONE;
+  return get_missing_proof(assignment, assignment.stored->complete_incarnation());
+}
+
+pb::WaitCause get_wait_cause(const Group& group) {
+  if (group.stored->is_unproven) return pb::WAIT_CAUSE_INCOMPLETE_RECOVERY;
+  if (has_inherited_proposal(group)) return pb::WAIT_CAUSE_PROPOSED_EPOCH;
+  const auto is_available = [&](const ReplicaAssignment& assignment) {
+    return get_trust(group, assignment) != Trust::kNone && !group.is_epoch_disputed &&
+           (!assignment.stored->is_damaged() || group.pending);
+  };
+  if (std::ranges::any_of(group.assignments, is_available))
+    return group.is_waiting_for_cold_start() ? pb::WAIT_CAUSE_COLD_START : pb::WAIT_CAUSE_NONE;
+  const pb::WaitCause cause = get_missing_confirmation(group);
+  return cause == pb::WAIT_CAUSE_NONE ? pb::WAIT_CAUSE_NO_CURRENT_COPY : cause;
+}
+
+bool may_salvage(const Group& group) { return get_missing_confirmation(group) == pb::WAIT_CAUSE_NONE; }
+
+bool may_evict(const Group& group, std::span<Drive* const> drives) {
+  return group.get_active().phase() == pb::GROUP_PHASE_SERVING &&
+         std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
+           return assignment.is_running() && is_in_sync(*assignment.replica) &&
+                  !assignment.drive->stored->is_stopping() &&
+                  std::ranges::count(drives, assignment.drive) == 0;
+         });
+}
+
+bool may_delete_former_replicas(const Group& group) {
+  return group.is_fully_replicated() && group.is_serving();
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,327 @@
+#include "manager/health/drive_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "manager/groups/replica_trust.h"
+#include "manager/health/drive_witnesses.h"
+
+namespace twinblock::manager {
+namespace {
+
+// Fits in one etcd transaction.
+constexpr int kMaxSavedDriveCount = 100;
+
+using ReplicaReports = std::map<GroupId, const pb::ReplicaReport*>;
+
+ReplicaReports index_replicas(const pb::DriveInventory& inventory) {
+  ReplicaReports reports;
+  for (const pb::ReplicaReport& report : inventory.replicas()) reports[GroupId{report.group_id()}] = &report;
+  return reports;
+}
+
+void reject_drive(Shard& shard, const pb::DriveReport& report, const std::string& state) {
+  spdlog::warn("drive {:?} of target {} is {}: {:?}", report.path(), shard.target->get_name(), state,
+               report.error_message());
+  pb::DriveStatus& status = shard.rejected_drives.emplace_back();
+  status.set_uuid(report.drive_uuid());
+  status.set_path(report.path());
+  status.set_state(state);
+  status.set_error_message(report.error_message());
+}
+
+// A replica confirms an install only once it is durable.
+bool lacks_active_epoch(const Group& group, const ReplicaReports& reports) {
+  const auto report = reports.find(group.get_id());
+  return report == reports.end() || report->second->installed_epoch() < group.get_active().epoch();
+}
+
+// Whether the drive lacks a commit that it has reported to a manager.
+bool is_behind(const Drive& drive, const pb::DriveInventory& inventory, uint64_t incarnation) {
+  return get_retained_sequence(get_history(inventory, incarnation), drive.stored->incarnation()) <
+         drive.stored->commit_sequence();
+}
+
+bool shows_new_rollback(const Drive& drive, const pb::DriveInventory& inventory, uint64_t incarnation) {
+  if (!is_rule_enabled(ProtocolRule::kE4Rollback)) return false;
+  const ReplicaReports reports = index_replicas(inventory);
+  return is_behind(drive, inventory, incarnation) ||
+         std::ranges::any_of(drive.groups, [&](const auto& entry) {
+           const ReplicaAssignment& assignment = *entry.second->find_assignment(drive.get_uuid());
+           return assignment.replica != nullptr && !assignment.stored->is_rolled_back() &&
+                  lacks_active_epoch(*entry.second, reports);
+         });
+}
+
+// The loss of only a last commit, with a trace of it on the drive, is damage that an operator can accept.
+bool has_reverted_commits(const Group& group, const ReplicaAssignment& assignment, uint64_t incarnation) {
+  const bool has_dropped_commit = assignment.stored->may_lack_last_commit() ||
+                                  group.stored->accepts_torn_blocks ||
+                                  is_confirmed(*assignment.drive, incarnation);
+  return count_missing_commits(*assignment.drive, incarnation) > (has_dropped_commit ? 1 : 0);
+}
+
+bool has_all_shards(const Target& target) {
+  return !target.shards.empty() && target.shards.size() >= target.shards.begin()->second->shard_count;
+}
+
+// Precondition: no shard has registered `drive`.
+bool has_left_previous_location(const Drive& drive, const Shard& shard, const pb::DriveInventory& inventory) {
+  if (has_all_shards(*drive.target)) return true;
+  const uint64_t incarnation = drive.stored->incarnation();
+  return drive.target != shard.target &&
+         (has_final_witness(drive, incarnation) ||
+          std::ranges::count(inventory.witnesses(), incarnation, &pb::CommitWitness::incarnation) > 0);
+}
+
+std::set<uint64_t> list_referenced_incarnations(const Drive& drive) {
+  std::set<uint64_t> incarnations;
+  for (const auto& [id, group] : drive.groups) {
+    const ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
+    incarnations.insert(
+        {assignment.stored->complete_incarnation(), assignment.stored->serving_incarnation()});
+    if (assignment.replica != nullptr) incarnations.insert(assignment.replica->incarnation());
+  }
+  return incarnations;
+}
+
+}  // namespace
+
+// A registration that was delayed, in the network or by a pause of this manager, looks like a rollback, which
+// would make the replicas useless for a salvage. A second registration is newer than the first refusal.
+Status DriveRegistry::confirm_rollbacks(const pb::RegisterShard& registration) {
+  Status status;
+  for (const pb::DriveInventory& inventory : registration.drives()) {
+    const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
+    if (drive == nullptr || inventory.report().health() != pb::DRIVE_HEALTH_OK ||
+        inventory.report().capacity_bytes() == 0)
+      continue;
+    if (!shows_new_rollback(*drive, inventory, registration.incarnation())) {
+      suspected_incarnations_.erase(drive->get_uuid());
+      continue;
+    }
+    uint64_t& suspected_incarnation = suspected_incarnations_[drive->get_uuid()];
+    if (std::exchange(suspected_incarnation, registration.incarnation()) == registration.incarnation())
+      continue;
+    mark_coverage("manager_unconfirmed_rollback");
+    status = make_error(ErrorCode::kUnavailable,
+                        "drive {:?} seems to be rolled back; register again to confirm it",
+                        inventory.report().path());
+  }
+  return status;
+}
+
+DriveRegistry::Identity DriveRegistry::identify_drive(const Shard& shard,
+                                                      const pb::DriveInventory& inventory) const {
+  const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
+  if (drive == nullptr) return Identity::kOriginal;
+  if (drive->shard != nullptr && !drive->shard->is_silent) return Identity::kDuplicate;
+  if (drive->target != shard.target && shows_new_rollback(*drive, inventory, shard.incarnation))
+    return Identity::kDuplicate;
+  const bool is_in_place =
+      drive->target == shard.target && drive->stored->path() == inventory.report().path();
+  // After a metadata recovery, the stored location of a serving drive may be missing or outdated.
+  if (is_in_place || std::ranges::any_of(inventory.replicas(), &pb::ReplicaReport::is_serving))
+    return drive->shard == nullptr ? Identity::kOriginal : Identity::kDuplicate;
+  return drive->stored->incarnation() == shard.incarnation ? Identity::kDuplicate : Identity::kMoved;
+}
+
+void DriveRegistry::register_drives(Shard& shard, const pb::RegisterShard& registration) {
+  moved_drives_.erase(shard.id);
+  for (const pb::DriveInventory& inventory : registration.drives()) {
+    const pb::DriveReport& report = inventory.report();
+    if (report.health() == pb::DRIVE_HEALTH_FOREIGN) {
+      reject_drive(shard, report, "foreign");
+    } else if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED ||
+               report.capacity_bytes() == 0) {
+      // The inventory of a drive that failed to open says nothing about its contents.
+      reject_drive(shard, report, "failed");
+    } else if (identify_drive(shard, inventory) == Identity::kOriginal) {
+      register_drive(shard, inventory);
+    } else {
+      moved_drives_[shard.id].push_back(inventory);
+    }
+  }
+}
+
+std::vector<Drive*> DriveRegistry::resolve_moved_drives(bool is_confirmed) {
+  std::vector<std::pair<Shard*, pb::DriveInventory>> candidates;
+  for (auto& [id, inventories] : std::exchange(moved_drives_, {})) {
+    const auto shard = state_.shards.find(id);
+    if (shard == state_.shards.end()) continue;
+    for (pb::DriveInventory& inventory : inventories)
+      candidates.emplace_back(&shard->second, std::move(inventory));
+  }
+  // Of two clones, the more recent one is registered and the other is refused.
+  std::ranges::sort(candidates, std::greater(),
+                    [](const auto& candidate) { return candidate.second.opened_commit_sequence(); });
+  std::set<std::string> affected_uuids = std::exchange(unconfirmed_uuids_, {});
+  std::vector<Drive*> registered_drives;
+  for (auto& [shard, inventory] : candidates) {
+    const pb::DriveReport& report = inventory.report();
+    const Drive* drive = state_.find_drive(report.drive_uuid());
+    const Identity identity = identify_drive(*shard, inventory);
+    const auto has_path = [&](const pb::DriveStatus& status) { return status.path() == report.path(); };
+    if (identity == Identity::kMoved &&
+        (drive->shard != nullptr ||
+         !(is_confirmed || has_left_previous_location(*drive, *shard, inventory)))) {
+      mark_coverage("manager_moved_drive");
+      if (std::ranges::none_of(shard->rejected_drives, has_path)) reject_drive(*shard, report, "moved");
+      unconfirmed_uuids_.insert(report.drive_uuid());
+      affected_uuids.insert(report.drive_uuid());
+      moved_drives_[shard->id].push_back(std::move(inventory));
+      continue;
+    }
+    std::erase_if(shard->rejected_drives, has_path);
+    if (identity == Identity::kDuplicate) {
+      mark_coverage("manager_duplicate_drive");
+      reject_drive(*shard, report, "duplicate");
+    } else {
+      detector_.update_availability(*registered_drives.emplace_back(&register_drive(*shard, inventory)));
+    }
+  }
+  for (const std::string& uuid : affected_uuids) {
+    if (Drive* drive = state_.find_drive(uuid))
+      drive->is_move_unconfirmed = unconfirmed_uuids_.contains(uuid);
+  }
+  // A requested salvage may have waited for these drives.
+  state_.should_wake_short_groups |= affected_uuids != unconfirmed_uuids_;
+  return registered_drives;
+}
+
+Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inventory) {
+  const bool is_known = state_.drives.contains(inventory.report().drive_uuid());
+  Drive& drive = state_.add_drive(inventory.report().drive_uuid(), *shard.target);
+  const bool is_drive_behind = is_behind(drive, inventory, shard.incarnation);
+  drive.shard = &shard;
+  drive.report = inventory.report();
+  drive.history = get_history(inventory, shard.incarnation);
+  shard.drives.push_back(&drive);
+  if (drive.stored->incarnation() != shard.incarnation) {
+    if (is_known) shard.target->restart_time = state_.get_time();
+    begin_incarnation(drive, inventory);
+  }
+  if (inventory.discarded_record_count() != drive.stored->discarded_record_count()) {
+    state_.edit_drive(drive).set_discarded_record_count(inventory.discarded_record_count());
+    mark_unknown_tails(drive);
+  }
+  record_commit_sequences(drive);
+  register_replicas(drive, inventory, is_drive_behind);
+  return drive;
+}
+
+void DriveRegistry::begin_incarnation(Drive& drive, const pb::DriveInventory& inventory) {
+  pb::CommitWitness last_report;
+  last_report.set_incarnation(drive.stored->incarnation());
+  last_report.set_commit_sequence(drive.stored->commit_sequence());
+  store_witness(state_, drive, last_report);
+  for (const pb::CommitWitness& witness : inventory.witnesses()) store_witness(state_, drive, witness);
+
+  pb::StoredDrive& stored = state_.edit_drive(drive);
+  const std::set<uint64_t> incarnations = list_referenced_incarnations(drive);
+  for (int index = stored.witnesses_size() - 1; index >= 0; --index) {
+    if (!incarnations.contains(stored.witnesses(index).incarnation()))
+      stored.mutable_witnesses()->DeleteSubrange(index, 1);
+  }
+  stored.set_incarnation(drive.shard->incarnation);
+  stored.set_commit_sequence(0);
+  stored.set_is_stopping(false);
+  stored.set_path(drive.report.path());
+  stored.set_capacity_bytes(drive.report.capacity_bytes());
+  state_.update_placeability(drive);
+}
+
+void DriveRegistry::mark_unknown_tails(Drive& drive) {
+  for (const auto& [id, group] : drive.groups) {
+    ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
+    if (assignment.replica != nullptr) {
+      // After a metadata recovery the stored count is missing, but a running replica has already merged.
+      if (assignment.replica->incarnation() == drive.stored->incarnation()) continue;
+      // The dropped commit followed the install record, or else the replica is rolled back.
+      if (!group->acknowledges_writes() && !assignment.stored->is_copy_complete()) continue;
+    }
+    mark_coverage("manager_discarded_commit");
+    state_.edit_assignment(*group, assignment).set_may_lack_last_commit(true);
+  }
+}
+
+// Each registration decides anew, so a replica is in_sync again if its current image returns in time.
+void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& inventory,
+                                      bool is_drive_behind) {
+  const ReplicaReports reports = index_replicas(inventory);
+  for (const auto& [id, report] : reports) state_.add_assignment(state_.groups.at(id), drive);
+  size_t rolled_back_count = 0;
+  for (const auto& [id, group] : drive.groups) {
+    ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
+    assignment.progress = {};
+    const auto report = reports.find(id);
+    if (report != reports.end() && report->second->is_serving()) {
+      assignment.progress.activation_sent = assignment.progress.activation_confirmed =
+          report->second->installed_epoch();
+    }
+    state_.wake_group(*group);
+    if (!is_rule_enabled(ProtocolRule::kE4Rollback)) continue;
+    const bool is_rolled_back =
+        assignment.replica != nullptr &&
+        (lacks_active_epoch(*group, reports) ||
+         (!group->is_served_alone() &&
+          has_reverted_commits(*group, assignment, get_serving_incarnation(*group, assignment))));
+    rolled_back_count += is_rolled_back ? 1 : 0;
+    if (is_rolled_back != assignment.stored->is_rolled_back())
+      state_.edit_assignment(*group, assignment).set_is_rolled_back(is_rolled_back);
+    // Release 1.0.0 did not store the incarnation.
+    const uint64_t incarnation = assignment.stored->complete_incarnation();
+    if (is_rolled_back || report == reports.end() ||
+        (incarnation == 0 ? is_drive_behind : has_reverted_commits(*group, assignment, incarnation))) {
+      state_.edit_assignment(*group, assignment).set_complete_through_epoch(0);
+    }
+  }
+  if (rolled_back_count == 0) return;
+  mark_coverage("manager_rolled_back_drive");
+  spdlog::warn("drive {:?} of target {} has been rolled back; {} of its replicas are no longer in_sync",
+               drive.stored->path(), drive.target->get_name(), rolled_back_count);
+}
+
+void DriveRegistry::record_commit_sequences(Drive& drive) {
+  if (drive.report.has_final_commit_sequence()) {
+    mark_coverage("manager_sealed_drive");
+    pb::CommitWitness seal;
+    seal.set_incarnation(drive.stored->incarnation());
+    seal.set_commit_sequence(drive.report.final_commit_sequence());
+    seal.set_is_final(true);
+    store_witness(state_, drive, seal);
+    outbox_.get_update(*drive.shard).add_sealed_drive_uuids(drive.get_uuid());
+    state_.group_changes.notify_all();
+  } else if (drive.report.commit_sequence() > drive.stored->commit_sequence()) {
+    ClusterState::raise_commit_sequence(drive, drive.report.commit_sequence());
+    advanced_drives_.insert(drive.get_uuid());
+  }
+}
+
+void DriveRegistry::handle_report(Shard& shard, pb::DriveReport report) {
+  // The path tells a clone from the registered drive.
+  const auto entry = std::ranges::find_if(shard.drives, [&](const Drive* drive) {
+    return drive->get_uuid() == report.drive_uuid() && drive->report.path() == report.path();
+  });
+  if (entry == shard.drives.end()) return;
+  Drive& drive = **entry;
+  const bool is_health_changed = report.health() != drive.report.health();
+  drive.report = std::move(report);
+  record_commit_sequences(drive);
+  if (is_health_changed) {
+    spdlog::warn("drive {:?} of target {} reports {}: {:?}", drive.report.path(), shard.target->get_name(),
+                 pb::DriveHealth_Name(drive.report.health()), drive.report.error_message());
+  }
+  if (is_health_changed || drive.is_stopped()) detector_.update_availability(drive);
+}
+
+void DriveRegistry::save_commit_sequences() {
+  for (int count = 0; count < kMaxSavedDriveCount && !advanced_drives_.empty(); ++count) {
+    auto next = advanced_drives_.upper_bound(last_saved_uuid_);
+    last_saved_uuid_ =
+        advanced_drives_.extract(next == advanced_drives_.end() ? advanced_drives_.begin() : next).value();
+    if (const Drive* drive = state_.find_drive(last_saved_uuid_)) state_.save_commit_sequence(*drive);
+  }
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,92 @@
+#include "manager/health/group_waits.h"
+
+#include <fmt/format.h>
+
+#include "manager/groups/replica_trust.h"
+#include "manager/groups/unrecorded_epochs.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr int kMaxListedGroupCount = 100;
+
+struct WaitText {
+  std::string_view description;
+  std::string_view condition;  // Under which the command replaces the absent targets.
+  std::string_view command;
+};
+
+WaitText get_wait_text(pb::WaitCause cause) {
+  constexpr std::string_view kIfLost = "if the data is lost for good";
+  switch (cause) {
+    case pb::WAIT_CAUSE_COLD_START:
+      return {"wait up to 60 s after a cold start for their absent replicas", "to end the wait",
+              "run `twinblock target drain`"};
+    case pb::WAIT_CAUSE_UNPROVEN_REPLICA:
+      return {
+          "have only copies that restarted without a proof that they lost no write", kIfLost,
+          "run `twinblock cluster confirm-drives`, after removing any drive that was restored from an image"};
+    case pb::WAIT_CAUSE_UNKNOWN_TAIL:
+      return {
+          "have only copies whose last commit was torn or corrupted, and which may lack an acknowledged "
+          "write",
+          kIfLost, "run `twinblock cluster confirm-drives --accept-torn-blocks` to give up that commit"};
+    case pb::WAIT_CAUSE_MOVED_DRIVE:
+      return {"have a copy on a moved drive, which may be a clone", "if the drive is the original",
+              "run `twinblock cluster confirm-drives`"};
+    case pb::WAIT_CAUSE_PROPOSED_EPOCH:
+      return {"may have served in an epoch that an earlier leader proposed", kIfLost,
+              "run `twinblock cluster confirm-metadata`, unless the managers were started on a backup"};
+    case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
+      return {"may have newer copies on targets that the metadata recovery did not reach", kIfLost,
+              "run `twinblock volume salvage` to mark their blocks as lost, or `twinblock cluster "
+              "confirm-metadata --accept-unproven-groups` if those targets held nothing newer"};
+    default:
+      return {"have no reachable in_sync copy", kIfLost,
+              "run `twinblock volume salvage` on the affected volumes"};
+  }
+}
+
+std::set<std::string> list_awaited_targets(pb::WaitCause cause, const Group& group) {
+  if (may_have_unrecorded_epoch(group)) return list_unrecorded_epoch_witnesses(group);
+  const bool awaits_merge = cause == pb::WAIT_CAUSE_UNPROVEN_REPLICA || cause == pb::WAIT_CAUSE_UNKNOWN_TAIL;
+  std::set<std::string> names;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (!assignment.drive->is_reachable() &&
+        (awaits_merge ? assignment.is_merge_source() : group.is_eligible(assignment))) {
+      names.insert(assignment.drive->target->get_name());
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+pb::Problem describe_wait(pb::WaitCause cause, std::span<const Group* const> groups) {
+  pb::Problem problem;
+  problem.set_wait_cause(cause);
+  std::set<std::string> target_names;
+  for (const Group* group : groups) {
+    target_names.merge(list_awaited_targets(cause, *group));
+    if (problem.group_ids_size() < kMaxListedGroupCount) problem.add_group_ids(to_integer(group->get_id()));
+  }
+  const WaitText text = get_wait_text(cause);
+  problem.set_description(fmt::format("{} groups {}", groups.size(), text.description));
+  problem.set_action(target_names.empty()
+                         ? std::string(text.command)
+                         : fmt::format("bring back {}; {}, {}", fmt::join(target_names, ", "), text.condition,
+                                       text.command));
+  return problem;
+}
+
+Status check_salvage(std::span<Group* const> groups) {
+  for (const Group* group : groups) {
+    if (may_salvage(*group)) continue;
+    const pb::Problem problem = describe_wait(get_missing_confirmation(*group), {&group, 1});
+    return make_error(ErrorCode::kBusy, "a salvage of group {} would discard data that may be current; {}",
+                      to_integer(group->get_id()), problem.action());
+  }
+  return {};
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,69 @@
+#include "target/drive_witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/synchronization.h"
+
+namespace twinblock {
+namespace {
+
+constexpr const char* kHistoryKey = "incarnations";
+constexpr Duration kNoSpaceRetryDelay = 250ms;
+
+}  // namespace
+
+Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::string drive_path) {
+  const auto record = store.get_records().find(kHistoryKey);
+  if (record != store.get_records().end() && !history_.ParseFromString(record->second))
+    co_return Status(ErrorCode::kDataLoss, "the drive's incarnation history is malformed");
+  if (history_.starts_size() >= kMaxWitnessedIncarnationCount)
+    history_.mutable_starts()->DeleteSubrange(0, 1);
+  pb::IncarnationStart& start = *history_.add_starts();
+  start.set_incarnation(shard.options.incarnation);
+  start.set_opened_commit_sequence(store.get_statistics().commit_sequence);
+  for (;;) {
+    const Status status = co_await store.put_record(kHistoryKey, history_.SerializeAsString());
+    if (status.is_ok()) break;
+    if (status.get_code() != ErrorCode::kNoSpace) co_return status;
+    co_await sleep_for(shard.environment, kNoSpaceRetryDelay);
+  }
+
+  CommitCounters* counters = shard.options.commit_counters;
+  if (counters == nullptr) co_return Status();
+  const std::string& drive_uuid = store.get_identity().drive_uuid;
+  final_sequences_ = counters->read_counters(drive_uuid);
+  final_sequences_.erase(shard.options.incarnation);  // That of a clone which another shard has refused.
+  if (const std::optional<uint64_t> final_sequence = find_previous_final_sequence()) {
+    // Without space the blocks stay listed, and a mirror decides.
+    const Status status = co_await store.roll_back_commits_after(*final_sequence);
+    if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) co_return status;
+  }
+  auto counter = counters->create_counter(drive_uuid, drive_path, shard.options.incarnation);
+  if (!counter.is_ok()) {
+    spdlog::warn("drive {} has no commit counter, so after a crash it needs its mirrors: {}", drive_path,
+                 counter.get_status());
+    co_return Status();
+  }
+  counter_ = std::move(*counter);
+  counter_->store_sequence(store.get_statistics().commit_sequence);
+  store.set_commit_callback([this](uint64_t commit_sequence) { counter_->store_sequence(commit_sequence); });
+  co_return Status();
+}
+
+std::optional<uint64_t> DriveWitness::find_previous_final_sequence() const {
+  if (history_.starts_size() < 2) return std::nullopt;
+  const auto entry = final_sequences_.find(history_.starts(history_.starts_size() - 2).incarnation());
+  return entry == final_sequences_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void DriveWitness::add_to_inventory(pb::DriveInventory& inventory) const {
+  *inventory.mutable_history() = history_;
+  for (const auto& [incarnation, commit_sequence] : final_sequences_) {
+    pb::CommitWitness& witness = *inventory.add_witnesses();
+    witness.set_incarnation(incarnation);
+    witness.set_commit_sequence(commit_sequence);
+    witness.set_is_final(true);
+  }
+}
+
+}  // namespace twinblock

@@ -1,0 +1,32 @@
+// E6: the evidence with which a restarted drive shows the manager that it has lost no commit.
+//
+// The host's counter gives the last commit of each earlier incarnation. The drive's history gives the commit
+// at which the next incarnation found it. The manager compares the two.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "io/commit_counters.h"
+#include "target/shard_context.h"
+
+namespace twinblock {
+
+class DriveWitness {
+ public:
+  // Stores the history, rolls back the torn blocks that a counter proves unacknowledged, and then counts the
+  // commits of `store`, which must not outlive this object.
+  // Precondition: this incarnation has not changed `store`.
+  Task<Status> start(ShardContext& shard, BlockStore& store, std::string drive_path);
+
+  void add_to_inventory(pb::DriveInventory& inventory) const;
+
+ private:
+  std::optional<uint64_t> find_previous_final_sequence() const;
+
+  pb::IncarnationHistory history_;
+  std::map<uint64_t, uint64_t> final_sequences_;  // By incarnation.
+  std::unique_ptr<CommitCounter> counter_;
+};
+
+}  // namespace twinblock
