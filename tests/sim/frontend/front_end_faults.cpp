@@ -167,6 +167,8 @@ class FrontEndFaults final : public Extension {
 
   Task<> fence_export(Victim victim) {
     co_await start_requests_or_lose_replies(victim);
+    injector_.spawn_admin_task(
+        injector_.fence_node(find_volume(victim), victim.machine.get_client().get_name()));
     co_await run_bursts();
     if (draw_boolean(random_)) victim.session.get_host().cut_connection();
   }

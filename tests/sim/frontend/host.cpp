@@ -111,18 +111,63 @@ Task<bool> Host::wait_until_connected() {
   co_return !is_stopped_;
 }
 
+void Host::note_overlaps(const RequestPointer& request) {
+  std::erase_if(writes_, [](const RequestPointer& other) { return other->result.has_value(); });
+  for (const RequestPointer& other : writes_) {
+    const auto match =
+        std::ranges::find_first_of(request->ranges, other->ranges, [](ByteRange left, ByteRange right) {
+          return left.offset_bytes < right.offset_bytes + right.size_bytes &&
+                 right.offset_bytes < left.offset_bytes + left.size_bytes;
+        });
+    if (match != request->ranges.end()) request->overlaps_write = other->overlaps_write = true;
+  }
+  writes_.push_back(request);
+}
+
+// A file system, whose writes never overlap, must survive a crash of the daemon or a lost connection. So a
+// working exclusive export may fail such a write only for a timeout or lost data, which NBD reports alike.
+void Host::check_continuity(const Request& request, const Status& status, Duration latency) {
+  if (request.kind == OperationKind::kRead || request.overlaps_write ||
+      target_.mode != pb::ATTACHMENT_MODE_EXCLUSIVE || context_.scenario.damage_scope != DamageScope::kNone ||
+      latency > AttachOptions().io_timeout / 2 || context_.counters.contains("fault.clock")) {
+    return;
+  }
+  if (request.connections.size() > 1) context_.count_event("check.continuity");
+  const bool is_io_error =
+      status.get_code() == ErrorCode::kIoError || status.get_code() == ErrorCode::kDataLoss;
+  if (!is_io_error || !target_.is_export_working()) return;
+  context_.report_violation(
+      "continuity",
+      fmt::format(
+          "transmission {} of a {} of attachment {} at offset_bytes={} overlapped no write, but failed: {}",
+          request.connections.size(), request.kind == OperationKind::kDiscard ? "discard" : "write",
+          to_integer(get_id()), request.ranges.front().offset_bytes, status));
+}
+
+Task<> Host::wait_for_daemon_close(RequestPointer request) {
+  for (const std::shared_ptr<HostConnection>& connection : request->connections) {
+    for (Duration delay = 10us; connection->is_open(HostConnection::Side::kDaemon); delay += delay / 4)
+      co_await sleep_for(process_, delay);
+  }
+  if (request->unread_operations.empty()) context_.count_event("front_end.request_failed_by_host");
+  // The checker allows a failed read no effect.
+  for (history::Operation* operation : request->unread_operations) {
+    operation->kind = OperationKind::kRead;
+    operation->write_id = history::kZeroValue;
+  }
+}
+
 Task<Status> Host::execute_request(RequestPointer request) {
+  if (request->kind != OperationKind::kRead) note_overlaps(request);
   std::optional<Status> status;
   while (!status && can_resend(*request)) {
     if (!co_await wait_until_connected()) break;
+    const TimePoint start_time = process_.get_time();
     status = co_await transmit_request(request);
+    if (status) check_continuity(*request, *status, process_.get_time() - start_time);
   }
   if (!status) {
-    if (!request->connections.empty()) context_.count_event("front_end.request_failed_by_host");
-    for (const std::shared_ptr<HostConnection>& connection : request->connections) {
-      for (Duration delay = 10us; connection->is_open(HostConnection::Side::kDaemon); delay += delay / 4)
-        co_await sleep_for(process_, delay);
-    }
+    co_await wait_for_daemon_close(request);
     status = Status(ErrorCode::kUnavailable, "the host has lost its connection");
   }
   if (!status->is_ok() && status->get_code() != ErrorCode::kMiscompare && !target_.is_export_working())

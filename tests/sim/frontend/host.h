@@ -3,7 +3,8 @@
 // recorder run on it. Two times in the record follow the daemon, which cannot act on what it has not seen:
 //
 // - A request begins when the daemon reads its command. A transmission whose data it never read is ignored.
-// - A request that the host fails without a reply ends once the daemon has closed its connections.
+// - A request that the host fails without a reply ends once the daemon has closed its connections. If the
+//   daemon never read it, it must have no effect.
 #pragma once
 
 #include "sim/frontend/socket_table.h"
@@ -66,6 +67,7 @@ class Host : public Attachment {
     // The recorded operations, until the daemon has read a whole transmission.
     std::vector<history::Operation*> unread_operations;
     std::vector<std::shared_ptr<HostConnection>> connections;  // One for each transmission.
+    bool overlaps_write = false;  // Another write to one of its sectors was in flight at the same time.
     std::optional<Status> result;
   };
   using RequestPointer = std::shared_ptr<Request>;
@@ -95,10 +97,14 @@ class Host : public Attachment {
   RequestPointer make_request(history::OperationKind kind, ByteRange range);
   Task<bool> wait_until_connected();
   Task<Status> execute_request(RequestPointer request);
+  Task<> wait_for_daemon_close(RequestPointer request);
+  void note_overlaps(const RequestPointer& request);
+  void check_continuity(const Request& request, const Status& status, Duration latency);
 
   bool is_stopped_ = false;
   std::optional<TimePoint> disconnection_time_;
-  RequestPointer plugged_discard_;  // Later discards are merged into it, as in the Linux block layer.
+  std::vector<RequestPointer> writes_;  // Includes all that are in flight.
+  RequestPointer plugged_discard_;      // Later discards are merged into it, as in the Linux block layer.
 };
 
 std::unique_ptr<Host> create_nbd_host(RunContext& context, Process& process, SocketTable& sockets,
