@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from pathlib import Path
 
 import nbd
 import pytest
@@ -153,3 +154,19 @@ def test_frontend_option_of_serve_is_the_default_for_attach(cluster):
         cluster.create_volume("volume")
     )
     assert "subsystem_nqn" in export and "nbd_socket" not in export
+
+
+def test_export_for_remote_nvme_hosts_fails_after_a_reboot(cluster):
+    daemon = Daemon(cluster)
+    for frontend in ("nvme-tcp", "nbd"):
+        daemon.attach(cluster.create_volume(frontend), frontend=frontend)
+    daemon.process.kill()
+    state_path = daemon.state_directory / "exports.state"
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
+    state = state_path.read_bytes().replace(boot_id, b"0" * len(boot_id))
+    state_path.write_bytes(state.replace(b"127.0.0.1", b"192.0.2.1"))
+    daemon.start()  # It takes only the port from the saved address.
+    assert {name: export["state"] for name, export in daemon.get_exports().items()} == {
+        "nvme-tcp": "failed",
+        "nbd": "ok",
+    }

@@ -1,15 +1,22 @@
 """Writes that an NBD client sends again, or was told had failed (rules F4 and F5)."""
 
+import contextlib
+import json
 import select
 import socket
 import struct
+import sys
 import threading
 
 import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
-from harness.machine import wait_until
+from harness.machine import REPOSITORY_DIRECTORY, wait_until
+
+sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
+
+from queues import HOST_NQN, NvmeQueue  # noqa: E402
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 NBD_REPLY_MAGIC = struct.pack(">I", 0x67446698)
@@ -17,6 +24,11 @@ NBD_REPLY_MAGIC = struct.pack(">I", 0x67446698)
 
 def start_write(handle, data, offset_bytes=0):
     return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset_bytes)
+
+
+def wait_for_reply(handle, cookie):
+    while not handle.aio_command_completed(cookie):
+        handle.poll(-1)
 
 
 def wait_for_unread_reply(handle):
@@ -151,9 +163,40 @@ def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon,
         process = daemon.process
         process.popen.terminate()
     with pytest.raises(nbd.Error):
-        while not handle.aio_command_completed(cookies[-1]):
-            handle.poll(-1)
+        wait_for_reply(handle, cookies[-1])
     other.pwrite(NEW_BLOCK, 0)
     assert process.wait() == 0
     wait_until(lambda: len(cluster.show_volume("volume")["attachments"]) == 1, "the detach")
     assert other.pread(4096, 0) == NEW_BLOCK
+
+
+def test_write_in_the_socket_of_a_paused_node_does_not_outlast_a_reservation(cluster, daemon):
+    other = cluster.serve(
+        "volume", node="other", mode="shared", nvme_tcp="0", nvme_host_nqn=HOST_NQN, json=True
+    )
+    export = json.loads(wait_until(other.stdout_path.read_text, "the endpoints"))
+    address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
+    admin_queue = NvmeQueue(*address, 0, 0xFFFF)
+    queue = NvmeQueue(*address, 1, admin_queue.controller_id)
+    register, acquire, release, write_exclusive = 0x0D, 0x11, 0x15, (1 << 8, 0, 0)
+    assert queue.execute_command(register, (0, 0, 0), struct.pack("<QQ", 0, 1))[0] == "ok"
+    daemon.attach("volume", mode="shared")
+    handle = connect_nbd(daemon.get_uri("volume"))
+
+    daemon.process.pause()
+    # The daemon finds the manager's messages first. The rest of the data is sent only once it has read both.
+    assert queue.execute_command(acquire, write_exclusive, struct.pack("<QQ", 1, 0))[0] == "ok"
+    cookie = start_write(handle, OLD_BLOCK * 1024)
+    assert queue.write(0, NEW_BLOCK)[0] == "ok"
+    assert queue.execute_command(release, write_exclusive, struct.pack("<Q", 1))[0] == "ok"
+    daemon.process.resume()
+
+    def has_write_access():
+        with contextlib.suppress(nbd.Error):
+            connect_nbd(daemon.get_uri("volume")).pwrite(NEW_BLOCK, 100 << 20)
+            return True
+
+    wait_until(has_write_access, "the release of the reservation")
+    with pytest.raises(nbd.Error, match="EPERM"):
+        wait_for_reply(handle, cookie)
+    assert queue.read(0, 4096) == ("ok", NEW_BLOCK)

@@ -115,7 +115,11 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
   }
   entry.exported = std::make_shared<Export>(environment_, std::move(*attachment), entry.record.instance_id(),
                                             std::move(*storage));
-  if (is_new_export) entry.exported->get_write_table().inherit_entries(volume.attach_count());
+  if (WriteTable& writes = entry.exported->get_write_table();
+      is_new_export && writes.has_abandoned_entries()) {
+    writes.inherit_entries(volume.attach_count());
+    entry.record.set_has_inherited_writes(true);
+  }
   if (entry.record.was_selected_as_default()) entry.exported->mark_selected_as_default();
   if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
       contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
@@ -196,24 +200,23 @@ Task<Status> ExportRegistry::close_export(Entry& entry) {
 // Also decides what the next export needs to know about the clients of this one.
 Task<> ExportRegistry::close_nbd_connections(Entry& entry, bool has_failed) {
   const pb::ExportRecord& record = entry.record;
-  // A stop has interrupted the resumption of an export that has a name but no Export.
-  bool has_clients = true;
-  has_failed |= entry.exported == nullptr;
-  bool has_abandoned_writes = false;
-  if (Export* exported = entry.exported.get()) {
-    has_clients = nbd_connections_.has_open_connection(*exported);
-    if (!record.nbd_export_name().empty() && !co_await nbd_connections_.answer_last_requests(*exported)) {
-      has_failed = true;
-    }
-    nbd_connections_.close_connections(*exported);
-    has_abandoned_writes = exported->get_write_table().has_abandoned_entries();
-    has_clients |= has_abandoned_writes;
+  const bool has_name = !record.nbd_export_name().empty();
+  Export* exported = entry.exported.get();  // Null if this process never resumed it, and so knows nothing.
+  bool has_clients = exported == nullptr || nbd_connections_.has_open_connection(*exported);
+  if (exported == nullptr || (has_name && !co_await nbd_connections_.answer_last_requests(*exported))) {
+    has_failed = true;
   }
-  const bool has_volume_name = record.nbd_export_name() == record.volume_name();
-  if (has_failed || !has_abandoned_writes || record.nbd_export_name().empty())
-    platform_.remove_write_records(record);
-  if (record.nbd_export_name().empty()) co_return;
+  if (exported != nullptr) nbd_connections_.close_connections(*exported);
+  const bool has_abandoned_writes =
+      exported == nullptr || exported->get_write_table().has_abandoned_entries();
+  has_clients |= has_abandoned_writes;
 
+  // The records stay if their clients can reach the next export.
+  const bool is_reachable = (has_name && !has_failed) || record.has_inherited_writes();
+  if (!has_abandoned_writes || !is_reachable) platform_.remove_write_records(record);
+  if (!has_name) co_return;
+
+  const bool has_volume_name = record.nbd_export_name() == record.volume_name();
   // A restriction makes a stopping daemon leave its socket file, which an ordinary stop should not.
   if (has_failed && (has_clients || !is_stopping_)) {
     constexpr auto kSuccessor = NbdNames::Successor::kSameVolumeReadOnly;
@@ -223,7 +226,7 @@ Task<> ExportRegistry::close_nbd_connections(Entry& entry, bool has_failed) {
     constexpr auto kSuccessor = NbdNames::Successor::kSameVolume;
     if (has_volume_name && !is_stopping_) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
     // A crash loses the first of these facts.
-    if (entry.exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {
+    if (exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {
       nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
     }
   }

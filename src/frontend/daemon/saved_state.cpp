@@ -25,6 +25,27 @@ void set_close_on_exec(const pb::DaemonState& state, bool closes_on_exec) {
   }
 }
 
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
+// The write records are never synced, and an NVMe host on another machine outlives a reboot of this one (F5).
+void fail_remote_exports_after_reboot(pb::DaemonState& state) {
+  const std::string& address = state.nvme_address();
+  if (state.boot_id().empty() || state.boot_id() == read_boot_id() || address.starts_with("127.") ||
+      address.starts_with("[::1]")) {
+    return;
+  }
+  for (pb::ExportRecord& record : *state.mutable_exports()) {
+    if (std::ranges::count(record.frontends(), pb::FRONTEND_NVME_TCP) > 0 &&
+        record.mode() != pb::ATTACHMENT_MODE_READ_ONLY) {
+      record.set_failure("the machine has rebooted, and a remote NVMe host may resend writes");
+    }
+  }
+}
+
 Result<pb::DaemonState> parse_state(const FileDescriptor& file, std::string_view source) {
   pb::DaemonState state;
   if (!state.ParseFromFileDescriptor(file.get())) {
@@ -40,6 +61,7 @@ Result<pb::DaemonState> parse_state(const FileDescriptor& file, std::string_view
       record.set_nbd_export_name(record.volume_name());
     }
   }
+  fail_remote_exports_after_reboot(state);
   set_close_on_exec(state, true);
   return state;
 }
@@ -74,7 +96,9 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_d
 
 Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state) {
   TWINBLOCK_CHECK(!state.is_drained());
-  return write_file(state_directory / kStateFileName, state.SerializeAsString());
+  pb::DaemonState saved_state = state;
+  saved_state.set_boot_id(read_boot_id());
+  return write_file(state_directory / kStateFileName, saved_state.SerializeAsString());
 }
 
 Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_directory) {

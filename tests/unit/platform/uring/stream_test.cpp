@@ -37,6 +37,28 @@ class StreamTest : public LoopFixture, public testing::WithParamInterface<std::s
   std::unique_ptr<Stream> server;
 };
 
+class SocketDeliveryTest : public StreamTest {};
+INSTANTIATE_TEST_SUITE_P(, SocketDeliveryTest, testing::Values("unix", "tcp"));
+
+TEST_P(SocketDeliveryTest, SenderKnowsWhetherALocalPeerHasReadEverything) {
+  client->send(to_bytes("abc"));
+  client->set_receiving(false);
+  run_for(300ms);  // Longer than a delayed TCP acknowledgement.
+  EXPECT_EQ(server->get_unread_bytes(), 3);
+  EXPECT_FALSE(client->has_peer_read_all());
+  server->set_handler(server_handler);
+  ASSERT_TRUE(run_until([&] { return server_handler.received == "abc"; }));
+  EXPECT_TRUE(client->has_peer_read_all());
+}
+
+TEST_P(SocketDeliveryTest, BytesThatAClosingPeerDiscardsAreNotRead) {
+  client->send(to_bytes("abc"));
+  ASSERT_TRUE(run_until([&] { return client_handler.drain_count > 0; }));
+  server.reset();
+  ASSERT_TRUE(run_until([&] { return client_handler.close_code.has_value(); }));
+  EXPECT_FALSE(client->has_peer_read_all());
+}
+
 TEST_P(StreamTest, DeliversMixedSizesInOrderUnderBackpressure) {
   server_handler.message_size_bytes = 100'000;
   server->set_handler(server_handler);
