@@ -25,6 +25,14 @@ ResolvedPart resolve_part(const ViewScanner& scanner, const ReplicaViews& views,
   }
   part.run = scanner.get_state(source).run;
   part.data = scanner.get_state(source).data;
+  // R8: a former replica repairs a block only if the checksum matches too.
+  for (int index = 0; index < replica_count; ++index) {
+    const BlockRun& run = scanner.get_state(index).run;
+    if (run.has_flag(kRunDamaged) && has_replica(members.in_sync, index) && part.run.has_data() &&
+        run.version == part.run.version && !is_intact_copy(part.run, run)) {
+      part.run = run;
+    }
+  }
   // What only syncing replicas report may be older than an acknowledged write.
   if (!has_in_sync_state) part.run.flags = kRunSuspect;
   if (!part.is_readable()) {

@@ -30,6 +30,7 @@ bool has_same_bytes(const ViewScanner::State& left, const ViewScanner::State& ri
 
 std::string_view describe_content(const BlockRun& run) {
   if (run.has_flag(kRunSuspect)) return "suspect";
+  if (run.has_flag(kRunTorn)) return "torn";
   if (run.has_flag(kRunDamaged)) return "damaged";
   if (run.has_flag(kRunLost)) return "lost";
   return run.has_flag(kRunZero) ? "zeros" : "data";
@@ -123,7 +124,7 @@ class VolumeVerifier {
       const PartSummary part(scanner, snapshot.members.get_replica_count());
       const BlockRange blocks{range.segment, part.highest.first_block, part.highest.block_count};
       if (part.has_data) report_.compared_block_count += blocks.block_count;
-      if (is_lost(snapshot, scanner)) {
+      if (is_lost(snapshot, scanner) || part.highest.has_flag(kRunDamaged)) {
         report_.lost_block_count += blocks.block_count;
         lost_ranges_.add_blocks(blocks, layout_, block_count_);
       }

@@ -53,6 +53,12 @@ inline bool is_newer(const BlockRun& left, const BlockRun& right) {
   return get_rank(left) > get_rank(right);
 }
 
+// R4: whether `run` has the data that `damaged` lacks. Release 1.0.0 clears the checksum of a damaged run.
+inline bool is_intact_copy(const BlockRun& run, const BlockRun& damaged) {
+  return damaged.has_flag(kRunDamaged) && run.has_data() && run.version == damaged.version &&
+         (run.checksum == damaged.checksum || damaged.checksum == 0);
+}
+
 // Runs and, unless only metadata was read, kBlockSize bytes for each run with data, in order.
 struct RunBuffer {
   RunList runs;

@@ -150,7 +150,7 @@ Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent) {
 }
 
 Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_data_block_count,
-                               RunBuffer& result) {
+                               RunBuffer& result, TornBlockView view) {
   result.runs.clear();
   result.data.clear();
   result.covered_block_count = 0;
@@ -174,7 +174,7 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
       co_await state_.pages.load_pages(range.segment, std::move(leaves));
     }
   }
-  if (!state_.map.get_torn_blocks().is_empty()) [[unlikely]]
+  if (!state_.map.get_torn_blocks().is_empty() && view == TornBlockView::kTornVersion) [[unlikely]]
     overlay_torn_blocks(range, mode, result, sectors);
   operation.finish();
 

@@ -5,11 +5,14 @@
 
 namespace twinblock::store {
 
+enum class TornBlockView : uint8_t { kTornVersion, kPreviousContent };
+
 class BlockReader {
  public:
   explicit BlockReader(StoreState& state) : state_(state) {}
 
-  Task<Status> read(BlockRange range, ReadMode mode, uint32_t max_data_block_count, RunBuffer& result);
+  Task<Status> read(BlockRange range, ReadMode mode, uint32_t max_data_block_count, RunBuffer& result,
+                    TornBlockView view = TornBlockView::kTornVersion);
   // What the map holds for one block. Precondition: the caller holds a pin, and an operation on the block.
   Task<std::optional<MapEntry>> find_extent(const Segment& segment, uint32_t block);
 

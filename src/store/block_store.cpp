@@ -167,6 +167,10 @@ class LogStructuredStore final : public BlockStore {
     return blocks;
   }
 
+  Task<Status> read_previous_content(BlockRange range, RunBuffer& result) override {
+    return reader_.read(range, ReadMode::kData, kMaxDataBlockCount, result, TornBlockView::kPreviousContent);
+  }
+
   Task<Status> add_torn_block(SegmentId segment, BlockRun run) override {
     return torn_block_editor_.add_block({segment, run});
   }

@@ -108,6 +108,8 @@ class BlockStore {
   // a listed block as damaged, torn and unsettled, but writes compare with its previous content (T2). A block
   // leaves the list with a write of at least its version, a deletion, a suspect mark or a rollback.
   virtual std::vector<TornBlock> list_torn_blocks(GroupId group_id) const = 0;
+  // As read() in ReadMode::kData, but with the previous content of the torn blocks.
+  virtual Task<Status> read_previous_content(BlockRange range, RunBuffer& result) = 0;
   // Lists a block that is torn on a mirror, and whose entry this drive may have lost.
   virtual Task<Status> add_torn_block(SegmentId segment, BlockRun run) = 0;
   // Durably returns to the previous content, which becomes unsettled if it is above `mirrored_version`.

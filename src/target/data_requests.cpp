@@ -151,9 +151,11 @@ Task<> DataConnection::answer_write_after_grant(RequestHeader header, Replica& r
   Status status = co_await replica.get_drive().get_store().read(header.range, ReadMode::kMetadata, stored);
   status = check_store_result(header, replica, status);
   if (!status.is_ok()) co_return send_error(header, &replica, status);
+  // A torn version supersedes nothing, because it may be rolled back (R7).
   if (stored.covered_block_count < header.range.block_count ||
       has_newer_run(to_span(runs), header.range, to_span(stored.runs)) ||
-      std::ranges::any_of(stored.runs, [](const BlockRun& run) { return run.has_flag(kRunLost); })) {
+      std::ranges::any_of(
+          stored.runs, [](const BlockRun& run) { return (run.flags & (kRunLost | kRunTorn)) != 0; })) {
     mark_coverage("t6_retry");
     co_return send_error(header, &replica, ErrorCode::kRetry);
   }
@@ -185,7 +187,11 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
   }
   TargetDrive& drive = replica.get_drive();
   RunBuffer content;
-  Status status = co_await drive.get_store().read(header.range, header.read_mode, content);
+  const bool is_previous_content =
+      (header.flags & kRequestPreviousContent) != 0 && header.read_mode == ReadMode::kData;
+  Task<Status> read = is_previous_content ? drive.get_store().read_previous_content(header.range, content)
+                                          : drive.get_store().read(header.range, header.read_mode, content);
+  Status status = co_await read;
   if (status.is_ok() && replica.is_serving(header.epoch)) {
     replica.inspect_runs(header.range.segment, to_span(content.runs));
   }

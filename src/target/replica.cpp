@@ -6,6 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
+#include "target/recovery/damaged_blocks.h"
 #include "target/recovery/salvage.h"
 #include "target/target_drive.h"
 
@@ -20,8 +21,17 @@ std::vector<int> list_other_in_sync_replicas(const ReplicaContext& context) {
   return indexes;
 }
 
-bool is_own_replica_in_sync(const ReplicaContext& context) {
-  return is_in_sync(context.group.replicas(context.replica_index));
+bool is_own_replica_in_sync(const ReplicaContext& context) { return is_in_sync(context.get_own_replica()); }
+
+// R7: the manager expects this replica to supply every write that another has lost with the end of its log.
+bool does_merge_rely_on_own_map(const ReplicaContext& context) {
+  return !context.get_own_replica().has_damaged_map() &&
+         std::ranges::any_of(context.group.replicas(), has_unknown_tail);
+}
+
+ServiceState get_serving_state(const pb::GroupRecord& record) {
+  if (record.phase() != pb::GROUP_PHASE_SERVING) return ServiceState::kServingAgents;
+  return is_writable(record) ? ServiceState::kServingWrites : ServiceState::kServingReads;
 }
 
 void set_group_epoch(pb::GroupEpoch& confirmation, GroupId group_id, Epoch epoch) {
@@ -36,17 +46,36 @@ Replica::Replica(ShardContext& shard, TargetDrive& drive, GroupId group_id)
       locks_(shard.environment),
       shard_(shard),
       group_id_(group_id),
+      unreadable_blocks_([this] {
+        start_reporting();
+        if (service_ != nullptr) service_->repair.start_watching_unreadable_blocks();
+      }),
       service_cleanup_([this] { end_service(); }),
       transition_lock_(shard.environment, 1),
       tasks_(shard.environment) {}
 
+void Replica::transition_to(ServiceState state) {
+  TWINBLOCK_CHECK(is_legal_transition(service_state_, state));
+  service_state_ = state;
+  TWINBLOCK_CHECK(!is_serving() || damage_state_ != DamageState::kUnhandled);
+}
+
+void Replica::transition_to(DamageState state) {
+  TWINBLOCK_CHECK(is_legal_transition(damage_state_, state) &&
+                  (state != DamageState::kUnhandled || !is_serving()));
+  damage_state_ = state;
+}
+
 void Replica::restore(const StoredReplica& stored) {
-  is_stored_ = true;
+  transition_to(ServiceState::kFormer);
   installed_epoch_ = Epoch{stored.report.installed_epoch()};
   active_record_ = stored.report.active_record();
   const auto& drive_uuids = stored.report.installed_drive_uuids();
   installed_drive_uuids_.assign(drive_uuids.begin(), drive_uuids.end());
-  has_damage_ = is_damage_unhandled_ = stored.has_damage;
+  if (stored.has_damage) transition_to(DamageState::kUnhandled);
+  if (!stored.report.has_unreadable_blocks()) return;
+  unreadable_blocks_.mark_incomplete();
+  start_reporting();
 }
 
 pb::ReplicaReport Replica::make_report() const {
@@ -58,7 +87,8 @@ pb::ReplicaReport Replica::make_report() const {
   } else {
     report.mutable_installed_drive_uuids()->Add(installed_drive_uuids_.begin(), installed_drive_uuids_.end());
   }
-  report.set_is_serving(is_serving_);
+  report.set_is_serving(is_serving());
+  report.set_has_unreadable_blocks(!unreadable_blocks_.is_empty());
   return report;
 }
 
@@ -66,21 +96,21 @@ Task<bool> Replica::store_record() {
   return drive_.commit_change([this] {
     std::optional<std::string> value;
     // The record of a replica that is being deleted stays until its data is gone.
-    if (is_stored_ || !drive_.get_store().list_segments(group_id_).empty())
-      value = encode_replica({make_report(), has_damage_}, shard_.metadata_revision);
+    if (is_stored() || !drive_.get_store().list_segments(group_id_).empty())
+      value = encode_replica({make_report(), has_damage()}, shard_.metadata_revision);
     return drive_.get_store().put_record(make_replica_key(group_id_), std::move(value));
   });
 }
 
 void Replica::end_service() {
-  is_serving_ = false;
+  if (is_serving()) transition_to(ServiceState::kInstalled);
   service_cleanup_.unlink();
   service_.reset();
 }
 
 void Replica::suspend() {
   start_reporting();
-  is_serving_ = false;
+  if (is_serving()) transition_to(ServiceState::kInstalled);
   shard_.environment.schedule(service_cleanup_);
 }
 
@@ -98,7 +128,7 @@ void Replica::install(const pb::GroupRecord& record) {
     installed_epoch_ = epoch;
     installed_drive_uuids_.clear();
     for (const pb::Replica& member : record.replicas()) installed_drive_uuids_.push_back(member.drive_uuid());
-    is_member_ = is_stored_ = true;
+    transition_to(ServiceState::kInstalled);
     start_reporting();
   }
   tasks_.spawn(complete_install(epoch, record.phase() == pb::GROUP_PHASE_SERVING && !is_writable(record)));
@@ -130,16 +160,18 @@ Task<> Replica::complete_activation(pb::GroupRecord record) {
   const Epoch epoch{record.epoch()};
   const Semaphore::Permit permit = co_await transition_lock_.acquire();
   if (!is_current(epoch)) co_return;
-  if (!is_serving_) {
+  if (!is_serving()) {
     end_service();
     BlockStore& store = drive_.get_store();
     const auto replica =
         std::ranges::find(record.replicas(), store.get_identity().drive_uuid, &pb::Replica::drive_uuid);
     const int replica_index = static_cast<int>(replica - record.replicas().begin());
-    ReplicaContext context{shard_.agent, store, drive_.get_budget(), std::move(record), replica_index};
+    ReplicaContext context{
+        shard_.agent,      store,        drive_.get_budget(), unreadable_blocks_, retained_blocks_,
+        std::move(record), replica_index};
     context.copy_observer = std::bind_front(&Replica::record_versions, this);
     if (!co_await prepare_service(context) || !is_current(epoch) || drive_.is_failed()) co_return;
-    if (is_damage_unhandled_) {
+    if (damage_state_ == DamageState::kUnhandled) {
       shard_.reporter->request_heartbeat();
     } else {
       start_service(std::move(context));
@@ -150,7 +182,6 @@ Task<> Replica::complete_activation(pb::GroupRecord record) {
 
 Task<bool> Replica::prepare_service(ReplicaContext& context) {
   const pb::GroupPhase phase = context.group.phase();
-  const uint32_t join_epoch = context.group.replicas(context.replica_index).join_epoch();
   for (const VolumeId volume_id : shard_.volumes.get_volume_ids(group_id_)) {
     drive_.store_descriptor(shard_.volumes.find_volume(volume_id)->descriptor);
   }
@@ -158,29 +189,42 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
     copy_.reset();
     // A former replica has not held its locks throughout (L4).
     if (phase == pb::GROUP_PHASE_SALVAGING) locks_.release_all();
-    const bool is_only_copy = list_other_in_sync_replicas(context).empty();
-    if (has_damage_ && (is_only_copy || phase != pb::GROUP_PHASE_SERVING)) co_await scan_metadata();
-    // Another in_sync replica may have what the damage destroyed, so only a merge may declare it lost.
-    const bool has_no_other_source = is_merged_since_damage_ || is_only_copy;
-    is_damage_unhandled_ = has_damage_ && phase == pb::GROUP_PHASE_SERVING && !has_no_other_source;
-    if (has_damage_ && phase == pb::GROUP_PHASE_SERVING && has_no_other_source) {
-      const Status status = co_await mark_suspect_blocks_lost(context);
-      if (!drive_.check_result(status)) is_damage_unhandled_ = true;
-      has_damage_ = is_damage_unhandled_;
-    }
-  } else if (join_epoch != applied_join_epoch_ && phase == pb::GROUP_PHASE_SERVING) {
-    mark_coverage("replica_joined");
-    copy_.reset();
-    is_damage_unhandled_ = false;
-    if (is_rule_enabled(ProtocolRule::kRejoinDropsLocks)) locks_.release_all();
-    if (is_rule_enabled(ProtocolRule::kE5) &&
-        !co_await drive_.commit_change([&] { return context.store.mark_unsettled_suspect(group_id_); })) {
-      is_damage_unhandled_ = true;
-    } else {
-      applied_join_epoch_ = join_epoch;
-    }
+    if (has_damage()) co_await prepare_damaged_replica(context);
+  } else if (phase == pb::GROUP_PHASE_MERGING) {
+    if (has_damage() && does_merge_rely_on_own_map(context)) transition_to(DamageState::kUnhandled);
+  } else if (context.get_own_replica().join_epoch() != applied_join_epoch_) {
+    co_await join_group(context);
   }
   co_return co_await store_record();
+}
+
+Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
+  const bool is_serving_phase = context.group.phase() == pb::GROUP_PHASE_SERVING;
+  const bool is_only_copy = list_other_in_sync_replicas(context).empty();
+  if (is_only_copy || !is_serving_phase) co_await find_metadata_damage();
+  // Another in_sync replica may have what the damage destroyed, so only a merge may declare it lost.
+  if (is_serving_phase ? !is_only_copy && damage_state_ != DamageState::kMerged
+                       : does_merge_rely_on_own_map(context))
+    co_return transition_to(DamageState::kUnhandled);
+  if (damage_state_ == DamageState::kUnhandled) transition_to(DamageState::kResynchronizing);
+  if (!is_serving_phase) co_return;
+  if (!drive_.check_result(co_await mark_suspect_blocks_lost(context)))
+    transition_to(DamageState::kUnhandled);
+  if (damage_state_ != DamageState::kUnhandled) transition_to(DamageState::kIntact);
+}
+
+// E5
+Task<> Replica::join_group(ReplicaContext& context) {
+  mark_coverage("replica_joined");
+  copy_.reset();
+  if (is_rule_enabled(ProtocolRule::kRejoinDropsLocks)) locks_.release_all();
+  co_await retained_blocks_.load_unsettled_blocks(shard_.environment, context.store, group_id_);
+  if (has_damage()) transition_to(DamageState::kResynchronizing);
+  if (is_rule_enabled(ProtocolRule::kE5) &&
+      !co_await drive_.commit_change([&] { return context.store.mark_unsettled_suspect(group_id_); })) {
+    co_return transition_to(DamageState::kUnhandled);
+  }
+  applied_join_epoch_ = context.get_own_replica().join_epoch();
 }
 
 void Replica::start_service(ReplicaContext context) {
@@ -189,9 +233,7 @@ void Replica::start_service(ReplicaContext context) {
                 is_own_replica_in_sync(context) ? "in_sync" : "syncing", pb::GroupPhase_Name(record.phase()));
   shard_.agent.copy_client->update_group(record);
   shard_.agent.repair_client->update_group(record);
-  is_serving_ = true;
-  admits_clients_ = record.phase() == pb::GROUP_PHASE_SERVING;
-  admits_authors_ = is_writable(record);
+  transition_to(get_serving_state(record));
   is_lock_owner_ = find_lock_owner(record) == context.replica_index;
   service_cleanup_.unlink();
   service_ = std::make_unique<Service>(std::move(context), [this] {
@@ -205,22 +247,23 @@ void Replica::start_service(ReplicaContext context) {
   if (phase == pb::GROUP_PHASE_SALVAGING && service_->context.replica_index == 0) {
     service_->tasks.spawn(run_salvage());
   }
+  service_->repair.start_watching_unreadable_blocks();
   start_permitted_copy();
   for (const auto& [repair_id, request] : std::map(pending_repairs_))
     service_->repair_tasks.spawn(run_repair(request));
 }
 
 void Replica::retire() {
-  if (!is_member_) return;
-  is_member_ = false;
+  if (!is_member()) return;
   begin_epoch(installed_epoch_);
+  transition_to(ServiceState::kFormer);
 }
 
 void Replica::delete_data(const pb::ReplicaDeletion& deletion) {
-  const bool has_data = is_stored_ && Epoch{deletion.epoch()} >= installed_epoch_;
+  const bool has_data = is_stored() && Epoch{deletion.epoch()} >= installed_epoch_;
   if (has_data) {
     retire();
-    is_stored_ = false;
+    transition_to(ServiceState::kAbsent);
   }
   tasks_.spawn(complete_deletion(deletion, has_data));
 }
@@ -235,7 +278,9 @@ Task<> Replica::complete_deletion(pb::ReplicaDeletion deletion, bool has_data) {
     BlockStore& store = drive_.get_store();
     if (!co_await drive_.commit_change([&] { return store.delete_segments(group_id_, std::nullopt); }))
       co_return;
-    has_damage_ = is_damage_unhandled_ = false;
+    transition_to(DamageState::kIntact);
+    unreadable_blocks_.clear();
+    retained_blocks_.clear();
     if (!co_await store_record() || !co_await drive_.erase_unused_descriptors()) co_return;
   }
   *shard_.reporter->get_pending_result().add_replica_deletions() = deletion;
@@ -243,36 +288,29 @@ Task<> Replica::complete_deletion(pb::ReplicaDeletion deletion, bool has_data) {
 
 void Replica::report_damage() {
   mark_coverage("metadata_damage");
-  if (!is_damage_unhandled_) {
+  if (damage_state_ != DamageState::kUnhandled) {
     spdlog::error("group {} has damaged metadata on drive {}", to_integer(group_id_), drive_.get_path());
   }
   suspend();
-  is_damage_unhandled_ = true;
-  is_merged_since_damage_ = false;
-  if (!std::exchange(has_damage_, true) && is_stored_) tasks_.spawn(record_damage());
+  const bool is_recorded = has_damage();
+  transition_to(DamageState::kUnhandled);
+  if (!is_recorded && is_stored()) tasks_.spawn(record_damage());
   shard_.reporter->request_heartbeat();
 }
 
 Task<> Replica::record_damage() {
-  if (co_await store_record()) co_await scan_metadata();
+  if (co_await store_record()) co_await find_metadata_damage();
 }
 
-Task<> Replica::scan_metadata() {
-  BlockStore& store = drive_.get_store();
-  for (const SegmentId& segment : store.list_segments(group_id_)) {
-    for (BlockRange range{segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
-      RunBuffer metadata;
-      if (!drive_.check_result(co_await store.read(range, ReadMode::kMetadata, metadata))) co_return;
-      remove_prefix(range, metadata.covered_block_count);
-      co_await sleep_for(shard_.environment, 0s);
-    }
-  }
+Task<> Replica::find_metadata_damage() {
+  const auto ignore_runs = [](const SegmentId& /*segment*/, RunSpan /*runs*/) {};
+  drive_.check_result(co_await scan_metadata(shard_.environment, drive_.get_store(), group_id_, ignore_runs));
 }
 
 void Replica::inspect_runs(const SegmentId& segment, RunSpan runs) {
   uint32_t flags = 0;
   for (const BlockRun& run : runs) flags |= run.flags;
-  if ((flags & (kRunSuspect | kRunDamaged)) == 0 || !is_serving_ || !admits_clients_) return;
+  if ((flags & (kRunSuspect | kRunDamaged)) == 0 || !is_serving() || !admits_clients()) return;
   if ((flags & kRunSuspect) != 0 && is_own_replica_in_sync(service_->context)) {
     report_damage();
   } else if ((flags & kRunDamaged) != 0) {
@@ -294,12 +332,12 @@ void Replica::record_versions(const SegmentId& segment, RunSpan runs) {
 void Replica::permit_copy(const pb::CopyPermission& permission) {
   if (!is_current(Epoch{permission.epoch()})) return;
   copy_permission_ = permission;
-  if (is_serving_) start_permitted_copy();
+  if (is_serving()) start_permitted_copy();
 }
 
 void Replica::start_permitted_copy() {
   ReplicaContext& context = service_->context;
-  if (copy_permission_.epoch() != context.group.epoch() || !admits_clients_ ||
+  if (copy_permission_.epoch() != context.group.epoch() || !admits_clients() ||
       is_own_replica_in_sync(context))
     return;
   context.copy_priority = copy_permission_.priority();
@@ -317,8 +355,9 @@ Task<> Replica::run_copy() {
   }
   start_reporting();
   co_await copy_->run(context, source_indexes);
-  if (is_serving_ && std::exchange(has_damage_, false)) co_await store_record();
-  report_completion({});
+  retained_blocks_.clear();
+  if (is_serving()) transition_to(DamageState::kIntact);
+  co_await report_completion({});
 }
 
 Task<> Replica::run_merge() {
@@ -329,17 +368,24 @@ Task<> Replica::run_merge() {
     copy_ = std::make_unique<ReplicaCopy>(shard_.volumes.list_segments(group_id_));
     co_await copy_->run(context, std::vector<int>(1, source_index));
   }
-  is_merged_since_damage_ = is_serving_;
-  report_completion({});
+  while (true) {
+    const Status status = co_await resolve_torn_blocks(context);
+    if (status.is_ok()) break;
+    co_await context.wait_before_retry(status);
+  }
+  co_await unreadable_blocks_.erase_readable_blocks(context.store);
+  co_await report_completion({});
 }
 
 Task<> Replica::run_salvage() {
   std::vector<pb::LostRange> lost_ranges = co_await salvage_group(service_->context);
-  is_merged_since_damage_ = is_serving_;
-  report_completion(std::move(lost_ranges));
+  co_await report_completion(std::move(lost_ranges));
 }
 
-void Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
+Task<> Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
+  if (damage_state_ == DamageState::kResynchronizing) transition_to(DamageState::kMerged);
+  // R7: no copied block may be in the last commit, because the content before it can be stale.
+  if (!co_await store_record()) co_return;
   spdlog::debug("group {} epoch {}: copy complete", to_integer(group_id_), to_integer(installed_epoch_));
   pb::CopyComplete& completion = service_->completion.emplace();
   start_reporting();
@@ -352,7 +398,7 @@ void Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
 void Replica::request_repair(const pb::RepairRequest& request) {
   if (!is_current(Epoch{request.epoch()})) return report_repair(request.repair_id(), false);
   const bool is_new = pending_repairs_.emplace(request.repair_id(), request).second;
-  if (is_new && is_serving_) service_->repair_tasks.spawn(run_repair(request));
+  if (is_new && is_serving()) service_->repair_tasks.spawn(run_repair(request));
 }
 
 void Replica::forget_repairs() {
@@ -362,7 +408,7 @@ void Replica::forget_repairs() {
 
 Task<> Replica::run_repair(pb::RepairRequest request) {
   const Status status = co_await service_->repair.repair_volume(VolumeId{request.volume_id()});
-  if (!is_serving_) co_return;
+  if (!is_serving()) co_return;
   pending_repairs_.erase(request.repair_id());
   report_repair(request.repair_id(), true, !status.is_ok());
 }
@@ -376,15 +422,23 @@ void Replica::report_repair(uint64_t repair_id, bool is_complete, bool is_out_of
 
 void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
                                std::map<AttachmentId, TimePoint>& grant_times) {
-  if (!is_member_ ||
-      (is_serving_ && copy_ == nullptr && !service_->completion && !service_->is_rejoin_requested &&
+  if (!unreadable_blocks_.is_empty()) {
+    pb::UnreadableBlocks& report = *heartbeat.add_unreadable_blocks() =
+        unreadable_blocks_.make_report(shard_.volumes);
+    report.set_group_id(to_integer(group_id_));
+    report.set_drive_uuid(drive_.get_store().get_identity().drive_uuid);
+  }
+  if (!is_member() ||
+      (is_serving() && copy_ == nullptr && !service_->completion && !service_->is_rejoin_requested &&
        locks_.get_lock_count() == 0 && !locks_.is_token_counter_low())) {
-    return unlink();
+    if (unreadable_blocks_.is_empty()) unlink();
+    return;
   }
   // Before the activation it is unknown whether the installed epoch handles the damage.
-  const bool is_damaged = is_damage_unhandled_ && Epoch{active_record_.epoch()} == installed_epoch_ &&
+  const bool is_damaged = damage_state_ == DamageState::kUnhandled &&
+                          Epoch{active_record_.epoch()} == installed_epoch_ &&
                           transition_lock_.get_available_count() > 0;
-  const bool is_rejoin_requested = is_serving_ && service_->is_rejoin_requested;
+  const bool is_rejoin_requested = is_serving() && service_->is_rejoin_requested;
   if (is_damaged || is_rejoin_requested || locks_.is_token_counter_low()) {
     pb::EpochRequest& request = *heartbeat.add_epoch_requests();
     request.set_group_id(to_integer(group_id_));
@@ -392,7 +446,7 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
     request.set_is_damaged(is_damaged);
     request.set_is_rejoin_requested(is_rejoin_requested);
   }
-  if (!is_serving_) return;
+  if (!is_serving()) return;
   locks_.collect_grant_times(grant_times);
   if (copy_ != nullptr) {
     *heartbeat.add_copies() = copy_->get_progress();

@@ -15,6 +15,7 @@
 #include "target/lock_table.h"
 #include "target/recovery/replica_copy.h"
 #include "target/recovery/replica_repair.h"
+#include "target/replica_state.h"
 #include "target/shard_context.h"
 
 namespace twinblock {
@@ -50,16 +51,15 @@ class Replica : public AutoUnlinkHook {
   void inspect_runs(const SegmentId& segment, RunSpan runs);
 
   // Whether a request of `epoch` may use the store now.
-  bool is_serving(Epoch epoch) const { return is_serving_ && epoch == installed_epoch_; }
-  bool is_serving() const { return is_serving_; }
-  bool is_stored() const { return is_stored_; }
-  // Whether the installed epoch names this replica and is the newest that it knows.
-  bool is_member() const { return is_member_; }
+  bool is_serving(Epoch epoch) const { return is_serving() && epoch == installed_epoch_; }
+  bool is_serving() const { return service_state_ >= ServiceState::kServingAgents; }
+  bool is_stored() const { return service_state_ >= ServiceState::kFormer; }
+  bool is_member() const { return service_state_ >= ServiceState::kInstalled; }
   Epoch get_installed_epoch() const { return installed_epoch_; }
   const pb::GroupRecord& get_active_record() const { return active_record_; }
-  // Precondition of these four: is_serving().
-  bool admits_clients() const { return admits_clients_; }
-  bool admits_authors() const { return admits_authors_; }
+  bool admits_clients() const { return service_state_ >= ServiceState::kServingReads; }
+  bool admits_authors() const { return service_state_ == ServiceState::kServingWrites; }
+  // Precondition of these two: is_serving().
   bool is_lock_owner() const { return is_lock_owner_; }
   void note_write() { service_->repair.note_write(); }
   // L8: call before storing `runs`.
@@ -93,47 +93,47 @@ class Replica : public AutoUnlinkHook {
     TaskScope repair_tasks;
   };
 
+  void transition_to(ServiceState state);
+  void transition_to(DamageState state);
+  bool has_damage() const { return damage_state_ != DamageState::kIntact; }
   void begin_epoch(Epoch epoch);
   void end_service();
-  bool is_current(Epoch epoch) const { return is_member_ && epoch == installed_epoch_; }
+  bool is_current(Epoch epoch) const { return is_member() && epoch == installed_epoch_; }
   Task<bool> store_record();
   Task<> record_damage();
   // Makes the store find all damaged metadata of the group now: each later find costs another epoch.
-  Task<> scan_metadata();
+  Task<> find_metadata_damage();
   Task<> complete_install(Epoch epoch, bool will_serve_alone);
   Task<> complete_activation(pb::GroupRecord record);
   // The durable steps between an activation and serving. Returns false if the drive has failed.
   Task<bool> prepare_service(ReplicaContext& context);
+  Task<> prepare_damaged_replica(ReplicaContext& context);
+  Task<> join_group(ReplicaContext& context);
   void start_service(ReplicaContext context);
   Task<> complete_deletion(pb::ReplicaDeletion deletion, bool has_data);
   void start_permitted_copy();
   Task<> run_copy();
   Task<> run_merge();
   Task<> run_salvage();
-  void report_completion(std::vector<pb::LostRange> lost_ranges);
+  Task<> report_completion(std::vector<pb::LostRange> lost_ranges);
   Task<> run_repair(pb::RepairRequest request);
   void report_repair(uint64_t repair_id, bool is_complete, bool is_out_of_space = false);
 
   // The fields that each request reads come first.
   TargetDrive& drive_;
   Epoch installed_epoch_{};
-  bool is_serving_ = false;
-  bool admits_clients_ = false;
-  bool admits_authors_ = false;
+  ServiceState service_state_ = ServiceState::kAbsent;
   bool is_lock_owner_ = false;
   LockTable locks_;
   ShardContext& shard_;
   GroupId group_id_;
   pb::GroupRecord active_record_;
   std::vector<std::string> installed_drive_uuids_;
-  bool is_stored_ = false;
-  bool is_member_ = false;
   uint32_t applied_join_epoch_ = 0;
 
-  bool has_damage_ = false;  // See StoredReplica.
-  // Damage was found, and no activation has since shown that the manager treats the replica as restarted.
-  bool is_damage_unhandled_ = false;
-  bool is_merged_since_damage_ = false;
+  DamageState damage_state_ = DamageState::kIntact;
+  UnreadableBlockList unreadable_blocks_;
+  RetainedBlocks retained_blocks_;
 
   pb::CopyPermission copy_permission_;
   std::unique_ptr<ReplicaCopy> copy_;  // R2: survives an epoch change that keeps the join epoch.

@@ -129,6 +129,8 @@ void ScriptedCluster::plan_epoch(const std::vector<Member>& members, pb::GroupPh
     replica.set_address(target.registration.address());
     replica.set_state(member.join_epoch == 0 ? pb::REPLICA_STATE_IN_SYNC : pb::REPLICA_STATE_SYNCING);
     replica.set_join_epoch(member.join_epoch);
+    replica.set_has_unknown_tail(member.has_unknown_tail);
+    replica.set_complete_through_epoch(member.complete_through_epoch);
     replica.mutable_salvage_source()->set_complete_through_epoch(member.complete_through_epoch);
     replica.mutable_salvage_source()->set_continuous_since_epoch(member.continuous_since_epoch);
   }
@@ -233,6 +235,7 @@ std::string ScriptedCluster::read_block(int target_index, uint32_t block) {
   if (reply.runs.empty()) return "unwritten";
   const BlockRun& run = reply.runs.front();
   if (run.has_flag(kRunSuspect)) return "suspect";
+  if (run.has_flag(kRunTorn)) return "torn";
   if (run.has_flag(kRunDamaged)) return "damaged";
   if (run.has_flag(kRunLost)) return "lost";
   if (run.has_flag(kRunZero)) return run.version == Version{} ? "unwritten" : "zero";

@@ -41,6 +41,7 @@ struct Member {
   uint32_t join_epoch = 0;  // Nonzero for a syncing replica.
   uint32_t complete_through_epoch = 0;
   uint32_t continuous_since_epoch = 0;
+  bool has_unknown_tail = false;
 };
 
 class ScriptedCluster {
@@ -77,8 +78,8 @@ class ScriptedCluster {
   RawReply call(int target_index, const RawRequest& request);
   // Writes to each of the targets, and optionally settles there.
   void write(const std::vector<int>& target_indexes, RawRequest request, bool is_settled = true);
-  // Returns the state of one block: its fill character, or "zero", "unwritten", "lost", "suspect", "damaged"
-  // or an error name.
+  // Returns the state of one block: its fill character, or "zero", "unwritten", "lost", "suspect", "torn",
+  // "damaged" or an error name.
   std::string read_block(int target_index, uint32_t block);
   // Flips a bit in every stored copy of a block that is filled with `fill`.
   void corrupt_blocks(int target_index, char fill);

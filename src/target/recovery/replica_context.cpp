@@ -4,7 +4,6 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
-#include "target/recovery/run_cursor.h"
 
 namespace twinblock {
 namespace {
@@ -12,6 +11,33 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 
 }  // namespace
+
+bool has_unknown_tail(const pb::Replica& replica) {
+  return replica.has_unknown_tail() && is_rule_enabled(ProtocolRule::kR7UnknownTail);
+}
+
+bool can_replace_suspect_blocks(const pb::Replica& replica) {
+  return is_in_sync(replica) && !has_unknown_tail(replica);
+}
+
+Task<Status> scan_metadata(Environment& environment, BlockStore& store, GroupId group_id,
+                           std::function<void(const SegmentId&, RunSpan)> visit) {
+  for (const SegmentId& segment : store.list_segments(group_id)) {
+    for (BlockRange range{segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
+      RunBuffer metadata;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(range, ReadMode::kMetadata, metadata));
+      visit(segment, to_span(metadata.runs));
+      remove_prefix(range, metadata.covered_block_count);
+      co_await sleep_for(environment, 0s);
+    }
+  }
+  co_return Status();
+}
+
+std::string describe_block(const BlockRange& range) {
+  return fmt::format("volume {} segment {} block {}", to_integer(range.segment.volume_id),
+                     range.segment.index, range.first_block);
+}
 
 Task<> ReplicaContext::pace_copy(int64_t cost_bytes) {
   if (is_throttled()) {
@@ -28,7 +54,7 @@ Task<> ReplicaContext::wait_before_retry(const Status& error) {
 
 Task<Result<RunBuffer>> ReplicaContext::call_source(int source_index, RequestHeader header) {
   header.epoch = get_epoch();
-  header.flags = is_throttled() ? kRequestBackground : 0;
+  header.flags |= is_throttled() ? kRequestBackground : 0;
   auto reply = co_await agent.copy_client->call_replica(source_index, header, get_deadline());
   if (!reply.is_ok()) co_return reply.get_status();
   RunBuffer& content = reply->content;
@@ -37,9 +63,10 @@ Task<Result<RunBuffer>> ReplicaContext::call_source(int source_index, RequestHea
   co_return std::move(content);
 }
 
-Task<Result<RunBuffer>> ReplicaContext::read_source(int source_index, BlockRange range, ReadMode mode) {
-  auto content =
-      co_await call_source(source_index, {.opcode = Opcode::kRead, .read_mode = mode, .range = range});
+Task<Result<RunBuffer>> ReplicaContext::read_source(int source_index, BlockRange range, ReadMode mode,
+                                                    uint8_t request_flags) {
+  auto content = co_await call_source(
+      source_index, {.opcode = Opcode::kRead, .flags = request_flags, .read_mode = mode, .range = range});
   if (!content.is_ok()) co_return content;
   const uint32_t covered_block_count = content->covered_block_count;
   if (covered_block_count == 0 || covered_block_count > range.block_count) {
@@ -51,15 +78,11 @@ Task<Result<RunBuffer>> ReplicaContext::read_source(int source_index, BlockRange
   co_return content;
 }
 
-Task<bool> ReplicaContext::is_missing_on_in_sync_replica(SegmentId segment, BlockRun run) {
-  for (int index = 0; index < group.replicas_size(); ++index) {
-    if (index == replica_index || !is_in_sync(group.replicas(index))) continue;
-    const auto other = co_await read_source(index, {segment, run.first_block, 1}, ReadMode::kMetadata);
-    if (!other.is_ok()) continue;
-    const BlockRun other_run = RunCursor(to_span(other->runs)).get_run(run.first_block, run.first_block + 1);
-    if (!other_run.has_flag(kRunSuspect) && other_run.version < run.version) co_return true;
-  }
-  co_return false;
+void ReplicaContext::report_unreadable_block(const SegmentId& segment, const BlockRun& run) {
+  if (!unreadable_blocks.insert(segment, run)) return;
+  spdlog::error("{} {} and has no intact copy", describe_block(get_run_range(segment, run)),
+                run.has_flag(kRunTorn) ? "is torn" : "failed its checksum");
+  ++agent.counters.unreadable_block_count;
 }
 
 Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data) {

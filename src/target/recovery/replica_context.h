@@ -10,6 +10,8 @@
 #include "protocol/volume_layout.h"
 #include "store/block_store.h"
 #include "target/recovery/recovery_throttle.h"
+#include "target/recovery/retained_blocks.h"
+#include "target/recovery/unreadable_block_list.h"
 
 namespace twinblock {
 
@@ -55,6 +57,8 @@ struct ReplicaContext {
   RecoveryAgent& agent;
   BlockStore& store;
   DriveBudget& budget;
+  UnreadableBlockList& unreadable_blocks;
+  const RetainedBlocks& retained_blocks;
   pb::GroupRecord group;
   int replica_index = 0;
   uint32_t copy_priority = 0;
@@ -62,6 +66,7 @@ struct ReplicaContext {
 
   GroupId get_group_id() const { return GroupId{group.group_id()}; }
   Epoch get_epoch() const { return Epoch{group.epoch()}; }
+  const pb::Replica& get_own_replica() const { return group.replicas(replica_index); }
   bool is_deleted(const SegmentId& segment) const {
     return agent.volumes.find_layout(segment.volume_id) == nullptr;
   }
@@ -75,10 +80,9 @@ struct ReplicaContext {
 
   // Sends a kRead or kDigest to another replica.
   Task<Result<RunBuffer>> call_source(int source_index, RequestHeader header);
-  Task<Result<RunBuffer>> read_source(int source_index, BlockRange range, ReadMode mode);
-  // Whether another in_sync replica has a lower version of the first block of `run`. If so, that write has
-  // been neither acknowledged nor read.
-  Task<bool> is_missing_on_in_sync_replica(SegmentId segment, BlockRun run);
+  Task<Result<RunBuffer>> read_source(int source_index, BlockRange range, ReadMode mode,
+                                      uint8_t request_flags = 0);
+  void report_unreadable_block(const SegmentId& segment, const BlockRun& run);
   // R1: an ordinary write to this replica. Skipped if the volume has been deleted.
   Task<Status> store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data = {});
   // The same for any number of runs.
@@ -87,6 +91,23 @@ struct ReplicaContext {
   // blocks that are damaged on the source to `damaged_runs`.
   Task<Status> copy_data(int source_index, SegmentId segment, RunSpan runs, RunList& damaged_runs);
 };
+
+// R7: whether the replica may lack an acknowledged write without a trace of it.
+bool has_unknown_tail(const pb::Replica& replica);
+// Whether it has the current version of a block of which another replica knows nothing.
+bool can_replace_suspect_blocks(const pb::Replica& replica);
+
+// Reads the metadata of all stored blocks of the group, in slices.
+Task<Status> scan_metadata(Environment& environment, BlockStore& store, GroupId group_id,
+                           std::function<void(const SegmentId&, RunSpan)> visit);
+
+// Names the first block of `range`, for the log.
+std::string describe_block(const BlockRange& range);
+
+// No replica has received the version in an earlier epoch.
+inline Epoch get_creation_epoch(const Version& version) {
+  return get_token_epoch(std::max(version.major, version.minor));
+}
 
 // A run that makes the blocks of `run` unreadable until a higher version overwrites them (R5). It is
 // unsettled, so that R3 brings it to the other replicas.

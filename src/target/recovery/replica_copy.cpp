@@ -1,12 +1,11 @@
 #include "target/recovery/replica_copy.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 #include "protocol/group_record.h"
+#include "target/recovery/damaged_blocks.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -28,10 +27,10 @@ struct ListDifference {
   RunList settled_excess_runs;  // Settled here, yet newer than on the source.
 };
 
-// In a merge, a syncing source supplies only what it has received since `source_join_epoch`, which is 0 for
-// an in_sync one. Its older blocks may be stale or fenced, and it cannot replace a block of unknown version.
+// In a merge, a syncing source supplies only what it has received since it joined. Its older blocks may be
+// stale or fenced.
 ListDifference find_differences(const BlockRange& range, RunSpan local_runs, RunSpan source_runs,
-                                uint32_t source_join_epoch) {
+                                const pb::Replica& source_replica) {
   ListDifference difference;
   RunCursor local_cursor(local_runs);
   RunCursor source_cursor(source_runs);
@@ -41,12 +40,14 @@ ListDifference find_differences(const BlockRange& range, RunSpan local_runs, Run
     const BlockRun source = source_cursor.get_run(block, local.get_end_block());
     local.block_count = source.block_count;
     block = source.get_end_block();
-    if (source_join_epoch != 0 && (source.applied_epoch < source_join_epoch || local.has_flag(kRunSuspect))) {
+    if ((!is_in_sync(source_replica) && source.applied_epoch < source_replica.join_epoch()) ||
+        (local.has_flag(kRunSuspect) && !can_replace_suspect_blocks(source_replica))) {
       is_transfer_open = false;
       continue;
     }
     if (!is_newer(source, local)) {
       is_transfer_open &= !source.has_data();
+      if (is_intact_copy(local, source)) difference.damaged_runs.push_back(source);
       if (local.has_flag(kRunUnsettled) || local.has_flag(kRunSuspect) || local.version <= source.version) {
         continue;
       }
@@ -72,23 +73,6 @@ ListDifference find_differences(const BlockRange& range, RunSpan local_runs, Run
     }
   }
   return difference;
-}
-
-// R4. If no replica has an intact copy, the block becomes lost here: an older version must not be served.
-Task<Status> restore_damaged_run(ReplicaContext& context, SegmentId segment, BlockRun run) {
-  mark_coverage("copy_source_damaged");
-  const Status status = co_await context.agent.repair_client->repair_range(
-      get_run_range(segment, run), context.get_epoch(), true, context.get_deadline());
-  if (status.get_code() != ErrorCode::kDataLoss) co_return status;
-  // The source will drop a half-written block. The retry uses the next source.
-  if (context.group.phase() == pb::GROUP_PHASE_SERVING &&
-      co_await context.is_missing_on_in_sync_replica(segment, run))
-    co_return status;
-  spdlog::error("volume {} segment {} block {} has no intact copy", to_integer(segment.volume_id),
-                segment.index, run.first_block);
-  context.agent.counters.unreadable_block_count += run.block_count;
-  BlockRun lost_run = make_lost_run(run, run.version);
-  co_return co_await context.store_runs(segment, {&lost_run, 1});
 }
 
 // A full drive must not keep its group unavailable. Reads and R3 still find a block that is unsettled.
@@ -232,20 +216,27 @@ Task<Status> ReplicaCopy::compare_lists(ReplicaContext& context, int source_inde
   const auto source = co_await context.read_source(source_index, window, ReadMode::kMetadata);
   if (!source.is_ok()) co_return source.get_status();
   window.block_count = source->covered_block_count;
-  const pb::Replica& source_replica = context.group.replicas(source_index);
   ListDifference difference = find_differences(window, to_span(local.runs), to_span(source->runs),
-                                               is_in_sync(source_replica) ? 0 : source_replica.join_epoch());
+                                               context.group.replicas(source_index));
 
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, difference.dataless_runs));
-  for (const RunList& runs : difference.transfers) {
+  for (RunList& runs : difference.transfers) {
     const Status status =
         co_await context.copy_data(source_index, range.segment, to_span(runs), difference.damaged_runs);
     if (!status.is_ok() && !can_merge_omit(context, status, runs)) co_return status;
+    if (!status.is_ok() && has_unknown_tail(context.get_own_replica())) {
+      // R7: these writes may have been acknowledged, so this replica must not appear to prove otherwise.
+      for (BlockRun& run : runs) run.flags |= kRunDamaged;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, runs));
+    }
     copied_bytes_ += runs.size() * kBlockSize;
     estimated_bytes -= std::min(estimated_bytes, runs.size() * kBlockSize);
   }
   for (const BlockRun& run : difference.damaged_runs) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await restore_damaged_run(context, range.segment, run));
+    for (uint32_t block = run.first_block; block < run.get_end_block(); ++block) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await copy_damaged_block(context, source_index, {range.segment, block, 1}));
+    }
   }
   // Only a source that was rolled back unnoticed lacks a settled version. In a merge it fetches that itself.
   for (const BlockRun& run : difference.settled_excess_runs) {

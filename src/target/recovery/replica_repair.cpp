@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "target/recovery/damaged_blocks.h"
 
 namespace twinblock {
 namespace {
@@ -15,7 +16,7 @@ constexpr size_t kMaxSearchedRangeCount = 4096;
 constexpr size_t kVolumesPerSlice = 16;
 constexpr size_t kWorkerCount = 8;
 // The scrub finds the damaged blocks that exceed this.
-constexpr size_t kMaxDamagedRangeCount = 4096;
+constexpr size_t kMaxDamagedBlockCount = 4096;
 // Ranges this close share one repair.
 constexpr uint32_t kMaxGapBlockCount = 8;
 
@@ -31,6 +32,21 @@ std::vector<BlockRange> join_ranges(std::vector<BlockRange> ranges) {
     last.block_count = std::max(last.block_count, range.get_end_block() - last.first_block);
   }
   return joined;
+}
+
+// One run for each block.
+RunList list_damaged_blocks(RunSpan runs) {
+  RunList blocks;
+  for (BlockRun run : runs) {
+    if (!run.has_flag(kRunDamaged)) continue;
+    const uint32_t end_block = run.get_end_block();
+    for (run.block_count = 1; run.first_block < end_block; ++run.first_block) blocks.push_back(run);
+  }
+  return blocks;
+}
+
+void report_damaged_runs(ReplicaContext& context, const SegmentId& segment, RunSpan runs) {
+  for (const BlockRun& run : list_damaged_blocks(runs)) context.report_unreadable_block(segment, run);
 }
 
 }  // namespace
@@ -129,45 +145,74 @@ Task<Status> ReplicaRepair::repair_range(BlockRange range, bool verify_data) {
 }
 
 void ReplicaRepair::restore_damaged_runs(const SegmentId& segment, RunSpan runs) {
-  const bool is_restoring = !damaged_ranges_.empty();
-  for (const BlockRun& run : runs) {
-    if (run.has_flag(kRunDamaged) && damaged_ranges_.size() < kMaxDamagedRangeCount) {
-      damaged_ranges_.insert(get_run_range(segment, run));
-    }
+  std::vector<BlockRange> blocks;
+  for (const BlockRun& run : list_damaged_blocks(runs)) {
+    if (!context_.unreadable_blocks.contains(segment, run)) blocks.push_back(get_run_range(segment, run));
   }
-  if (!is_restoring && !damaged_ranges_.empty()) tasks_.spawn(restore_damaged_ranges());
+  queue_damaged_blocks(blocks);
 }
 
-Task<bool> ReplicaRepair::is_half_written(BlockRange range) {
-  RunBuffer local;
-  if (!(co_await context_.store.read(range, ReadMode::kUnsettled, local)).is_ok() || local.runs.empty())
-    co_return false;
-  co_return co_await context_.is_missing_on_in_sync_replica(range.segment, local.runs.front());
+void ReplicaRepair::queue_damaged_blocks(const std::vector<BlockRange>& blocks) {
+  const bool is_restoring = !damaged_blocks_.empty();
+  for (const BlockRange& block : blocks) {
+    if (damaged_blocks_.size() < kMaxDamagedBlockCount) damaged_blocks_.insert(block);
+  }
+  if (!is_restoring && !damaged_blocks_.empty()) tasks_.spawn(restore_damaged_blocks());
 }
 
-Task<> ReplicaRepair::restore_damaged_ranges() {
-  while (!damaged_ranges_.empty()) {
-    // The range stays in the set meanwhile, because the repair reads the damaged block again.
-    const BlockRange range = *damaged_ranges_.begin();
-    const Status status = co_await repair_range(range, true);
-    const bool should_rejoin = status.get_code() == ErrorCode::kDataLoss && co_await is_half_written(range);
-    damaged_ranges_.erase(range);
-    const std::string block =
-        fmt::format("volume {} segment {} block {}", to_integer(range.segment.volume_id), range.segment.index,
-                    range.first_block);
-    if (status.is_ok()) {
-      mark_coverage("damaged_block_restored");
-      spdlog::warn("{} failed its checksum and was restored from another replica", block);
-      context_.agent.counters.repaired_block_count += range.block_count;
-    } else if (should_rejoin) {
-      mark_coverage("damaged_half_write");
-      spdlog::warn("{} failed its checksum; its write was never acknowledged, and a rejoin drops it", block);
-      request_rejoin_();
-    } else if (status.get_code() == ErrorCode::kDataLoss) {
-      spdlog::error("{} failed its checksum and has no intact copy", block);
-      context_.agent.counters.unreadable_block_count += range.block_count;
-    }
+Task<> ReplicaRepair::restore_damaged_blocks() {
+  while (!damaged_blocks_.empty()) {
+    // The block stays in the set meanwhile, because the repair reads it again.
+    const BlockRange block = *damaged_blocks_.begin();
+    co_await restore_damaged_block(block);
+    damaged_blocks_.erase(block);
   }
+}
+
+Task<> ReplicaRepair::restore_damaged_block(BlockRange block) {
+  const Status status = co_await repair_range(block, true);
+  if (status.is_ok()) {
+    mark_coverage("damaged_block_restored");
+    spdlog::warn("{} failed its checksum and was restored from another replica", describe_block(block));
+    ++context_.agent.counters.repaired_block_count;
+  }
+  if (status.get_code() != ErrorCode::kDataLoss) co_return;
+  if (co_await is_damaged_half_write(context_, block)) {
+    mark_coverage("damaged_half_write");
+    spdlog::warn("{} failed its checksum; its write was never acknowledged, and a rejoin drops it",
+                 describe_block(block));
+    co_return request_rejoin_();
+  }
+  RunBuffer content;
+  if (!(co_await context_.store.read(block, ReadMode::kMetadata, content)).is_ok()) co_return;
+  report_damaged_runs(context_, block.segment, to_span(content.runs));
+}
+
+void ReplicaRepair::start_watching_unreadable_blocks() {
+  if (context_.group.phase() == pb::GROUP_PHASE_SERVING &&
+      !std::exchange(is_watching_unreadable_blocks_, true))
+    tasks_.spawn(watch_unreadable_blocks());
+}
+
+Task<> ReplicaRepair::watch_unreadable_blocks() {
+  Environment& environment = context_.agent.environment;
+  UnreadableBlockList& unreadable_blocks = context_.unreadable_blocks;
+  const GroupId group_id = context_.get_group_id();
+  // Only a new member can repair a settled block, so those are tried once in each epoch.
+  for (uint32_t retried_flags = 0;
+       !unreadable_blocks.is_empty() || !context_.store.list_torn_blocks(group_id).empty();
+       retried_flags = kRunUnsettled) {
+    if (unreadable_blocks.needs_scan()) {
+      const Status status = co_await scan_metadata(environment, context_.store, group_id,
+                                                   std::bind_front(report_damaged_runs, std::ref(context_)));
+      if (status.is_ok()) unreadable_blocks.finish_scan();
+    }
+    std::ignore = co_await resolve_torn_blocks(context_);  // The next iteration retries.
+    co_await unreadable_blocks.erase_readable_blocks(context_.store);
+    queue_damaged_blocks(unreadable_blocks.list_blocks(retried_flags));
+    co_await sleep_for(environment, environment.get_random().add_jitter(kSearchInterval));
+  }
+  is_watching_unreadable_blocks_ = false;
 }
 
 }  // namespace twinblock

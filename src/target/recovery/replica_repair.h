@@ -23,6 +23,7 @@ class ReplicaRepair {
   }
   // Restores the damaged blocks among `runs` from another replica, in the background.
   void restore_damaged_runs(const SegmentId& segment, RunSpan runs);
+  void start_watching_unreadable_blocks();
   // F1: completes when the blocks of the volume that are unsettled now have been repaired. Fails with
   // kNoSpace if a full drive has refused some.
   Task<Status> repair_volume(VolumeId volume_id);
@@ -31,11 +32,13 @@ class ReplicaRepair {
   void start_watching();
   Task<> watch_unsettled_blocks();
   Task<std::vector<BlockRange>> find_unsettled_ranges(TimePoint written_before, size_t max_range_count);
-  Task<> restore_damaged_ranges();
+  void queue_damaged_blocks(const std::vector<BlockRange>& blocks);
+  Task<> restore_damaged_blocks();
+  Task<> restore_damaged_block(BlockRange block);
+  // R7 and R8. Retries, and ends when no block is torn or unreadable.
+  Task<> watch_unreadable_blocks();
   Task<Status> repair_ranges(std::vector<BlockRange> ranges);
   Task<> run_repair_worker(std::vector<BlockRange>& ranges, Status& space_error);
-  // Whether `range` has an unsettled version here that an in_sync replica lacks.
-  Task<bool> is_half_written(BlockRange range);
   // Retries until the range is repaired, proves beyond repair, does not fit on a drive, or is deleted.
   Task<Status> repair_range(BlockRange range, bool verify_data);
 
@@ -43,7 +46,8 @@ class ReplicaRepair {
   std::function<void()> request_rejoin_;
   bool is_watching_ = false;
   bool has_new_write_ = false;
-  std::set<BlockRange> damaged_ranges_;
+  bool is_watching_unreadable_blocks_ = false;
+  std::set<BlockRange> damaged_blocks_;
   TaskScope tasks_;
 };
 

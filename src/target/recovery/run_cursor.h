@@ -29,4 +29,8 @@ class RunCursor {
   RunSpan runs_;
 };
 
+inline BlockRun get_block_state(const RunBuffer& content, uint32_t block) {
+  return RunCursor(to_span(content.runs)).get_run(block, block + 1);
+}
+
 }  // namespace twinblock

@@ -20,8 +20,7 @@ namespace {
 // repairs the block before it settles the write. A version with a token from `since_epoch` or later is above
 // all earlier ones.
 bool may_be_superseded(const BlockRun& run, uint32_t since_epoch) {
-  return run.has_flag(kRunUnsettled) &&
-         get_token_epoch(std::max(run.version.major, run.version.minor)) < Epoch{since_epoch};
+  return run.has_flag(kRunUnsettled) && get_creation_epoch(run.version) < Epoch{since_epoch};
 }
 
 // Whether a replica got the current version, by a write or by the copy, while it received every write.

@@ -1,4 +1,3 @@
-#include "store/disk_format.h"
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -10,17 +9,7 @@ class MetadataDamageTest : public RecoveryTest {
   MetadataDamageTest() {
     write({0, 1}, stale_write);
     fill_blocks({0, 1}, 1024, 'a');
-    simulation.run_for(10s);
-    crash_target(0);
-    sim::Disk& disk = *targets[0]->disks[0];
-    for (const uint64_t offset_bytes : disk.list_written_pages()) {
-      store::MapEntry extent;
-      disk.read_bytes(offset_bytes, std::as_writable_bytes(std::span(&extent, 1)));
-      if (extent.version.major == stale_write.runs[0].version.major && extent.first_block == 0) {
-        disk.flip_bit(offset_bytes + 100);
-      }
-    }
-    start_target(0);
+    damage_first_map_page(0);
     activate_epoch({{0}, {1}});
   }
   ErrorCode resend_stale_write() {
@@ -59,6 +48,37 @@ TEST_F(MetadataDamageTest, MergeRestoresTheBlocksAfterARestart) {
   ASSERT_TRUE(wait_for_copy(0) && wait_for_copy(1));
   activate_epoch({{0}, {1}});
   EXPECT_EQ(read_block(0, 0), "a");
+}
+
+TEST_F(MetadataDamageTest, MirrorWithUnknownTailDoesNotReplaceTheBlocks) {
+  EXPECT_EQ(read_block(0, 0), "not ready");
+  activate_epoch({{0}, {.target_index = 1, .has_unknown_tail = true}}, pb::GROUP_PHASE_MERGING);
+  expect_epoch_request();
+  EXPECT_FALSE(wait_for_copy(1, 3s));
+  // A witness or an operator has shown that the tail held nothing.
+  merge_replicas({{0}, {1}});
+  EXPECT_EQ(read_block(0, 0), "a");
+}
+
+// The only entry of the last write on target 0 is in the damaged page.
+TEST_F(RecoveryTest, DamagedMapPageDoesNotProveATornWriteUnacknowledged) {
+  fill_blocks({0, 1}, 1024, 'a');
+  const RawRequest last_write = make_write(0, take_version(), 'n');
+  write({0, 1}, last_write, false);
+  tear_last_commit(1, 'n');
+  // Enough for a checkpoint.
+  for (uint32_t block = 2000; block < 2256; block += 64)
+    write({0}, make_write(block, take_version(), 'b', 64));
+  damage_first_map_page(0);
+  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(simulation.run_until([&] { return targets[0]->heartbeat.epoch_requests_size() > 0; }, 5s));
+  merge_replicas({{0}, {1}});
+  EXPECT_EQ(read_block(0, 0), "torn");
+  EXPECT_EQ(read_block(1, 0), "torn");
+  EXPECT_EQ(read_block(0, 1), "a");
+  accept_torn_blocks({{0}, {1}});
+  EXPECT_EQ(read_block(0, 0), "a");
+  EXPECT_EQ(read_block(1, 0), "a");
 }
 
 TEST_F(MetadataDamageTest, OnlyCopyLosesTheBlocksAndRefusesStaleRetries) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/disk_format.h"
 #include "target_support/scripted_cluster.h"
 
 namespace twinblock::test {
@@ -20,6 +21,41 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
   void copy_replica(int target_index) {
     permit_copy(target_index);
     ASSERT_TRUE(wait_for_copy(target_index));
+  }
+  // Merges the in_sync members, which then serve.
+  void merge_replicas(std::vector<Member> members) {
+    activate_epoch(members, pb::GROUP_PHASE_MERGING);
+    std::erase_if(members, [](const Member& member) { return member.join_epoch != 0; });
+    for (Member& member : members) {
+      ASSERT_TRUE(wait_for_copy(member.target_index));
+      member.has_unknown_tail = false;
+    }
+    activate_epoch(members);
+    simulation.run_for(3s);
+  }
+  void accept_torn_blocks(const std::vector<Member>& members) {
+    record.set_accepts_torn_blocks(true);
+    activate_epoch(members);
+    record.set_accepts_torn_blocks(false);
+    simulation.run_for(1s);
+  }
+  // These two restart the target.
+  void tear_last_commit(int target_index, char fill) {
+    crash_target(target_index);
+    corrupt_blocks(target_index, fill);
+    start_target(target_index);
+  }
+  void damage_first_map_page(int target_index) {
+    simulation.run_for(10s);
+    crash_target(target_index);
+    sim::Disk& disk = *targets[target_index]->disks[0];
+    for (const uint64_t offset_bytes : disk.list_written_pages()) {
+      store::MapEntry extent;
+      disk.read_bytes(offset_bytes, std::as_writable_bytes(std::span(&extent, 1)));
+      if (extent.version.major == make_token(Epoch{1}, 1) && extent.first_block == 0)
+        disk.flip_bit(offset_bytes + 100);
+    }
+    start_target(target_index);
   }
   std::string read_digest(int target_index) {
     RawRequest request = make_request(Opcode::kDigest, AttachmentId{}, 0, kMaxSegmentBlockCount);

@@ -127,7 +127,7 @@ TEST_F(RepairTest, CopyOfDamagedOnlyCopyHidesTheOlderVersion) {
   corrupt_blocks(0, 'r');
   activate_epoch({{0}, {2, 4}});
   copy_replica(2);
-  EXPECT_EQ(read_block(2, 9000), "lost");
+  EXPECT_EQ(read_block(2, 9000), "damaged");
   write({0, 2}, make_write(9000, take_version(), 'n'));
   EXPECT_EQ(read_block(2, 9000), "n");
 }

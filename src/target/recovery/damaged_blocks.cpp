@@ -1,0 +1,221 @@
+#include "target/recovery/damaged_blocks.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/simulation_hooks.h"
+#include "protocol/group_record.h"
+#include "target/recovery/run_cursor.h"
+
+namespace twinblock {
+namespace {
+
+// The state of one block on each replica of the epoch.
+using BlockStates = std::vector<BlockRun>;
+
+Task<Result<BlockStates>> read_block_states(ReplicaContext& context, BlockRange block) {
+  BlockStates states(context.group.replicas_size());
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    if (index == context.replica_index) continue;
+    const auto content = co_await context.read_source(index, block, ReadMode::kMetadata);
+    if (!content.is_ok()) co_return content.get_status();
+    states[index] = get_block_state(*content, block.first_block);
+  }
+  RunBuffer content;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.read(block, ReadMode::kMetadata, content));
+  states[context.replica_index] = get_block_state(content, block.first_block);
+  co_return states;
+}
+
+// Whether `replica` would hold `damaged` or a higher version, had that write been acknowledged or read.
+bool proves_unacknowledged(const pb::Replica& replica, const BlockRun& state, const BlockRun& damaged) {
+  if (!damaged.has_flag(kRunUnsettled) || (state.flags & (kRunSuspect | kRunLost)) != 0 ||
+      state.version >= damaged.version || has_unknown_tail(replica)) {
+    return false;
+  }
+  if (is_in_sync(replica)) return true;
+  if (!damaged.has_flag(kRunTorn)) return false;
+  // A later epoch would have added a commit, so only the epoch that applied a torn write can have
+  // acknowledged it.
+  return get_creation_epoch(damaged.version) >= Epoch{replica.join_epoch()} ||
+         std::max<uint32_t>(damaged.applied_epoch, state.applied_epoch) <= replica.complete_through_epoch();
+}
+
+std::optional<int> find_proving_replica(const ReplicaContext& context, const BlockStates& states,
+                                        const BlockRun& damaged) {
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    if (proves_unacknowledged(context.group.replicas(index), states[index], damaged)) return index;
+  }
+  return std::nullopt;
+}
+
+// Returns whether it has stored one.
+Task<Result<bool>> fetch_intact_copy(ReplicaContext& context, SegmentId segment, const BlockStates& states,
+                                     BlockRun damaged) {
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    if (!is_intact_copy(states[index], damaged)) continue;
+    RunList damaged_runs;
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await context.copy_data(index, segment, {&states[index], 1}, damaged_runs));
+    if (damaged_runs.empty()) co_return true;
+  }
+  const ByteSpan data = context.retained_blocks.find_intact_copy(segment, damaged);
+  if (data.empty()) co_return false;
+  mark_coverage("retained_block_restored");
+  damaged.flags = kRunUnsettled;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(segment, {&damaged, 1}, data));
+  co_return true;
+}
+
+// A torn run keeps the previous content of its block, and any other replaces it.
+Task<Status> store_damaged_run(ReplicaContext& context, SegmentId segment, BlockRun run) {
+  if (context.is_deleted(segment)) co_return Status();
+  if (run.has_flag(kRunTorn)) {
+    context.copy_observer(segment, {&run, 1});
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.add_torn_block(segment, run));
+  } else {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(segment, {&run, 1}));
+  }
+  context.report_unreadable_block(segment, run);
+  co_return Status();
+}
+
+// Returns false if the source does not know that content.
+Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block) {
+  const auto content =
+      co_await context.read_source(source_index, block, ReadMode::kData, kRequestPreviousContent);
+  if (!content.is_ok()) co_return content.get_status();
+  BlockRun run = get_block_state(*content, block.first_block);
+  if (run.has_flag(kRunSuspect)) co_return false;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(block.segment, {&run, 1}, content->data));
+  co_return true;
+}
+
+// For a block of which this replica has a lower version, and no replica an intact copy.
+Task<Status> record_damaged_version(ReplicaContext& context, int source_index, BlockRange block,
+                                    const BlockStates& states) {
+  BlockRun damaged = states[source_index];
+  const pb::Replica& replica = context.get_own_replica();
+  const bool is_proof = proves_unacknowledged(replica, states[context.replica_index], damaged);
+  if (is_in_sync(replica) || states[context.replica_index].has_flag(kRunSuspect)) {
+    if (is_proof) co_return Status();
+    // The version goes first: with only the previous content, this replica would be a proof after a crash.
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_damaged_run(context, block.segment, damaged));
+    if (!damaged.has_flag(kRunTorn) || !can_replace_suspect_blocks(context.group.replicas(source_index)))
+      co_return Status();
+    co_return (co_await copy_previous_content(context, source_index, block)).get_status();
+  }
+  if (damaged.has_flag(kRunTorn)) {
+    const Result<bool> is_copied = co_await copy_previous_content(context, source_index, block);
+    if (!is_copied.is_ok() || is_proof) co_return is_copied.get_status();
+    if (!*is_copied) damaged.flags &= ~kRunTorn;
+  } else if (find_proving_replica(context, states, damaged)) {
+    co_return Status(ErrorCode::kRetry, "the source has yet to drop a damaged half-written block");
+  }
+  co_return co_await store_damaged_run(context, block.segment, damaged);
+}
+
+// A lower write may have been acknowledged as superseded by the torn one. Only the proving replica stored it.
+Task<Status> adopt_proven_state(ReplicaContext& context, int source_index, SegmentId segment,
+                                BlockRun state) {
+  const pb::Replica& source = context.group.replicas(source_index);
+  if (!is_in_sync(source) && state.applied_epoch < source.join_epoch() &&
+      state.applied_epoch > source.complete_through_epoch()) {
+    co_return Status();
+  }
+  if (state.has_flag(kRunDamaged)) co_return co_await store_damaged_run(context, segment, state);
+  if (!state.has_data()) co_return co_await context.store_runs(segment, {&state, 1});
+  RunList damaged_runs;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.copy_data(source_index, segment, {&state, 1}, damaged_runs));
+  if (damaged_runs.empty()) co_return Status();
+  co_return co_await store_damaged_run(context, segment, damaged_runs.front());
+}
+
+// Returns whether the block has left the list.
+Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
+  const auto states = co_await read_block_states(context, torn.get_range());
+  if (!states.is_ok()) co_return states.get_status();
+  const BlockRun& local = (*states)[context.replica_index];
+  if (!local.has_flag(kRunTorn) || local.version != torn.run.version) co_return false;
+  const Result<bool> is_repaired = co_await fetch_intact_copy(context, torn.segment, *states, torn.run);
+  if (!is_repaired.is_ok() || *is_repaired) co_return is_repaired;
+
+  const auto settled = std::ranges::find_if(*states, [&](const BlockRun& state) {
+    return state.version == torn.run.version && state.flags == kRunDamaged;
+  });
+  if (settled != states->end()) {
+    // It was acknowledged, and that replica cannot return to the previous content.
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_damaged_run(context, torn.segment, *settled));
+    co_return true;
+  }
+  Version mirrored_version;
+  if (const std::optional<int> index = find_proving_replica(context, *states, torn.run)) {
+    mark_coverage("torn_block_unacknowledged");
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await adopt_proven_state(context, *index, torn.segment, (*states)[*index]));
+    mirrored_version =
+        is_in_sync(context.group.replicas(*index)) ? (*states)[*index].version : torn.run.version;
+  } else if (context.group.accepts_torn_blocks() || !is_rule_enabled(ProtocolRule::kR7)) {
+    mark_coverage("torn_block_accepted");
+    spdlog::warn("{} is torn and returns to its previous content, as an operator has accepted",
+                 describe_block(torn.get_range()));
+  } else {
+    mark_coverage("torn_block_undecided");
+    context.report_unreadable_block(torn.segment, torn.run);
+    co_return false;
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.roll_back_torn_block(torn, mirrored_version));
+  co_return true;
+}
+
+}  // namespace
+
+Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, BlockRange block) {
+  mark_coverage("copy_source_damaged");
+  const auto states = co_await read_block_states(context, block);
+  if (!states.is_ok()) co_return states.get_status();
+  const BlockRun& damaged = (*states)[source_index];
+  const BlockRun& local = (*states)[context.replica_index];
+  if (!damaged.has_flag(kRunDamaged)) co_return Status(ErrorCode::kRetry, "a damaged block has changed");
+  if (!is_newer(local, damaged)) {
+    const Result<bool> is_repaired = co_await fetch_intact_copy(context, block.segment, *states, damaged);
+    if (!is_repaired.is_ok()) co_return is_repaired.get_status();
+    if (!*is_repaired) {
+      if (is_newer(damaged, local))
+        co_return co_await record_damaged_version(context, source_index, block, *states);
+      context.report_unreadable_block(block.segment, local);
+      co_return Status();
+    }
+  }
+  if (context.group.phase() != pb::GROUP_PHASE_SERVING) co_return Status();
+  // R8: this replica may have the only intact copy, and leave the group when its copy is complete.
+  const Status status = co_await context.agent.repair_client->repair_range(block, context.get_epoch(), true,
+                                                                           context.get_deadline());
+  co_return status.get_code() == ErrorCode::kDataLoss ? Status() : status;
+}
+
+Task<Status> resolve_torn_blocks(ReplicaContext& context) {
+  // A decision can uncover or add a lower torn version of its block.
+  for (bool has_progress = true; std::exchange(has_progress, false);) {
+    for (const TornBlock& torn : context.store.list_torn_blocks(context.get_group_id())) {
+      if (context.is_deleted(torn.segment)) continue;
+      const Result<bool> is_resolved = co_await resolve_torn_block(context, torn);
+      // A full drive must not keep its group unavailable.
+      if (is_resolved.get_code() == ErrorCode::kNoSpace) continue;
+      if (!is_resolved.is_ok()) co_return is_resolved.get_status();
+      has_progress |= *is_resolved;
+    }
+  }
+  co_return Status();
+}
+
+Task<bool> is_damaged_half_write(ReplicaContext& context, BlockRange block) {
+  const auto states = co_await read_block_states(context, block);
+  if (!states.is_ok()) co_return false;
+  const BlockRun& local = (*states)[context.replica_index];
+  co_return local.flags == (kRunDamaged | kRunUnsettled) && find_proving_replica(context, *states, local);
+}
+
+}  // namespace twinblock

@@ -1,0 +1,72 @@
+#include "target/recovery/unreadable_block_list.h"
+
+#include "protocol/lost_range_list.h"
+#include "target/recovery/replica_context.h"
+#include "target/recovery/run_cursor.h"
+
+namespace twinblock {
+namespace {
+
+constexpr uint32_t kMaxReportedBlockCount = 16;
+
+}  // namespace
+
+bool UnreadableBlockList::contains(const SegmentId& segment, const BlockRun& run) const {
+  const auto entry = blocks_.find(get_run_range(segment, run));
+  return entry != blocks_.end() && entry->second.version == run.version;
+}
+
+bool UnreadableBlockList::insert(const SegmentId& segment, const BlockRun& run) {
+  TWINBLOCK_CHECK(run.has_flag(kRunDamaged) && run.block_count == 1);
+  if (contains(segment, run)) return false;
+  if (blocks_.size() == kMaxBlockCount) {
+    is_complete_ = false;
+    return false;
+  }
+  blocks_[get_run_range(segment, run)] = run;
+  on_insertion_();
+  return true;
+}
+
+void UnreadableBlockList::clear() {
+  blocks_.clear();
+  is_complete_ = true;
+}
+
+std::vector<BlockRange> UnreadableBlockList::list_blocks(uint32_t flags) const {
+  std::vector<BlockRange> ranges;
+  for (const auto& [range, run] : blocks_) {
+    if ((run.flags & flags) == flags) ranges.push_back(range);
+  }
+  return ranges;
+}
+
+Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store) {
+  for (const BlockRange& block : list_blocks()) {
+    RunBuffer content;
+    if (!(co_await store.read(block, ReadMode::kMetadata, content)).is_ok()) co_return;
+    if (const BlockRun run = get_block_state(content, block.first_block); run.has_flag(kRunDamaged)) {
+      blocks_[block] = run;
+    } else {
+      blocks_.erase(block);
+    }
+  }
+}
+
+pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volumes) const {
+  pb::UnreadableBlocks report;
+  LostRangeList ranges;
+  for (const auto& [block, run] : blocks_) {
+    const VolumeId volume_id = block.segment.volume_id;
+    const VolumeLayout* layout = volumes.find_layout(volume_id);
+    if (layout == nullptr) continue;
+    if (report.block_count() < kMaxReportedBlockCount)
+      ranges.add_blocks(block, *layout, volumes.get_size_bytes(volume_id) / kBlockSize);
+    report.set_block_count(report.block_count() + 1);
+    if (run.has_flag(kRunTorn)) report.set_torn_block_count(report.torn_block_count() + 1);
+  }
+  for (pb::LostRange& range : ranges.take_ranges()) *report.add_ranges() = std::move(range);
+  return report;
+}
+
+}  // namespace twinblock

@@ -1,0 +1,42 @@
+// R8: the blocks of one replica that no member of its group could repair. It outlasts epochs.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "protocol/target_control.pb.h"
+#include "store/block_store.h"
+
+namespace twinblock {
+
+class VolumeCatalog;
+
+class UnreadableBlockList {
+ public:
+  explicit UnreadableBlockList(std::function<void()> on_insertion) : on_insertion_(std::move(on_insertion)) {}
+
+  bool is_empty() const { return blocks_.empty() && is_complete_; }
+  // The store may have others: after a restart, and after an overflow.
+  void mark_incomplete() { is_complete_ = false; }
+  void finish_scan() { is_complete_ = blocks_.size() < kMaxBlockCount; }
+  bool needs_scan() const { return !is_complete_ && blocks_.size() < kMaxBlockCount / 2; }
+  bool contains(const SegmentId& segment, const BlockRun& run) const;
+  // Returns whether the run is new. Precondition: it is one damaged block.
+  bool insert(const SegmentId& segment, const BlockRun& run);
+  void clear();
+  // Those whose runs have all of `flags`.
+  std::vector<BlockRange> list_blocks(uint32_t flags = 0) const;
+  Task<> erase_readable_blocks(BlockStore& store);
+  // Without the ids of the group and the drive.
+  pb::UnreadableBlocks make_report(const VolumeCatalog& volumes) const;
+
+ private:
+  static constexpr size_t kMaxBlockCount = 4096;
+
+  std::function<void()> on_insertion_;
+  std::map<BlockRange, BlockRun> blocks_;
+  bool is_complete_ = true;
+};
+
+}  // namespace twinblock

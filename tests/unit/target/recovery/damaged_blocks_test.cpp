@@ -1,0 +1,177 @@
+#include "unit/target/recovery/recovery_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+using testing::ElementsAre;
+
+class DamagedBlocksTest : public RecoveryTest {
+ protected:
+  DamagedBlocksTest() { write({0, 1}, make_write(0, take_version(), 'a', 4)); }
+
+  void write_unsettled(const std::vector<int>& target_indexes, uint32_t block, char fill) {
+    write(target_indexes, make_write(block, take_version(), fill), false);
+  }
+  // Block 1 is torn, and block 2 of the same commit is intact.
+  void tear_on_both_mirrors() {
+    RawRequest request = make_write(1, take_version(), 't');
+    request.header.range.block_count = 2;
+    request.add_run(2, 1, take_version(), 'i');
+    write({0, 1}, request, false);
+    crash_target(1);
+    tear_last_commit(0, 't');
+    tear_last_commit(1, 't');
+    merge_replicas({{0}, {1}});
+  }
+  void expect_state(uint32_t block, const std::string& expected,
+                    const std::vector<int>& target_indexes = {0, 1}) {
+    for (const int index : target_indexes)
+      EXPECT_EQ(read_block(index, block), expected) << "target " << index;
+  }
+  const auto& get_reports(int target_index) const {
+    return targets[target_index]->heartbeat.unreadable_blocks();
+  }
+};
+
+TEST_F(DamagedBlocksTest, MirrorRepairsATornBlock) {
+  write_unsettled({1, 0}, 1, 't');
+  tear_last_commit(0, 't');
+  merge_replicas({{0}, {1}});
+  expect_state(1, "t");
+}
+
+TEST_F(DamagedBlocksTest, UnrelatedTearsRollBackWithoutAnOperator) {
+  write_unsettled({0}, 1, 't');
+  tear_last_commit(0, 't');
+  write_unsettled({1}, 100, 'u');
+  tear_last_commit(1, 'u');
+  merge_replicas({{0}, {1}});
+  expect_state(1, "a");
+  expect_state(100, "unwritten");
+  EXPECT_TRUE(get_reports(0).empty() && get_reports(1).empty());
+}
+
+TEST_F(DamagedBlocksTest, RollbackKeepsAWriteThatTheTornOneSuperseded) {
+  const RawRequest superseded_write = make_write(1, take_version(), 's');
+  write_unsettled({0}, 1, 't');
+  write({0, 1}, superseded_write);
+  tear_last_commit(0, 't');
+  merge_replicas({{0}, {1}});
+  expect_state(1, "s");
+}
+
+TEST_F(DamagedBlocksTest, HigherTornVersionProvesNothingAboutALowerOne) {
+  const RawRequest superseded_write = make_write(1, take_version(), 's');
+  write_unsettled({0}, 1, 't');
+  write({0, 1}, superseded_write, false);
+  crash_target(1);
+  tear_last_commit(0, 't');
+  tear_last_commit(1, 's');
+  merge_replicas({{0}, {1}});
+  expect_state(1, "torn");
+}
+
+TEST_F(DamagedBlocksTest, BlockTornOnAllReplicasIsListedUntilAnOperatorAcceptsIt) {
+  tear_on_both_mirrors();
+  expect_state(1, "torn");
+  expect_state(2, "i");
+  ASSERT_EQ(get_reports(0).size(), 1);
+  EXPECT_EQ(get_reports(0)[0].torn_block_count(), 1U);
+  EXPECT_EQ(get_reports(0)[0].ranges(0).offset_bytes(), kBlockSize);
+  start_target(0);
+  EXPECT_TRUE(targets[0]->registration.drives(0).replicas(0).has_unreadable_blocks());
+  merge_replicas({{0}, {1}});
+  expect_state(1, "torn");
+  accept_torn_blocks({{0}, {1}});
+  expect_state(1, "a");
+  EXPECT_TRUE(get_reports(0).empty());
+}
+
+TEST_F(DamagedBlocksTest, WriteReplacesATornBlock) {
+  tear_on_both_mirrors();
+  write_unsettled({0, 1}, 1, 'n');
+  expect_state(1, "n");
+  EXPECT_TRUE(simulation.run_until([&] { return get_reports(0).empty(); }, 2s));
+}
+
+TEST_F(DamagedBlocksTest, RebuildCopiesTheTornVersionAndThePreviousContent) {
+  tear_on_both_mirrors();
+  activate_epoch({{0}, {2, 4}});
+  copy_replica(2);
+  activate_epoch({{2}});
+  simulation.run_for(3s);
+  expect_state(1, "torn", {2});
+  accept_torn_blocks({{2}});
+  expect_state(1, "a", {2});
+}
+
+TEST_F(DamagedBlocksTest, MirrorWithUnknownTailIsNoProofEvenAfterTheMerge) {
+  write_unsettled({0}, 1, 't');
+  tear_last_commit(0, 't');
+  merge_replicas({{0}, {.target_index = 1, .has_unknown_tail = true}});
+  expect_state(1, "torn");
+}
+
+TEST_F(DamagedBlocksTest, SyncingReplicaProvesOnlyVersionsFromItsJoinEpochOn) {
+  activate_epoch({{0}, {2, 2}});
+  write({0}, make_write(1, {make_token(Epoch{2}, 1), 0}, 't'), false);
+  tear_last_commit(0, 't');
+  activate_epoch({{0}, {2, 2}});
+  write_unsettled({0}, 2, 'u');
+  tear_last_commit(0, 'u');
+  merge_replicas({{0}, {2, 2}});
+  EXPECT_THAT(read_blocks(0, {1, 2}), ElementsAre("a", "torn"));
+}
+
+TEST_F(DamagedBlocksTest, LateMirrorProvesATornWriteUnacknowledged) {
+  write_unsettled({0}, 1, 't');
+  tear_last_commit(0, 't');
+  activate_epoch({{0}, {2, 2}});
+  copy_replica(2);
+  expect_state(1, "torn", {0, 2});
+  activate_epoch({{0}, {2}, {1, 3, 1}});
+  copy_replica(1);
+  simulation.run_for(1s);
+  expect_state(1, "a", {0, 1, 2});
+}
+
+TEST_F(DamagedBlocksTest, SalvageListsATornBlock) {
+  write_unsettled({1, 0}, 1, 't');
+  tear_last_commit(0, 't');
+  activate_epoch({{0, 0, 1, 1}}, pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  const pb::CopyComplete& completion = targets[0]->heartbeat.completed_copies(0);
+  ASSERT_EQ(completion.lost_ranges_size(), 1);
+  EXPECT_EQ(completion.lost_ranges(0).offset_bytes(), kBlockSize);
+  EXPECT_THAT(read_blocks(0, {0, 1}), ElementsAre("a", "lost"));
+}
+
+TEST_F(DamagedBlocksTest, FormerReplicaRepairsOnlyTheVersionsThatMatch) {
+  write({0, 1}, make_write(1, take_version(), 's'));
+  write_unsettled({0, 1}, 2, 'u');
+  write({0}, make_write(3, take_version(), 'n'));
+  for (const char fill : {'s', 'u', 'n'}) corrupt_blocks(0, fill);
+  activate_epoch({{0}, {2, 2}});
+  copy_replica(2);
+  ASSERT_EQ(get_reports(2).size(), 1);
+  EXPECT_EQ(get_reports(2)[0].block_count(), 3U);
+  activate_epoch({{0}, {2}, {1, 3}});
+  copy_replica(1);
+  activate_epoch({{0}, {2}});
+  for (const int index : {0, 2}) EXPECT_THAT(read_blocks(index, {1, 2, 3}), ElementsAre("s", "u", "damaged"));
+}
+
+TEST_F(DamagedBlocksTest, SameVersionWithAnotherChecksumRepairsNothing) {
+  const Version version = take_version();
+  write({0}, make_write(1, version, 's'));
+  write({1}, make_write(1, version, 'x'));
+  corrupt_blocks(0, 's');
+  activate_epoch({{0}, {1, 2}});
+  expect_state(1, "damaged", {0});
+  copy_replica(1);
+  simulation.run_for(3s);
+  expect_state(1, "damaged", {0});
+}
+
+}  // namespace
+}  // namespace twinblock::test
