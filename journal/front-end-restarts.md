@@ -5,6 +5,8 @@
 Every kernel initiator keeps unanswered writes and sends them again. A restart must cause no IO error, yet
 a retried write must never land after a fence, or a second time on a shared volume (F3).
 
+[resent-writes.md](resent-writes.md) replaces the decisions below on keep-alives, NBD export names and writes that apply twice.
+
 ## Planned restart
 
 | Option | Result |
