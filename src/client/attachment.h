@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -53,6 +54,12 @@ class Attachment {
   virtual Task<Status> flush() = 0;
   // Fails with kFenced if a fence was reported to anyone before this call. Takes one round trip.
   virtual Task<Status> check_attachment() { return flush(); }
+
+  // Returns up to `max_count` blocks that have data, in time that depends on the stored data and not on the
+  // size of the volume. Concurrent writes may be missing.
+  virtual Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t /*max_count*/) {
+    co_return Status(ErrorCode::kInvalidArgument, "this attachment has no block map");
+  }
 
   // Fills in the ids and the idempotency key of `request`.
   virtual Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) = 0;

@@ -29,6 +29,22 @@ Task<Status> GroupChannel::read(const IoContext& io, BlockRange range, size_t of
   co_return copy_read_result(result, range, offset_bytes, output);
 }
 
+Task<Status> GroupChannel::read_metadata(const IoContext& io, BlockRange range, RunBuffer& result) {
+  for (;;) {
+    const EpochContext context(io, *group_);
+    ReplicaViews views;
+    ReplicaFanOut fan_out(context, range, &views);
+    if (context.members.in_sync == 0) {
+      fan_out.wait_for_next_epoch();
+    } else {
+      fan_out.send(to_mask(context.members.get_lock_owner()), Opcode::kRead, ReadMode::kMetadata);
+    }
+    Status status = co_await fan_out;
+    if (status.is_ok()) result = std::move(views[context.members.get_lock_owner()].content);
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+  }
+}
+
 bool GroupChannel::has_exclusive_token() const {
   // R5: only a token of its own time lets a syncing replica prove that a write is current.
   const Membership& members = group_->get_membership();

@@ -316,6 +316,27 @@ Task<Status> VolumeAttachment::read(uint64_t offset_bytes, MutableByteSpan data)
   co_return io.complete(co_await run_chunks(io.context, chunks));
 }
 
+Task<Result<std::vector<uint64_t>>> VolumeAttachment::list_data_blocks(size_t max_count) {
+  std::vector<uint64_t> blocks;
+  for (BlockRange range : layout_->locate_segment_ranges(0, size_bytes_ / kBlockSize)) {
+    while (range.block_count > 0 && blocks.size() < max_count) {
+      const TimePoint now = io_state_.clock.observe_time();
+      TWINBLOCK_CO_RETURN_IF_ERROR(check_usable());
+      Io io(*this, now, 0, false);
+      RunBuffer metadata;
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          io.complete(co_await get_channel(range).read_metadata(io.context, range, metadata)));
+      for (const BlockRun& run : metadata.runs) {
+        if (run.has_data() && blocks.size() < max_count)
+          blocks.push_back(layout_->get_volume_block(range.segment, run.first_block));
+      }
+      range.first_block += metadata.covered_block_count;
+      range.block_count -= metadata.covered_block_count;
+    }
+  }
+  co_return blocks;
+}
+
 Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
   prefetch_object(this, sizeof(*this));
   const TimePoint now = io_state_.clock.observe_time();

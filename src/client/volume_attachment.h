@@ -32,6 +32,7 @@ class VolumeAttachment final : public Attachment {
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
   Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override;
   Task<Status> flush() override;
+  Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t max_count) override;
   Task<Status> check_attachment() override;
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
   Task<Status> detach() override;

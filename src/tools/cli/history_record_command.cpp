@@ -10,6 +10,7 @@
 #include "server/transport/cluster_transport.h"
 #include "tools/cli/command.h"
 #include "tools/cli/output.h"
+#include "tools/history/foreign_data.h"
 #include "tools/history/history_file.h"
 #include "tools/history/workload.h"
 
@@ -88,6 +89,12 @@ class RecordingRun {
     TaskScope signal_tasks(environment_);
     signal_tasks.spawn(stop_on_signal(signals));
     TaskScope sessions(environment_);
+    if (!options_.is_read_back && options_.mode != pb::ATTACHMENT_MODE_READ_ONLY) {
+      for (size_t index = 0; index < std::min(volume_count, unattached_count_); ++index)
+        sessions.spawn(check_volume(nodes_[index / per_node_count], options_.volume_names[index]));
+      co_await sessions.wait_for_all();
+      TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
+    }
     for (size_t index = 0; index < nodes_.size() * per_node_count; ++index) {
       sessions.spawn(
           run_session(nodes_[index / per_node_count], options_.volume_names[index % volume_count]));
@@ -170,6 +177,10 @@ class RecordingRun {
 
   void record_failure(const Status& status) {
     if (!status.is_ok() && failure_.is_ok()) failure_ = status;
+  }
+
+  Task<> check_volume(Node& node, std::string volume_name) {
+    record_failure(co_await check_no_foreign_data(*node.client, std::move(volume_name)));
   }
 
   Task<> run_session(Node& node, std::string volume_name) {

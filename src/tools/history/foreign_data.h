@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/client_node.h"
+
+namespace twinblock::history {
+
+// Fails with kAlreadyExists if the volume has data that no recorder wrote. It attaches read-only, so it
+// fences nobody. Of a volume with much data it reads only the first blocks.
+Task<Status> check_no_foreign_data(ClientNode& node, std::string volume_name);
+
+}  // namespace twinblock::history
