@@ -40,7 +40,11 @@ class Cluster:
 
     def get_environment(self, source_host=None):
         source = {"TWINBLOCK_SOURCE_ADDRESS": source_host} if source_host else {}
-        return {"TWINBLOCK_CLUSTER": str(self.directory), **source}
+        return {
+            "TWINBLOCK_CLUSTER": str(self.directory),
+            "RUNTIME_DIRECTORY": str(self.work_directory),
+            **source,
+        }
 
     def run(self, *arguments, check=True, timeout_seconds=600, **options):
         """Runs `twinblock ARGUMENTS --OPTIONS` and returns the CompletedProcess."""
@@ -140,6 +144,14 @@ class Cluster:
 
     def get_drive_path(self, target_id, drive_number=1):
         return self.directory / target_id / f"drive-{drive_number}.img"
+
+    def list_commit_counters(self):
+        return list(self.work_directory.glob("twinblock-counters-*/*"))
+
+    def erase_commit_counters(self):
+        """As a reboot of every host does."""
+        for path in self.list_commit_counters():
+            path.unlink()
 
     def read_log(self, process_id):
         return (self.directory / process_id / "log").read_text(errors="replace")

@@ -1,0 +1,174 @@
+"""A restarted replica returns current data or an error, and serves by itself once it has a proof."""
+
+import errno
+import json
+import os
+import signal
+
+import nbd
+import pytest
+
+from frontend_support import connect_nbd
+from harness.machine import wait_until
+from recovery_support import BLOCK_SIZE, MIB, copy_sparse_file, make_block, open_volume
+
+OLD_BLOCK = make_block("old", 0)
+NEW_BLOCK = make_block("new", 0)
+
+
+class MirroredBlock:
+    """One block on two of five targets, so that the others keep their majority."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        cluster.create_volume("v", size="128K")
+        self.targets = self.first, self.second = cluster.get_replica_targets("v")
+        self.server = cluster.serve("v")
+        self.handle = connect_nbd(self.server.get_uri())
+        self.handle.pwrite(OLD_BLOCK, 0)
+
+    def crash_after_unseen_write(self):
+        """Saves an image of each drive before the write. No manager learns of its commit."""
+        self.cluster.kill("manager-1")
+        self.cluster.pause(*self.targets)
+        for target_id in self.targets:
+            copy_sparse_file(self.cluster.get_drive_path(target_id), self.cluster.work_directory / target_id)
+        self.cluster.resume(*self.targets)
+        self.handle.pwrite(NEW_BLOCK, 0)
+        self.cluster.kill(*self.targets)
+        # The client would be a witness too.
+        self.server.kill()
+
+    def swap_drive_and_image(self, target_id):
+        drive_path, image_path = (
+            self.cluster.get_drive_path(target_id),
+            self.cluster.work_directory / target_id,
+        )
+        temporary_path = drive_path.rename(image_path.with_suffix(".swap"))
+        image_path.rename(drive_path)
+        temporary_path.rename(image_path)
+
+    def zero_last_commit_header(self, target_id):
+        """Also zeroes the empty record that may have followed it."""
+        with open(self.cluster.get_drive_path(target_id), "r+b") as file:
+            content = file.read()
+            data_offset = content.index(NEW_BLOCK)
+            salt = content[24:32]
+            os.pwrite(file.fileno(), bytes(512), content.rindex(salt, 0, data_offset) // 512 * 512)
+            os.pwrite(file.fileno(), bytes(2 * BLOCK_SIZE), data_offset + BLOCK_SIZE)
+
+    def wait_for_problem(self, text):
+        def find_problem():
+            problems = self.cluster.get_status()["problems"]
+            return next((problem for problem in problems if text in problem["description"]), None)
+
+        problem = wait_until(find_problem, text)
+        assert problem["volumes"] == ["v"]
+        assert self.cluster.get_status()["health"] == "unavailable"
+        return problem
+
+    def end_cold_start(self):
+        wait_until(lambda: self.cluster.get_target_status(self.first)["state"] == "up", self.first)
+        self.cluster.run("target", "drain", self.second, "--no-wait")
+
+    def assert_current(self):
+        server = self.cluster.serve("v", mode="read-only")
+        assert connect_nbd(server.get_uri()).pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
+@pytest.fixture
+def block(start_cluster):
+    return MirroredBlock(start_cluster(targets=5, drive_size=64 * MIB))
+
+
+@pytest.mark.parametrize(
+    "revert", [MirroredBlock.swap_drive_and_image, MirroredBlock.zero_last_commit_header]
+)
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_reverted_drive_waits_for_its_late_mirror(block, revert, is_rebooted):
+    block.crash_after_unseen_write()
+    revert(block, block.first)
+    if is_rebooted:
+        block.cluster.erase_commit_counters()
+    block.cluster.start(only="manager-1")
+    block.cluster.start(only=block.first)
+    block.end_cold_start()
+    problem = block.wait_for_problem("without a proof" if is_rebooted else "no reachable in_sync copy")
+    assert block.second in problem["action"]
+    block.cluster.start(only=block.second)
+    block.assert_current()
+    block.cluster.run("target", "drain", block.second)
+    block.cluster.wait_until_healthy()
+    block.cluster.verify_volume("v")
+
+
+def test_counters_expose_the_restored_images_of_all_mirrors(block):
+    reader = connect_nbd(block.cluster.serve("v", mode="read-only").get_uri())
+    block.crash_after_unseen_write()
+    for target_id in block.targets:
+        block.swap_drive_and_image(target_id)
+    block.cluster.start()
+    with pytest.raises(nbd.Error) as error:
+        reader.pread(BLOCK_SIZE, 0)
+    assert error.value.errnum == errno.EIO
+    block.wait_for_problem("no reachable in_sync copy")
+    block.cluster.kill(block.first)
+    block.swap_drive_and_image(block.first)
+    block.cluster.start()
+    block.cluster.wait_until_healthy()
+    assert reader.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
+def test_counter_lets_a_crashed_replica_serve_without_its_mirror(block):
+    block.crash_after_unseen_write()
+    block.cluster.start(only="manager-1")
+    block.cluster.start(only=block.first)
+    block.end_cold_start()
+    block.assert_current()
+
+
+def test_one_command_ends_the_wait_after_a_site_power_loss(block):
+    cluster = block.cluster
+    block.crash_after_unseen_write()
+    cluster.kill(*filter(cluster.is_running, cluster.list_process_ids()))
+    cluster.erase_commit_counters()
+    start_all_except(cluster, block.second)
+    assert "`twinblock cluster confirm-drives`" in block.wait_for_problem("without a proof")["action"]
+    assert "confirm-drives" in cluster.run("volume", "salvage", "v", check=False).stderr
+    assert block.first in cluster.run("cluster", "confirm-drives").stdout
+    block.assert_current()
+    assert "no drive waits" in cluster.run("cluster", "confirm-drives").stdout
+    audit_lines = (cluster.directory / "manager-1" / "audit.log").read_text().splitlines()
+    assert "confirm_drives" in [json.loads(line)["command"] for line in audit_lines]
+
+
+def start_all_except(cluster, absent_id):
+    for process_id in cluster.list_process_ids():
+        if process_id != absent_id:
+            cluster.start(only=process_id)
+
+
+def test_seals_of_a_cluster_stop_survive_a_reboot(block):
+    cluster = block.cluster
+    block.handle.pwrite(NEW_BLOCK, 0)
+    epoch = cluster.show_volume("v")["groups"][0]["epoch"]
+    assert "not sealed" not in cluster.run("cluster", "down", cluster.directory).stdout
+    cluster.erase_commit_counters()
+    start_all_except(cluster, block.second)
+    block.wait_for_problem("cold start")
+    assert cluster.show_volume("v")["groups"][0]["epoch"] == epoch
+    block.end_cold_start()
+    assert block.handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
+def test_sigterm_and_cluster_stop_seal_every_shard(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, shards=2)
+    with open_volume(cluster, cluster.create_volume("v")) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+    assert len(cluster.list_commit_counters()) == 6
+    cluster.send_signal(signal.SIGTERM, ["target-1"])
+    cluster.wait_for_exit(["target-1"])
+    assert len(cluster.list_commit_counters()) == 4
+    assert "6 of 6 drives are sealed" in cluster.run("cluster", "stop").stdout
+    assert cluster.get_target_status("target-2")["state"] == "stopped"
+    wait_until(lambda: not cluster.list_commit_counters(), "the erasure of the counters")

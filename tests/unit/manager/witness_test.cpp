@@ -1,0 +1,276 @@
+// E6: the proofs with which a restarted replica may serve, and the waits without one.
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class WitnessTest : public MirrorFixture {
+ protected:
+  // Seven targets keep their majority without the replicas.
+  void start_copies(int copy_count = 2, int target_count = 7) {
+    start_with_one_group(target_count, 1, copy_count);
+    set_copies_completing(false);
+    first = &get_replica_target(0);
+    second = &get_replica_target(1);
+  }
+  // The manager sees no replica outlive another, and no commit of the next `write_count` writes.
+  void stop_replicas(void (StubTarget::*stop)(), uint64_t write_count = 0) {
+    const pb::GroupRecord group = get_group();
+    crash_manager(0);
+    for (const pb::Replica& replica : group.replicas()) {
+      StubTarget& target = get_target(replica.target_name());
+      target.drives[0].commit_sequence += write_count;
+      (target.*stop)();
+    }
+    start_manager_process(0);
+  }
+  // Lets every timeout expire first.
+  pb::WaitCause get_lasting_wait() {
+    simulation.run_for(90s);
+    const pb::ClusterStatus status = get_status();
+    const auto problem = std::ranges::find_if(status.problems(), &pb::Problem::wait_cause);
+    return problem == status.problems().end() ? pb::WAIT_CAUSE_NONE : problem->wait_cause();
+  }
+  void expect_serving(const StubTarget& target) {
+    EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NONE);
+    EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
+    EXPECT_THAT(describe_replicas(), Contains(target.name));
+  }
+  static void restart_without_registering(StubTarget& target, int restart_count) {
+    for (int count = 0; count < restart_count; ++count) {
+      target.start();
+      target.crash();
+    }
+  }
+  StubTarget& add_target_with(const StubDrive& drive) {
+    StubTarget& target = add_target();
+    target.drives.push_back(drive);
+    return target;
+  }
+};
+
+TEST_F(WitnessTest, ReplicaWithoutWitnessWaitsUntilItsMirrorReturns) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  EXPECT_THAT(get_status().problems(0).action(),
+              AllOf(HasSubstr(second->name), HasSubstr("twinblock cluster confirm-drives")));
+  EXPECT_OK(change_target(second->name, "DRAIN").get_status());
+  EXPECT_EQ(run_admin("salvage_volume { name: 'v' }").get_code(), ErrorCode::kBusy);
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  second->start();
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, CounterProvesAReplicaAcrossFurtherRestarts) {
+  start_copies();
+  stop_replicas(&StubTarget::crash, 5);
+  restart_without_registering(*first, 3);
+  first->start();
+  expect_serving(*first);
+}
+
+TEST_F(WitnessTest, ReportedCounterSurvivesAReboot) {
+  start_copies();
+  stop_replicas(&StubTarget::crash, 5);
+  simulation.run_for(20s);
+  first->start();
+  simulation.run_for(500ms);
+  ASSERT_EQ(get_group().epoch(), 1);
+  stop_replicas(&StubTarget::lose_power);
+  first->start();
+  expect_serving(*first);
+}
+
+TEST_F(WitnessTest, CommitsOfLaterIncarnationsDoNotHideARestoredImage) {
+  start_copies();
+  const StubDrive image = first->drives[0];
+  stop_replicas(&StubTarget::crash, 2);
+  const StubDrive current = std::exchange(first->drives[0], image);
+  restart_without_registering(*first, 5);
+  ASSERT_GT(first->drives[0].commit_sequence, current.commit_sequence);
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
+  expect_admin("confirm_drives { accept_torn_blocks: true }");
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
+  first->lose_power();
+  first->drives[0] = current;
+  first->start();
+  expect_serving(*first);
+}
+
+TEST_F(WitnessTest, CounterOfAnotherIncarnationProvesNothing) {
+  start_copies();
+  first->crash();
+  const StubDrive old_image = first->drives[0];
+  StubTarget& other_host = add_target(0);
+  other_host.drives.push_back(old_image);
+  other_host.start();
+  first->drives.clear();
+  first->start();
+  ASSERT_TRUE(complete_copies());
+  ASSERT_THAT(describe_replicas(), Contains(other_host.name));
+  const StubDrive newer_image = other_host.drives[0];
+  stop_replicas(&StubTarget::lose_power, 5);
+  for (const StubDrive& image : {old_image, newer_image}) {
+    first->crash();
+    first->drives = {image};
+    first->start();
+    other_host.crash();
+    other_host.drives.clear();
+    other_host.start();
+    EXPECT_NE(get_lasting_wait(), pb::WAIT_CAUSE_NONE);
+  }
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  second->start();
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, TwoUnprovenReplicasWaitForTheThird) {
+  start_copies(3);
+  StubTarget& third = get_replica_target(2);
+  stop_replicas(&StubTarget::lose_power);
+  first->start();
+  second->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  third.start();
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, InterruptedMergeProvesNothing) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  first->start();
+  second->start();
+  simulation.run_for(20s);
+  ASSERT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+  second->crash();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  first->crash();
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  second->start();
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, SyncingReplicaThatStayedUpCompletesARebootedOne) {
+  start_copies();
+  first->crash();
+  simulation.run_for(1s);
+  second->lose_power();
+  second->start();
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, InstallRecordProvesTheOnlyReplicaOfAnEpoch) {
+  start_copies(2, 2);
+  first->crash();
+  simulation.run_for(1s);
+  second->lose_power();
+  ++second->drives[0].discarded_record_count;
+  second->start();
+  simulation.run_for(5s);
+  EXPECT_EQ(get_status().unavailable_group_count(), 0);
+  EXPECT_EQ(get_group().epoch(), 3);
+}
+
+TEST_F(WitnessTest, ReplicasWhoseTailsAreAllUnknownWait) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  for (StubTarget* target : {first, second}) {
+    ++target->drives[0].discarded_record_count;
+    target->start();
+  }
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNKNOWN_TAIL);
+  expect_admin("confirm_drives { accept_torn_blocks: true }");
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, ConfirmationAppliesOnlyToDrivesThatWait) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  EXPECT_THAT(expect_admin("confirm_drives {}").message(), HasSubstr("no drive waits"));
+  for (int count = 0; count < 2; ++count) {
+    first->start();
+    EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+    EXPECT_THAT(expect_admin("confirm_drives {}").message(), HasSubstr(first->name));
+    expect_serving(*first);
+    stop_replicas(&StubTarget::lose_power);
+  }
+}
+
+TEST_F(WitnessTest, SalvageReliesOnARebootedFormerReplicaOnlyAfterAConfirmation) {
+  start_copies();
+  first->lose_power();
+  simulation.run_for(1s);
+  second->crash();
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  EXPECT_EQ(run_admin("salvage_volume { name: 'v' }").get_code(), ErrorCode::kBusy);
+  expect_admin("confirm_drives {}");
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
+  set_copies_completing(true);
+  expect_admin("salvage_volume { name: 'v' }");
+}
+
+TEST_F(WitnessTest, TargetsWithoutWitnessesNeedAMirrorOrAConfirmation) {
+  start_copies();
+  first->keeps_witnesses = false;
+  first->drives[0].history.Clear();
+  stop_replicas(&StubTarget::crash);
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  expect_admin("confirm_drives {}");
+  expect_serving(*first);
+}
+
+TEST_F(WitnessTest, ClusterStopChangesNoEpochAndItsSealsSurviveAReboot) {
+  start_copies();
+  second->is_holding_updates = true;
+  const auto stop = start_task(call_admin("stop_cluster {}"));
+  simulation.run_for(3s);
+  EXPECT_FALSE(stop->has_value());
+  second->release_updates();
+  ASSERT_TRUE(wait_for_success(stop));
+  EXPECT_THAT((**stop)->message(), HasSubstr("7 of 7 drives"));
+  EXPECT_EQ(get_target_state(first->name), "stopped");
+  EXPECT_EQ(get_group().epoch(), 1);
+  crash_manager(0);
+  for (StubTarget& target : targets) {
+    target.lose_power();
+    if (&target != second) target.start();
+  }
+  start_manager_process(0);
+  expect_serving(*first);
+}
+
+TEST_F(WitnessTest, CloneDoesNotDisplaceAnOriginalThatTheManagerCannotReach) {
+  start_copies();
+  StubTarget& other_host = add_target_with(first->drives[0]);
+  crash_manager(0);
+  get_process(*first).pause();
+  get_process(*second).pause();
+  other_host.start();
+  start_manager_process(0);
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_MOVED_DRIVE);
+  get_process(*first).resume();
+  expect_serving(*first);
+  EXPECT_THAT(get_status().DebugString(), HasSubstr("duplicate"));
+}
+
+TEST_F(WitnessTest, ConfirmationAdmitsADriveFromADeadTarget) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  StubTarget& other_host = add_target_with(first->drives[0]);
+  other_host.start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_MOVED_DRIVE);
+  expect_admin("confirm_drives {}");
+  expect_serving(other_host);
+}
+
+}  // namespace
+}  // namespace twinblock::manager

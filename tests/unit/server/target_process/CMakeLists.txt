@@ -1,0 +1,1 @@
+twinblock_add_test(target_process twinblock_target_process)
