@@ -56,6 +56,16 @@ class Network:
     def heal(self):
         self.run_nft("delete table ip faults")
 
+    def allow_new_connections(self):
+        """Ends the cuts for new connections only, so that the data which a cut holds is never delivered."""
+        self.run_nft(
+            "add set ip faults initiators { type ipv4_addr . inet_service; flags dynamic; }",
+            "insert rule ip faults input ip saddr . tcp sport @initiators accept",
+            "insert rule ip faults input ip daddr . tcp dport @initiators accept",
+            "insert rule ip faults input tcp flags & (syn | ack) == syn "
+            "add @initiators { ip saddr . tcp sport }",
+        )
+
     def run_nft(self, *commands):
         assert (
             os.stat("/proc/thread-self/ns/net").st_ino == self.namespace_inode

@@ -1,0 +1,398 @@
+// M1 to M5: old metadata cannot lead, and current metadata leads without an operator.
+#include "manager/metadata.pb.h"
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using Snapshot = std::map<std::string, std::string>;
+
+// The durable state of a target.
+struct TargetImage {
+  explicit TargetImage(const StubTarget& target)
+      : drives(target.drives),
+        volumes(target.volumes),
+        revision(target.metadata_revision),
+        term_id(target.metadata_term_id) {}
+
+  void restore(StubTarget& target) const {
+    target.drives = drives;
+    target.volumes = volumes;
+    target.metadata_revision = revision;
+    target.metadata_term_id = term_id;
+  }
+
+  std::vector<StubDrive> drives;
+  std::map<uint64_t, pb::VolumeState> volumes;
+  uint64_t revision;
+  uint64_t term_id;
+};
+
+class QuorumTest : public MirrorFixture {
+ protected:
+  // Cuts `first` off, so that it stays up with the replica that it had. Returns its replacement.
+  StubTarget& evict_first_replica() {
+    get_process(*first).pause();
+    simulation.get_fabric().partition(get_process(*first), managers[0].process);
+    simulation.run_for(1500ms);
+    return get_replica_target(1);
+  }
+  // The manager returns on `snapshot`, and finds `absent_targets` down and `first` reachable.
+  void restart_manager(Snapshot snapshot, const std::vector<StubTarget*>& absent_targets) {
+    crash_manager(0);
+    for (StubTarget* target : absent_targets) target->crash();
+    if (get_process(*first).is_paused()) get_process(*first).resume();
+    // Until `first` has given up its connection, with the updates that are queued in it.
+    simulation.run_for(15s);
+    simulation.get_fabric().heal();
+    metadata.content = std::move(snapshot);
+    start_manager_process(0);
+    simulation.run_for(90s);
+  }
+  std::vector<StubTarget*> list_targets_without_replicas() {
+    std::vector<StubTarget*> result;
+    for (StubTarget& target : targets) {
+      if (target.count_replicas() == 0) result.push_back(&target);
+    }
+    return result;
+  }
+  std::vector<pb::WaitCause> list_wait_causes() {
+    std::vector<pb::WaitCause> causes;
+    for (const pb::ClusterStatus status = get_status(); const pb::Problem& problem : status.problems()) {
+      if (problem.wait_cause() != pb::WAIT_CAUSE_NONE) causes.push_back(problem.wait_cause());
+    }
+    return causes;
+  }
+  template <typename Record>
+  Record load_record(const std::string& key) {
+    Record record;
+    EXPECT_TRUE(record.ParseFromString(metadata.content.at(key)));
+    return record;
+  }
+  int count_voters() { return load_record<pb::StoredVoters>("voters").names_size(); }
+  void expect_former_replica_to_wait(pb::WaitCause cause) {
+    EXPECT_EQ(first->drives[0].replicas.begin()->second.installed_epoch(), 1);
+    EXPECT_THAT(list_wait_causes(), Contains(cause));
+    EXPECT_EQ(get_status().health(), "unavailable");
+  }
+  // The returning targets prove the metadata stale, and the recovery chooses the current replica.
+  void expect_recovery_with(const std::vector<StubTarget*>& absent_targets) {
+    for (StubTarget* target : absent_targets) target->start();
+    simulation.run_for(5s);
+    EXPECT_FALSE(managers[0].manager->is_leader());
+    expect_admin("recover_metadata {}");
+    EXPECT_TRUE(complete_copies());
+    EXPECT_EQ(&get_replica_target(0), second);
+  }
+  static void hold_votes(const std::vector<StubTarget*>& voters) {
+    for (StubTarget* target : voters) target->is_holding_updates = target->is_holding_votes = true;
+  }
+};
+
+TEST_F(QuorumTest, TargetsWithoutReplicasProveABackupStale) {
+  start(7);
+  const Snapshot backup = metadata.content;
+  StubTarget& replacement = evict_first_replica();
+  restart_manager(backup, {second, &replacement});
+  EXPECT_FALSE(managers[0].manager->is_leader());
+  expect_recovery_with({second, &replacement});
+}
+
+// Each term would otherwise raise the revision, until it passed the one that the absent targets have.
+TEST_F(QuorumTest, BackupWithoutAMajorityCommitsNothing) {
+  start(3);
+  const Snapshot backup = metadata.content;
+  StubTarget& replacement = evict_first_replica();
+  restart_manager(backup, {second, &replacement});
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+  EXPECT_EQ(attach(add_node("a"), "READ_ONLY").get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(run_admin("rebalance {}").get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(metadata.content, backup);
+  expect_recovery_with({second, &replacement});
+}
+
+// The parameter is the number of the failover's transactions that the backup has, with one record in each.
+class BackupPointTest : public QuorumTest, public testing::WithParamInterface<int> {};
+
+TEST_P(BackupPointTest, FormerReplicaNeverServes) {
+  metadata.max_transaction_size = 1;
+  start(5);
+  std::vector<Snapshot> backups{metadata.content};
+  metadata.transaction_observer = [&] { backups.push_back(metadata.content); };
+  simulation.get_fabric().partition(get_process(*first), managers[0].process);
+  const pb::ReplicaReport& survivor = second->drives[0].replicas.begin()->second;
+  ASSERT_TRUE(simulation.run_until([&] { return survivor.active_record().epoch() == 2; }));
+  simulation.run_for(5ms);
+  metadata.transaction_observer = nullptr;
+  StubTarget& replacement = get_target(survivor.active_record().replicas(1).target_name());
+  restart_manager(backups[std::min<size_t>(GetParam(), backups.size() - 1)], {second, &replacement});
+  EXPECT_FALSE(first->drives[0].replicas.begin()->second.is_serving() &&
+               first->drives[0].replicas.begin()->second.installed_epoch() > 1);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  second->start();
+  replacement.start();
+  simulation.run_for(5s);
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(&get_replica_target(0), second);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachTransaction, BackupPointTest, testing::Range(0, 8));
+
+TEST_F(QuorumTest, ProposedEpochWaitsForAMemberOrTheOperator) {
+  start(5);
+  second->is_holding_updates = true;
+  get_process(*first).pause();
+  simulation.run_for(1500ms);
+  StubTarget& replacement = *std::ranges::find_if(targets, [&](const StubTarget& target) {
+    return target.count_replicas() > 0 && &target != first && &target != second;
+  });
+  restart_manager(metadata.content, {second, &replacement});
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_PROPOSED_EPOCH);
+  EXPECT_EQ(run_admin("salvage_volume { name: 'v' }").get_code(), ErrorCode::kBusy);
+  expect_admin("confirm_metadata {}");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(&get_replica_target(0), first);
+}
+
+TEST_F(QuorumTest, RestoredTargetDoesNotCompleteAMajority) {
+  start(3);
+  StubTarget& replacement = *list_targets_without_replicas()[0];
+  const Snapshot backup = metadata.content;
+  const TargetImage image(replacement);
+  evict_first_replica();
+  crash_manager(0);
+  replacement.crash();
+  image.restore(replacement);
+  replacement.start();
+  restart_manager(backup, {second});
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_RESTARTED_VOTERS);
+  second->start();
+  simulation.run_for(5s);
+  EXPECT_FALSE(managers[0].manager->is_leader());
+}
+
+TEST_F(QuorumTest, BlankTargetDoesNotCompleteAMajority) {
+  start(3);
+  const Snapshot backup = metadata.content;
+  StubTarget& replacement = evict_first_replica();
+  crash_manager(0);
+  replacement.crash();
+  TargetImage(add_target()).restore(replacement);
+  replacement.start();
+  restart_manager(backup, {second});
+  EXPECT_EQ(run_admin("confirm_drives {}").get_code(), ErrorCode::kUnavailable);
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+}
+
+TEST_F(QuorumTest, NewTargetsCannotOutvoteTheOldOnes) {
+  start(3);
+  StubTarget& spare = *list_targets_without_replicas()[0];
+  hold_votes({first, &spare});
+  for (int count = 0; count < 4; ++count) add_target().start();
+  simulation.run_for(1s);
+  first->crash();
+  simulation.run_for(1s);
+  EXPECT_EQ(count_voters(), 3);
+  EXPECT_EQ(get_group().epoch(), 1);
+  spare.release_updates();
+  EXPECT_TRUE(complete_copies());
+  simulation.run_for(1s);
+  EXPECT_EQ(count_voters(), 6);
+}
+
+TEST_F(QuorumTest, ManagerRestartWithOneDeadTargetNeedsNoOperator) {
+  start(3);
+  crash_manager(0);
+  first->crash();
+  start_manager_process(0);
+  EXPECT_TRUE(complete_copies(6s));
+}
+
+TEST_F(QuorumTest, FailoverSendsVotesWithItsInstallsAndActivatesAfterThem) {
+  start(5);
+  int update_count = 0;
+  second->update_observer = [&](const pb::TargetUpdate& update) {
+    if (update.installs().empty() && update.activations().empty() && !update.has_vote_request()) return;
+    ++update_count;
+    EXPECT_EQ(update.has_vote_request(), !update.installs().empty());
+  };
+  first->crash();
+  simulation.run_for(20ms);
+  EXPECT_EQ(get_group().epoch(), 2);
+  EXPECT_EQ(update_count, 2);
+}
+
+TEST_F(QuorumTest, FenceDeletionAndRevocationWaitForAMajorityButAttachDoesNot) {
+  start(7);
+  const uint64_t old_id = create_volume("old").volume().volume_id();
+  const auto has_old_volume = [&](const StubTarget& target) { return target.volumes.contains(old_id); };
+  std::vector<StubTarget*> others;
+  for (StubTarget& target : targets) {
+    if (&target != first && &target != second) others.push_back(&target);
+  }
+  // One holder of the volume keeps applying its updates.
+  std::ranges::sort(others, {}, [&](const StubTarget* target) { return has_old_volume(*target); });
+  others.pop_back();
+  hold_votes(others);
+  ASSERT_TRUE(attach(add_node("a"), "SHARED").is_ok());
+  const auto requests = {start_task(call_admin("fence_node { volume_name: 'v' node_name: 'a' }")),
+                         start_task(call_admin("delete_volume { name: 'old' }")),
+                         start_task(call_admin("revoke_credential { certificate_serial: 12345 }"))};
+  simulation.run_for(3s);
+  for (const auto& request : requests) EXPECT_FALSE(request->has_value());
+  EXPECT_EQ(std::ranges::count_if(targets, has_old_volume), 2);
+  others[0]->release_updates();
+  for (const auto& request : requests) EXPECT_TRUE(wait_for_success(request, 1s));
+  EXPECT_LT(std::ranges::count_if(targets, has_old_volume), 2);
+}
+
+TEST_F(QuorumTest, HealthyGroupKeepsItsEpochWithoutAMajority) {
+  start(4);
+  for (StubTarget* target : list_targets_without_replicas()) target->crash();
+  simulation.run_for(1s);
+  first->send_heartbeat(parse_message<pb::ShardHeartbeat>(
+      fmt::format("epoch_requests {{ group_id: {} epoch: 1 }}", get_group().group_id())));
+  simulation.run_for(1s);
+  EXPECT_TRUE(first->drives[0].replicas.begin()->second.is_serving());
+  EXPECT_EQ(run_admin("delete_volume { name: 'v' }").get_code(), ErrorCode::kUnavailable);
+  list_targets_without_replicas()[0]->start();
+  simulation.run_for(1s);
+  EXPECT_EQ(get_group().epoch(), 2);
+}
+
+TEST_F(QuorumTest, ReplacedTargetStopsCountingButThreeVotersRemain) {
+  start(5);
+  for (const int expected_count : {4, 3, 3}) {
+    get_replica_target(0).crash();
+    simulation.run_for(100ms);
+    ASSERT_TRUE(complete_copies());
+    simulation.run_for(1s);
+    EXPECT_EQ(count_voters(), expected_count);
+  }
+}
+
+TEST_F(QuorumTest, WithTwoTargetsOnlyAnEpochWithoutWritesNeedsNoOperator) {
+  start(2);
+  first->crash();
+  simulation.run_for(20ms);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name));
+  add_target().start();
+  EXPECT_FALSE(complete_copies());
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name));
+  EXPECT_THAT(expect_admin("confirm_metadata {}").message(), HasSubstr(first->name));
+  EXPECT_TRUE(complete_copies());
+  first->start();
+  simulation.run_for(1s);
+  EXPECT_EQ(count_voters(), 3);
+}
+
+TEST_F(QuorumTest, EqualRevisionOfAnotherTermProvesTheMetadataStale) {
+  start(5);
+  StubTarget& voter = *list_targets_without_replicas()[0];
+  const Snapshot backup = metadata.content;
+  for (StubTarget& target : targets) {
+    if (&target != &voter) simulation.get_fabric().partition(get_process(target), managers[0].process);
+  }
+  start_task(call_admin("revoke_credential { certificate_serial: 12345 }"));
+  simulation.run_for(100ms);
+  tasks.cancel_all();
+  restart_manager(backup, {&voter});
+  restart_manager(metadata.content, {});
+  ASSERT_TRUE(managers[0].manager->is_leader());
+  ASSERT_GE(load_record<pb::StoredRevision>("revision").revision(), voter.metadata_revision);
+  voter.start();
+  simulation.run_for(5s);
+  EXPECT_FALSE(managers[0].manager->is_leader());
+}
+
+TEST_F(QuorumTest, ForcedRecoveryDoesNotServeAFormerReplica) {
+  start(5);
+  StubTarget& replacement = evict_first_replica();
+  restart_manager({}, {second, &replacement});
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  simulation.run_for(90s);
+  expect_admin("confirm_metadata {}");
+  restart_manager(metadata.content, {});
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY);
+  expect_recovery_with({second, &replacement});
+}
+
+TEST_F(QuorumTest, SalvageAfterForcedRecoveryProvesNoBlockCurrent) {
+  start(5);
+  restart_manager({}, {second, &evict_first_replica()});
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  simulation.run_for(5s);
+  const auto salvage = start_task(call_admin("salvage_volume { name: 'v' }"));
+  simulation.run_for(1s);
+  const pb::GroupRecord record = get_group();
+  ASSERT_EQ(record.phase(), pb::GROUP_PHASE_SALVAGING);
+  for (const pb::Replica& replica : record.replicas()) EXPECT_EQ(replica.salvage_source().DebugString(), "");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_TRUE(wait_for_success(salvage));
+}
+
+TEST_F(QuorumTest, OperatorCanAcceptTheGroupsOfAForcedRecovery) {
+  start(5);
+  restart_manager({}, {second, list_targets_without_replicas()[0]});
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  EXPECT_FALSE(complete_copies());
+  expect_admin("confirm_metadata { accept_unproven_groups: true }");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_THAT(list_wait_causes(), IsEmpty());
+}
+
+TEST_F(QuorumTest, RecoveryKeepsRevocations) {
+  start();
+  expect_admin("revoke_credential { certificate_serial: 12345 }");
+  restart_manager({}, {});
+  expect_admin("recover_metadata {}");
+  StubTarget& new_target = add_target();
+  new_target.start();
+  simulation.run_for(5s);
+  EXPECT_THAT(new_target.revoked_serials, ElementsAre(12345));
+}
+
+TEST_F(QuorumTest, FeatureLevelRisesOnceEveryManagerAndTargetIsKnownToBeNew) {
+  start_with_one_group(3, 2);
+  EXPECT_EQ(get_status().feature_level(), 2);
+  crash_manager(0);
+  crash_manager(1);
+  // The metadata and the drives as release 1.0.0 leaves them.
+  auto cluster = load_record<pb::StoredCluster>("cluster");
+  EXPECT_EQ(cluster.format_version(), 2);
+  cluster.set_format_version(1);
+  cluster.clear_feature_level();
+  cluster.set_revision(load_record<pb::StoredRevision>("revision").revision());
+  metadata.content["cluster"] = cluster.SerializeAsString();
+  metadata.content.erase("revision");
+  metadata.content.erase("voters");
+  for (StubTarget& target : targets) {
+    target.crash();
+    target.metadata_term_id = 0;
+    if (&target != &targets[2]) target.start();
+  }
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(get_status().problems(0).description(), HasSubstr("feature level 1"));
+  EXPECT_THAT(get_status().problems(0).action(), HasSubstr("target target-3"));
+  targets[2].start();
+  simulation.run_for(10s);
+  EXPECT_THAT(get_status().problems(0).action(), HasSubstr(addresses[1]));
+  EXPECT_THAT(get_status().problems(0).action(), Not(HasSubstr("target")));
+  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 1);
+  start_manager_process(1);
+  simulation.run_for(10s);
+  EXPECT_EQ(get_status().feature_level(), 2);
+  EXPECT_EQ(admin_connection->get_feature_level(), FeatureLevel::kLevel2);
+  EXPECT_EQ(count_voters(), 3);
+  EXPECT_THAT(get_status().problems(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace twinblock::manager
