@@ -35,6 +35,13 @@ def erase_metadata(cluster):
         path.unlink()
 
 
+def recover_with_all_targets(cluster):
+    """The command is refused until the last shard has registered."""
+    wait_until(
+        lambda: cluster.run("cluster", "recover-metadata", check=False).returncode == 0, "the recovery"
+    )
+
+
 def back_up_manager(cluster):
     cluster.pause("manager-1")
     shutil.copytree(cluster.directory / "manager-1", cluster.work_directory / "backup")
@@ -75,8 +82,7 @@ def test_managers_on_a_backup_refuse_to_lead_without_any_current_replica(start_c
     assert_refused(attempt_attach(cluster), "recover-metadata")
 
     cluster.start()
-    wait_until(lambda: len(cluster.get_status()["targets"]) == 7, "all targets")
-    cluster.run("cluster", "recover-metadata")
+    recover_with_all_targets(cluster)
     assert read_block(cluster) == make_block("new", 0)
 
 
@@ -119,7 +125,7 @@ def test_forced_recovery_does_not_serve_a_former_replica(start_cluster, are_targ
     wait_until(lambda: len(cluster.get_status()["targets"]) == 3, "the running targets")
     assert_refused(cluster.run("cluster", "recover-metadata", check=False), "--allow-missing-targets")
     cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
-    wait_for_status_text(cluster, "the metadata recovery missed")
+    wait_for_status_text(cluster, "the metadata recovery did not reach")
 
     if are_targets_lost:
         assert "131072 bytes could not be proved" in cluster.run("volume", "salvage", "data").stdout
@@ -128,8 +134,7 @@ def test_forced_recovery_does_not_serve_a_former_replica(start_cluster, are_targ
     else:
         cluster.start()
         wait_for_status_text(cluster, "recover-metadata")
-        wait_until(lambda: len(cluster.get_status()["targets"]) == 5, "all targets")
-        cluster.run("cluster", "recover-metadata")
+        recover_with_all_targets(cluster)
         assert read_block(cluster) == make_block("new", 0)
 
 
