@@ -64,6 +64,7 @@ struct StoreState {
   std::vector<Sector> checkpoint_sectors;
   // Every read waits for this log record: the last that deletes a segment or changes the torn blocks.
   uint64_t read_barrier_sequence = 0;
+  bool has_unreplaced_damaged_page = false;
   StoreCounters counters;
   std::function<void(GroupId)> damage_callback;
 
@@ -75,6 +76,8 @@ struct StoreState {
   }
   void report_damage(const BlockRange& range) {
     ++counters.damaged_page_count;
+    has_unreplaced_damaged_page = true;
+    map.mark_block_count_inexact();
     for (Operation* operation : order.list_operations())
       operation->has_damaged_metadata |= operation->overlaps(range);
     if (damage_callback) damage_callback(range.segment.group_id);

@@ -213,6 +213,18 @@ void ZoneAllocator::remove_reference(Sector sector) {
   zones_[geometry_.get_zone(sector)].used_slots[slot / 64] &= ~(uint64_t{1} << slot % 64);
 }
 
+void ZoneAllocator::mark_reference(std::vector<SlotBitmap>& references, Sector sector) const {
+  const uint32_t zone = geometry_.get_zone(sector);
+  if (zone < references.size()) set_slot(references[zone], get_slot_index(sector));
+}
+
+void ZoneAllocator::remove_unmarked_references(const std::vector<SlotBitmap>& references) {
+  for (uint32_t zone = 1; zone < references.size(); ++zone) {
+    SlotBitmap& used_slots = zones_[zone].used_slots;
+    std::ranges::transform(used_slots, references[zone], used_slots.begin(), std::bit_and());
+  }
+}
+
 void ZoneAllocator::add_slot_zone(uint32_t zone) {
   ++slot_zone_count_;
   zones_[zone].state = ZoneState::kSlots;

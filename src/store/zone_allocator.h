@@ -93,6 +93,9 @@ class ZoneAllocator {
   std::optional<Sector> allocate_slot(SlotUse use);
   void add_log_reference(Sector sector);
   void remove_reference(Sector sector);
+  // Mark and sweep. `references` has a bitmap for each zone, and lacks those that are new.
+  void mark_reference(std::vector<SlotBitmap>& references, Sector sector) const;
+  void remove_unmarked_references(const std::vector<SlotBitmap>& references);
 
   // After a checkpoint is durable: makes what it freed in one zone reusable, and returns how many slots.
   uint32_t release_freed_space(uint32_t zone);

@@ -1,6 +1,7 @@
 #include "store/map/map_merger.h"
 
 #include "base/checksum.h"
+#include "base/simulation_hooks.h"
 
 namespace twinblock::store {
 namespace {
@@ -23,6 +24,8 @@ bool can_coalesce(const MapEntry& left, const MapEntry& right) {
 }  // namespace
 
 Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
+  const bool visits_every_segment =
+      std::exchange(state_.has_unreplaced_damaged_page, false) || is_evacuating_;
   for (size_t index = 0; index < snapshot.segment_count; ++index) {
     Segment& segment = *state_.map.get_snapshot_segment(index);
     segment.advance_generation(snapshot.generation);
@@ -30,13 +33,41 @@ Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
     if (segment.deletion_generation.value_or(UINT64_MAX) < snapshot.generation) {
       co_await free_segment(segment);
       state_.map.remove_snapshot_segment(index);
-    } else if (is_evacuating_ || !segment.frozen.extents.is_empty()) {
+    } else if (visits_every_segment || !segment.frozen.extents.is_empty()) {
       co_await merge_segment(segment);
     }
     if (!state_.drive.get_failure().is_ok()) co_return;
     co_await pacer_.add_work(20 * kMapEntryCost);
   }
   co_await install_merged_segments();
+  if (has_freed_damaged_page_ && state_.drive.get_failure().is_ok())
+    co_await free_unreferenced_blocks(snapshot);
+}
+
+Task<> MapMerger::free_unreferenced_blocks(const BlockMap::Snapshot& snapshot) {
+  std::vector<SlotBitmap> references(state_.zones.get_zone_limit());
+  for (size_t segment_index = 0; segment_index < snapshot.segment_count; ++segment_index) {
+    Segment* segment = state_.map.get_snapshot_segment(segment_index);
+    if (segment == nullptr) continue;
+    uint32_t block_count = 0;
+    for (size_t index = 0; index < segment->leaves.size(); ++index) {
+      const Leaf& leaf = segment->leaves[index];
+      if (state_.pages.find_page(leaf).empty()) co_await load_pages(*segment, index, true);
+      // It may be readable again after a restart. The next checkpoint replaces it and repeats the scan.
+      if (state_.pages.is_damaged(leaf) || !state_.drive.get_failure().is_ok()) co_return;
+      state_.zones.mark_reference(references, leaf.get_sector());
+      for (const MapEntry& extent : state_.pages.find_page(leaf)) {
+        if (!extent.has_data()) continue;
+        state_.zones.mark_reference(references, extent.get_sector());
+        ++block_count;
+      }
+      co_await pacer_.add_work(kPageCost);
+    }
+    if (block_count != segment->merged_block_count)
+      state_.map.install_leaves(*segment, segment->leaves, block_count);
+  }
+  mark_coverage("store_unreferenced_blocks_freed");
+  state_.zones.remove_unmarked_references(references);
 }
 
 Task<> MapMerger::free_segment(Segment& segment) {
@@ -80,7 +111,8 @@ Task<> MapMerger::merge_segment(Segment& segment) {
     if (leaf != nullptr) {
       // Output that is too short for a page of its own absorbs the next page.
       bool is_changed = overlay.starts_before(limit_block) || output_end_block_ > leaf->first_block ||
-                        (!output_.empty() && output_.size() < kMinEntriesPerPage);
+                        (!output_.empty() && output_.size() < kMinEntriesPerPage) ||
+                        state_.pages.is_damaged(*leaf);
       if (is_changed || is_evacuating_) {
         if (state_.pages.find_page(*leaf).empty()) co_await load_pages(segment, index, is_evacuating_);
         page = state_.pages.find_page(*leaf);
@@ -116,6 +148,7 @@ bool MapMerger::has_evacuating_block(std::span<const MapEntry> page) const {
 }
 
 void MapMerger::free_page(const Leaf& leaf) {
+  has_freed_damaged_page_ |= state_.pages.is_damaged(leaf);
   state_.zones.remove_reference(leaf.get_sector());
   state_.pages.evict_page(leaf);
 }

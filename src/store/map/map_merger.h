@@ -39,11 +39,14 @@ class MapMerger {
   Task<> write_output(size_t kept_count);
   void write_page(std::span<MapEntry> extents);
   Task<> install_merged_segments();
+  // Frees the blocks of the damaged pages that were replaced, which only a scan of all other pages can find.
+  Task<> free_unreferenced_blocks(const BlockMap::Snapshot& snapshot);
 
   StoreState& state_;
   Pacer& pacer_;
   SlotWriter& writer_;
   const bool is_evacuating_;
+  bool has_freed_damaged_page_ = false;
   MergedSegment current_;
   uint32_t output_end_block_ = 0;
   std::vector<MapEntry> output_;

@@ -167,6 +167,22 @@ TEST_F(BlockStoreTest, DamagedMapPageMakesItsBlocksSuspect) {
   EXPECT_EQ(read(5).runs.at(0).flags, kRunSuspect);
 }
 
+TEST_F(BlockStoreTest, DamagedMapPagesLeakNoSpace) {
+  write_and_checkpoint();
+  const uint64_t expected_bytes = store->get_statistics().used_bytes;
+  // Together these pages refer to more blocks than the drive has.
+  for (int round = 0; round < 70; ++round) {
+    ASSERT_GE(corrupt_map_page(*disk, 0), 1);
+    ASSERT_EQ(read(0).runs.at(0).flags, kRunSuspect);
+    write_and_checkpoint();
+    write({2000, 1, 100U + round, kRunZero});  // Starts a checkpoint.
+    simulation.run_for(5s);
+    restart();
+    ASSERT_EQ(store->get_statistics().used_bytes, expected_bytes);
+  }
+  for (uint32_t block = 0; block < 1024; ++block) ASSERT_TRUE(has_block(block, 10));
+}
+
 TEST_F(BlockStoreTest, DamagedDataOfTheLastWriteIsNotMistakenForATornWrite) {
   write({0, 1, 1});
   write({0, 1, 2});
