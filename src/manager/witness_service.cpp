@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
 
 namespace twinblock::manager {
@@ -63,9 +64,9 @@ Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
 }
 
 bool WitnessService::accept_torn_blocks(Group& group, bool is_waiting) {
-  if (!is_waiting) return false;
+  if (!is_waiting && !has_torn_blocks(group)) return false;
   for (ReplicaAssignment& assignment : group.assignments) {
-    if (get_missing_proof(group, assignment) == pb::WAIT_CAUSE_UNKNOWN_TAIL)
+    if (is_waiting && get_missing_proof(group, assignment) == pb::WAIT_CAUSE_UNKNOWN_TAIL)
       state_.edit_assignment(group, assignment).set_may_lack_last_commit(false);
   }
   state_.edit_group(group).accepts_torn_blocks = true;

@@ -142,7 +142,7 @@ void ManagerSession::send_heartbeat() {
   const RecoveryAgent& agent = shard_.agent;
   heartbeat.set_recovery_bytes_received(agent.counters.received_bytes);
   heartbeat.set_repaired_block_count(agent.counters.repaired_block_count);
-  heartbeat.set_unreadable_block_count(agent.counters.unreadable_block_count);
+  heartbeat.set_unreadable_block_count(agent.counters.lost_block_count);
   heartbeat.set_p99_latency_us(p99_latency_ / 1us);
   std::set<std::string> unreachable_targets;
   for (const MirrorClient* client : {agent.copy_client.get(), agent.repair_client.get()}) {

@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -40,7 +41,11 @@ class EpochPlanner {
     if (!group_.has_data()) {
       plan_empty_group();
     } else if (add_in_sync_replicas()) {
-      if (record_.phase() == pb::GROUP_PHASE_SERVING) add_syncing_replicas();
+      if (record_.phase() == pb::GROUP_PHASE_SERVING) {
+        add_syncing_replicas();
+        add_sources_of_unreadable_blocks();
+        describe_returned_replicas();
+      }
     } else if ((group_.is_salvage_requested && may_salvage(group_)) || can_continue_salvage()) {
       plan_salvage();
     }
@@ -149,7 +154,10 @@ class EpochPlanner {
     if (members_.size() == 1) return record_.set_phase(pb::GROUP_PHASE_SERVING);
     for (pb::Replica& replica : *record_.mutable_replicas()) {
       const ReplicaAssignment& assignment = *group_.find_assignment(replica.drive_uuid());
-      replica.set_has_unknown_tail(has_unknown_tail(group_, assignment));
+      // An unproven replica may have lost a write of which only an absent member has an intact copy.
+      const bool is_member_absent = members_.size() < current_assignments_.size();
+      replica.set_has_unknown_tail(is_member_absent ? !is_proven(group_, assignment)
+                                                    : has_unknown_tail(group_, assignment));
       replica.set_has_damaged_map(
           assignment.stored->is_damaged() ||
           (assignment.replica->has_damaged_map() && !assignment.stored->is_copy_complete()));
@@ -210,6 +218,33 @@ class EpochPlanner {
       if (assignment->stored->was_in_sync()) --missing_count;
     }
     add_replacements(pb::REPLICA_STATE_SYNCING);
+  }
+
+  // R8
+  void add_sources_of_unreadable_blocks() {
+    for (const ReplicaAssignment* assignment : ranked_assignments_) {
+      Drive& drive = *assignment->drive;
+      if (may_hold_unreadable_blocks(group_, *assignment) && drive.availability == Availability::kUp &&
+          can_add(drive))
+        add_replica(drive, pb::REPLICA_STATE_SYNCING);
+    }
+  }
+
+  // R7. An unproven replica counts only if no absent one may have an intact copy.
+  void describe_returned_replicas() {
+    const bool is_any_absent =
+        std::ranges::any_of(group_.assignments, [&](const ReplicaAssignment& assignment) {
+          return std::ranges::count(members_, assignment.drive) == 0;
+        });
+    for (pb::Replica& replica : *record_.mutable_replicas()) {
+      const ReplicaAssignment* assignment = group_.find_assignment(replica.drive_uuid());
+      if (is_in_sync(replica) || assignment == nullptr || assignment->stored->is_rolled_back()) continue;
+      const pb::WaitCause proof = get_missing_proof(group_, *assignment);
+      if (proof == pb::WAIT_CAUSE_UNKNOWN_TAIL || (proof != pb::WAIT_CAUSE_NONE && is_any_absent)) continue;
+      replica.set_complete_through_epoch(group_.is_eligible(*assignment)
+                                             ? group_.get_active().epoch()
+                                             : assignment->stored->complete_through_epoch());
+    }
   }
 
   bool can_add(const Drive& drive) const { return can_join(drive, members_, state_.get_time()); }

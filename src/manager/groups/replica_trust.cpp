@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/simulation_hooks.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
 
@@ -126,7 +127,7 @@ bool may_evict(const Group& group, std::span<Drive* const> drives) {
 }
 
 bool may_delete_former_replicas(const Group& group) {
-  return group.is_fully_replicated() && group.is_serving();
+  return group.is_fully_replicated() && group.is_serving() && !needs_former_replica(group);
 }
 
 }  // namespace twinblock::manager

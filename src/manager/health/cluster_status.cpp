@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "manager/health/group_waits.h"
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
@@ -15,6 +16,7 @@ namespace twinblock::manager {
 namespace {
 
 constexpr int kMaxListedVolumeCount = 20;
+constexpr size_t kMaxListedRangeCount = 8;
 constexpr int kMaxProblemCount = 200;
 constexpr double kNearlyFullFraction = 0.9;
 
@@ -67,6 +69,8 @@ class StatusBuilder {
     if (quorum_problem) *status_.add_problems() = *quorum_problem;
     if (const auto problem = find_upgrade_problem(state_)) *status_.add_problems() = *problem;
     add_groups();
+    add_unreadable_blocks(true);
+    add_unreadable_blocks(false);
     // With two voters, the remaining target keeps serving reads.
     if (quorum_problem && (!state_.quorum.is_metadata_verified || state_.voters->names_size() > 2))
       status_.set_health(get_health_name(Health::kUnavailable));
@@ -103,6 +107,42 @@ class StatusBuilder {
     problem.set_volume_count(volume_ids.size());
     std::ranges::sort(*problem.mutable_volumes());
     *status_.add_problems() = std::move(problem);
+  }
+
+  // One problem for the groups with torn blocks (R7), and one for the others (R8).
+  void add_unreadable_blocks(bool are_torn) {
+    GroupList groups;
+    uint64_t block_count = 0;
+    std::vector<std::string> ranges;
+    std::set<std::string_view> absent_targets;
+    for (const auto& [id, report] : list_unreadable_blocks(state_)) {
+      if (report->block_count() == 0 || (report->torn_block_count() > 0) != are_torn) continue;
+      const Group& group = *groups.emplace_back(&state_.groups.at(id));
+      block_count += report->block_count();
+      for (const pb::LostRange& range : report->ranges()) {
+        const auto volume = group.volumes.find(VolumeId{range.volume_id()});
+        if (volume == group.volumes.end() || ranges.size() == kMaxListedRangeCount) continue;
+        ranges.push_back(fmt::format("{} bytes at {} of {}", range.size_bytes(), range.offset_bytes(),
+                                     volume->second->get_name()));
+      }
+      for (const ReplicaAssignment& assignment : group.assignments) {
+        if (!assignment.drive->is_reachable() && may_hold_unreadable_blocks(group, assignment))
+          absent_targets.insert(assignment.drive->target->get_name());
+      }
+    }
+    if (groups.empty()) return;
+    std::string action = "list them with `twinblock volume verify`, and ";
+    action += are_torn ? "overwrite them, or accept their previous content with `twinblock cluster "
+                         "confirm-drives --accept-torn-blocks`"
+                       : "restore them from a backup";
+    if (!absent_targets.empty())
+      action = fmt::format("bring back {}, which may repair them; otherwise {}",
+                           fmt::join(absent_targets, ", "), action);
+    add_problem(
+        fmt::format("{} blocks fail reads because {} (first: {})", block_count,
+                    are_torn ? "a write that may have been acknowledged is torn" : "they have no intact copy",
+                    fmt::join(ranges, ", ")),
+        std::move(action), groups);
   }
 
   void add_copy_progress(const Group& group) {
@@ -245,7 +285,7 @@ class StatusBuilder {
     status_.mutable_rebuild()->set_bytes_per_second(status_.rebuild().bytes_per_second() +
                                                     shard.copied_bytes_per_second);
     if (heartbeat.unreadable_block_count() == 0) return;
-    add_problem(fmt::format("target {} has found {} damaged blocks without an intact copy", status.id(),
+    add_problem(fmt::format("target {} has lost {} blocks to damaged metadata", status.id(),
                             heartbeat.unreadable_block_count()),
                 "find them with `twinblock volume verify`, and restore them from a backup",
                 list_affected_groups(shard.drives));

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
 
 namespace twinblock::manager {
@@ -250,6 +251,7 @@ void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& in
                                       bool is_drive_behind) {
   const ReplicaReports reports = index_replicas(inventory);
   for (const auto& [id, report] : reports) state_.add_assignment(state_.groups.at(id), drive);
+  register_unreadable_blocks(drive, inventory);
   size_t rolled_back_count = 0;
   for (const auto& [id, group] : drive.groups) {
     ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());

@@ -256,6 +256,7 @@ Task<Status> mark_suspect_blocks_lost(ReplicaContext& context) {
                       to_integer(range.segment.volume_id), range.segment.index, run.first_block,
                       run.get_end_block());
         context.agent.counters.unreadable_block_count += run.block_count;
+        context.agent.counters.lost_block_count += run.block_count;
         lost_runs.push_back(make_lost_run(run, version));
       }
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, lost_runs));

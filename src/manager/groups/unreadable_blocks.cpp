@@ -1,0 +1,77 @@
+#include "manager/groups/unreadable_blocks.h"
+
+#include <algorithm>
+
+namespace twinblock::manager {
+namespace {
+
+std::vector<const pb::UnreadableBlocks*> list_member_reports(const Group& group) {
+  std::vector<const pb::UnreadableBlocks*> reports;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    const Drive& drive = *assignment.drive;
+    if (assignment.replica == nullptr || drive.shard == nullptr) continue;
+    for (const pb::UnreadableBlocks& report : drive.shard->heartbeat.unreadable_blocks()) {
+      if (GroupId{report.group_id()} == group.get_id() && report.drive_uuid() == drive.get_uuid())
+        reports.push_back(&report);
+    }
+  }
+  return reports;
+}
+
+}  // namespace
+
+void register_unreadable_blocks(const Drive& drive, const pb::DriveInventory& inventory) {
+  for (const pb::ReplicaReport& replica : inventory.replicas()) {
+    if (!replica.has_unreadable_blocks()) continue;
+    pb::UnreadableBlocks& report = *drive.shard->heartbeat.add_unreadable_blocks();
+    report.set_group_id(replica.group_id());
+    report.set_drive_uuid(drive.get_uuid());
+  }
+}
+
+void wake_groups_with_unreadable_blocks(ClusterState& state, const Shard& shard,
+                                        const pb::ShardHeartbeat& heartbeat) {
+  for (const pb::ShardHeartbeat* message : {&shard.heartbeat, &heartbeat}) {
+    for (const pb::UnreadableBlocks& report : message->unreadable_blocks()) {
+      if (Group* group = state.find_group(report.group_id())) state.wake_group(*group);
+    }
+  }
+}
+
+uint32_t count_unreadable_blocks(const Group& group) {
+  uint32_t block_count = 0;
+  for (const pb::UnreadableBlocks* report : list_member_reports(group))
+    block_count = std::max({block_count, report->block_count(), 1U});
+  return block_count;
+}
+
+bool has_torn_blocks(const Group& group) {
+  return std::ranges::any_of(list_member_reports(group), [](const pb::UnreadableBlocks* report) {
+    return report->torn_block_count() > 0;
+  });
+}
+
+std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const ClusterState& state) {
+  const auto get_counts = [](const pb::UnreadableBlocks* report) {
+    return std::pair(report->torn_block_count(), report->block_count());
+  };
+  std::map<GroupId, const pb::UnreadableBlocks*> largest_reports;
+  for (const auto& [id, group] : state.groups) {
+    const std::vector<const pb::UnreadableBlocks*> reports = list_member_reports(group);
+    if (!reports.empty()) largest_reports[id] = std::ranges::max(reports, {}, get_counts);
+  }
+  return largest_reports;
+}
+
+bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
+  return !(group.is_eligible(assignment) && assignment.is_running()) &&
+         count_unreadable_blocks(group) > assignment.shared_unreadable_block_count;
+}
+
+bool needs_former_replica(const Group& group) {
+  return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
+    return assignment.replica == nullptr && may_hold_unreadable_blocks(group, assignment);
+  });
+}
+
+}  // namespace twinblock::manager

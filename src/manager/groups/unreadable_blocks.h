@@ -1,0 +1,28 @@
+// R8: the blocks that no member of a group can supply, and the former replicas that may. Nothing is stored:
+// each shard reports its blocks when it registers, and in every heartbeat.
+#pragma once
+
+#include <map>
+
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+// Stands in for the first heartbeat of the drive's shard.
+void register_unreadable_blocks(const Drive& drive, const pb::DriveInventory& inventory);
+// Call before `heartbeat` replaces the previous one of the shard.
+void wake_groups_with_unreadable_blocks(ClusterState& state, const Shard& shard,
+                                        const pb::ShardHeartbeat& heartbeat);
+
+// The highest count of any member.
+uint32_t count_unreadable_blocks(const Group& group);
+bool has_torn_blocks(const Group& group);
+// For each group that has any, the report of the member with the most.
+std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const ClusterState& state);
+
+// Such a replica is not deleted. It rejoins as syncing until it has completed a copy, which repairs what it
+// can.
+bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment);
+bool needs_former_replica(const Group& group);
+
+}  // namespace twinblock::manager
