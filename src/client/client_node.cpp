@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "client/attach_call.h"
 #include "client/volume_attachment.h"
 #include "protocol/manager_connection.h"
 #include "protocol/names.h"
@@ -84,30 +85,25 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
 };
 
 Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const AttachOptions& options) {
-  pb::ControlMessage message;
-  pb::AttachRequest& request = *message.mutable_attach_request();
+  pb::AttachRequest request;
   request.set_volume_name(options.volume_name);
   request.set_mode(options.mode);
   request.set_preempt(options.preempt);
-  request.set_idempotency_key(environment_.get_random()());
-  // The manager gives up first, and then withdraws the attachment.
-  request.set_timeout_ms(std::clamp<int64_t>(options.attach_timeout * 9 / 10 / 1ms, 1, UINT32_MAX));
   request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
   if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
 
   DeltaLog log;
   delta_logs_.push_back(log);
   const uint64_t first_session = std::max<uint64_t>(session_count_, 1);
-  const auto reply = co_await call_manager(std::move(message), options.attach_timeout);
+  AttachCall call(environment_, manager_, tasks_, manager_message_count_);
+  const auto reply = co_await call.request_attachment(std::move(request), options.attach_timeout);
   if (!reply.is_ok()) co_return reply.get_status();
-  if (!reply->has_attach_reply())
-    co_return Status(ErrorCode::kIoError, "the manager's reply has no attachment");
 
   NodeServices& services = *this;
-  auto attachment = std::make_unique<VolumeAttachment>(services, options, reply->attach_reply());
+  auto attachment = std::make_unique<VolumeAttachment>(services, options, *reply);
   attachments_[attachment->get_id()] = attachment.get();
-  for (const pb::GroupRecord& group : reply->attach_reply().groups()) groups_.update_group(group);
-  for (const pb::Replica& shard : reply->attach_reply().standby_shards())
+  for (const pb::GroupRecord& group : reply->groups()) groups_.update_group(group);
+  for (const pb::Replica& shard : reply->standby_shards())
     connections_.get_connection(shard.target_name(), shard.address()).open_standby();
   for (const auto& delta : log.deltas) apply_delta(*delta);
   // The reply may have come from an earlier leader than the one that has this node's subscriptions.

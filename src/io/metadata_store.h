@@ -37,6 +37,8 @@ class MetadataStore {
   // Optional. During acquire_leadership(), it receives the likely result of load_all() once the leader is
   // late.
   std::function<void(const std::map<std::string, std::string>&)> late_leader_callback;
+  // Optional. Called if the election belongs to another cluster. acquire_leadership() then never returns.
+  std::function<void(const Status& reason)> refusal_callback;
 
   // Waits until this manager leads, and returns a term above all earlier terms and at least `minimum_term`.
   virtual Task<uint64_t> acquire_leadership(uint64_t minimum_term) = 0;

@@ -12,6 +12,7 @@
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
 #include "manager/volumes/node_service.h"
+#include "manager/volumes/volume_deletions.h"
 #include "manager/volumes/volume_service.h"
 #include "manager/witness_service.h"
 
@@ -34,6 +35,16 @@ enum class RequestKind : uint8_t {
   kQuery,   // Waits for admission.
   kChange,  // Its reply also waits for proof of leadership: even "nothing to fence" must be current (G6).
 };
+
+bool is_deletion(const pb::AdminRequest& request) {
+  return request.has_delete_volume() || request.has_delete_unknown_volumes();
+}
+
+DriveList list_drives(ClusterState& state) {
+  DriveList drives;
+  for (auto& [uuid, drive] : state.drives) drives.push_back(&drive);
+  return drives;
+}
 
 class Leader final : public TermHandler {
  public:
@@ -70,6 +81,7 @@ class Leader final : public TermHandler {
         const TimePoint start_time = context_.environment.get_time();
         mutation_count_ += mutations.size();
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
+        state_.commands.confirm_commit();
         commit_latencies_.record(context_.environment.get_time() - start_time);
       }
       context_.sessions.announce_feature_level(feature_level);
@@ -81,6 +93,7 @@ class Leader final : public TermHandler {
   }
 
   bool is_leading() const override { return true; }
+  uint64_t get_command_sequence() const override { return state_.commands.get_committed_sequence(); }
   bool is_revoked(const PeerIdentity& peer) const override {
     return revoked_serials_.contains(peer.certificate_serial);
   }
@@ -235,12 +248,10 @@ class Leader final : public TermHandler {
 
   // Fails before a command changes anything.
   Status check_quorum(const pb::AdminRequest& request) {
-    if (is_query(request) || request.has_confirm_metadata() || request.has_recover_metadata()) return {};
-    if (request.has_confirm_drives()) {
-      quorum_.confirm_drives();
-      confirm_proposal_members(state_);
-    }
-    const bool needs_majority = request.has_create_volume() || request.has_delete_volume() ||
+    if (is_query(request) || request.has_confirm_metadata() || request.has_confirm_drives() ||
+        request.has_recover_metadata())
+      return {};
+    const bool needs_majority = request.has_create_volume() || is_deletion(request) ||
                                 request.update_volume().has_size_bytes() ||
                                 request.change_target().action() == pb::TARGET_ACTION_REMOVE ||
                                 (request.has_salvage_volume() && state_.voters->names_size() > 2);
@@ -251,9 +262,8 @@ class Leader final : public TermHandler {
   Task<Status> wait_until_recoverable(const pb::AdminRequest& request) {
     const TimePoint deadline = context_.environment.get_time() + kRequestTimeout;
     // The first majority releases the record of the deletion, and the second has stored it.
-    if (request.has_delete_volume())
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await quorum_.wait_for_majority(deadline));
-    if (request.has_delete_volume() || request.has_revoke_credential() ||
+    if (is_deletion(request)) TWINBLOCK_CO_RETURN_IF_ERROR(co_await quorum_.wait_for_majority(deadline));
+    if (is_deletion(request) || request.has_revoke_credential() ||
         request.change_target().action() == pb::TARGET_ACTION_REMOVE) {
       co_return co_await quorum_.wait_for_majority(deadline);
     }
@@ -267,46 +277,60 @@ class Leader final : public TermHandler {
     quorum_.count_votes();
     TWINBLOCK_CO_RETURN_IF_ERROR(check_quorum(request));
     if (!request.has_create_volume()) groups_.reconcile_woken_groups();
-    auto reply = co_await execute_admin_request(peer, request);
+    const CommandLog::Executor executor = [&](CommandExecution execution) {
+      return execute_command(peer, request, execution);
+    };
+    auto execution = is_query(request) || request.has_recover_metadata()
+                         ? answer_query(request)
+                         : state_.commands.execute_once(format_principal(peer), request, executor);
+    auto reply = co_await execution;
     if (!reply.is_ok()) co_return reply.get_status();
+    volume_service_.expand_volume_summary(*reply);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
     pb::ControlMessage message;
     *message.mutable_admin_reply() = std::move(*reply);
     co_return message;
   }
 
-  Task<Result<pb::AdminReply>> execute_admin_request(const PeerIdentity& peer,
-                                                     const pb::AdminRequest& request) {
+  // A metadata recovery is not logged: it outlasts the log, and does nothing to current metadata.
+  Task<Result<pb::AdminReply>> answer_query(const pb::AdminRequest& request) {
+    if (request.has_recover_metadata()) co_return co_await recover_if_unverified(request.recover_metadata());
+    if (request.has_list_volumes()) co_return volume_service_.list_volumes();
+    if (request.has_show_volume()) co_return volume_service_.show_volume(request.show_volume().name());
+    co_return get_status();
+  }
+
+  Task<Result<pb::AdminReply>> execute_command(const PeerIdentity& peer, const pb::AdminRequest& request,
+                                               CommandExecution execution) {
     const uint64_t key = request.idempotency_key();
     switch (request.command_case()) {
-      case pb::AdminRequest::kGetStatus:
-        co_return get_status();
       case pb::AdminRequest::kCreateVolume:
         co_return co_await volume_service_.create_volume(request.create_volume(), key);
-      case pb::AdminRequest::kListVolumes:
-        co_return volume_service_.list_volumes();
-      case pb::AdminRequest::kShowVolume:
-        co_return volume_service_.show_volume(request.show_volume().name());
       case pb::AdminRequest::kUpdateVolume:
-        co_return co_await volume_service_.update_volume(request.update_volume());
+        co_return co_await volume_service_.update_volume(request.update_volume(), key);
       case pb::AdminRequest::kDeleteVolume:
-        co_return volume_service_.delete_volume(request.delete_volume().name(), key);
+        co_return volume_service_.delete_volume(request.delete_volume(), execution);
+      case pb::AdminRequest::kDeleteUnknownVolumes:
+        co_return delete_unknown_volumes(state_, outbox_, request.delete_unknown_volumes());
       case pb::AdminRequest::kFenceNode:
-        co_return co_await volume_service_.fence_node(request.fence_node(), key);
+        co_return co_await volume_service_.fence_node(request.fence_node(), execution);
       case pb::AdminRequest::kSalvageVolume:
-        co_return co_await volume_service_.salvage_volume(request.salvage_volume().name());
+        co_return co_await volume_service_.salvage_volume(request.salvage_volume(), execution);
       case pb::AdminRequest::kChangeTarget:
-        co_return co_await maintenance_.change_target(request.change_target());
+        co_return co_await maintenance_.change_target(request.change_target(), execution);
       case pb::AdminRequest::kStopCluster:
+        TWINBLOCK_CO_RETURN_IF_ERROR(bind_command_to_drives(execution, list_drives(state_)));
         co_return co_await witnesses_.stop_cluster();
       case pb::AdminRequest::kConfirmDrives:
+        quorum_.confirm_drives();
+        confirm_proposal_members(state_);
+        TWINBLOCK_CO_RETURN_IF_ERROR(quorum_.check_verification());
+        groups_.reconcile_woken_groups();
         co_return witnesses_.confirm_drives(request.confirm_drives());
       case pb::AdminRequest::kRebalance:
         co_return maintenance_.start_rebalance();
       case pb::AdminRequest::kRevokeCredential:
         co_return revoke_credential(peer, request.revoke_credential().certificate_serial());
-      case pb::AdminRequest::kRecoverMetadata:
-        co_return co_await recover_if_unverified(request.recover_metadata());
       case pb::AdminRequest::kConfirmMetadata:
         co_return confirm_metadata(request.confirm_metadata());
       default:
@@ -319,6 +343,12 @@ class Leader final : public TermHandler {
     pb::AdminReply reply;
     *reply.mutable_status() = build_cluster_status(state_);
     reply.mutable_status()->set_pending_move_count(maintenance_.count_pending_moves());
+    add_unknown_volume_problem(state_, *reply.mutable_status());
+    for (const std::string& description : context_.store.list_foreign_members()) {
+      pb::Problem& problem = *reply.mutable_status()->add_problems();
+      problem.set_description(description + ", and is not used");
+      problem.set_action("stop it, and add it again with `twinblock cluster replace-etcd-member`");
+    }
     return reply;
   }
 
@@ -367,7 +397,8 @@ class Leader final : public TermHandler {
   // If a target proves the metadata stale meanwhile, the term ends and the request reaches MetadataRecovery.
   Task<Result<pb::AdminReply>> recover_if_unverified(pb::RecoverMetadata request) {
     co_await sleep_until(context_.environment, start_time_ + kStalenessDetectionTime);
-    if (!state_.quorum.is_metadata_verified && request.allow_missing_targets() && !state_.shards.empty()) {
+    if (has_unknown_volumes(state_) ||
+        (!state_.quorum.is_metadata_verified && request.allow_missing_targets() && !state_.shards.empty())) {
       state_.edit_cluster().set_is_stale(true);
       co_await sleep_for(context_.environment, kRequestTimeout);
     }

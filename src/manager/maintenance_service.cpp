@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/volumes/node_service.h"
@@ -65,6 +66,16 @@ uint32_t count_running_moves(const Drive& source) {
 
 }  // namespace
 
+Status bind_command_to_drives(CommandExecution execution, const DriveList& drives) {
+  std::string identities;
+  for (const Drive* drive : drives)
+    identities += fmt::format("{} {} ", drive->get_uuid(), drive->stored->incarnation());
+  const uint32_t checksum = compute_crc32c(to_bytes(identities));
+  if (!execution.is_resumed) execution.record.set_object_version(checksum);
+  if (execution.record.object_version() == checksum) return {};
+  return make_unknown_outcome_error("a target has restarted or its drives have changed since");
+}
+
 bool has_replicas(const Drive& drive) {
   return std::ranges::any_of(drive.groups, [&](const auto& entry) {
     return !entry.second->volumes.empty() && is_named(*entry.second, drive);
@@ -94,8 +105,10 @@ Result<DriveList> MaintenanceService::select_drives(const pb::ChangeTarget& requ
                     request.target_name(), request.drive());
 }
 
-Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget request) {
+Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget request,
+                                                               CommandExecution execution) {
   const auto drives = select_drives(request);
+  TWINBLOCK_CO_RETURN_IF_ERROR(bind_command_to_drives(execution, drives.is_ok() ? *drives : DriveList()));
   if (!drives.is_ok()) co_return drives.get_status();
   Result<std::string> message = make_error(ErrorCode::kInvalidArgument, "target action {} is unknown",
                                            static_cast<int>(request.action()));

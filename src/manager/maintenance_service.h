@@ -13,7 +13,7 @@ class MaintenanceService {
   MaintenanceService(ClusterState& state, Placement& placement, FailureDetector& detector)
       : state_(state), placement_(placement), detector_(detector) {}
 
-  Task<Result<pb::AdminReply>> change_target(pb::ChangeTarget request);
+  Task<Result<pb::AdminReply>> change_target(pb::ChangeTarget request, CommandExecution execution);
   pb::AdminReply start_rebalance();
   // Call a few times a second.
   void start_moves();
@@ -38,6 +38,9 @@ class MaintenanceService {
   Placement& placement_;
   FailureDetector& detector_;
 };
+
+// Fails if the command is resumed, and first ran on other drives or incarnations.
+Status bind_command_to_drives(CommandExecution execution, const DriveList& drives);
 
 // Whether a group that has volumes, or may get some, names the drive in its active or pending epoch.
 bool has_replicas(const Drive& drive);

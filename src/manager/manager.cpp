@@ -6,6 +6,7 @@
 #include "io/task_scope.h"
 #include "manager/authorization.h"
 #include "manager/leader.h"
+#include "manager/metadata/metadata_adoption.h"
 #include "manager/metadata/metadata_recovery.h"
 
 namespace twinblock::manager {
@@ -17,6 +18,7 @@ constexpr int kMaxIdleSweepCount = 15;
 constexpr size_t kMaxSessionCount = 65536;
 constexpr Duration kPreparedStateLifetime = 10s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kRefusalRetryDelay = 10s;
 // Peers connect to a standby in advance, but need this long to notice that a manager has started.
 constexpr Duration kReconnectTime = 2500ms;
 // A client's claim of a higher term counts only this soon after the start, so a client cannot depose leaders.
@@ -38,6 +40,7 @@ class ManagerServer final : public Manager, private SessionTable {
   ~ManagerServer() override {
     tasks_.cancel_all();
     store_.late_leader_callback = nullptr;
+    store_.refusal_callback = nullptr;
     fail_local_calls();
   }
 
@@ -50,6 +53,7 @@ class ManagerServer final : public Manager, private SessionTable {
     store_.late_leader_callback = [this](const MetadataSnapshot& snapshot) {
       prepared_state_ = {snapshot, decode_state(snapshot), environment_.get_time() + kPreparedStateLifetime};
     };
+    store_.refusal_callback = std::bind_front(&ManagerServer::set_refusal, this);
     tasks_.spawn(run_terms());
     tasks_.spawn(close_idle_sessions());
     return {};
@@ -223,6 +227,7 @@ class ManagerServer final : public Manager, private SessionTable {
   Status handle_message(Session& session, pb::ControlMessage& message) {
     const PeerIdentity& peer = session.get_peer();
     if (!message.has_ping()) ++traffic_[peer.role].received_messages;
+    TWINBLOCK_RETURN_IF_ERROR(refusal_);
     Status permission = authorize_message(peer, message);
     if (permission.is_ok() && !message.has_hello()) permission = check_revocation(peer);
     if (!permission.is_ok()) {
@@ -238,7 +243,12 @@ class ManagerServer final : public Manager, private SessionTable {
     if (!session.has_hello) return {ErrorCode::kInvalidArgument, "the first control message must be Hello"};
     if (is_superseded(session)) return {};
     session.idle_sweep_count = 0;
-    if (message.has_ping()) send(session.id, message);
+    // The peer sends it again when it learns of the current term, unless the call has failed meanwhile.
+    if (message.request_term() != 0 && message.request_term() != term_) return {};
+    if (message.has_ping()) {
+      add_command_sequence(message);
+      send(session.id, message);
+    }
     ReplyCallback callback = make_reply_callback(session.id, message.request_id());
     if (message.has_admin_request()) {
       dispatch_admin_request(peer, std::move(*message.mutable_admin_request()), std::move(callback));
@@ -276,10 +286,15 @@ class ManagerServer final : public Manager, private SessionTable {
     return {};
   }
 
+  void add_command_sequence(pb::ControlMessage& message) const {
+    if (handler_) message.set_command_sequence(handler_->get_command_sequence());
+  }
+
   ReplyCallback make_reply_callback(SessionId id, uint64_t request_id) {
     if (request_id == 0) return [](const pb::ControlMessage& /*reply*/) {};
     return [this, id, request_id](pb::ControlMessage reply) {
       reply.set_request_id(request_id);
+      add_command_sequence(reply);
       send(id, reply);
     };
   }
@@ -313,6 +328,7 @@ class ManagerServer final : public Manager, private SessionTable {
 
   void send_leadership(SessionId id) {
     pb::ControlMessage message;
+    add_command_sequence(message);
     message.mutable_leadership()->set_term(handler_ ? term_ : 0);
     message.mutable_leadership()->set_protocol_version(get_protocol_version(id));
     message.mutable_leadership()->set_feature_level(to_integer(feature_level_));
@@ -337,6 +353,11 @@ class ManagerServer final : public Manager, private SessionTable {
     }
   }
 
+  void set_refusal(const Status& reason) {
+    if (!reason.is_ok()) spdlog::error("{}", reason);
+    refusal_ = reason;
+  }
+
   void end_term(std::string_view reason) {
     if (!std::exchange(is_term_over_, true)) spdlog::warn("term {} ends: {}", term_, reason);
     term_end_.notify_all();
@@ -356,7 +377,8 @@ class ManagerServer final : public Manager, private SessionTable {
       term_ = 0;
       if (std::exchange(handler_, nullptr)) broadcast_leadership();
       fail_local_calls();
-      if (has_term_failed_) co_await sleep_for(environment_, kRetryDelay);
+      if (has_term_failed_)
+        co_await sleep_for(environment_, refusal_.is_ok() ? kRetryDelay : kRefusalRetryDelay);
     }
   }
 
@@ -373,7 +395,7 @@ class ManagerServer final : public Manager, private SessionTable {
       status = co_await handler_->run();
     }
     has_term_failed_ = !status.is_ok();
-    end_term(status.is_ok() ? "the metadata has been recovered" : status.get_message());
+    end_term(status.is_ok() ? "the metadata has been recovered or adopted" : status.get_message());
   }
 
   Result<std::unique_ptr<ClusterState>> decode_state(const MetadataSnapshot& snapshot) {
@@ -386,6 +408,10 @@ class ManagerServer final : public Manager, private SessionTable {
     std::optional<PreparedState> prepared = std::exchange(prepared_state_, std::nullopt);
     const auto snapshot = co_await store_.load_all();
     if (!snapshot.is_ok()) co_return snapshot.get_status();
+    const auto owner = snapshot->find(kMetadataOwnerKey);
+    refusal_ = {};
+    if (owner != snapshot->end()) set_refusal(check_metadata_owner(owner->second, options_.cluster_id));
+    TWINBLOCK_CO_RETURN_IF_ERROR(refusal_);
     if (decode_revoked_serials(*snapshot).contains(options_.certificate_serial)) {
       const Status reason =
           make_error(ErrorCode::kPermissionDenied,
@@ -400,6 +426,11 @@ class ManagerServer final : public Manager, private SessionTable {
                               std::min(startup_timeout, 10 * kReconnectTime)};
     const auto cluster = decode_cluster(*snapshot);
     if (cluster.get_code() == ErrorCode::kUnsupportedVersion) co_return cluster.get_status();
+    if (owner == snapshot->end()) {
+      handler_ = create_metadata_adoption(context, *snapshot);
+      if (handler_) co_return Status();
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_metadata_owner(context));
+    }
     feature_level_ = decode_feature_level(cluster.is_ok() ? cluster->feature_level() : 0);
     if (cluster.is_ok() && !cluster->is_stale()) {
       const bool is_prepared = prepared && prepared->snapshot == *snapshot;
@@ -426,6 +457,7 @@ class ManagerServer final : public Manager, private SessionTable {
   std::map<Role, TrafficCounters> traffic_;  // Bytes are added when a session ends.
   uint64_t refusal_count_ = 0;
 
+  Status refusal_;  // Set while the metadata belongs to another cluster. Every peer is told.
   uint64_t term_ = 0;
   FeatureLevel feature_level_ = FeatureLevel::kUnknown;
   uint64_t highest_reported_term_ = 0;

@@ -27,7 +27,7 @@ struct ManagerOptions {
   // owner must then close the store, so that a standby takes over.
   uint64_t certificate_serial = 0;
   std::function<void(const Status& reason)> revocation_callback;
-  // The manager refuses the metadata of any other cluster, and calls revocation_callback.
+  // The manager refuses the metadata of any other cluster.
   std::string cluster_id;
 };
 

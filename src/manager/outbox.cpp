@@ -151,13 +151,14 @@ void Outbox::hold_deletions() {
     if (entry == state_.shards.end()) continue;
     pb::TargetUpdate& update = entry->second.update;
     if (update.deleted_volume_ids().empty() && update.replica_deletions().empty() &&
-        !update.has_recorded_deletions()) {
+        !update.has_recorded_deletions() && update.recorded_deletion_ids().empty()) {
       continue;
     }
     held_deletions_.push_back({.revision = state_.request_majority(), .shard_id = id});
     pb::TargetUpdate& held = held_deletions_.back().update;
     held.mutable_deleted_volume_ids()->Swap(update.mutable_deleted_volume_ids());
     held.mutable_replica_deletions()->Swap(update.mutable_replica_deletions());
+    held.mutable_recorded_deletion_ids()->Swap(update.mutable_recorded_deletion_ids());
     held.set_allocated_recorded_deletions(update.release_recorded_deletions());
   }
 }

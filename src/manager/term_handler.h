@@ -30,6 +30,8 @@ class TermHandler {
   // Returns when the term has to end.
   virtual Task<Status> run() = 0;
   virtual bool is_leading() const = 0;
+  // See ControlMessage.command_sequence.
+  virtual uint64_t get_command_sequence() const { return 0; }
   virtual bool is_revoked(const PeerIdentity& peer) const = 0;
   // The peer's role may send this kind of message. An error closes the session.
   virtual Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,

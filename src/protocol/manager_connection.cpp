@@ -47,6 +47,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   }
 
   void send_hello() {
+    reported_term_ = owner_.highest_term_;
     pb::ControlMessage message;
     message.mutable_hello()->set_protocol_version(kControlProtocolVersion);
     message.mutable_hello()->set_maximum_protocol_version(kMaxControlProtocolVersion);
@@ -87,6 +88,8 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       if (++unanswered_ping_count_ > kMaxUnansweredPingCount)
         on_close({ErrorCode::kTimeout, "pings are not answered"});
       send(ping);
+      // A leader whose term is below one that this peer has followed must hear of that, or it stays ignored.
+      if (!owner_.is_connected() && reported_term_ < owner_.highest_term_) send_hello();
     }
   }
 
@@ -117,6 +120,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   Duration backoff_ = kMinimumBackoff;
   uint32_t protocol_version_ = 0;  // Of the last session.
   int unanswered_ping_count_ = 0;
+  uint64_t reported_term_ = 0;
   std::unique_ptr<ControlChannel> channel_;
   WaitQueue closure_;
   TaskScope tasks_;
@@ -158,6 +162,15 @@ void ManagerConnection::send(const pb::ControlMessage& message) {
   if (leader_ != nullptr) leader_->send(message);
 }
 
+void ManagerConnection::transmit_call(PendingCall& call) {
+  if (leader_ == nullptr) return;
+  ++transmission_count_;
+  call.request.set_request_term(highest_term_);
+  send(call.request);
+  if (call.request.has_admin_request() && !call.request.admin_request().has_first_sent_after_sequence())
+    call.request.mutable_admin_request()->set_first_sent_after_sequence(command_sequence_);
+}
+
 void ManagerConnection::set_leader(Link* link) {
   if (std::exchange(leader_, nullptr) != nullptr && handler_ != nullptr) handler_->on_leader_disconnected();
   if (link == nullptr) return;
@@ -166,7 +179,7 @@ void ManagerConnection::set_leader(Link* link) {
   const uint64_t last_waiting_id = last_request_id_;
   if (handler_ != nullptr) handler_->on_leader_connected();
   for (const auto& [request_id, call] : pending_calls_) {
-    if (request_id <= last_waiting_id) send(call->request);
+    if (request_id <= last_waiting_id) transmit_call(*call);
   }
 }
 
@@ -185,8 +198,11 @@ void ManagerConnection::handle_leadership(Link& link, const pb::Leadership& lead
 }
 
 void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) {
+  if (message.leadership().term() >= std::max<uint64_t>(highest_term_, 1))
+    command_sequence_ = message.command_sequence();
   if (message.has_leadership()) return handle_leadership(link, message.leadership());
   if (leader_ != &link) return;
+  command_sequence_ = std::max(command_sequence_, message.command_sequence());
   last_contact_time_ = environment_.get_time();
   if (message.request_id() == 0) {
     record_revocations(message);
@@ -249,7 +265,7 @@ std::string ManagerConnection::describe_links() const {
 
 Task<Result<pb::ControlMessage>> ManagerConnection::call(pb::ControlMessage request, TimePoint deadline) {
   PendingCall pending(*this, std::move(request));
-  send(pending.request);
+  transmit_call(pending);
   if (!co_await pending.completion.wait(deadline)) {
     if (is_connected())
       co_return Status(ErrorCode::kTimeout, "the manager did not complete the request in time");
@@ -261,7 +277,7 @@ Task<Result<pb::ControlMessage>> ManagerConnection::call(pb::ControlMessage requ
 
 Task<Result<pb::AdminReply>> ManagerConnection::call_admin(pb::AdminRequest request, TimePoint deadline) {
   pb::ControlMessage message;
-  request.set_idempotency_key(environment_.get_random()());
+  if (request.idempotency_key() == 0) request.set_idempotency_key(environment_.get_random()());
   *message.mutable_admin_request() = std::move(request);
   auto reply = co_await call(std::move(message), deadline);
   if (!reply.is_ok()) co_return reply.get_status();

@@ -52,7 +52,9 @@ class ManagerConnection {
   // Sends `request`, again to each new leader, until a reply or the deadline. An error reply becomes the
   // status.
   Task<Result<pb::ControlMessage>> call(pb::ControlMessage request, TimePoint deadline);
-  // Sets the idempotency key and unwraps the reply.
+  // Of all calls, resends included.
+  uint64_t get_transmission_count() const { return transmission_count_; }
+  // Sets the idempotency key if it is 0, and unwraps the reply.
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, TimePoint deadline);
 
  private:
@@ -61,6 +63,7 @@ class ManagerConnection {
 
   void handle_message(Link& link, pb::ControlMessage& message);
   void handle_leadership(Link& link, const pb::Leadership& leadership);
+  void transmit_call(PendingCall& call);
   void set_leader(Link* link);
   void record_revocations(const pb::ControlMessage& message);
   Status check_manager(const PeerIdentity& peer) const;
@@ -77,6 +80,8 @@ class ManagerConnection {
   FeatureLevel feature_level_ = FeatureLevel::kUnknown;
   uint32_t leader_protocol_version_ = 0;
   uint64_t last_request_id_ = 0;
+  uint64_t transmission_count_ = 0;
+  uint64_t command_sequence_ = 0;
   TimePoint last_contact_time_;
   std::map<uint64_t, PendingCall*> pending_calls_;
   std::set<uint64_t> revoked_serials_;

@@ -8,6 +8,7 @@
 #include "io/task_scope.h"
 #include "protocol/manager_connection.h"
 #include "target/data_server.h"
+#include "target/deletion_records.h"
 #include "target/revision_voter.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
@@ -82,6 +83,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   Callback result_sender_;
   Callback heartbeat_sender_;
   std::unique_ptr<ManagerConnection> connection_;
+  DeletionRecords deletion_records_{shard_.environment, drives_};
   TaskScope tasks_;
 };
 

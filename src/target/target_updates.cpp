@@ -7,6 +7,7 @@
 namespace twinblock {
 
 void ManagerSession::apply_update(const pb::TargetUpdate& update) {
+  deletion_records_.apply_update(update);
   voter_.adopt_revision(update);
   seal_.handle_update(update);
   if (update.has_revocations()) {
@@ -222,6 +223,7 @@ void ManagerSession::report_volume_inventory() {
   }
   pb::TargetUpdateResult& result = get_pending_result();
   result.set_has_volume_inventory(true);
+  *result.mutable_recorded_deletions() = deletion_records_.encode_newest_copy();
   voter_.add_to_inventory(result);
   for (const VolumeId volume_id : shard_.volumes.get_deleted_ids())
     result.add_deleted_volume_ids(to_integer(volume_id));

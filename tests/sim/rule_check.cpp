@@ -66,6 +66,10 @@ std::vector<Rule> list_rules() {
       {ProtocolRule::kRejoinDropsLocks, "E5: a rejoin drops locks", {"locked_rejoin"}},
       {ProtocolRule::kF1Repair, "F1: repair before the report"},
       {ProtocolRule::kF1WaitBeforeAttach, "F1: fence before a conflicting attach", {}, Search::kSlow},
+      {ProtocolRule::kCommandResult, "A resent command acts once", {"resent_command"}},
+      {ProtocolRule::kCommandObject, "A resent command keeps its object", {"resent_command"}},
+      {ProtocolRule::kCancelAttach, "A failed attach is cancelled", {"late_attach"}},
+      {ProtocolRule::kConfirmPreemption, "A failed attach preempts nobody", {"late_attach"}},
       {ProtocolRule::kR1, "R1: a copy keeps its version"},
       {ProtocolRule::kR1UnsettledFlag, "R1: a copy keeps its unsettled flag", {"half_copy"}},
       {ProtocolRule::kR3, "R3: background repair", {"partition", "minority", "isolation"}},
@@ -104,7 +108,7 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
     if (report.failures.empty()) break;
     for (const auto& [seed, check] : report.failures) {
       // A crash or a stall would not show that a check works.
-      if (!check.starts_with('G') && check != "reservation") continue;
+      if (!check.starts_with('G') && check != "reservation" && check != "command") continue;
       if (run_seed(seed, intact_options).violation) continue;
       fmt::print("caught  {:<44} {:<11} --seed {}{}\n", rule.description, check, seed,
                  format_flags(run_options));

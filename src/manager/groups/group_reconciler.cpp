@@ -475,6 +475,8 @@ void GroupReconciler::delete_former_replicas(Group& group) {
     const ReplicaAssignment& assignment = *next++;
     if (assignment.replica != nullptr) continue;
     if (Shard* shard = assignment.drive->shard) {
+      // No copy includes the blocks of an unknown volume.
+      if (!shard->unknown_volume_ids.empty()) continue;
       pb::ReplicaDeletion& deletion = *outbox_.get_update(*shard).add_replica_deletions();
       deletion.set_group_id(group.get_active().group_id());
       deletion.set_drive_uuid(assignment.stored->drive_uuid());

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/metadata/feature_upgrade.h"
+#include "manager/volumes/volume_deletions.h"
 #include "protocol/names.h"
 
 namespace twinblock::manager {
@@ -176,10 +177,11 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
 }
 
 void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& registration) {
+  state_.deleted_volume_ids->encode_ranges(*outbox_.get_update(shard).mutable_recorded_deletions());
   for (const pb::VolumeVersion& entry : registration.volumes()) {
     Volume* volume = state_.find_volume(entry.volume_id());
     if (volume == nullptr) {
-      outbox_.get_update(shard).add_deleted_volume_ids(entry.volume_id());
+      register_absent_volume(state_, outbox_, shard, VolumeId{entry.volume_id()});
     } else {
       // During a fence the state is sent again, because only its confirmation proves that admitted IO is
       // done. The entry itself makes sure that the shard hears of a deletion.

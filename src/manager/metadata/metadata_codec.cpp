@@ -81,9 +81,26 @@ bool load_volume(pb::StoredVolume& record, ClusterState& state) {
       state.add_provisioned_bytes(*group, static_cast<int64_t>(get_column_bytes(extent)));
     }
   }
+  // The commit of its deletion was interrupted, so no target has been told.
+  if (const VolumeId id{record.state().volume().volume_id()}; state.deleted_volume_ids->contains(id))
+    state.edit_deleted_volume_ids().remove_id(id);
   Volume& volume = state.add_volume(std::move(record));
   if (volume.stored->fence_version() != 0 || volume.stored->is_being_created()) state.wake_volume(volume);
   return true;
+}
+
+Status load_commands(const MetadataSnapshot& snapshot, ClusterState& state) {
+  TWINBLOCK_RETURN_IF_ERROR(
+      decode_records<pb::StoredCommand>(snapshot, CommandLog::kStartPrefix, [&](pb::StoredCommand& record) {
+        state.commands.load_command(std::move(record));
+        return true;
+      }));
+  state.commands.set_recovery_base(state.cluster->recovery_base_id());
+  return decode_records<pb::StoredCommandResult>(snapshot, CommandLog::kResultPrefix,
+                                                 [&](pb::StoredCommandResult& result) {
+                                                   state.commands.load_result(std::move(result));
+                                                   return true;
+                                                 });
 }
 
 pb::StoredGroup make_stored_group(const Group& group) {
@@ -202,6 +219,19 @@ std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot) {
   return {serials.values().begin(), serials.values().end()};
 }
 
+std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot) {
+  std::set<std::string> uuids;
+  (void)decode_records<pb::StoredDrive>(snapshot, kDrivePrefix, [&](const pb::StoredDrive& record) {
+    uuids.insert(record.uuid());
+    return true;
+  });
+  (void)decode_records<pb::StoredGroup>(snapshot, kGroupPrefix, [&](const pb::StoredGroup& record) {
+    for (const pb::Replica& replica : record.active().replicas()) uuids.insert(replica.drive_uuid());
+    return true;
+  });
+  return uuids;
+}
+
 Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
   auto cluster = decode_cluster(snapshot);
   if (!cluster.is_ok()) return cluster.get_status();
@@ -209,6 +239,8 @@ Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
   TWINBLOCK_RETURN_IF_ERROR(load_revision(snapshot, state));
   TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kRevocationsKey, state.edit_revoked_serials()));
   TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kDeletionsKey, state.edit_deletion_keys()));
+  TWINBLOCK_RETURN_IF_ERROR(state.edit_deleted_volume_ids().load_records(snapshot));
+  TWINBLOCK_RETURN_IF_ERROR(load_commands(snapshot, state));
   TWINBLOCK_RETURN_IF_ERROR(
       decode_records<pb::StoredTarget>(snapshot, kTargetPrefix, [&](const pb::StoredTarget& record) {
         state.edit_target(state.add_target(record.name())) = record;
@@ -238,6 +270,7 @@ std::vector<Mutation> take_mutations(ClusterState& state) {
   if (changes.has_deletion_keys) {
     mutations.push_back({std::string(kDeletionsKey), state.deletion_keys->SerializeAsString()});
   }
+  for (auto& [key, value] : state.take_deletion_changes()) mutations.push_back({key, std::move(value)});
   for (const VolumeId id : changes.volumes) {
     if (!state.volumes.contains(id))
       mutations.push_back({make_key(kVolumePrefix, to_integer(id)), std::nullopt});
@@ -252,6 +285,7 @@ std::vector<Mutation> take_mutations(ClusterState& state) {
   const bool needs_revision = changes.needs_revision || changes.has_cluster || !mutations.empty();
   encode_named_records(kDrivePrefix, changes.drives, state.drives, mutations);
   if (needs_revision) add_revision(state, changes.has_cluster, mutations);
+  state.commands.add_mutations(mutations);
   return mutations;
 }
 

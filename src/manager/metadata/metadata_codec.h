@@ -2,12 +2,14 @@
 //
 // A commit may apply any prefix of its mutations, so they are ordered to make every prefix consistent:
 //   1. "cluster", "voters", "revocations", "deletions": an id is reserved before any record uses it.
+//      "command/<number>" precedes the effects of its command, and "deleted-volumes/<number>" the erasure.
 //   2. Erasures of "volume/<id>": a group is treated as empty only after its volumes are gone.
 //   3. "group/<id>": a group exists before a volume refers to it.
 //   4. "volume/<id>".
 //   5. "target/<name>", "drive/<uuid>": a drive's groups record a rollback before its commit sequence is
 //   reset.
 //   6. "revision", from feature level 2 on: a store that has a revision has all of its changes.
+//   6. "command-result/<number>": a command with a result has all its effects.
 #pragma once
 
 #include <map>
@@ -38,6 +40,8 @@ Mutation encode_volume(const pb::StoredVolume& volume);
 Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot);
 // Yields an empty set if the record is damaged.
 std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot);
+// Of the drive and group records, as far as they are intact.
+std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot);
 // Fills an empty state. Fails as decode_cluster does.
 Status load_state(const MetadataSnapshot& snapshot, ClusterState& state);
 // Encodes and clears state.changes.

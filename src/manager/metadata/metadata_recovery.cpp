@@ -7,6 +7,7 @@
 #include "manager/metadata/recovery_evidence.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
+#include "protocol/volume_id_set.h"
 
 namespace twinblock::manager {
 namespace {
@@ -30,7 +31,8 @@ using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
 class MetadataBuilder {
  public:
   MetadataBuilder(const ShardInventories& shards, const AttachedVolumes& attached_volumes,
-                  const RecoveryEvidence& evidence, pb::StoredCluster cluster)
+                  const RecoveryEvidence& evidence, pb::StoredCluster cluster,
+                  const std::set<std::string>& old_keys)
       : cluster_(std::move(cluster)) {
     highest_number_ =
         std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
@@ -46,13 +48,15 @@ class MetadataBuilder {
         if (!volumes_.contains(volume_id)) undescribed_volume_ids_.insert(volume_id);
       }
     }
-    // Some drives may have missed a deletion that others have carried out.
-    for (const auto& [id, shard] : shards) {
-      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids()) {
-        volumes_.erase(volume_id);
-        undescribed_volume_ids_.erase(volume_id);
-      }
-    }
+    add_deletions(shards);
+    // Some drives may have missed a deletion.
+    std::erase_if(undescribed_volume_ids_, [&](uint64_t id) { return deleted_ids_.contains(VolumeId{id}); });
+    std::erase_if(volumes_, [&](const auto& entry) {
+      const bool was_unknown = entry.first <= cluster_.last_volume_id() &&
+                               !old_keys.contains(fmt::format("{}{}", kVolumePrefix, entry.first));
+      return deleted_ids_.contains(VolumeId{entry.first}) ||
+             (was_unknown && has_replica_without(entry.second));
+    });
     const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
     std::set<std::string> names;
     // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.
@@ -103,6 +107,8 @@ class MetadataBuilder {
     mutations.reserve(groups_.size() + volumes_.size());
     for (const auto& [id, group] : groups_) mutations.push_back(encode_group(group));
     for (const auto& [id, volume] : volumes_) mutations.push_back(encode_volume(volume.stored));
+    for (auto& [key, value] : VolumeIdSet(deleted_ids_).take_changes())
+      mutations.push_back({key, std::move(value)});
     for (const Mutation& mutation : mutations) old_keys.erase(mutation.key);
     for (const std::string& key : old_keys) mutations.push_back({key, std::nullopt});
     return mutations;
@@ -115,7 +121,41 @@ class MetadataBuilder {
   struct RecoveredVolume {
     pb::StoredVolume stored;
     bool are_attachments_current = false;
+    std::set<std::string_view> drive_uuids;  // Of the shards that describe it.
   };
+
+  // An earlier recovery may have restored a volume whose deletion only an absent drive had, so only the
+  // copies from the newest generation count.
+  void add_deletions(const ShardInventories& shards) {
+    const auto get_generation = [](const ShardInventory& shard) {
+      return shard.registration.highest_metadata_revision() >> kGenerationShift;
+    };
+    uint64_t newest_generation = 0;
+    for (const auto& [id, shard] : shards)
+      newest_generation = std::max(newest_generation, get_generation(shard));
+    for (const auto& [id, shard] : shards) {
+      if (get_generation(shard) != newest_generation) continue;
+      deleted_ids_.add_ranges(shard.volumes->recorded_deletions());
+      for (const uint64_t volume_id : shard.volumes->deleted_volume_ids())
+        deleted_ids_.add_id(VolumeId{volume_id});
+    }
+    highest_number_ = std::max(highest_number_, to_integer(deleted_ids_.get_highest_id()));
+  }
+
+  // A replica that was filled while the volume was unknown would return zeros for it.
+  bool has_replica_without(const RecoveredVolume& volume) const {
+    for (const pb::VolumeExtent& extent : volume.stored.state().volume().extents()) {
+      for (const uint32_t group_id : extent.group_ids()) {
+        if (!groups_.contains(group_id)) continue;
+        for (const pb::Replica& replica : groups_.at(group_id).active().replicas()) {
+          if (is_in_sync(replica) && drive_uuids_.contains(replica.drive_uuid()) &&
+              !volume.drive_uuids.contains(replica.drive_uuid()))
+            return true;
+        }
+      }
+    }
+    return false;
+  }
 
   void add_groups(const pb::RegisterShard& registration) {
     highest_number_ = std::max(highest_number_, registration.highest_metadata_revision());
@@ -157,6 +197,8 @@ class MetadataBuilder {
       highest_number_ = std::max(
           {highest_number_, state.volume().volume_id(), state.state_version(), state.last_attachment_id()});
       RecoveredVolume& volume = volumes_[state.volume().volume_id()];
+      for (const pb::DriveInventory& drive : shard.registration.drives())
+        volume.drive_uuids.insert(drive.report().drive_uuid());
       const uint64_t known_version = volume.stored.state().state_version();
       if (state.state_version() < known_version ||
           (state.state_version() == known_version && volume.are_attachments_current))
@@ -206,6 +248,7 @@ class MetadataBuilder {
   uint64_t highest_number_ = 0;
   std::string incomplete_volume_name_;
   std::set<uint64_t> undescribed_volume_ids_;  // Known only to nodes and to former assignments.
+  VolumeIdSet deleted_ids_;
   std::set<std::string> drive_uuids_;
   std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;  // By group.
   std::set<uint32_t> referenced_group_ids_;
@@ -219,7 +262,8 @@ class MetadataRecovery final : public TermHandler {
       : context_(context), cluster_(std::move(cluster)), revoked_serials_(decode_revoked_serials(snapshot)) {
     cluster_.set_is_stale(true);
     for (const auto& [key, value] : snapshot) {
-      if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix) || key == kRevisionKey)
+      if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix) ||
+          key.starts_with(VolumeIdSet::kKeyPrefix) || key == kRevisionKey)
         old_keys_.insert(key);
     }
   }
@@ -242,7 +286,7 @@ class MetadataRecovery final : public TermHandler {
         continue;
       }
       const RecoveryEvidence evidence(shards_);
-      const MetadataBuilder builder(shards_, attached_volumes_, evidence, cluster_);
+      const MetadataBuilder builder(shards_, attached_volumes_, evidence, cluster_, old_keys_);
       Status status = check_credentials(peer, evidence);
       if (status.is_ok() && !request.allow_missing_targets()) status = check_completeness(evidence, builder);
       if (!status.is_ok()) {

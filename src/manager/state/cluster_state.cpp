@@ -318,6 +318,11 @@ pb::StoredNumbers& ClusterState::edit_revoked_serials() {
   return revoked_serials.record_;
 }
 
+VolumeIdSet& ClusterState::edit_deleted_volume_ids() {
+  edit_cluster();  // Raises the revision.
+  return deleted_volume_ids.record_;
+}
+
 pb::StoredNumbers& ClusterState::edit_deletion_keys() {
   changes_.has_deletion_keys = true;
   request_round();

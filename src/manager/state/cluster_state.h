@@ -15,11 +15,13 @@
 
 #include "io/network.h"
 #include "io/synchronization.h"
+#include "manager/command_log.h"
 #include "manager/manager.h"
 #include "manager/state/quorum.h"
 #include "manager/state/running_clock.h"
 #include "manager/state/volume.h"
 #include "protocol/feature_level.h"
+#include "protocol/volume_id_set.h"
 
 namespace twinblock::manager {
 
@@ -84,6 +86,7 @@ struct ClusterState {
   pb::StoredVoters& edit_voters();
   pb::StoredNumbers& edit_revoked_serials();
   pb::StoredNumbers& edit_deletion_keys();
+  VolumeIdSet& edit_deleted_volume_ids();
   pb::StoredTarget& edit_target(Target& target);
   pb::StoredDrive& edit_drive(Drive& drive);
   GroupMetadata& edit_group(Group& group);
@@ -93,8 +96,9 @@ struct ClusterState {
   static void raise_commit_sequence(Drive& drive, uint64_t commit_sequence);
   // Stores that value without a new revision: a backup that lacks only this is not stale.
   void save_commit_sequence(const Drive& drive);
-  // These two are for the encoder of a commit.
+  // These are for the encoder of a commit.
   ChangeSet take_changes() { return std::exchange(changes_, {}); }
+  auto take_deletion_changes() { return deleted_volume_ids.record_.take_changes(); }
   void raise_revision() { cluster.record_.set_revision(cluster->revision() + 1); }
   // Raises the state version, saves the volume and sends it to the replicas.
   void publish_volume(Volume& volume);
@@ -127,6 +131,8 @@ struct ClusterState {
   std::vector<pb::StoredTerm> terms;  // See StoredRevision. Only the encoder changes them.
   Durable<pb::StoredNumbers> revoked_serials;
   Durable<pb::StoredNumbers> deletion_keys;  // Idempotency keys of recent volume deletions.
+  Durable<VolumeIdSet> deleted_volume_ids;
+  CommandLog commands{environment};
   std::map<std::string, Target> targets;
   std::map<std::string, Drive> drives;
   boost::unordered_map<GroupId, Group> groups;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,7 @@ struct Shard {
   std::string address;
   std::vector<Drive*> drives;
   std::vector<pb::DriveStatus> rejected_drives;
+  std::set<uint64_t> unknown_volume_ids;  // See volume_deletions.h.
   TimePoint last_contact_time;
   bool is_silent = false;
   bool is_seal_requested = false;

@@ -5,6 +5,7 @@
 #include "manager/health/cluster_status.h"
 #include "manager/health/group_waits.h"
 #include "manager/volumes/node_service.h"
+#include "manager/volumes/volume_deletions.h"
 #include "protocol/names.h"
 #include "protocol/uuid.h"
 
@@ -18,7 +19,7 @@ constexpr int kMaxAllowedNodeCount = 1024;
 constexpr size_t kMaxVolumeGroupCount = 16384;
 constexpr int kMaxExtentCount = 512;
 constexpr int kMaxDeletionKeyCount = 1024;
-constexpr int kMaxFenceKeyCount = 16;
+constexpr int kMaxCommandKeyCount = 16;
 constexpr Duration kFenceTimeout = 5min;
 
 Status validate_size(uint64_t size_bytes) {
@@ -85,13 +86,34 @@ void add_unlisted_volumes(const Volume& volume, const std::vector<Group*>& liste
                   fmt::join(names, ", "));
 }
 
+Status make_unknown_node_error(const Volume& volume, const std::string& node_name) {
+  std::set<std::string_view> holders;
+  for (const pb::AttachmentRecord& record : volume.get_state().attachments())
+    holders.insert(record.node_name());
+  return make_error(
+      ErrorCode::kNotFound, "nothing was fenced: volume {} has no record of node {}; it is attached by {}",
+      volume.get_name(), node_name, holders.empty() ? "no node" : fmt::to_string(fmt::join(holders, ", ")));
+}
+
 bool is_being_salvaged(const Group* group) {
   return group->is_salvage_requested || group->get_active().phase() == pb::GROUP_PHASE_SALVAGING;
+}
+
+bool is_salvageable(const Group& group) {
+  return group.has_data() && (group.health == Health::kUnavailable || is_being_salvaged(&group));
 }
 
 }  // namespace
 
 TimePoint VolumeService::get_deadline() const { return state_.environment.get_time() + kRequestTimeout; }
+
+Result<std::shared_ptr<Volume>> VolumeService::find_volume(const std::string& name,
+                                                           uint64_t expected_id) const {
+  auto volume = state_.find_volume_by_name(name);
+  if (!volume.is_ok() || expected_id == 0 || (*volume)->get_id() == VolumeId{expected_id}) return volume;
+  return make_error(ErrorCode::kNotFound, "volume {} has id {}, not {}", name,
+                    to_integer((*volume)->get_id()), expected_id);
+}
 
 Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idempotency_key) {
   TWINBLOCK_RETURN_IF_ERROR(validate_name("volume", request.name()));
@@ -169,10 +191,19 @@ Task<Status> VolumeService::wait_for_new_groups(std::shared_ptr<Volume> volume) 
   co_return Status();
 }
 
-Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume request) {
-  const auto found_volume = state_.find_volume_by_name(request.name());
+Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume request,
+                                                          uint64_t idempotency_key) {
+  const auto found_volume = find_volume(request.name(), request.volume_id());
   if (!found_volume.is_ok()) co_return found_volume.get_status();
   const std::shared_ptr<Volume>& volume = *found_volume;
+  if (!contains_key(volume->stored->command_keys(), idempotency_key))
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await apply_update(volume, std::move(request), idempotency_key));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
+  co_return make_reply(*volume);
+}
+
+Task<Status> VolumeService::apply_update(std::shared_ptr<Volume> volume, pb::UpdateVolume request,
+                                         uint64_t idempotency_key) {
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
   if (request.has_size_bytes()) {
     // The size grows only after the targets know the new segments, so no node can address one before that.
@@ -188,18 +219,25 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
   if (request.has_bytes_per_second_limit())
     record.set_bytes_per_second_limit(request.bytes_per_second_limit());
   if (request.has_allowed_nodes()) *record.mutable_allowed_nodes() = request.allowed_nodes().node_names();
+  remember_key(*state_.edit_volume(*volume).mutable_command_keys(), idempotency_key, kMaxCommandKeyCount);
   state_.publish_volume(*volume);
   outbox_.notify_subscribers(*volume);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
-  co_return make_reply(*volume);
+  co_return Status();
 }
 
-Result<pb::AdminReply> VolumeService::delete_volume(const std::string& name, uint64_t idempotency_key) {
-  const auto found_volume = state_.find_volume_by_name(name);
-  if (!found_volume.is_ok()) {
-    if (contains_key(state_.deletion_keys->values(), idempotency_key)) return pb::AdminReply();
-    return found_volume.get_status();
+Result<pb::AdminReply> VolumeService::delete_volume(const pb::VolumeName& request,
+                                                    CommandExecution execution) {
+  const std::string& name = request.name();
+  const uint64_t idempotency_key = execution.record.idempotency_key();
+  const auto found_volume = find_volume(name, request.volume_id());
+  // An interrupted commit can store the key alone. A key without a logged command is from a leader of
+  // release 1.0.0.
+  if (contains_key(state_.deletion_keys->values(), idempotency_key)) {
+    if (!found_volume.is_ok()) return pb::AdminReply();
+    if (!execution.is_resumed)
+      return make_unknown_outcome_error(fmt::format("volume {} may be a new one", name));
   }
+  if (!found_volume.is_ok()) return found_volume.get_status();
   Volume& volume = **found_volume;
   if (!volume.attachments.empty()) {
     return make_error(
@@ -221,58 +259,91 @@ Result<pb::AdminReply> VolumeService::delete_volume(const std::string& name, uin
       outbox_.get_update(shard->second).add_deleted_volume_ids(to_integer(volume.get_id()));
   }
   remember_key(*state_.edit_deletion_keys().mutable_values(), idempotency_key, kMaxDeletionKeyCount);
+  record_volume_deletion(state_, outbox_, volume.get_id());
   reconciler_.cancel_fence(volume);
   state_.remove_volume(volume);
   return pb::AdminReply();
 }
 
-Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, uint64_t idempotency_key) {
-  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", request.node_name()));
-  const auto found_volume = state_.find_volume_by_name(request.volume_name());
-  if (!found_volume.is_ok()) co_return found_volume.get_status();
-  const std::shared_ptr<Volume>& volume = *found_volume;
-  // A repeated request must not fence an attachment that the node has made since.
-  bool is_fenced = contains_key(volume->stored->command_keys(), idempotency_key);
-  if (!is_fenced) {
-    for (Attachment* attachment : std::vector(volume->attachments)) {
-      if (volume->get_attachment_record(*attachment).node_name() != request.node_name()) continue;
-      registry_.revoke_attachment(*attachment, "an administrator requested it");
-      is_fenced = true;
-    }
-    if (is_fenced)
-      remember_key(*state_.edit_volume(*volume).mutable_command_keys(), idempotency_key, kMaxFenceKeyCount);
+Status VolumeService::revoke_node(Volume& volume, const std::string& node_name, CommandExecution execution) {
+  const uint64_t idempotency_key = execution.record.idempotency_key();
+  if (contains_key(volume.stored->command_keys(), idempotency_key)) return {};
+  if (!execution.is_resumed) execution.record.set_object_version(volume.get_state().last_attachment_id());
+  std::vector<Attachment*> attachments = volume.attachments;
+  std::erase_if(attachments, [&](const Attachment* attachment) {
+    return volume.get_attachment_record(*attachment).node_name() != node_name;
+  });
+  if (attachments.empty())
+    return is_former_node(volume, node_name) ? Status() : make_unknown_node_error(volume, node_name);
+  for (const Attachment* attachment : attachments) {
+    if (to_integer(attachment->id) > execution.record.object_version())
+      return make_unknown_outcome_error(fmt::format("node {} has attached the volume since", node_name));
   }
+  for (Attachment* attachment : attachments)
+    registry_.revoke_attachment(*attachment, "an administrator requested it");
+  remember_key(*state_.edit_volume(volume).mutable_command_keys(), idempotency_key, kMaxCommandKeyCount);
+  return {};
+}
+
+Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, CommandExecution execution) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", request.node_name()));
+  const auto volume = find_volume(request.volume_name(), request.volume_id());
+  if (!volume.is_ok()) co_return volume.get_status();
+  TWINBLOCK_CO_RETURN_IF_ERROR(revoke_node(**volume, request.node_name(), execution));
   TWINBLOCK_CO_RETURN_IF_ERROR(
-      co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kFenceTimeout));
+      co_await reconciler_.wait_for_fence(*volume, state_.environment.get_time() + kFenceTimeout));
   pb::AdminReply reply;
   reply.set_message(
-      is_fenced ? fmt::format("node {} is fenced from volume {}", request.node_name(), request.volume_name())
-                : fmt::format("node {} has no attachment of volume {}", request.node_name(),
-                              request.volume_name()));
+      fmt::format("node {} is fenced from volume {}", request.node_name(), request.volume_name()));
   co_return reply;
 }
 
-Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
-  const auto found_volume = state_.find_volume_by_name(name);
-  if (!found_volume.is_ok()) co_return found_volume.get_status();
-  const std::shared_ptr<Volume>& volume = *found_volume;
-  std::vector<Group*> groups = volume->groups;
-  std::erase_if(groups, [](const Group* group) {
-    return !group->has_data() || (group->health != Health::kUnavailable && !is_being_salvaged(group));
-  });
-  if (groups.empty()) {
-    pb::AdminReply reply = make_reply(*volume, fmt::format("volume {} has no unavailable group", name));
-    add_unlisted_volumes(*volume, groups, reply);
-    co_return reply;
+// A command applies to the epochs in which it found the groups, and not to a later outage.
+Result<std::vector<Group*>> VolumeService::start_salvage(const Volume& volume, CommandExecution execution) {
+  for (const Group* group : volume.groups) {
+    if (execution.is_resumed || !is_salvageable(*group)) continue;
+    pb::GroupEpoch& entry = *execution.record.add_salvaged_groups();
+    entry.set_group_id(group->get_active().group_id());
+    entry.set_epoch(group->get_active().epoch());
   }
+  std::vector<Group*> groups;
+  std::vector<Group*> requested_groups;
+  for (const pb::GroupEpoch& entry : execution.record.salvaged_groups()) {
+    Group* group = groups.emplace_back(&state_.groups.at(GroupId{entry.group_id()}));
+    if (!is_salvageable(*group)) continue;
+    if (group->get_active().epoch() <= entry.epoch()) {
+      requested_groups.push_back(group);
+    } else if (!is_being_salvaged(group)) {
+      return make_unknown_outcome_error(
+          fmt::format("group {} has become unavailable again", entry.group_id()));
+    }
+  }
+  if (requested_groups.empty()) return groups;
   if (state_.placeable_drives.empty())
-    co_return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
-  TWINBLOCK_CO_RETURN_IF_ERROR(check_salvage(groups));
-  spdlog::warn("salvaging {} groups of volume {}", groups.size(), name);
-  for (Group* group : groups) {
+    return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
+  TWINBLOCK_RETURN_IF_ERROR(check_salvage(requested_groups));
+  spdlog::warn("salvaging {} groups of volume {}", requested_groups.size(), volume.get_name());
+  for (Group* group : requested_groups) {
     if (!is_being_salvaged(group)) group->lost_ranges.clear();
     group->is_salvage_requested = true;
     state_.wake_group(*group);
+  }
+  return groups;
+}
+
+Task<Result<pb::AdminReply>> VolumeService::salvage_volume(pb::VolumeName request,
+                                                           CommandExecution execution) {
+  const auto found_volume = find_volume(request.name(), request.volume_id());
+  if (!found_volume.is_ok()) co_return found_volume.get_status();
+  const std::shared_ptr<Volume>& volume = *found_volume;
+  const auto salvaged_groups = start_salvage(*volume, execution);
+  if (!salvaged_groups.is_ok()) co_return salvaged_groups.get_status();
+  const std::vector<Group*>& groups = *salvaged_groups;
+  if (groups.empty()) {
+    pb::AdminReply reply =
+        make_reply(*volume, fmt::format("volume {} has no unavailable group", request.name()));
+    add_unlisted_volumes(*volume, groups, reply);
+    co_return reply;
   }
   while (std::ranges::any_of(groups, is_being_salvaged)) {
     co_await state_.group_changes.wait();
@@ -306,6 +377,13 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(std::string name) {
                   groups.size(), lost_bytes));
   add_unlisted_volumes(*volume, groups, reply);
   co_return reply;
+}
+
+void VolumeService::expand_volume_summary(pb::AdminReply& reply) const {
+  const Volume* volume = state_.find_volume(reply.volume().volume().volume_id());
+  if (volume == nullptr || !reply.groups().empty()) return;
+  reply.clear_volume();
+  reply.MergeFrom(make_reply(*volume));
 }
 
 Result<pb::AdminReply> VolumeService::show_volume(const std::string& name) {

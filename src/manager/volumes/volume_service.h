@@ -1,6 +1,7 @@
 // The administrative requests on volumes.
 #pragma once
 
+#include "manager/command_log.h"
 #include "manager/groups/placement.h"
 #include "manager/state/cluster_state.h"
 #include "manager/volumes/attachment_registry.h"
@@ -15,15 +16,24 @@ class VolumeService {
       : state_(state), placement_(placement), registry_(registry), reconciler_(reconciler), outbox_(outbox) {}
 
   Task<Result<pb::AdminReply>> create_volume(pb::CreateVolume request, uint64_t idempotency_key);
-  Task<Result<pb::AdminReply>> update_volume(pb::UpdateVolume request);
-  Result<pb::AdminReply> delete_volume(const std::string& name, uint64_t idempotency_key);
-  Task<Result<pb::AdminReply>> fence_node(pb::FenceNode request, uint64_t idempotency_key);
-  Task<Result<pb::AdminReply>> salvage_volume(std::string name);
+  Task<Result<pb::AdminReply>> update_volume(pb::UpdateVolume request, uint64_t idempotency_key);
+  Result<pb::AdminReply> delete_volume(const pb::VolumeName& request, CommandExecution execution);
+  Task<Result<pb::AdminReply>> fence_node(pb::FenceNode request, CommandExecution execution);
+  Task<Result<pb::AdminReply>> salvage_volume(pb::VolumeName request, CommandExecution execution);
+  // Replaces the summary in a reply from the command log with the current state, if the volume still exists.
+  void expand_volume_summary(pb::AdminReply& reply) const;
   Result<pb::AdminReply> show_volume(const std::string& name);
   pb::AdminReply list_volumes() const;
 
  private:
+  // An `expected_id` of 0 matches any volume.
+  Result<std::shared_ptr<Volume>> find_volume(const std::string& name, uint64_t expected_id) const;
+  Status revoke_node(Volume& volume, const std::string& node_name, CommandExecution execution);
+  // Yields the groups that the command salvages.
+  Result<std::vector<Group*>> start_salvage(const Volume& volume, CommandExecution execution);
   Status add_volume(const pb::CreateVolume& request, uint64_t idempotency_key);
+  Task<Status> apply_update(std::shared_ptr<Volume> volume, pb::UpdateVolume request,
+                            uint64_t idempotency_key);
   Status extend_volume(Volume& volume, uint64_t size_bytes);
   Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
   TimePoint get_deadline() const;

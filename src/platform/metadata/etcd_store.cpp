@@ -273,7 +273,7 @@ class EtcdStore final : public MetadataStore {
         });
     if (!status.is_ok()) {
       standby_tasks.cancel_all();
-      candidate_.refusal_callback(status);
+      if (refusal_callback) refusal_callback(status);
       co_await sleep_until(environment_, kNoDeadline);
     }
     leadership_ = leadership;
@@ -375,7 +375,6 @@ class EtcdStore final : public MetadataStore {
 
 Result<std::unique_ptr<MetadataStore>> open_etcd_store(UringEnvironment& environment,
                                                        const EtcdConfig& config, EtcdCandidate candidate) {
-  TWINBLOCK_CHECK(candidate.refusal_callback != nullptr);
   EtcdStore::Clients clients;
   for (std::unique_ptr<EtcdClient>* destination : {&clients.election, &clients.data, &clients.member_check}) {
     auto client = EtcdClient::create(config);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 
@@ -13,8 +12,6 @@ namespace twinblock {
 struct EtcdCandidate {
   std::string manager_name;
   std::string cluster_id;
-  // Called if the keys belong to another cluster. The store then writes nothing, and never leads.
-  std::function<void(const Status& reason)> refusal_callback;
 };
 
 // The store of a cluster with standby managers. It connects in the background.

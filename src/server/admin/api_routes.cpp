@@ -42,6 +42,8 @@ constexpr ApiRoute kRoutes[] = {
      "State that the drives which wait for a proof were not restored or cloned", "Message"},
     {"POST", "/v1/revocations", "revoke_credential", nullptr, "revokeCredential", "Revoke a credential",
      "Message"},
+    {"POST", "/v1/delete-unknown-volumes", "delete_unknown_volumes", nullptr, "deleteUnknownVolumes",
+     "Delete data that drives hold and the metadata does not know", "Message"},
     {"POST", "/v1/recover-metadata", "recover_metadata", nullptr, "recoverMetadata",
      "Rebuild the metadata from the drives", "Message"},
     {"POST", "/v1/confirm-metadata", "confirm_metadata", nullptr, "confirmMetadata",

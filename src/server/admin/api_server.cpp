@@ -1,7 +1,12 @@
 #include "server/admin/api_server.h"
 
+#include <openssl/sha.h>
+
+#include <array>
+
 #include "base/files.h"
 #include "config/credential_files.h"
+#include "protocol/control_channel.h"
 #include "server/admin/access_token.h"
 #include "server/admin/api_routes.h"
 
@@ -59,6 +64,15 @@ int get_http_status(ErrorCode code) {
   }
 }
 
+// 0 for a request without the header. Each credential name has its own keys.
+uint64_t derive_idempotency_key(const PeerIdentity& peer, const std::string& header) {
+  if (header.empty()) return 0;
+  const std::string text = format_principal(peer) + " " + header;
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return std::max<uint64_t>(load_object<uint64_t>(get_object_bytes(digest)), 1);
+}
+
 HttpResponse make_json_response(int status_code, const Json& body) {
   return {status_code, "application/json", format_json(body) + "\n"};
 }
@@ -106,8 +120,9 @@ void ApiServer::handle_request(const HttpRequest& request, HttpResponder respond
   }
   const Result<PeerIdentity> peer = authenticate_peer(request);
   if (!peer.is_ok()) return respond(make_error_response(peer.get_status(), 401));
-  const Result<pb::AdminRequest> decoded = decode_api_request(request);
+  Result<pb::AdminRequest> decoded = decode_api_request(request);
   if (!decoded.is_ok()) return respond(make_error_response(decoded.get_status()));
+  decoded->set_idempotency_key(derive_idempotency_key(*peer, request.idempotency_key));
   const bool is_allowed = request.method == "GET" || !request.client_certificate.empty();
   environment_.post([this, peer, decoded, is_allowed, respond] {
     tasks_.spawn(execute_request(*peer, *decoded, is_allowed, respond));
@@ -121,7 +136,7 @@ Task<> ApiServer::execute_request(PeerIdentity peer, pb::AdminRequest request, b
     audit_log_.append_entry(peer, request, refusal);
     co_return respond(make_error_response(refusal));
   }
-  request.set_idempotency_key(environment_.get_random()());
+  if (request.idempotency_key() == 0) request.set_idempotency_key(environment_.get_random()());
   Result<pb::AdminReply> reply = co_await manager_.execute_admin_request(peer, request);
   respond([request, reply = std::move(reply)] {
     return reply.is_ok() ? make_json_response(200, convert_reply_to_json(request, *reply))

@@ -100,8 +100,14 @@ Json describe_operation(const ApiRoute& route, SchemaBuilder& schemas) {
     body["properties"].erase(route.name_field);
   }
   if (route.target_action != pb::TARGET_ACTION_UNSPECIFIED) body["properties"].erase("action");
-  if (route.method == "POST" || route.method == "PATCH")
-    operation["requestBody"] = {{"required", true}, {"content", make_content(body)}};
+  if (route.method == "GET") return operation;
+  operation["parameters"].push_back(
+      {{"name", "Idempotency-Key"},
+       {"in", "header"},
+       {"description",
+        "Unique to the command, and the same in each retry, which then gets the first result."},
+       {"schema", {{"type", "string"}}}});
+  operation["requestBody"] = {{"required", route.method != "DELETE"}, {"content", make_content(body)}};
   return operation;
 }
 

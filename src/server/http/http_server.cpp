@@ -47,6 +47,7 @@ HttpRequest convert_request(http::request<http::string_body>& message) {
           .path = target.substr(0, target.find('?')),
           .authorization = message[http::field::authorization],
           .content_type = message[http::field::content_type],
+          .idempotency_key = message["Idempotency-Key"],
           .body = std::move(message.body())};
 }
 

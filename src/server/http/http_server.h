@@ -15,6 +15,7 @@ struct HttpRequest {
   std::string path;  // Without the query.
   std::string authorization;
   std::string content_type;
+  std::string idempotency_key;
   std::string body;
   std::string client_certificate;  // DER. Empty unless the client proved a certificate of the authority.
 };

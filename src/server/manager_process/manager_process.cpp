@@ -18,7 +18,7 @@ Result<std::unique_ptr<MetadataStore>> open_metadata_store(UringEnvironment& env
                                                            const ManagerConfig& config) {
   if (config.database_path.empty())
     return open_etcd_store(environment, config.etcd,
-                           {config.credential.identity.name, config.credential.cluster_id, exit_process});
+                           {config.credential.identity.name, config.credential.cluster_id});
   return retry_while_busy([&] { return open_sqlite_store(environment, config.database_path); });
 }
 

@@ -44,7 +44,12 @@ TEST_F(AdministrationTest, InvalidRequestsChangeNothing) {
       {"change_target { target_name: 'target-1' }", ErrorCode::kInvalidArgument},
       {"", ErrorCode::kInvalidArgument}};
   for (const auto& [request, code] : cases) EXPECT_EQ(run_admin(request).get_code(), code) << request;
-  EXPECT_EQ(metadata.content, content);
+  // The command log stores refusals too.
+  const auto erase_command_log = [](std::map<std::string, std::string> records) {
+    std::erase_if(records, [](const auto& entry) { return entry.first.starts_with("command"); });
+    return records;
+  };
+  EXPECT_EQ(erase_command_log(metadata.content), erase_command_log(content));
   EXPECT_EQ(get_status().provisioned_bytes(), 128 * kMiB);
 }
 

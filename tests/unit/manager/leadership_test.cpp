@@ -68,6 +68,8 @@ TEST_F(LeadershipTest, DeposedLeaderChangesNothing) {
 
 TEST_F(LeadershipTest, LeaderThatCannotConfirmItsTermReportsNoFence) {
   start_with_one_group();
+  EXPECT_OK(attach(add_node("a"), "EXCLUSIVE").get_status());
+  expect_admin("fence_node { volume_name: 'v' node_name: 'a' }");
   simulation.get_fabric().partition(managers[0].process, metadata.get_process());
   const auto fence = start_task(call_admin("fence_node { volume_name: 'v' node_name: 'a' }"));
   EXPECT_FALSE(wait_for_success(fence, 3s));

@@ -188,6 +188,9 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
     version.set_volume_id(state.volume().volume_id());
     version.set_state_version(state.state_version());
   }
+  if (update.has_recorded_deletions()) recorded_deletions = {};
+  recorded_deletions.add_ranges(update.recorded_deletions());
+  for (const uint64_t id : update.recorded_deletion_ids()) recorded_deletions.add_id(VolumeId{id});
   for (const uint64_t id : update.deleted_volume_ids()) {
     volumes.erase(id);
     deleted_volume_ids_.insert(id);
@@ -218,6 +221,7 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   }
   result.set_has_volume_inventory(update.is_volume_inventory_requested());
   if (update.is_volume_inventory_requested()) {
+    recorded_deletions.encode_ranges(*result.mutable_recorded_deletions());
     *result.mutable_target_list() = target_list;
     result.mutable_revocations()->mutable_certificate_serials()->Add(revoked_serials.begin(),
                                                                      revoked_serials.end());

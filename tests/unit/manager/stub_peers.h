@@ -7,6 +7,7 @@
 
 #include "io/task_scope.h"
 #include "protocol/manager_connection.h"
+#include "protocol/volume_id_set.h"
 
 namespace twinblock::manager {
 
@@ -51,6 +52,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::vector<StubDrive> drives;
   std::map<uint64_t, pb::VolumeState> volumes;
   uint64_t metadata_revision = 0;
+  VolumeIdSet recorded_deletions;
   uint64_t metadata_term_id = 0;
   pb::TargetList target_list;
 

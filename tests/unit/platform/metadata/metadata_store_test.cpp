@@ -115,8 +115,7 @@ class EtcdStoreTest : public MetadataStoreTest {
   void TearDown() override { EXPECT_TRUE(stop_processes(members, SIGKILL).is_ok()); }
 
   std::unique_ptr<MetadataStore> open_store(const std::string& name, const std::string& cluster_id = "") {
-    return take_value(open_etcd_store(
-        *loop, config, {name, cluster_id, [this](const Status& reason) { refusal = reason; }}));
+    return take_value(open_etcd_store(*loop, config, {name, cluster_id}));
   }
   static Task<> acquire_term(MetadataStore& store, uint64_t& term) {
     term = co_await store.acquire_leadership(0);
@@ -125,7 +124,6 @@ class EtcdStoreTest : public MetadataStoreTest {
   std::string cluster_directory = directory.get_path("cluster");
   std::vector<LocalProcess> members;
   EtcdConfig config;
-  Status refusal;
 };
 
 TEST_F(EtcdStoreTest, StandbyWaitsForTheLeaderAndThenSeesItsCommits) {
@@ -193,6 +191,8 @@ TEST_F(EtcdStoreTest, ManagerOfAnotherClusterTakesNoPartInTheElection) {
   ASSERT_TRUE(run_task(*loop, owner->commit({{kMetadataOwnerKey, "first"}})).is_ok());
   owner.reset();
   const auto foreign_store = open_store("manager-1", "second");
+  Status refusal;
+  foreign_store->refusal_callback = [&](const Status& reason) { refusal = reason; };
   uint64_t foreign_term = 0;
   TaskScope tasks(*loop);
   tasks.spawn(acquire_term(*foreign_store, foreign_term));

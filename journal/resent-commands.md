@@ -1,0 +1,45 @@
+# Resent commands and late attach requests
+
+In release 1.0.0, one `volume delete` whose reply was lost also deleted a later volume of that name, and an attach that
+timed out against a paused manager was granted afterwards. Create, delete and fence each had their own list of
+idempotency keys, and the other commands had none. The options below were compared by counterexample, not by measurement.
+
+## Commands
+
+| Option | Result |
+|---|---|
+| A key list for each further command | The list lives in the object, so it is gone exactly when the name is reused. Every new command would need one. |
+| Resolve the name first, and send the id | Protects against reuse only: a resent update still undoes a later one. Kept as the optional `volume_id`, for HTTP clients. |
+| One record for each command, written with its effects | A commit to etcd can apply any prefix. Written first, the record claims effects that are missing; written last, it is missing after effects. |
+| A start record before the effects and a result after them | Chosen. It costs two writes and, later, two erasures for each command, in commits that exist anyway. |
+
+Errors are stored too: a deletion that failed with "not found" must not succeed on a volume created since.
+
+The log must be bounded, and expiry by age would make safety depend on a clock. A resend therefore states where the log
+ended at its first transmission, and is refused if the log no longer reaches back that far. The metadata revision was the
+first choice for that position, but a command that fails changes no revision. The position that peers learn is the
+committed one, because a new leader issues uncommitted numbers again.
+
+A first rule refused every lost request after any later command on its object. That refuses the second of two concurrent
+commands of one sender, so a request that never started is now refused only for a reused name.
+
+An HTTP request without `Idempotency-Key` or `volume_id` cannot be told from a new command. Requiring either would break
+every client of release 1.0.0.
+
+## Attach
+
+| Option | Result |
+|---|---|
+| An absolute deadline in the request | Depends on synchronized clocks. |
+| Detach when a late reply arrives | The reply can be lost as well, and a preemption has happened by then. |
+| Cancel after a failure | Chosen for the grant. It needs the term in each request: a copy delayed on the way to a manager that later leads again would overtake the cancellation. |
+| Confirm a preemption in a second request | Chosen, but not sufficient: the confirmation can be delayed too, as can the last message of any protocol. |
+
+So a call that has confirmed a preemption does not fail until a leader has answered its cancellation. The price is that
+it outlasts its timeout if all managers become unreachable between its two requests, or during the fence.
+
+## Fence of a mistyped node
+
+A volume keeps the CRC32C of the last 2,048 node names that lost an attachment, which is 8 KiB at most. A fence succeeds
+for those and for current holders. The drives do not store the list, so after a metadata recovery a repeated fence fails,
+and names the holders.

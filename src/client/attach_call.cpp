@@ -1,0 +1,78 @@
+#include "client/attach_call.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kCancellationRetryDelay = 1s;
+
+// A leader without current metadata refuses it, and a metadata recovery can restore the attachment.
+Task<> repeat_cancellation(Environment& environment, ManagerConnection& manager, pb::ControlMessage message) {
+  for (;;) {
+    const ErrorCode code = (co_await manager.call(message, kNoDeadline)).get_code();
+    if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout && code != ErrorCode::kBusy) co_return;
+    co_await sleep_for(environment, kCancellationRetryDelay);
+  }
+}
+
+}  // namespace
+
+// Attempts during an outage send nothing, so cancellations do not accumulate.
+AttachCall::~AttachCall() {
+  if (needs_cancellation_ && manager_.get_transmission_count() != first_transmission_count_)
+    tasks_.spawn(create_cancellation());
+}
+
+Task<> AttachCall::create_cancellation() {
+  message_count_ += 2;
+  pb::ControlMessage message;
+  *message.mutable_detach_request()->mutable_cancelled_request() = request_;
+  return repeat_cancellation(environment_, manager_, std::move(message));
+}
+
+Task<Result<pb::ControlMessage>> AttachCall::send_request(TimePoint deadline) {
+  message_count_ += 2;
+  // The manager times out first, because its error names the cause.
+  request_.set_timeout_ms(
+      std::clamp<int64_t>((deadline - environment_.get_time()) / 1ms * 9 / 10, 1, UINT32_MAX));
+  pb::ControlMessage message;
+  *message.mutable_attach_request() = request_;
+  return manager_.call(std::move(message), deadline);
+}
+
+Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest request, Duration timeout) {
+  const TimePoint deadline = environment_.get_time() + timeout;
+  request_ = std::move(request);
+  request_.set_idempotency_key(environment_.get_random()());
+  if (is_rule_enabled(ProtocolRule::kConfirmPreemption)) request_.set_last_preemptible_attachment_id(0);
+  needs_cancellation_ = is_rule_enabled(ProtocolRule::kCancelAttach);
+  auto reply = co_await send_request(deadline);
+  while (reply.is_ok() && reply->attach_reply().last_preemptible_attachment_id() != 0) {
+    if (environment_.get_time() >= deadline) {
+      reply = Status(ErrorCode::kTimeout, "the manager did not complete the request in time");
+      break;
+    }
+    mark_coverage("client_confirmed_preemption");
+    request_.set_last_preemptible_attachment_id(reply->attach_reply().last_preemptible_attachment_id());
+    reply = co_await send_request(deadline);
+  }
+  if (reply.is_ok() && reply->has_attach_reply()) {
+    needs_cancellation_ = false;
+    co_return std::move(*reply->mutable_attach_reply());
+  }
+  if (needs_cancellation_ && request_.last_preemptible_attachment_id() != 0) {
+    spdlog::warn("the preemption of volume {} has failed; waiting until a manager has cancelled it",
+                 request_.volume_name());
+    co_await create_cancellation();
+    needs_cancellation_ = false;
+  }
+  co_return reply.is_ok() ? Status(ErrorCode::kIoError, "the manager's reply has no attachment")
+                          : reply.get_status();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,44 @@
+// One attach request, with the messages that keep it from having an effect after it has failed. A request can
+// be delayed for any time, so no timeout could do that.
+//
+// - A request that fails or is abandoned is cancelled, which removes an attachment that was granted
+// meanwhile. A
+//   leader executes a node's requests in order, and ignores those of older connections and terms, so the
+//   cancellation follows every copy of the request and precedes the node's next attach.
+// - A preemption cannot be undone, so it takes two requests. The first changes nothing, and learns the
+// attachments
+//   to fence. The second names them. From then on the call fails only when a leader has answered the
+//   cancellation, even if that takes longer than the timeout.
+#pragma once
+
+#include "io/task_scope.h"
+#include "protocol/manager_connection.h"
+
+namespace twinblock {
+
+class AttachCall {
+ public:
+  // The cancellation runs in `tasks`. `message_count` counts requests and replies.
+  AttachCall(Environment& environment, ManagerConnection& manager, TaskScope& tasks, uint64_t& message_count)
+      : environment_(environment), manager_(manager), tasks_(tasks), message_count_(message_count) {}
+  AttachCall(const AttachCall&) = delete;
+  AttachCall& operator=(const AttachCall&) = delete;
+  ~AttachCall();
+
+  // Call once. Sets the idempotency key and the timeout of `request`.
+  Task<Result<pb::AttachReply>> request_attachment(pb::AttachRequest request, Duration timeout);
+
+ private:
+  Task<Result<pb::ControlMessage>> send_request(TimePoint deadline);
+  Task<> create_cancellation();
+
+  Environment& environment_;
+  ManagerConnection& manager_;
+  TaskScope& tasks_;
+  uint64_t& message_count_;
+  pb::AttachRequest request_;
+  uint64_t first_transmission_count_ = manager_.get_transmission_count();
+  bool needs_cancellation_ = false;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,20 @@
+// A target deletes a volume only for a deletion that the metadata records. A volume that is merely absent
+// from the metadata is unknown: its data is kept and reported. Every drive has a copy of the recorded
+// deletions, from which a metadata recovery restores them.
+#pragma once
+
+#include "manager/outbox.h"
+
+namespace twinblock::manager {
+
+void record_volume_deletion(ClusterState& state, Outbox& outbox, VolumeId id);
+// For a volume that a shard's registration lists and the metadata lacks.
+void register_absent_volume(const ClusterState& state, Outbox& outbox, Shard& shard, VolumeId id);
+
+bool has_unknown_volumes(const ClusterState& state);
+void add_unknown_volume_problem(const ClusterState& state, pb::ClusterStatus& status);
+// Changes nothing unless every id is that of an unknown or a deleted volume.
+Result<pb::AdminReply> delete_unknown_volumes(ClusterState& state, Outbox& outbox,
+                                              const pb::DeleteUnknownVolumes& request);
+
+}  // namespace twinblock::manager

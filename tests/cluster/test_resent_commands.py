@@ -1,0 +1,116 @@
+"""Commands whose reply is lost, and attach requests that outlive their timeout."""
+
+import ctypes
+
+import pytest
+
+from harness.machine import TWINBLOCK, wait_until
+from operations_support import ApiClient, assert_refused
+
+
+def list_volume_names(cluster):
+    return [volume["name"] for volume in cluster.run_json("volume", "list")["volumes"]]
+
+
+def list_holders(cluster):
+    return [attachment["node"] for attachment in cluster.show_volume("data")["attachments"]]
+
+
+def test_http_commands_act_once_across_a_failover_and_a_reused_name(start_cluster):
+    cluster = start_cluster(managers=3)
+    commands = [
+        ("POST", "/v1/volumes", {"name": "temporary", "size_bytes": 4096}),
+        ("PATCH", "/v1/volumes/data", {"iops_limit": 100, "size_bytes": 1 << 29}),
+        ("POST", "/v1/volumes/data/salvage", {}),
+        ("POST", "/v1/volumes/data/fence", {"node_name": "node-1"}),
+        ("DELETE", "/v1/volumes/data", None),
+        ("POST", "/v1/targets/target-1/prepare-stop", {}),
+        ("POST", "/v1/targets/target-1/drain", {}),
+        ("POST", "/v1/rebalance", {}),
+        ("POST", "/v1/revocations", {"certificate_serial": 12345}),
+    ]
+
+    def send_commands():
+        api = ApiClient(cluster, cluster.directory / "administrator.pem")
+        replies = []
+        for index, command in enumerate(commands):
+            api.headers["Idempotency-Key"] = f"key-{index}"
+            status_code, body = api.send_request(*command)
+            assert status_code == 200, (command, body)
+            replies.append((body.get("volume_id"), body.get("message")))
+        assert api.send_request("DELETE", "/v1/volumes/data")[0] == 400
+        return replies
+
+    cluster.serve(cluster.create_volume("data"), node="node-1")
+    first_replies = send_commands()
+    cluster.run("volume", "delete", "temporary")
+    cluster.run("target", "resume", "target-1")
+    cluster.serve(cluster.create_volume("data", "1M"), node="node-1")
+    cluster.kill(cluster.get_leader())
+    assert send_commands() == first_replies
+    volume = cluster.show_volume("data")
+    assert (volume["size_bytes"], volume["iops_limit"]) == (1 << 20, 0)
+    assert list_volume_names(cluster) == ["data"] and list_holders(cluster) == ["node-1"]
+    assert cluster.get_target_status("target-1")["state"] == "up"
+
+
+def test_http_deletion_with_a_volume_id_keeps_a_later_volume(cluster):
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    body = {"volume_id": cluster.show_volume(cluster.create_volume("data"))["volume_id"]}
+    assert api.send_request("DELETE", "/v1/volumes/data", body)[0] == 200
+    cluster.create_volume("data")
+    assert api.send_request("DELETE", "/v1/volumes/data", body)[0] == 404
+    assert list_volume_names(cluster) == ["data"]
+
+
+def test_command_line_resend_after_a_failover_keeps_a_later_volume(start_cluster):
+    cluster = start_cluster(targets=2)
+    cluster.create_volume("data")
+    # The update waits for the targets, so its process can be paused before the reply.
+    cluster.pause("target-1", "target-2")
+    command = cluster.spawn("update", [TWINBLOCK, "volume", "update", "data", "--iops-limit", "100"])
+    wait_until(lambda: cluster.show_volume("data")["iops_limit"] == 100, "the first execution")
+    command.pause()
+    cluster.kill("manager-1")
+    cluster.resume("target-1", "target-2")
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.run("volume", "delete", "data")
+    cluster.create_volume("data")
+    command.resume()
+    assert command.wait() == 1 and "may have taken effect" in command.stderr_path.read_text()
+    assert cluster.show_volume("data")["iops_limit"] == 0
+
+
+def test_fence_of_a_mistyped_node_fails_and_a_repeated_fence_succeeds(cluster):
+    cluster.serve(cluster.create_volume("data"), node="node-1")
+    assert_refused(cluster.run("volume", "fence", "data", node="node1", check=False), "attached by node-1")
+    for _ in range(2):
+        cluster.run("volume", "fence", "data", node="node-1")
+
+
+@pytest.mark.parametrize("preempts", [False, True])
+def test_attach_that_timed_out_has_no_later_effect(cluster, preempts):
+    for name in ("data", "before", "after"):
+        cluster.create_volume(name, "1M")
+    if preempts:
+        cluster.serve("data", node="holder")
+    library = ctypes.CDLL(str(TWINBLOCK.parent.parent / "lib/libtwinblock.so"))
+    node = ctypes.c_void_p()
+    node_options = (ctypes.c_char_p * 3)(bytes(cluster.directory), b"contender", None)
+    assert library.twinblock_open_node(node_options, ctypes.byref(node)) == 0
+
+    def attach_volume(name, timeout_ms=0):
+        options = (ctypes.c_uint32 * 4)(0, preempts, 0, timeout_ms)
+        return library.twinblock_attach(node, name, options, ctypes.byref(ctypes.c_void_p())) == 0
+
+    try:
+        assert attach_volume(b"before")
+        cluster.pause("manager-1")
+        assert not attach_volume(b"data", timeout_ms=200)
+        cluster.resume("manager-1")
+        # The manager executes the requests of a node in order.
+        assert attach_volume(b"after")
+        assert list_holders(cluster) == (["holder"] if preempts else [])
+    finally:
+        library.twinblock_close_node(node)
