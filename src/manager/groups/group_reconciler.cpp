@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/epoch_planner.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "protocol/group_record.h"
 
@@ -79,6 +80,7 @@ void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) 
 bool is_steady(const Group& group) {
   return group.is_fully_replicated() && group.get_active().replicas_size() == group.get_copy_count() &&
          group.stored->move_source == nullptr && !group.is_salvage_requested &&
+         !needs_former_replica(group) &&
          std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
            return assignment.drive->is_placeable();
          });
@@ -183,6 +185,7 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
 }
 
 void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat) {
+  wake_groups_with_unreadable_blocks(state_, shard, heartbeat);
   for (const pb::CopyProgress& copy : heartbeat.copies()) {
     visit_assignments(shard, copy.group_id(),
                       [&](Group& /*group*/, ReplicaAssignment& assignment) { assignment.copy = copy; });
@@ -383,6 +386,8 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
     group.last_outage_time = state_.get_time();
   }
   for (ReplicaAssignment& assignment : group.assignments) {
+    if (group.is_eligible(assignment) && assignment.is_running())
+      assignment.shared_unreadable_block_count = count_unreadable_blocks(group);
     update_history(group, record, assignment, state_.edit_assignment(group, assignment));
     const pb::Replica* replica = find_replica(record, assignment.stored->drive_uuid());
     if (replica != nullptr && assignment.replica != nullptr &&
