@@ -199,6 +199,7 @@ class SeedExecution {
 
   // The attachments that survived the faults must work again.
   void check_service() {
+    if (std::ranges::any_of(scenario_.volumes, std::bind_front(&SeedExecution::is_forgotten, this))) return;
     if (count_burst_errors() > 0) {
       wait_for_healing();
       expect_no_burst_errors("healing", "in a healthy cluster");

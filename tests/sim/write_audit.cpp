@@ -10,6 +10,15 @@ namespace {
 
 constexpr size_t kMaxSampleCount = 3;
 
+std::string format_record(const pb::GroupRecord& record) {
+  std::string text = fmt::format("{} of group {}, {}:", record.epoch(), record.group_id(),
+                                 pb::GroupPhase_Name(record.phase()));
+  for (const pb::Replica& replica : record.replicas())
+    text += fmt::format(" {} {}{};", replica.target_name(), replica.drive_uuid(),
+                        is_in_sync(replica) ? "" : " syncing");
+  return text;
+}
+
 }  // namespace
 
 WriteAudit::WriteAudit(RunContext& context, Cluster& cluster, ActiveRecords& active_records,
@@ -29,6 +38,7 @@ void WriteAudit::observe_active_record(const pb::GroupRecord& record) {
       active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
   if (is_new) {
     context_.count_event("total.epochs");
+    if (spdlog::should_log(spdlog::level::info)) spdlog::info("EPOCH {}", format_record(record));
     epoch_observer();
   } else if (entry->second.SerializeAsString() != record.SerializeAsString()) {
     context_.report_violation("E1", fmt::format("one epoch has two active records: {} and {}",
