@@ -15,6 +15,20 @@ bool shows_older_version(const DriveImage& image, const DriveImage& previous_ima
   return version && (!previous_version || *version < *previous_version);
 }
 
+// An absent key yields an empty record.
+template <typename Record>
+Record parse_record(const MetadataContent& content, const std::string& key) {
+  const auto entry = content.find(key);
+  Record record;
+  TWINBLOCK_CHECK(entry == content.end() || record.ParseFromString(entry->second));
+  return record;
+}
+
+bool has_disk(const TargetNode& target, const Disk* disk) {
+  return std::ranges::any_of(target.disks,
+                             [&](const std::shared_ptr<Disk>& other) { return other.get() == disk; });
+}
+
 }  // namespace
 
 const std::vector<BlockRange>& DamageLog::get_working_set() {
@@ -71,10 +85,16 @@ const TargetNode& DamageLog::get_target(const pb::Replica& replica) const {
 }
 
 pb::StoredDrive DamageLog::get_stored_drive(const std::string& drive_uuid) const {
-  const auto entry = cluster_.metadata.content.find("drive/" + drive_uuid);
-  pb::StoredDrive stored;
-  TWINBLOCK_CHECK(entry == cluster_.metadata.content.end() || stored.ParseFromString(entry->second));
-  return stored;
+  return parse_record<pb::StoredDrive>(cluster_.metadata.content, "drive/" + drive_uuid);
+}
+
+pb::StoredGroup DamageLog::get_stored_group(GroupId group_id) const {
+  return parse_record<pb::StoredGroup>(cluster_.metadata.content,
+                                       fmt::format("group/{}", to_integer(group_id)));
+}
+
+uint64_t DamageLog::get_stored_revision() const {
+  return parse_record<pb::StoredCluster>(cluster_.metadata.content, "cluster").revision();
 }
 
 void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
@@ -87,6 +107,7 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||
                            image.commit_sequence < event.previous_image.commit_sequence;
   event.is_below_stored_sequence =
+      get_stored_revision() >= replaced_revision_ &&
       image.commit_sequence < get_stored_drive(event.drive_uuid).commit_sequence();
   spdlog::info("the commit sequence of {} ({}) changes from {} to {}{}", disk.get_path(), event.drive_uuid,
                event.previous_image.commit_sequence, image.commit_sequence,
@@ -131,18 +152,23 @@ bool DamageLog::try_record_power_loss(const TargetNode& target) {
                     [&, previous_count = start_count] { start_count = previous_count; });
 }
 
-bool DamageLog::try_record_metadata_replacement() {
+bool DamageLog::try_replace_metadata(MetadataContent content) {
+  const uint64_t revision = get_stored_revision();
   const bool is_allowed = try_change(
-      [this] {
+      [&] {
+        cluster_.metadata.content.swap(content);
         for (Event& event : events_) event.is_below_stored_sequence = false;
         sealed_start_counts_.clear();
       },
-      [this, events = events_, seals = sealed_start_counts_] {
+      [&, events = events_, seals = sealed_start_counts_] {
+        cluster_.metadata.content.swap(content);
         events_ = events;
         sealed_start_counts_ = seals;
       });
-  is_metadata_replaced_ |= is_allowed;
-  return is_allowed;
+  if (!is_allowed) return false;
+  is_metadata_replaced_ = true;
+  replaced_revision_ = std::max(replaced_revision_, revision);
+  return true;
 }
 
 bool DamageLog::has_damage(const std::string& drive_uuid) const {
@@ -151,8 +177,7 @@ bool DamageLog::has_damage(const std::string& drive_uuid) const {
 
 bool DamageLog::has_lost_drive(const TargetNode& target) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
-    return (event.has_lost_commits || event.kind == DamageKind::kErasure) &&
-           std::ranges::any_of(target.disks, [&](const auto& disk) { return disk.get() == event.disk; });
+    return (event.has_lost_commits || event.kind == DamageKind::kErasure) && has_disk(target, event.disk);
   });
 }
 
@@ -168,10 +193,13 @@ const pb::Replica* DamageLog::find_serving_replica(GroupId group_id, const std::
 
 bool DamageLog::has_witness(GroupId group_id, const std::string& drive_uuid) const {
   const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
-  if (replica == nullptr) return false;
-  const TargetNode& target = get_target(*replica);
+  return replica != nullptr && has_witness(*replica);
+}
+
+bool DamageLog::has_witness(const pb::Replica& replica) const {
+  const TargetNode& target = get_target(replica);
   const auto has_started_since = [&](uint64_t start_count) {
-    return target.has_started_since(start_count, replica->incarnation());
+    return target.has_started_since(start_count, replica.incarnation());
   };
   const auto power_loss = power_loss_start_counts_.find(&target);
   const auto seal = sealed_start_counts_.find(&target);
@@ -279,7 +307,34 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
          replica_counts[CopyState::kRevertedWithWitness] == 0 || replica_counts[CopyState::kDamaged] > 0;
 }
 
+bool DamageLog::has_kept_counter(const Event& event) const {
+  return std::ranges::any_of(cluster_.targets, [&](const TargetNode& target) {
+    const auto power_loss = power_loss_start_counts_.find(&target);
+    return has_disk(target, event.disk) && (power_loss == power_loss_start_counts_.end() ||
+                                            power_loss->second < event.start_counts.at(&target));
+  });
+}
+
+// A change of the metadata is a write too. Its copies are the record in the store and the revision on the
+// drives.
+bool DamageLog::is_metadata_change_lost() {
+  if (events_.empty() || !is_metadata_replaced_) return false;
+  const uint64_t revision = get_stored_revision();
+  bool has_damaged_copy = false;
+  for (const Event& event : events_) {
+    if (event.previous_image.metadata_revision <= revision) continue;
+    if (has_kept_counter(event)) return false;
+    has_damaged_copy = true;
+  }
+  return has_damaged_copy && std::ranges::none_of(cluster_.targets, [&](const TargetNode& target) {
+           return std::ranges::any_of(target.disks, [&](const std::shared_ptr<Disk>& disk) {
+             return get_image(*disk).can_open && get_image(*disk).metadata_revision > revision;
+           });
+         });
+}
+
 bool DamageLog::is_excluded_case() {
+  if (is_metadata_change_lost()) return true;
   std::set<std::string> reverted_uuids;
   for (const Event& event : events_) {
     if (event.has_lost_commits && can_revert(event.kind)) reverted_uuids.insert(event.drive_uuid);

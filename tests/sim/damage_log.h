@@ -7,6 +7,7 @@
 namespace twinblock::sim {
 
 using ActiveRecords = std::map<GroupId, std::map<Epoch, pb::GroupRecord>>;
+using MetadataContent = std::map<std::string, std::string>;
 
 enum class DamageKind : uint8_t {
   kCorruption,  // Flipped bits or unreadable sectors.
@@ -29,9 +30,9 @@ class DamageLog {
   // every copy of a write is damaged, at least one by returning to its earlier content, and no witness
   // survives.
   bool try_damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change);
-  // Call these before the fault. A power loss voids the counters of `target`.
+  bool try_replace_metadata(MetadataContent content);
+  // Call it before the power loss, which voids the counters of `target`.
   bool try_record_power_loss(const TargetNode& target);
-  bool try_record_metadata_replacement();
 
   // Records that a drive has changed from `previous_disk` to `disk`.
   void record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk);
@@ -52,12 +53,15 @@ class DamageLog {
   // Valid until `disk` changes.
   const DriveImage& get_image(const Disk& disk);
   pb::StoredDrive get_stored_drive(const std::string& drive_uuid) const;
+  pb::StoredGroup get_stored_group(GroupId group_id) const;
   // None if the drive is erased, and several if it is cloned.
   std::vector<AttachedDisk> find_disks(const std::string& drive_uuid);
   // The drive's replica in the last serving epoch of the group, or null.
   const pb::Replica* find_serving_replica(GroupId group_id, const std::string& drive_uuid) const;
 
-  // A counter or a seal covers the drive's incarnation in the last serving epoch that named it.
+  // A counter or a seal covers the incarnation of `replica`.
+  bool has_witness(const pb::Replica& replica) const;
+  // The same, for the drive's incarnation in the last serving epoch that named it.
   bool has_witness(GroupId group_id, const std::string& drive_uuid) const;
   // The drive was restored or has lost commits, and has not caught up with the group since.
   bool has_lost_commits(GroupId group_id, const std::string& drive_uuid) const;
@@ -85,12 +89,15 @@ class DamageLog {
   enum class CopyState : uint8_t { kCurrent, kDamaged, kRevertedWithWitness, kReverted };
 
   const TargetNode& get_target(const pb::Replica& replica) const;
+  uint64_t get_stored_revision() const;
+  bool has_kept_counter(const Event& event) const;
   bool has_caught_up(const Event& event, GroupId group_id) const;
   std::vector<const Event*> list_open_events(GroupId group_id, const std::string& drive_uuid) const;
   CopyState get_disk_state(const Disk& disk, const BlockRange& block);
   CopyState get_copy_state(const std::string& drive_uuid, const BlockRange& block);
   bool has_newest_version(const pb::Replica& replica, const BlockRange& block);
   bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids);
+  bool is_metadata_change_lost();
   bool is_excluded_case();
   bool try_change(const std::function<void()>& change, const std::function<void()>& undo);
 
@@ -101,6 +108,7 @@ class DamageLog {
   std::map<const TargetNode*, uint64_t> power_loss_start_counts_;  // At the last power loss.
   std::map<const TargetNode*, uint64_t> sealed_start_counts_;
   bool is_metadata_replaced_ = false;
+  uint64_t replaced_revision_ = 0;  // The highest that a replacement has taken from the metadata.
   std::vector<BlockRange> working_set_;
   // The keys keep the disks alive, so that no other disk gets their addresses.
   std::map<std::shared_ptr<const Disk>, std::string> drive_uuids_;

@@ -1,5 +1,7 @@
 #include "sim/drive_image.h"
 
+#include "target/drive_records.h"
+
 namespace twinblock::sim {
 namespace {
 
@@ -35,7 +37,10 @@ class Inspection {
     const auto store = co_await open_block_store(process_, *drive_, {});
     if (!store.is_ok()) co_return DriveImage();
     const StoreStatistics statistics = (*store)->get_statistics();
-    DriveImage image{true, statistics.commit_sequence, statistics.discarded_record_count};
+    const Result<DriveRecords> records = decode_records((*store)->get_records());
+    if (!records.is_ok()) co_return DriveImage();
+    DriveImage image{true, statistics.commit_sequence, records->highest_metadata_revision.number,
+                     statistics.discarded_record_count};
     RunBuffer content;
     for (const BlockRange& block : blocks) {
       if (!(co_await (*store)->read(block, ReadMode::kData, content)).is_ok()) co_return DriveImage();

@@ -8,6 +8,7 @@ namespace twinblock::sim {
 struct DriveImage {
   bool can_open = false;
   uint64_t commit_sequence = 0;
+  uint64_t metadata_revision = 0;
   uint64_t discarded_record_count = 0;
   std::map<BlockRange, BlockRun> runs;  // By single block. A block whose state is unknown is absent.
 

@@ -55,7 +55,6 @@ class FaultInjector {
 
  private:
   using DiskSnapshots = std::map<std::string, std::shared_ptr<Disk>>;  // By path.
-  using MetadataContent = std::map<std::string, std::string>;
   enum class Corruption : uint8_t { kFlippedBit, kZeroedSector, kUnreadableSector };
   enum class Effect : uint8_t { kNone, kDestroysData };
   struct FaultKind {
@@ -63,6 +62,12 @@ class FaultInjector {
     void (FaultInjector::*inject)();
     uint32_t weight;
     Effect effect = Effect::kNone;
+  };
+  struct DriveCopy {
+    TargetNode* host = nullptr;
+    const Disk* original = nullptr;
+    std::shared_ptr<Disk> disk;
+    bool is_accepted = false;  // The metadata has moved the drive to `host`.
   };
   struct SelectedFault {
     std::string_view name;
@@ -86,6 +91,7 @@ class FaultInjector {
   void destroy_target_in_power_loss();
   Task<> stop_and_restart_cluster();
   void stop_cluster();
+  void terminate_targets();
   void pause_target() { pause_node(choose_target(), draw_fault_duration()); }
   void pause_client() { pause_node(choose_client(), draw_fault_duration()); }
   void pause_manager() { pause_node(choose_manager(), draw_fault_duration()); }
@@ -139,7 +145,7 @@ class FaultInjector {
   void erase_drive();
   void swap_drives();
   void copy_drive(bool is_moved);
-  void unplug_copy(TargetNode& host, Disk& disk);
+  void record_copy_loss(const DriveCopy& copy);
   void clone_drive() { copy_drive(false); }
   void move_drive();
   void swap_addresses();
@@ -164,7 +170,7 @@ class FaultInjector {
   Duration next_burst_time_{};
   std::map<std::string, std::vector<std::shared_ptr<Disk>>> snapshots_;  // By path, oldest first.
   MetadataContent metadata_backup_;
-  std::set<const TargetNode*> accepted_copy_hosts_;
+  std::deque<DriveCopy> drive_copies_;
   std::set<std::string> drained_targets_;
   std::vector<std::unique_ptr<Extension>> extensions_;
   TaskScope admin_tasks_;

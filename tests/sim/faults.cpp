@@ -58,6 +58,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"fence", &FaultInjector::fence_client, 4},
       {"drain", &FaultInjector::drain_target, 1},
       {"planned_stop", &FaultInjector::stop_target_as_planned, 1},
+      {"clean_stop", &FaultInjector::terminate_targets, 1},
       {"cluster_stop", &FaultInjector::stop_cluster, 1},
       {"volume_change", &FaultInjector::change_volumes, 1},
       {"bit_rot", &FaultInjector::flip_bits, 3, Effect::kDestroysData},

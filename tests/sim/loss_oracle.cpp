@@ -5,10 +5,13 @@
 
 namespace twinblock::sim {
 
-const pb::GroupRecord& LossOracle::get_record(GroupId group_id) const {
+// The manager may have committed an epoch that has reached none of its replicas.
+pb::GroupRecord LossOracle::get_record(GroupId group_id) const {
   const ActiveRecords& records = damage_.get_active_records();
-  return records.contains(group_id) ? records.at(group_id).rbegin()->second
-                                    : pb::GroupRecord::default_instance();
+  pb::GroupRecord record = damage_.get_stored_group(group_id).active();
+  if (records.contains(group_id) && records.at(group_id).rbegin()->first > Epoch{record.epoch()})
+    record = records.at(group_id).rbegin()->second;
+  return record;
 }
 
 std::vector<pb::Replica> LossOracle::list_past_replicas(GroupId group_id) const {
@@ -35,6 +38,11 @@ bool LossOracle::is_missing(GroupId group_id, const pb::Replica& replica) {
          (damage_.has_damage(replica.drive_uuid()) && !damage_.get_image(*disk).can_open);
 }
 
+// The incarnation that has merged needs one too, because it has stored what it copied.
+bool LossOracle::has_witnesses(GroupId group_id, const pb::Replica& replica) const {
+  return damage_.has_witness(group_id, replica.drive_uuid()) && damage_.has_witness(replica);
+}
+
 bool LossOracle::has_unknown_tail(GroupId group_id, const pb::Replica& replica) {
   const pb::Replica* serving_replica = damage_.find_serving_replica(group_id, replica.drive_uuid());
   const TargetNode& target = *std::ranges::find(cluster_.targets, replica.target_name(), &Node::get_name);
@@ -42,8 +50,7 @@ bool LossOracle::has_unknown_tail(GroupId group_id, const pb::Replica& replica) 
       serving_replica != nullptr && target.is_running() &&
       target.has_started_since(target.get_start_count() - 1, serving_replica->incarnation());
   // A witness shows that no reply depended on a torn commit.
-  const bool is_proven =
-      !damage_.has_damage(replica.drive_uuid()) && damage_.has_witness(group_id, replica.drive_uuid());
+  const bool is_proven = !damage_.has_damage(replica.drive_uuid()) && has_witnesses(group_id, replica);
   return !has_stayed_up && !is_proven && damage_.get_image(*find_disk(replica)).discarded_record_count > 0;
 }
 
@@ -114,7 +121,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
 
 void LossOracle::inspect_groups() {
   for (const auto& [group_id, records] : damage_.get_active_records()) {
-    if (!lost_groups_.contains(group_id)) inspect_group(records.rbegin()->second);
+    if (!lost_groups_.contains(group_id)) inspect_group(get_record(group_id));
   }
 }
 
@@ -144,7 +151,8 @@ bool LossOracle::may_have_unreadable_blocks() const {
 bool LossOracle::may_need_salvage(GroupId group_id) {
   // Without the metadata, a missing drive may have been in a later epoch.
   if (damage_.is_metadata_replaced() && has_missing_drive(group_id)) return true;
-  const auto& replicas = get_record(group_id).replicas();
+  const pb::GroupRecord record = get_record(group_id);
+  const auto& replicas = record.replicas();
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
     return !is_in_sync(replica) || !can_merge(group_id, replica);
   });
@@ -158,12 +166,13 @@ bool LossOracle::can_merge(GroupId group_id, const pb::Replica& replica) {
 
 bool LossOracle::may_wait(GroupId group_id) {
   if (may_need_salvage(group_id)) return true;
-  const auto& replicas = get_record(group_id).replicas();
+  const pb::GroupRecord record = get_record(group_id);
+  const auto& replicas = record.replicas();
   const bool can_all_merge =
       std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id));
   return !replicas.empty() && std::ranges::none_of(replicas, [&](const pb::Replica& replica) {
     return is_in_sync(replica) && is_complete(group_id, replica) &&
-           (can_all_merge || damage_.has_witness(group_id, replica.drive_uuid()));
+           (can_all_merge || has_witnesses(group_id, replica));
   });
 }
 

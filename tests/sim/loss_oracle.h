@@ -41,12 +41,13 @@ class LossOracle {
   void allow_group_loss(GroupId group_id) { lost_groups_.insert(group_id); }
 
  private:
-  const pb::GroupRecord& get_record(GroupId group_id) const;
+  pb::GroupRecord get_record(GroupId group_id) const;
   // Each drive that an epoch of the group has named.
   std::vector<pb::Replica> list_past_replicas(GroupId group_id) const;
   bool has_failed(const TargetNode& target) const;
   const Disk* find_disk(const pb::Replica& replica);
   bool is_missing(GroupId group_id, const pb::Replica& replica);
+  bool has_witnesses(GroupId group_id, const pb::Replica& replica) const;
   bool has_unknown_tail(GroupId group_id, const pb::Replica& replica);
   bool is_complete(GroupId group_id, const pb::Replica& replica);
   bool can_merge(GroupId group_id, const pb::Replica& replica);

@@ -5,10 +5,9 @@ namespace twinblock::sim {
 
 // If this attempt to recover is refused, the operator repeats it after the faults.
 bool FaultInjector::replace_metadata(MetadataContent content, Duration manager_outage) {
-  if (!damage_.try_record_metadata_replacement()) return false;
-  for (Node& manager : cluster_.managers) stop_node(manager, false, {}, manager_outage);
   spdlog::info("FAULT the metadata is {}", content.empty() ? "lost" : "restored from a backup");
-  cluster_.metadata.content = std::move(content);
+  if (!damage_.try_replace_metadata(std::move(content))) return false;
+  for (Node& manager : cluster_.managers) stop_node(manager, false, {}, manager_outage);
   schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
   return true;
 }

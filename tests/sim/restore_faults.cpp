@@ -101,32 +101,29 @@ void FaultInjector::erase_only_copy() {
   }
 }
 
-// Once the manager has accepted the copy, `disk` is an old image of the drive.
-void FaultInjector::unplug_copy(TargetNode& host, Disk& disk) {
-  stop_node(host, false, [&] {
-    const std::shared_ptr<Disk> copy = std::exchange(host.extra_disk, nullptr);
-    if (!accepted_copy_hosts_.contains(&host)) return;
-    spdlog::info("FAULT {} loses its copy of {}, which the manager has accepted", host.get_name(),
-                 disk.get_path());
-    const bool has_old_image = damage_.get_drive_uuid(disk) == damage_.get_drive_uuid(*copy);
-    damage_.record_damage(has_old_image ? DamageKind::kRestore : DamageKind::kErasure, *copy, disk);
-    oracle_.inspect_groups();
-  });
+// Without the copy that the manager has accepted, the original is at best an old image of the drive.
+void FaultInjector::record_copy_loss(const DriveCopy& copy) {
+  spdlog::info("FAULT {} has lost its copy of {}, which the manager has accepted", copy.host->get_name(),
+               copy.disk->get_path());
+  const bool has_old_image = damage_.get_drive_uuid(*copy.original) == damage_.get_drive_uuid(*copy.disk);
+  damage_.record_damage(has_old_image ? DamageKind::kRestore : DamageKind::kErasure, *copy.disk,
+                        *copy.original);
+  oracle_.inspect_groups();
 }
 
-// Notes that the metadata has moved a drive to the target that holds its copy.
 void FaultInjector::observe_metadata() {
-  for (const TargetNode& host : cluster_.targets) {
-    if (!host.extra_disk || accepted_copy_hosts_.contains(&host)) continue;
-    const std::string& drive_uuid = damage_.get_drive_uuid(*host.extra_disk);
-    if (damage_.get_stored_drive(drive_uuid).target_name() != host.get_name()) continue;
-    accepted_copy_hosts_.insert(&host);
-    for (const auto& [target, disk] : damage_.find_disks(drive_uuid)) {
-      if (target == &host) continue;
-      if (context_.scenario.damage_scope == DamageScope::kOneTarget && !damage_.is_metadata_replaced())
-        context_.report_violation("clone", "a clone has displaced its running original " + disk->get_path());
-      damage_.record_damage(DamageKind::kRestore, *disk, *host.extra_disk);
-    }
+  for (DriveCopy& copy : drive_copies_) {
+    const std::string drive_uuid = damage_.get_drive_uuid(*copy.disk);
+    if (copy.is_accepted || damage_.get_stored_drive(drive_uuid).target_name() != copy.host->get_name())
+      continue;
+    copy.is_accepted = true;
+    // In this scope the original's target suffers no fault.
+    if (context_.scenario.damage_scope == DamageScope::kOneTarget)
+      context_.report_violation("clone",
+                                "a clone has displaced its running original " + copy.disk->get_path());
+    if (damage_.get_drive_uuid(*copy.original) == drive_uuid)
+      damage_.record_damage(DamageKind::kRestore, *copy.original, *copy.disk);
+    if (copy.host->extra_disk != copy.disk) record_copy_loss(copy);
   }
 }
 
@@ -144,11 +141,11 @@ void FaultInjector::copy_drive(bool is_moved) {
   const Duration duration = draw_fault_duration() + (is_moved ? 3s : 0s);
   if (is_moved) stop_node(origin, false, {}, duration);
   spdlog::info("FAULT {} gets a copy of {}", host.get_name(), disk.get_path());
-  accepted_copy_hosts_.erase(&host);
-  stop_node(
-      host, false, [&] { host.extra_disk = disk.clone(); }, draw_duration(random_, 100us, duration / 2));
-  schedule_end(duration, [this, &host, &origin, &disk, is_moved] {
-    unplug_copy(host, disk);
+  const DriveCopy& copy = drive_copies_.emplace_back(DriveCopy{&host, &disk, disk.clone()});
+  stop_node(host, false, [&] { host.extra_disk = copy.disk; }, draw_duration(random_, 100us, duration / 2));
+  schedule_end(duration, [this, &copy, &origin, is_moved] {
+    stop_node(*copy.host, false, [&copy] { copy.host->extra_disk.reset(); });
+    if (copy.is_accepted) record_copy_loss(copy);
     for (TargetNode& other : cluster_.targets) {
       if (is_moved && &other != &origin) stop_node(other, false, {}, 3s + draw_fault_duration());
     }

@@ -168,11 +168,10 @@ bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
 // Metadata that may be a backup is erased instead, and then recovered from the drives.
 bool SimulatedOperator::confirm_metadata(const pb::ClusterStatus& status, pb::WaitCause cause) {
   if (damage_.is_metadata_replaced() && !has_erased_metadata_) {
-    if (!damage_.try_record_metadata_replacement()) return erase_drives(list_restored_drives(status));
+    if (!damage_.try_replace_metadata({})) return erase_drives(list_restored_drives(status));
     spdlog::info("OPERATOR erases the metadata");
     context_.count_operator_action("erase_metadata");
     for (Node& manager : cluster_.managers) manager.crash();
-    cluster_.metadata.content.clear();
     for (Node& manager : cluster_.managers) manager.start();
     has_erased_metadata_ = true;
     return true;

@@ -27,6 +27,21 @@ void FaultInjector::destroy_target_in_power_loss() {
   destroy_target();
 }
 
+// One or all targets get SIGTERM, and their hosts reboot. A short stop timeout interrupts the seal.
+void FaultInjector::terminate_targets() {
+  const std::vector<TargetNode*> targets =
+      draw_boolean(random_) ? choose_targets() : std::vector{&choose_target()};
+  for (TargetNode* target : targets) {
+    spdlog::info("FAULT {} is terminated", target->get_name());
+    target->begin_clean_stop();
+  }
+  const Duration timeout = draw_duration(random_, context_.scenario.get_request_time(), 10s);
+  for (TargetNode* target : targets) {
+    context_.simulation.run_until([target] { return !target->is_stopping(); }, timeout);
+    stop_node(*target, draw_boolean(random_, 0.8));
+  }
+}
+
 // Seals the targets, and switches off all servers. The other faults continue meanwhile.
 Task<> FaultInjector::stop_and_restart_cluster() {
   std::vector<uint64_t> start_counts;
