@@ -33,6 +33,8 @@ class Initiator : public StreamHandler {
     if (stream_ != nullptr) stream_->send(bytes);
   }
   void observe_next_request(RequestObserver observer) { next_observer_ = std::move(observer); }
+  // As in Linux, the high bits of each tag then hold a counter, so that a tag is rarely reused.
+  void enable_tag_generations() { generation_step_ = kMaxRequestCount; }
   bool is_closed() const { return is_closed_; }
   // Closes the stream. Unanswered requests complete with kConnectionLost.
   void close() {
@@ -44,6 +46,8 @@ class Initiator : public StreamHandler {
   }
 
  protected:
+  static constexpr uint64_t kMaxRequestCount = 1 << 12;
+
   // Occupies the lowest free request id while it exists.
   struct PendingRequest {
     PendingRequest(Initiator& owner, ByteSpan output, MutableByteSpan input)
@@ -54,7 +58,9 @@ class Initiator : public StreamHandler {
           completion(owner.environment_) {
       id = std::ranges::find(requests, nullptr) - requests.begin();
       if (id == requests.size()) requests.push_back(nullptr);
+      TWINBLOCK_CHECK(id < kMaxRequestCount);
       requests[id] = this;
+      tag = id + (owner.generation_ += owner.generation_step_);
     }
     ~PendingRequest() { requests[id] = nullptr; }
 
@@ -64,6 +70,7 @@ class Initiator : public StreamHandler {
     std::optional<RequestObserver> observer;
     WaitQueue completion;
     uint16_t id;
+    uint64_t tag;  // The NBD cookie. Its low 16 bits are the NVMe command id.
     uint32_t status = kConnectionLost;
     uint64_t value = 0;
   };
@@ -71,12 +78,13 @@ class Initiator : public StreamHandler {
   // Returns the number of bytes consumed, or 0 to wait for more.
   virtual size_t handle_message(ByteSpan bytes) = 0;
 
-  PendingRequest& get_request(size_t id) const {
+  PendingRequest& get_request(uint64_t tag) const {
+    const size_t id = tag % kMaxRequestCount;
     TWINBLOCK_CHECK(id < requests_.size() && requests_[id] != nullptr);
     return *requests_[id];
   }
-  void complete_request(size_t id, uint32_t status, uint64_t value = 0) const {
-    PendingRequest& request = get_request(id);
+  void complete_request(uint64_t tag, uint32_t status, uint64_t value = 0) const {
+    PendingRequest& request = get_request(tag);
     request.status = status;
     request.value = value;
     request.completion.notify_all();
@@ -102,6 +110,8 @@ class Initiator : public StreamHandler {
   WaitQueue close_waiters_;
   std::vector<PendingRequest*> requests_;
   std::optional<RequestObserver> next_observer_;
+  uint64_t generation_ = 0;
+  uint64_t generation_step_ = 0;
   bool is_closed_ = false;
 };
 

@@ -23,7 +23,7 @@ Task<std::optional<nbd::ExportDetails>> NbdInitiator::select_export(std::string 
 
 Task<uint32_t> NbdInitiator::execute_request(nbd::Request request, ByteSpan output, MutableByteSpan input) {
   PendingRequest pending(*this, output, input);
-  request.cookie = pending.id;
+  request.cookie = pending.tag;
   send_bytes(get_object_bytes(request));
   send_bytes(output);
   if (pending.observer) {

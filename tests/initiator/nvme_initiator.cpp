@@ -62,7 +62,7 @@ Task<NvmeResponse> NvmeInitiator::execute_command(nvme::Command command, ByteSpa
                                                   MutableByteSpan input) {
   PendingRequest pending(*this, output, input);
   const ByteSpan capsule_data = output.size() <= options_.max_capsule_data_bytes ? output : ByteSpan();
-  command.command_id = pending.id;
+  command.command_id = pending.tag;
   command.sgl_type = capsule_data.empty() ? nvme::kSglTransport : nvme::kSglInCapsule;
   command.sgl_size_bytes = output.size() + input.size();
   send_pdu({nvme::CommandPdu{{.type = nvme::kCommandCapsule}, command}, capsule_data, framing_},

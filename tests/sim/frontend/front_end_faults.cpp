@@ -145,7 +145,7 @@ class FrontEndFaults final : public Extension {
 
   Task<> stop_daemon(Victim victim) {
     co_await start_requests_or_lose_replies(victim);
-    victim.machine.get_daemon().stop();
+    victim.machine.stop_daemon();
   }
 
   Task<> restart_daemon(Victim victim) {

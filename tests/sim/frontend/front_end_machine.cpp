@@ -2,6 +2,7 @@
 
 #include "frontend/daemon/control_socket.h"
 #include "frontend/daemon/saved_state.h"
+#include "tools/history/checker.h"
 
 namespace twinblock::sim {
 namespace {
@@ -42,8 +43,12 @@ FrontEndMachine::FrontEndMachine(const RunComponents& components, size_t client_
                .nbd_socket_path = kNbdSocketPath,
                .nvme_address = kNvmeAddress,
                .allowed_host_nqn = kHostNqn},
-      daemon_(context_, client_.get_process(), sockets_,
-              std::bind_front(&FrontEndMachine::connect_new_exports, this)) {
+      daemon_(context_, client_.get_process(), sockets_, [this](int64_t start_ns) {
+        // A crash can interrupt a detach, and the export then resumes.
+        std::erase_if(detached_instance_ids_,
+                      [this](uint64_t instance_id) { return is_export_working(instance_id); });
+        connect_new_exports(start_ns);
+      }) {
   if (!options_.has_control_socket) draw_command_line();
   // G5 bounds one request to the client library. A host's request also waits for reconnects and resends.
   client_.add_excluded_time({}, Duration::max());
@@ -165,22 +170,59 @@ void FrontEndMachine::detach_volume(const std::string& volume_name) {
   if (options_.has_control_socket) {
     commands_.spawn(run_detach(volume_name));
   } else {
-    daemon_.stop();
+    stop_daemon();
   }
+}
+
+void FrontEndMachine::stop_daemon() {
+  if (daemon_.get_state() != State::kReady) return;
+  for (const pb::ExportRecord& record : daemon_.get_saved_state().exports()) note_planned_end(record);
+  daemon_.stop();
+}
+
+// Asks the history checker, which does not depend on what the daemon knows, whether a write could land now.
+bool FrontEndMachine::was_fenced(AttachmentId attachment_id) const {
+  history::History history = context_.copy_history();
+  history.operations = {{.attachment_id = to_integer(attachment_id),
+                         .invoke_ns = context_.get_time_ns(),
+                         .response_ns = context_.get_time_ns(),
+                         .write_id = kFirstWriteId,
+                         .kind = history::OperationKind::kWrite,
+                         .outcome = history::Outcome::kOk}};
+  return history::check_history(history).verdict != history::Verdict::kOk;
+}
+
+void FrontEndMachine::note_planned_end(const pb::ExportRecord& record) {
+  if (is_export_working(record.instance_id()) && !was_fenced(identify_export(record).attachment_id))
+    detached_instance_ids_.insert(record.instance_id());
+}
+
+// An NBD name stays valid until its export fails. After a detach and a new attach, it selects the new export.
+ExportIdentity FrontEndMachine::find_successor(const std::string& volume_name, ExportIdentity previous) {
+  const pb::ExportRecord* record = find_record(volume_name);
+  return record != nullptr && detached_instance_ids_.contains(previous.instance_id) ? identify_export(*record)
+                                                                                    : previous;
+}
+
+ExportIdentity FrontEndMachine::identify_export(const pb::ExportRecord& record) {
+  const ExportIdentity identity{record.instance_id(), record.mode(), AttachmentId{record.attachment_id()}};
+  return identities_.emplace(record.instance_id(), identity).first->second;
 }
 
 Task<> FrontEndMachine::run_detach(std::string volume_name) {
   const pb::ExportRecord* record = find_record(volume_name);
   if (record == nullptr) co_return;
-  const auto session = std::ranges::find(sessions_, record->instance_id(), &HostSession::get_instance_id);
-  if (session == sessions_.end()) co_return;
+  note_planned_end(*record);
+  const ExportIdentity identity = identify_export(*record);
   history::FenceEvent fence{.volume_id = cluster_.volumes.at(volume_name).volume_id(),
-                            .attachment_id = to_integer((*session)->get_host().get_id()),
+                            .attachment_id = to_integer(identity.attachment_id),
                             .invoke_ns = context_.get_time_ns()};
   pb::DaemonRequest request;
   request.mutable_detach()->set_volume_name(volume_name);
   request.mutable_detach()->set_force(true);
-  if (!(co_await call_daemon(request)).is_ok()) co_return;
+  const Status status = co_await call_daemon(request);
+  if (is_export_working(identity.instance_id)) detached_instance_ids_.erase(identity.instance_id);
+  if (!status.is_ok()) co_return;
   fence.response_ns = context_.get_time_ns();
   context_.add_fence(fence);
 }
@@ -232,11 +274,11 @@ void FrontEndMachine::connect_export(const pb::ExportDescription& description, i
   HostTarget target{.address = description.nvme_address(),
                     .export_name = description.subsystem_nqn(),
                     .volume = cluster_.volumes.at(record.volume_name()),
-                    .mode = record.mode(),
-                    .attachment_id = AttachmentId{record.attachment_id()},
-                    .is_export_working = [this, instance_id] { return is_export_working(instance_id); }};
-  context_.add_attach({target.volume.volume_id(), record.attachment_id(), client_.get_name(),
-                       history::convert_mode(record.mode()), invoke_ns, context_.get_time_ns()});
+                    .identity = identify_export(record),
+                    .observer = *this};
+  context_.add_attach({target.volume.volume_id(), to_integer(target.identity.attachment_id),
+                       client_.get_name(), history::convert_mode(record.mode()), invoke_ns,
+                       context_.get_time_ns()});
   const bool uses_nbd = description.subsystem_nqn().empty();
   if (uses_nbd) {
     target.address = "unix:" + description.nbd_socket_path();
@@ -248,8 +290,7 @@ void FrontEndMachine::connect_export(const pb::ExportDescription& description, i
   }
   const auto create_host = uses_nbd ? create_nbd_host : create_nvme_host;
   sessions_.push_back(std::make_shared<HostSession>(
-      context_, host_process_, create_host(context_, host_process_, sockets_, std::move(target)),
-      instance_id));
+      context_, host_process_, create_host(context_, host_process_, sockets_, std::move(target))));
 }
 
 }  // namespace twinblock::sim

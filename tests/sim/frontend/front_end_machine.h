@@ -9,7 +9,7 @@ namespace twinblock::sim {
 // A client machine that runs `twinblock serve`, its hosts, and an operator who keeps volumes attached. The
 // daemon has the client's process, so every fault of a client hits it. The hosts have their own, and survive
 // everything but a power loss.
-class FrontEndMachine final : public ClientProgram {
+class FrontEndMachine final : public ClientProgram, public ExportObserver {
  public:
   FrontEndMachine(const RunComponents& components, size_t client_index);
 
@@ -18,6 +18,11 @@ class FrontEndMachine final : public ClientProgram {
   void start_burst() override;
   void hold_attachments() override;
   bool is_idle() const override;
+  bool is_export_working(uint64_t instance_id) const override;
+  ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) override;
+  std::vector<RequestPointer>& get_writes(const std::string& volume_name) override {
+    return writes_[volume_name];
+  }
 
   ClientMachine& get_client() const { return client_; }
   size_t get_client_index() const { return client_index_; }
@@ -26,6 +31,7 @@ class FrontEndMachine final : public ClientProgram {
   std::shared_ptr<HostSession> choose_session();
   // `twinblock detach --force`, or SIGTERM for a daemon without a control socket.
   void detach_volume(const std::string& volume_name);
+  void stop_daemon();
   // The next start of the daemon names another volume or mode.
   void draw_command_line();
 
@@ -38,7 +44,9 @@ class FrontEndMachine final : public ClientProgram {
   Task<> run_detach(std::string volume_name);
   Task<Status> call_daemon(pb::DaemonRequest request);
   const pb::ExportRecord* find_record(const std::string& volume_name) const;
-  bool is_export_working(uint64_t instance_id) const;
+  ExportIdentity identify_export(const pb::ExportRecord& record);
+  bool was_fenced(AttachmentId attachment_id) const;
+  void note_planned_end(const pb::ExportRecord& record);
   void connect_new_exports(int64_t invoke_ns);
   void connect_export(const pb::ExportDescription& description, int64_t invoke_ns);
 
@@ -51,7 +59,11 @@ class FrontEndMachine final : public ClientProgram {
   DaemonOptions options_;
   DaemonProcess daemon_;
   bool is_holding_ = false;
+  std::map<uint64_t, ExportIdentity> identities_;  // By instance id.
   std::set<uint64_t> connected_instance_ids_;
+  // The operator ended these exports before they had failed or were fenced.
+  std::set<uint64_t> detached_instance_ids_;
+  std::map<std::string, std::vector<RequestPointer>> writes_;
   std::vector<std::shared_ptr<HostSession>> sessions_;
   TaskScope commands_{host_process_};
   TaskScope tasks_{host_process_};

@@ -24,10 +24,10 @@ void Host::abort_io() {
 }
 
 // The recorder has just added one operation for each block of `range`.
-Host::RequestPointer Host::make_request(OperationKind kind, ByteRange range) {
+RequestPointer Host::make_request(OperationKind kind, ByteRange range) {
   const size_t block_count =
       (range.offset_bytes + range.size_bytes - 1) / kBlockSize - range.offset_bytes / kBlockSize + 1;
-  return std::make_shared<Request>(Request{
+  return std::make_shared<HostRequest>(HostRequest{
       .kind = kind, .ranges = {range}, .unread_operations = context_.list_last_operations(block_count)});
 }
 
@@ -79,12 +79,16 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
   if (!request->connections.empty() && request->kind != OperationKind::kRead)
     context_.count_event("front_end.resent_write");
   request->connections.push_back(connection);
-  connection->observe_consumption([&context = context_, weak_request = std::weak_ptr(request)] {
-    const RequestPointer current = weak_request.lock();
-    if (!current || current->result) return;
-    const int64_t time_ns = context.get_time_ns();
-    for (history::Operation* operation : current->unread_operations) operation->invoke_ns = time_ns;
-  });
+  connection->observe_consumption(
+      [&context = context_, attachment_id = get_id(), weak_request = std::weak_ptr(request)] {
+        const RequestPointer current = weak_request.lock();
+        if (!current || current->result) return;
+        const int64_t time_ns = context.get_time_ns();
+        for (history::Operation* operation : current->unread_operations) {
+          operation->invoke_ns = time_ns;
+          operation->attachment_id = to_integer(attachment_id);
+        }
+      });
 }
 
 void Host::observe_data(const RequestPointer& request, HostConnection& connection) {
@@ -112,8 +116,9 @@ Task<bool> Host::wait_until_connected() {
 }
 
 void Host::note_overlaps(const RequestPointer& request) {
-  std::erase_if(writes_, [](const RequestPointer& other) { return other->result.has_value(); });
-  for (const RequestPointer& other : writes_) {
+  std::vector<RequestPointer>& writes = target_.observer.get_writes(target_.volume.name());
+  std::erase_if(writes, [](const RequestPointer& other) { return other->result.has_value(); });
+  for (const RequestPointer& other : writes) {
     const auto match =
         std::ranges::find_first_of(request->ranges, other->ranges, [](ByteRange left, ByteRange right) {
           return left.offset_bytes < right.offset_bytes + right.size_bytes &&
@@ -121,21 +126,21 @@ void Host::note_overlaps(const RequestPointer& request) {
         });
     if (match != request->ranges.end()) request->overlaps_write = other->overlaps_write = true;
   }
-  writes_.push_back(request);
+  writes.push_back(request);
 }
 
 // A file system, whose writes never overlap, must survive a crash of the daemon or a lost connection. So a
 // working exclusive export may fail such a write only for a timeout or lost data, which NBD reports alike.
-void Host::check_continuity(const Request& request, const Status& status, Duration latency) {
+void Host::check_continuity(const HostRequest& request, const Status& status, Duration latency) {
   if (request.kind == OperationKind::kRead || request.overlaps_write ||
-      target_.mode != pb::ATTACHMENT_MODE_EXCLUSIVE || context_.scenario.damage_scope != DamageScope::kNone ||
+      get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE || context_.scenario.damage_scope != DamageScope::kNone ||
       latency > AttachOptions().io_timeout / 2 || context_.counters.contains("fault.clock")) {
     return;
   }
   if (request.connections.size() > 1) context_.count_event("check.continuity");
   const bool is_io_error =
       status.get_code() == ErrorCode::kIoError || status.get_code() == ErrorCode::kDataLoss;
-  if (!is_io_error || !target_.is_export_working()) return;
+  if (!is_io_error || !is_export_working()) return;
   context_.report_violation(
       "continuity",
       fmt::format(
@@ -170,7 +175,7 @@ Task<Status> Host::execute_request(RequestPointer request) {
     co_await wait_for_daemon_close(request);
     status = Status(ErrorCode::kUnavailable, "the host has lost its connection");
   }
-  if (!status->is_ok() && status->get_code() != ErrorCode::kMiscompare && !target_.is_export_working())
+  if (!status->is_ok() && status->get_code() != ErrorCode::kMiscompare && !is_export_working())
     status = make_error(ErrorCode::kFenced, "the export has ended: {}", *status);
   request->result = status;
   co_return *status;

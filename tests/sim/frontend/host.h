@@ -7,28 +7,59 @@
 //   daemon never read it, it must have no effect.
 #pragma once
 
+#include "frontend/write_table.h"
 #include "sim/frontend/socket_table.h"
 
 namespace twinblock::sim {
 
-// What a host knows about the export that it uses.
+struct HostRequest {
+  history::OperationKind kind = history::OperationKind::kRead;
+  std::vector<ByteRange> ranges;  // Only a discard can have several.
+  ByteSpan data;
+  ByteSpan expected;
+  MutableByteSpan output;
+  // Whether a discard is sent as write-zeroes, and not as trim or Dataset Management.
+  bool uses_write_zeroes = false;
+  // The recorded operations, until the daemon has read a whole transmission.
+  std::vector<history::Operation*> unread_operations;
+  std::vector<std::shared_ptr<HostConnection>> connections;  // One for each transmission.
+  bool overlaps_write = false;  // Another write to one of its sectors was in flight at the same time.
+  std::optional<Status> result;
+};
+using RequestPointer = std::shared_ptr<HostRequest>;
+
+struct ExportIdentity {
+  uint64_t instance_id = 0;
+  pb::AttachmentMode mode = pb::ATTACHMENT_MODE_SHARED;
+  // The export's first attachment. It also stands for those that resume it, so a fence must stop them too.
+  AttachmentId attachment_id{};
+};
+
+// What the record of a host needs, and its protocol does not tell.
+class ExportObserver {
+ public:
+  virtual ~ExportObserver() = default;
+  virtual bool is_export_working(uint64_t instance_id) const = 0;
+  // Returns the current export of the volume if a client of `previous` is allowed to use it, else `previous`.
+  virtual ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) = 0;
+  // Includes the writes in flight of all hosts of the machine.
+  virtual std::vector<RequestPointer>& get_writes(const std::string& volume_name) = 0;
+};
+
 struct HostTarget {
   std::string address;
   std::string export_name;  // The NBD export name, or the subsystem NQN.
   pb::VolumeRecord volume;
-  pb::AttachmentMode mode = pb::ATTACHMENT_MODE_SHARED;
-  // The export's first attachment. It also stands for those that resume it, so a fence must stop them too.
-  AttachmentId attachment_id{};
-  // Neither protocol tells a failed export from other errors.
-  std::function<bool()> is_export_working;
+  ExportIdentity identity;
+  ExportObserver& observer;
 };
 
 class Host : public Attachment {
  public:
   Host(RunContext& context, Process& process, SocketTable& sockets, HostTarget target);
 
-  AttachmentId get_id() const override { return target_.attachment_id; }
-  pb::AttachmentMode get_mode() const override { return target_.mode; }
+  AttachmentId get_id() const override { return target_.identity.attachment_id; }
+  pb::AttachmentMode get_mode() const override { return target_.identity.mode; }
   const pb::VolumeState& get_volume_state() const override { return volume_state_; }
   // A host does not learn of a fence, and goes on writing.
   bool is_fenced() const override { return false; }
@@ -44,6 +75,8 @@ class Host : public Attachment {
   Task<Status> flush() override { co_return Status(); }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
 
+  uint64_t get_instance_id() const { return target_.identity.instance_id; }
+  bool is_export_working() const { return target_.observer.is_export_working(get_instance_id()); }
   virtual bool is_connected() const = 0;
   // Whether the protocol has compare-and-write and reservations.
   virtual bool has_nvme_commands() const = 0;
@@ -52,29 +85,9 @@ class Host : public Attachment {
   virtual void cut_connection() = 0;
 
  protected:
-  struct ByteRange {
-    uint64_t offset_bytes = 0;
-    uint64_t size_bytes = 0;
-  };
-  struct Request {
-    history::OperationKind kind = history::OperationKind::kRead;
-    std::vector<ByteRange> ranges;  // Only a discard can have several.
-    ByteSpan data;
-    ByteSpan expected;
-    MutableByteSpan output;
-    // Whether a discard is sent as write-zeroes, and not as trim or Dataset Management.
-    bool uses_write_zeroes = false;
-    // The recorded operations, until the daemon has read a whole transmission.
-    std::vector<history::Operation*> unread_operations;
-    std::vector<std::shared_ptr<HostConnection>> connections;  // One for each transmission.
-    bool overlaps_write = false;  // Another write to one of its sectors was in flight at the same time.
-    std::optional<Status> result;
-  };
-  using RequestPointer = std::shared_ptr<Request>;
-
   // Returns nothing if the connection was lost before the reply. Precondition: is_connected().
   virtual Task<std::optional<Status>> transmit_request(RequestPointer request) = 0;
-  virtual bool can_resend(const Request& request) const = 0;
+  virtual bool can_resend(const HostRequest& request) const = 0;
   virtual void close_connections() = 0;
 
   // Call these right after the command, or the last of its data, has been sent on `connection`.
@@ -88,7 +101,7 @@ class Host : public Attachment {
   RunContext& context_;
   Process& process_;
   SocketTable& sockets_;
-  const HostTarget target_;
+  HostTarget target_;
   pb::VolumeState volume_state_;
   Duration hold_timeout_{};  // How long after the loss of the connection requests still wait for a new one.
   WaitQueue state_changes_{process_};
@@ -99,12 +112,11 @@ class Host : public Attachment {
   Task<Status> execute_request(RequestPointer request);
   Task<> wait_for_daemon_close(RequestPointer request);
   void note_overlaps(const RequestPointer& request);
-  void check_continuity(const Request& request, const Status& status, Duration latency);
+  void check_continuity(const HostRequest& request, const Status& status, Duration latency);
 
   bool is_stopped_ = false;
   std::optional<TimePoint> disconnection_time_;
-  std::vector<RequestPointer> writes_;  // Includes all that are in flight.
-  RequestPointer plugged_discard_;      // Later discards are merged into it, as in the Linux block layer.
+  RequestPointer plugged_discard_;  // Later discards are merged into it, as in the Linux block layer.
 };
 
 std::unique_ptr<Host> create_nbd_host(RunContext& context, Process& process, SocketTable& sockets,

@@ -36,6 +36,15 @@ bool HostConnection::Endpoint::has_peer_closed() const {
   return connection_->get_end(side_).has_close_arrived;
 }
 
+size_t HostConnection::Endpoint::get_unread_bytes() const {
+  return unconsumed_.size() + connection_->get_end(side_).arrived.size();
+}
+
+bool HostConnection::Endpoint::has_peer_read_all() const {
+  const End& peer = connection_->get_end(get_opposite_side(side_));
+  return connection_->transport_ != Transport::kRemoteTcp && peer.read_bytes == peer.sent_bytes;
+}
+
 std::string HostConnection::Endpoint::release_input() {
   handler_ = nullptr;
   return std::exchange(unconsumed_, {});
@@ -141,7 +150,7 @@ void HostConnection::close_end(Side side) {
   get_end(side).endpoint = nullptr;
   End& peer = get_end(get_opposite_side(side));
   peer.is_close_in_flight = true;
-  if (transport_ == Transport::kTcp || side == Side::kDaemon)
+  if (transport_ != Transport::kUnix || side == Side::kDaemon)
     return schedule_delivery(get_opposite_side(side));
   // On a Unix socket, the bytes in flight are those that the host may not have written yet.
   if (!peer.has_close_arrived)

@@ -12,8 +12,9 @@ class HostConnection : public std::enable_shared_from_this<HostConnection> {
  public:
   enum class Side : uint8_t { kHost, kDaemon };
   enum class Transport : uint8_t {
-    kUnix,  // The daemon can see the host's close at once.
-    kTcp,   // A close arrives after the bytes that precede it, and a stall delays it.
+    kUnix,         // The daemon can see the host's close at once.
+    kLoopbackTcp,  // A close arrives after the bytes that precede it, and a stall delays it.
+    kRemoteTcp,    // The same, and the daemon cannot see how much the host has read.
   };
 
   // Closes its end of the connection when it is destroyed.
@@ -27,6 +28,8 @@ class HostConnection : public std::enable_shared_from_this<HostConnection> {
     size_t get_queued_bytes() const override { return queued_.size(); }
     void set_receiving(bool is_receiving) override;
     bool has_peer_closed() const override;
+    size_t get_unread_bytes() const override;
+    bool has_peer_read_all() const override;
     const PeerIdentity& get_peer() const override { return peer_; }
 
     // Stops the callbacks, and returns the bytes that were read but not consumed.

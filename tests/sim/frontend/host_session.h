@@ -1,7 +1,6 @@
 #pragma once
 
 #include "sim/frontend/host.h"
-#include "sim/reservation_log.h"
 
 namespace twinblock::sim {
 
@@ -9,15 +8,11 @@ namespace twinblock::sim {
 // machine does that nobody has stopped.
 class HostSession {
  public:
-  HostSession(RunContext& context, Process& process, std::unique_ptr<Host> host, uint64_t instance_id)
-      : context_(context),
-        process_(process),
-        instance_id_(instance_id),
-        host_(*host),
-        attachment_(std::move(host), context.recording) {}
+  HostSession(RunContext& context, Process& process, std::unique_ptr<Host> host)
+      : context_(context), process_(process), host_(*host), attachment_(std::move(host), context.recording) {}
 
   Host& get_host() const { return host_; }
-  uint64_t get_instance_id() const { return instance_id_; }
+  uint64_t get_instance_id() const { return host_.get_instance_id(); }
   const std::string& get_volume_name() const { return host_.get_volume_state().volume().name(); }
   bool is_idle() const { return activities_.is_empty() && disconnection_.is_empty(); }
   bool is_ending() const { return is_ending_; }
@@ -33,7 +28,6 @@ class HostSession {
 
   RunContext& context_;
   Process& process_;
-  uint64_t instance_id_;
   Host& host_;
   history::RecordedAttachment attachment_;
   size_t burst_count_ = 0;

@@ -76,7 +76,7 @@ class NbdHost final : public Host {
     bool is_usable() const { return has_export && !initiator->is_closed(); }
   };
 
-  bool can_resend(const Request& /*request*/) const override { return true; }
+  bool can_resend(const HostRequest& /*request*/) const override { return true; }
 
   void close_connections() override {
     for (const Link& link : links_) {
@@ -90,7 +90,12 @@ class NbdHost final : public Host {
     link = {socket->connection, std::make_shared<NbdInitiator>(process_, std::move(socket->stream))};
     link.has_export =
         (co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo)).has_value();
-    if (!link.has_export) link.initiator->close();
+    if (link.has_export) {
+      if (links_.size() > 1) link.initiator->enable_tag_generations();
+      target_.identity = target_.observer.find_successor(target_.volume.name(), target_.identity);
+    } else {
+      link.initiator->close();
+    }
     co_return link.has_export;
   }
 
@@ -110,7 +115,7 @@ class NbdHost final : public Host {
     }
   }
 
-  static nbd::Request encode_request(const Request& request) {
+  static nbd::Request encode_request(const HostRequest& request) {
     const ByteRange range = request.ranges.front();
     nbd::Request header{.flags = 0, .offset_bytes = range.offset_bytes, .size_bytes = range.size_bytes};
     if (request.kind != history::OperationKind::kDiscard) {

@@ -74,6 +74,7 @@ class NvmeHost final : public Host {
     reconnect_delay_ = choose_value<Duration>(random, {10ms, 1s, 1s, 10s});
     io_queue_count_ = 1 + random.draw_below(3);
     stops_when_refused_ = draw_boolean(random);
+    has_tag_generations_ = draw_boolean(random, 0.7);
     options_ = {.subsystem_nqn = target_.export_name,
                 .host_nqn = kHostNqn,
                 .digest_flags = choose_value<uint8_t>(random, {0, nvme::kHeaderDigest | nvme::kDataDigest}),
@@ -136,7 +137,7 @@ class NvmeHost final : public Host {
     std::shared_ptr<NvmeInitiator> initiator;
   };
 
-  bool can_resend(const Request& request) const override {
+  bool can_resend(const HostRequest& request) const override {
     return request.connections.size() <=
            (request.kind == OperationKind::kCompareAndWrite ? 0 : kMaxRetryCount);
   }
@@ -200,6 +201,7 @@ class NvmeHost final : public Host {
       const NvmeResponse response = co_await queue.initiator->connect_queue(options);
       if (response.status != nvme::kSuccess) co_return response.status;
       if (queues_.front().initiator->is_closed()) co_return kConnectionLost;
+      if (has_tag_generations_) queue.initiator->enable_tag_generations();
       if (options.queue_id != 0) continue;
       options.controller_id = response.value;
       controller_tasks.spawn(send_keep_alives(queue));
@@ -230,7 +232,8 @@ class NvmeHost final : public Host {
     status = co_await execute_command(queue, command, io_timeout_, data);
   }
 
-  Task<uint32_t> execute_compare_and_write(Queue queue, const Request& request, RequestObserver observer) {
+  Task<uint32_t> execute_compare_and_write(Queue queue, const HostRequest& request,
+                                           RequestObserver observer) {
     nvme::Command command =
         make_sector_command(nvme::kCompare, request.ranges.front().offset_bytes, request.data.size());
     command.flags = nvme::kFusedFirst;
@@ -247,7 +250,7 @@ class NvmeHost final : public Host {
         : compare_status;
   }
 
-  Task<uint32_t> execute_deallocation(Queue queue, const Request& request) {
+  Task<uint32_t> execute_deallocation(Queue queue, const HostRequest& request) {
     std::vector<nvme::DatasetRange> ranges;
     ranges.reserve(request.ranges.size());
     for (const ByteRange& range : request.ranges) {
@@ -261,7 +264,7 @@ class NvmeHost final : public Host {
     co_return co_await execute_command(queue, command, io_timeout_, std::as_bytes(std::span(ranges)));
   }
 
-  Task<uint32_t> start_request(const Queue& queue, const Request& request, RequestObserver observer) {
+  Task<uint32_t> start_request(const Queue& queue, const HostRequest& request, RequestObserver observer) {
     if (request.kind == OperationKind::kCompareAndWrite)
       return execute_compare_and_write(queue, request, std::move(observer));
     queue.initiator->observe_next_request(std::move(observer));
@@ -288,6 +291,7 @@ class NvmeHost final : public Host {
   Duration reconnect_delay_{};
   size_t io_queue_count_ = 1;
   bool stops_when_refused_ = false;  // Linux 6.12 obeys the Do Not Retry bit of a Connect; 6.1 does not.
+  bool has_tag_generations_ = true;
   State state_ = State::kConnecting;
   std::vector<Queue> queues_;  // By queue id.
   TaskScope tasks_{process_};

@@ -41,8 +41,7 @@ std::optional<SocketTable::ConnectedSocket> SocketTable::connect(const std::stri
   if (listener == listeners_.end()) return std::nullopt;
   std::erase_if(connections_, [](const auto& connection) { return !connection->is_open(Side::kDaemon); });
   const auto connection = connections_.emplace_back(std::make_shared<HostConnection>(
-      context_,
-      address.starts_with("unix:") ? HostConnection::Transport::kUnix : HostConnection::Transport::kTcp));
+      context_, address.starts_with("unix:") ? HostConnection::Transport::kUnix : tcp_transport_));
   listener->second->queue_stream(
       std::make_unique<HostConnection::Endpoint>(connection, Side::kDaemon, daemon_process_));
   return ConnectedSocket{connection,

@@ -31,6 +31,8 @@ class SocketTable {
   RunContext& context_;
   Process& daemon_process_;
   Process& host_process_;
+  HostConnection::Transport tcp_transport_ = choose_value(
+      context_.random, {HostConnection::Transport::kLoopbackTcp, HostConnection::Transport::kRemoteTcp});
   std::map<std::string, BoundListener*> listeners_;
   std::set<std::string> socket_files_;
   std::vector<std::shared_ptr<HostConnection>> connections_;
