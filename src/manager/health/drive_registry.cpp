@@ -117,7 +117,8 @@ DriveRegistry::Identity DriveRegistry::identify_drive(const Shard& shard,
   const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
   if (drive == nullptr) return Identity::kOriginal;
   if (drive->shard != nullptr && !drive->shard->is_silent) return Identity::kDuplicate;
-  if (drive->target != shard.target && shows_new_rollback(*drive, inventory, shard.incarnation))
+  if (drive->target != shard.target && !drive->groups.empty() &&
+      shows_new_rollback(*drive, inventory, shard.incarnation))
     return Identity::kDuplicate;
   const bool is_in_place =
       drive->target == shard.target && drive->stored->path() == inventory.report().path();
