@@ -1,5 +1,6 @@
 #include "config/cluster_config.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -20,6 +21,23 @@ std::string get_environment_variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
+// Release 1.0.0 wrote `encrypt_data = false` into the files that it generated, so that line is no opt-out.
+Encryption read_data_encryption(TomlReader& reader) {
+  bool allows_unencrypted_data = false;
+  reader.read_boolean(kAllowUnencryptedDataKey, allows_unencrypted_data);
+  bool encrypts_data = !allows_unencrypted_data;
+  reader.read_boolean("encrypt_data", encrypts_data);
+  if (encrypts_data && allows_unencrypted_data) {
+    reader.reject_key(kAllowUnencryptedDataKey, "contradicts encrypt_data = true; remove one of them");
+  } else if (!encrypts_data && !allows_unencrypted_data) {
+    reader.warn_about_key("encrypt_data",
+                          fmt::format("false has no effect, and block data is encrypted; remove the line, or "
+                                      "replace it with {} = true on a trusted fabric",
+                                      kAllowUnencryptedDataKey));
+  }
+  return allows_unencrypted_data ? Encryption::kHandshakeOnly : Encryption::kAlways;
+}
+
 }  // namespace
 
 std::string get_host_name() {
@@ -32,9 +50,7 @@ std::string read_cluster_keys(TomlReader& reader, ClusterConfig& config) {
   reader.require_keys({"managers", "credential"});
   reader.read_strings("managers", config.manager_addresses, validate_address);
   reader.read_string("source_address", config.source_host);
-  bool is_encrypted = false;
-  reader.read_boolean("encrypt_data", is_encrypted);
-  config.data_encryption = is_encrypted ? Encryption::kAlways : Encryption::kHandshakeOnly;
+  config.data_encryption = read_data_encryption(reader);
   std::string credential_path;
   reader.read_path("credential", credential_path);
   config.revocation_directories = {std::filesystem::path(credential_path).parent_path()};

@@ -11,12 +11,14 @@ namespace twinblock {
 
 class TomlReader;
 
+constexpr const char* kAllowUnencryptedDataKey = "allow_unencrypted_data";
+
 // How a process reaches a cluster.
 struct ClusterConfig {
   std::vector<std::string> manager_addresses;
   // In a local cluster, the administrator's, which may attach under any node name.
   Credential credential;
-  Encryption data_encryption = Encryption::kHandshakeOnly;
+  Encryption data_encryption = Encryption::kAlways;
   std::string source_host;  // The local IP address of outgoing connections. Empty leaves it to the kernel.
   std::string local_directory;  // Empty unless the cluster is local. See config/local_cluster.h.
   std::vector<std::filesystem::path> revocation_directories;  // See server/transport/revocation_list.h.

@@ -1,6 +1,7 @@
 #include "config/toml_reader.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 // Header-only, so that the client library does not depend on another shared library.
 #define TOML_EXCEPTIONS 0
@@ -118,6 +119,11 @@ void TomlReader::require_keys(const std::vector<std::string>& keys) {
 
 void TomlReader::reject_key(const std::string& key, std::string_view cause) {
   if (const toml::node* node = state_->table.at_path(key).node()) state_->add_error(*node, key, cause);
+}
+
+void TomlReader::warn_about_key(const std::string& key, std::string_view cause) {
+  if (const toml::node* node = state_->find_key(key))
+    spdlog::warn("{}", state_->make_key_error(*node, key, cause));
 }
 
 void TomlReader::read_boolean(const std::string& key, bool& value) {

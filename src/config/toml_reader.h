@@ -23,6 +23,7 @@ class TomlReader {
   bool has_key(const std::string& key) const;
   void require_keys(const std::vector<std::string>& keys);
   void reject_key(const std::string& key, std::string_view cause);
+  void warn_about_key(const std::string& key, std::string_view cause);
 
   void read_boolean(const std::string& key, bool& value);
   void read_integer(const std::string& key, uint32_t& value, uint32_t minimum, uint32_t maximum);

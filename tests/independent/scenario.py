@@ -333,7 +333,7 @@ def run_scenario(options):
     with create_work_directory() as work_directory, enter_network_namespace() as network:
         with contextlib.closing(Cluster(work_directory, network)) as cluster:
             os.environ.update(cluster.get_environment())
-            settings = {"drive_size": options.drive_size, "encrypt": options.encrypt}
+            settings = {"drive_size": options.drive_size, "no_encrypt": options.no_encrypt}
             cluster.start(managers=3, targets=4, overcommit=OVERCOMMIT, **settings)
             scenario = Scenario(cluster)
             scenario.preallocate_drives()
@@ -361,5 +361,5 @@ if __name__ == "__main__":
     parser.add_argument("--random-seconds", type=float, default=10, help="duration of the random faults")
     parser.add_argument("--seed", type=int, default=1, help="of the random faults")
     parser.add_argument("--drive-size", default="512M", help="of each target's drive")
-    parser.add_argument("--encrypt", action="store_true", help="encrypt block data in transit")
+    parser.add_argument("--no-encrypt", action="store_true", help="send block data in plain text")
     sys.exit(run_scenario(parser.parse_args()))

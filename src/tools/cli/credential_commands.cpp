@@ -30,7 +30,7 @@ const std::map<std::string, Role> kRoles = {{"administrator", Role::kAdministrat
 struct CredentialOptions {
   std::string directory;
   std::vector<std::string> manager_addresses;
-  bool is_encrypted = false;
+  bool is_encrypted = true;
   std::string role;
   std::vector<std::string> names;
   std::string output_directory = ".";
@@ -212,8 +212,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(make_address_validator());
-  initialize.add_flag("--encrypt", options->is_encrypted,
-                      "Encrypt block data in transit for clients that use DIR");
+  initialize.add_flag("--encrypt,!--no-encrypt", options->is_encrypted,
+                      "Whether clients that use DIR require encrypted block data (default: they do)");
 
   CLI::App& issue = add_command(
       "credential issue", "Write NAME.pem, a private key and certificate, for each name", issue_credentials);

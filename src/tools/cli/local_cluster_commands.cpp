@@ -157,7 +157,9 @@ void add_provisioning_options(CLI::App& command, LocalClusterOptions& options) {
                    "Assign the targets to this many racks in turn");
   add_count_option("--groups-per-volume", options.groups_per_volume, kMaxGroupsPerVolume,
                    "Stripe width of volumes (default: 8)");
-  command.add_flag("--encrypt", options.is_encrypted, "Encrypt block data in transit");
+  command.add_flag_function(
+      "--encrypt,!--no-encrypt", [&options](int64_t count) { options.is_encrypted = count >= 0; },
+      "Encrypt block data in transit (default), or only authenticate on a trusted fabric");
   command.add_flag("--buffered-io", options.is_buffered,
                    "Use the page cache and fdatasync instead of direct IO");
   add_size_option(command, "--log-size", options.log_size_bytes,

@@ -52,12 +52,16 @@ Status create_process_directory(const CredentialIssuer& issuer, Role role, const
   return issuer.issue_file(role, process.id, process.directory / kProcessCredentialFileName).get_status();
 }
 
+std::string format_encryption_line(bool is_encrypted) {
+  return is_encrypted ? "" : fmt::format("{} = true\n", kAllowUnencryptedDataKey);
+}
+
 Status write_client_config(const path& directory, const std::vector<std::string>& manager_addresses,
                            bool is_encrypted) {
   return write_file(
       directory / kClientConfigFileName,
-      fmt::format("managers = {}\ncredential = \"{}\"\nencrypt_data = {}\n",
-                  format_toml_strings(manager_addresses), kAdministratorFileName, is_encrypted));
+      fmt::format("managers = {}\ncredential = \"{}\"\n{}", format_toml_strings(manager_addresses),
+                  kAdministratorFileName, format_encryption_line(is_encrypted)));
 }
 
 // Returns the control address.
@@ -99,12 +103,12 @@ Status create_target(const CredentialIssuer& issuer, const LocalProcess& process
     if (status.get_code() != ErrorCode::kAlreadyExists) TWINBLOCK_RETURN_IF_ERROR(status);
   }
   std::string text = fmt::format(
-      "managers = {0}\ncredential = \"{1}\"\nencrypt_data = {2}\nlisten = \"{3}:{4}\"\nmetrics_listen = "
+      "managers = {0}\ncredential = \"{1}\"\n{2}listen = \"{3}:{4}\"\nmetrics_listen = "
       "\"{3}:{5}\"\n"
       "source_address = \"{3}\"\ndrives = {6}\nformat_blank_drives = true\nbuffered_io = {7}\nshards = {8}\n",
       format_toml_strings(cluster.manager_addresses), kProcessCredentialFileName,
-      options.is_encrypted || cluster.data_encryption == Encryption::kAlways, address->host,
-      address->port + 1, address->port, format_toml_strings(drive_names), options.is_buffered,
+      format_encryption_line(options.is_encrypted.value_or(cluster.data_encryption == Encryption::kAlways)),
+      address->host, address->port + 1, address->port, format_toml_strings(drive_names), options.is_buffered,
       options.shard_count != 0 ? options.shard_count
                                : choose_shard_count(options.drive_count, options.target_count));
   if (options.rack_count != 0)
@@ -162,7 +166,7 @@ Status initialize_cluster_directory(const path& directory, const std::vector<std
 }
 
 Status create_local_cluster(const path& directory, const LocalClusterOptions& options) {
-  TWINBLOCK_RETURN_IF_ERROR(initialize_cluster_directory(directory, {}, false));
+  TWINBLOCK_RETURN_IF_ERROR(initialize_cluster_directory(directory, {}, true));
   const auto issuer = CredentialIssuer::open(directory);
   if (!issuer.is_ok()) return issuer.get_status();
   Result<std::vector<std::string>> etcd_endpoints = std::vector<std::string>();
@@ -176,7 +180,8 @@ Status create_local_cluster(const path& directory, const LocalClusterOptions& op
     if (!address.is_ok()) return address.get_status();
     manager_addresses.push_back(*address);
   }
-  TWINBLOCK_RETURN_IF_ERROR(write_client_config(directory, manager_addresses, options.is_encrypted));
+  TWINBLOCK_RETURN_IF_ERROR(
+      write_client_config(directory, manager_addresses, options.is_encrypted.value_or(true)));
   return add_local_targets(directory, options);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,8 @@ struct LocalClusterOptions {
   uint32_t shard_count = 0;  // 0 selects choose_shard_count().
   uint32_t rack_count = 0;   // Target N is in rack (N - 1) % rack_count + 1. 0 leaves targets without a rack.
   uint32_t groups_per_volume = 0;
-  bool is_encrypted = false;
+  std::optional<bool>
+      is_encrypted;  // By default, true for a new cluster, and as its client.toml says otherwise.
   bool is_buffered = false;
   uint64_t log_size_bytes = 0;
   uint64_t cache_size_bytes = 0;
