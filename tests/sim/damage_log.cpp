@@ -152,23 +152,17 @@ bool DamageLog::try_record_power_loss(const TargetNode& target) {
                     [&, previous_count = start_count] { start_count = previous_count; });
 }
 
+void DamageLog::replace_metadata(MetadataContent content) {
+  replaced_revision_ = std::max(replaced_revision_.value_or(0), get_stored_revision());
+  cluster_.metadata.content = std::move(content);
+  for (Event& event : events_) event.is_below_stored_sequence = false;
+  sealed_start_counts_.clear();
+}
+
 bool DamageLog::try_replace_metadata(MetadataContent content) {
-  const uint64_t revision = get_stored_revision();
-  const bool is_allowed = try_change(
-      [&] {
-        cluster_.metadata.content.swap(content);
-        for (Event& event : events_) event.is_below_stored_sequence = false;
-        sealed_start_counts_.clear();
-      },
-      [&, events = events_, seals = sealed_start_counts_] {
-        cluster_.metadata.content.swap(content);
-        events_ = events;
-        sealed_start_counts_ = seals;
-      });
-  if (!is_allowed) return false;
-  is_metadata_replaced_ = true;
-  replaced_revision_ = std::max(replaced_revision_, revision);
-  return true;
+  auto state = std::tie(replaced_revision_, cluster_.metadata.content, events_, sealed_start_counts_);
+  const auto previous_state = std::apply([](const auto&... values) { return std::tuple(values...); }, state);
+  return try_change([&] { replace_metadata(std::move(content)); }, [&] { state = previous_state; });
 }
 
 bool DamageLog::has_damage(const std::string& drive_uuid) const {
@@ -318,7 +312,7 @@ bool DamageLog::has_kept_counter(const Event& event) const {
 // A change of the metadata is a write too. Its copies are the record in the store and the revision on the
 // drives.
 bool DamageLog::is_metadata_change_lost() {
-  if (events_.empty() || !is_metadata_replaced_) return false;
+  if (events_.empty()) return false;
   const uint64_t revision = get_stored_revision();
   bool has_damaged_copy = false;
   for (const Event& event : events_) {

@@ -34,6 +34,7 @@ class DamageLog {
   // Call it before the power loss, which voids the counters of `target`.
   bool try_record_power_loss(const TargetNode& target);
 
+  void replace_metadata(MetadataContent content);
   // Records that a drive has changed from `previous_disk` to `disk`.
   void record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk);
   // The manager has confirmed the clean stop of the current incarnation of `target`.
@@ -43,7 +44,7 @@ class DamageLog {
   bool has_damage(const std::string& drive_uuid) const;
   // One of its drives has been erased, restored or made unusable.
   bool has_lost_drive(const TargetNode& target) const;
-  bool is_metadata_replaced() const { return is_metadata_replaced_; }
+  bool is_metadata_replaced() const { return replaced_revision_.has_value(); }
   const ActiveRecords& get_active_records() const { return records_; }
   // The single blocks that the workload uses, sorted.
   const std::vector<BlockRange>& get_working_set();
@@ -107,8 +108,7 @@ class DamageLog {
   std::vector<Event> events_;
   std::map<const TargetNode*, uint64_t> power_loss_start_counts_;  // At the last power loss.
   std::map<const TargetNode*, uint64_t> sealed_start_counts_;
-  bool is_metadata_replaced_ = false;
-  uint64_t replaced_revision_ = 0;  // The highest that a replacement has taken from the metadata.
+  std::optional<uint64_t> replaced_revision_;  // The highest that a replacement has taken from the metadata.
   std::vector<BlockRange> working_set_;
   // The keys keep the disks alive, so that no other disk gets their addresses.
   std::map<std::shared_ptr<const Disk>, std::string> drive_uuids_;

@@ -235,7 +235,8 @@ std::set<std::string> LossOracle::list_drives_with_damaged_tail() {
         return damage_.has_lost_version(*disk, block) ||
                (image.runs.contains(block) && image.runs.at(block).has_flag(kRunTorn));
       };
-      if (std::ranges::any_of(damage_.get_working_set(), is_affected)) drive_uuids.insert(drive_uuid);
+      if (!image.can_open || std::ranges::any_of(damage_.get_working_set(), is_affected))
+        drive_uuids.insert(drive_uuid);
     }
   }
   return drive_uuids;

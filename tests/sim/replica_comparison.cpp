@@ -1,5 +1,6 @@
 #include "sim/replica_comparison.h"
 
+#include "protocol/group_record.h"
 #include "protocol/volume_layout.h"
 
 namespace twinblock::sim {
@@ -82,8 +83,8 @@ Task<Status> ReplicaComparison::compare_replicas() {
   const VolumeLayout layout(volume_.volume().volume());
   TWINBLOCK_CHECK(static_cast<size_t>(volume_.groups_size()) == layout.get_group_ids().size());
   for (const pb::GroupRecord& group : volume_.groups()) {
-    if (group.replicas().empty())
-      co_return make_error(ErrorCode::kUnavailable, "group {} has no epoch", group.group_id());
+    if (std::ranges::count_if(group.replicas(), is_in_sync) < 2)
+      co_return make_error(ErrorCode::kUnavailable, "group {} lacks a replica", group.group_id());
     client->update_group(group);
     for (const BlockRange& segment : layout.list_segments(GroupId{group.group_id()})) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await compare_range(*client, group, segment));

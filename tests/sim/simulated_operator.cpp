@@ -168,7 +168,9 @@ bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
 // Metadata that may be a backup is erased instead, and then recovered from the drives.
 bool SimulatedOperator::confirm_metadata(const pb::ClusterStatus& status, pb::WaitCause cause) {
   if (damage_.is_metadata_replaced() && !has_erased_metadata_) {
-    if (!damage_.try_replace_metadata({})) return erase_drives(list_restored_drives(status));
+    // The metadata may be the only witness against these drives.
+    erase_drives(list_restored_drives(status));
+    damage_.replace_metadata({});
     spdlog::info("OPERATOR erases the metadata");
     context_.count_operator_action("erase_metadata");
     for (Node& manager : cluster_.managers) manager.crash();
@@ -272,6 +274,7 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
 Status SimulatedOperator::wait_for_availability() {
   return wait_for_status([this](const pb::ClusterStatus& status) {
     return status.health() != "unavailable" &&
+           find_problem(status, pb::WAIT_CAUSE_NO_TARGET_MAJORITY) == nullptr &&
            status.targets_size() >= std::ranges::count(cluster_.targets, false, &Node::is_destroyed);
   });
 }
