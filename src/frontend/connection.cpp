@@ -116,6 +116,10 @@ void Connection::close_after_replies() {
   update_state();
 }
 
+void Connection::close_if_lost() {
+  if (!is_closed() && !is_disconnected_ && stream_->has_peer_closed()) close();
+}
+
 void Connection::close() {
   if (is_closed()) return;
   if (session_) session_->poll_delivery();

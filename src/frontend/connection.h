@@ -98,6 +98,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   void on_drain() override { update_state(); }
   bool has_delivered_replies() const override { return !is_closed() && stream_->has_peer_read_all(); }
   void check_access() override { abort_input_if_access_was_lost(0); }
+  void close_if_lost() override;
   void abort_input_if_access_was_lost(size_t presented_bytes);
   bool has_capacity() const;
   bool is_idle() const;

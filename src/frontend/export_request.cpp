@@ -37,9 +37,9 @@ ByteSpan get_zeros(size_t size_bytes) {
 
 uint32_t ExportRequest::Write::compute_checksum(const ByteRange& part) const {
   if (data.empty()) return 0;
-  const uint32_t checksum =
+  const uint32_t data_checksum =
       compute_crc32c(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
-  return expected.empty() ? checksum : checksum ^ std::rotl(compute_crc32c(expected), 1);
+  return expected.empty() ? data_checksum : data_checksum ^ std::rotl(compute_crc32c(expected), 1);
 }
 
 ExportRequest::ExportRequest(ExportSession& session, uint64_t tag)
@@ -99,6 +99,8 @@ Status ExportRequest::check_write(const ByteRange& range) const {
 Task<Status> ExportRequest::execute_write(Write write) {
   TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
   if (write.range.size_bytes == 0) co_return {};
+  write.checksum = write.compute_checksum(write.range);
+  close_lost_sessions(write);
   const bool is_resend = !find_originals(write).empty();
   Operation operation(export_.gate_,
                       is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent);
@@ -200,6 +202,17 @@ Task<Status> ExportRequest::compare_content(const Write& write) {
   co_return {};
 }
 
+// A resend on one NBD connection can be read before the end of the connection that has its original.
+void ExportRequest::close_lost_sessions(const Write& write) const {
+  boost::container::small_vector<ExportSession*, 4> sessions;
+  for (const Entry* entry : export_.writes_.find_equal_entries(write.range.offset_bytes, write.checksum)) {
+    if (entry->session != &session_ && std::ranges::count(sessions, entry->session) == 0) {
+      sessions.push_back(entry->session);
+    }
+  }
+  for (const ExportSession* session : sessions) session->get_transport().close_if_lost();
+}
+
 WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
   if (!export_.writes_.has_abandoned_entries() || !is_rule_enabled(ProtocolRule::kF5ResendCheck)) return {};
   WriteTable::Entries originals;
@@ -248,7 +261,7 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
   const pb::VolumeState& volume = export_.attachment_->get_volume_state();
   flags |= get_foreign_flags(volume.attach_count());
   Result<Entry*> entry = export_.writes_.add_entry({.range = write.range,
-                                                    .checksum = write.compute_checksum(write.range),
+                                                    .checksum = write.checksum,
                                                     .attach_count = volume.attach_count(),
                                                     .kind = write.kind,
                                                     .flags = static_cast<uint8_t>(flags | read_flag)});
@@ -256,6 +269,7 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
     (*entry)->session = &session_;
     (*entry)->client_id = session_.client_id_;
     writes_.push_back(**entry);
+    if (session_.may_resend_on_other_session()) export_.writes_.index_content(**entry);
   }
   return entry;
 }

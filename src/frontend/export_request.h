@@ -41,6 +41,7 @@ class ExportRequest {
     ByteSpan data;
     ByteSpan expected;
     bool allocates_zeroes = false;
+    uint32_t checksum = 0;  // Of `range`.
 
     // Precondition: `range` contains `part`.
     uint32_t compute_checksum(const ByteRange& part) const;
@@ -53,6 +54,7 @@ class ExportRequest {
   Task<Status> write_zero_chunks(ByteRange range);
   Task<Status> compare_content(const Write& write);
 
+  void close_lost_sessions(const Write& write) const;
   WriteTable::Entries find_originals(const Write& write) const;
   uint8_t get_foreign_flags(uint32_t attach_count) const;
   uint8_t get_flags(const WriteTable::Entry& original) const;

@@ -24,6 +24,11 @@ bool ExportSession::update_access() {
   return std::exchange(access_generation_, generation) < generation;
 }
 
+// An NVMe host, which has a client id, resends only on a new controller, and that closes the old one first.
+bool ExportSession::may_resend_on_other_session() const {
+  return client_id_ == 0 && &export_->sessions_.front() != &export_->sessions_.back();
+}
+
 ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
   constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
   return last_replies_[tag * kFibonacciMultiplier >> (64 - kReplyIndexBits)];

@@ -19,6 +19,8 @@ class ExportSession : public AutoUnlinkHook {
     virtual bool has_delivered_replies() const = 0;
     // The volume's state has changed, so update_access() may return true.
     virtual void check_access() = 0;
+    // Ends the session now if the client has closed it. It may take a system call.
+    virtual void close_if_lost() {}
   };
 
   // The client has at most `queue_depth` requests outstanding. Its sessions have the same `client_id`, or 0.
@@ -53,6 +55,7 @@ class ExportSession : public AutoUnlinkHook {
   };
   static constexpr int kReplyIndexBits = 9;
 
+  bool may_resend_on_other_session() const;
   Reply& get_last_reply(uint64_t tag);
   void record_command(uint64_t tag);
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);

@@ -37,6 +37,7 @@ WriteTable::Entry& WriteTable::append_entry() {
 void WriteTable::index_entry(Entry& entry) {
   entry.AutoUnlinkHook::unlink();
   entry.range = get_record(entry).range;
+  entry.checksum = get_record(entry).checksum;
   entry.reply_number = entry.end_sequence = entry.replacement_sequence = kNever;
   overlap_index_.insert(entry);
   used_size_classes_ |= 1U << SizeClassAndOffset()(entry).first;
@@ -62,6 +63,7 @@ void WriteTable::remove_entry(Entry& entry) {
   adopt_entry(entry.index);
   get_record(entry).kind = WriteRecord::Kind::kUnused;
   entry.OverlapHook::unlink();
+  entry.ResendHook::unlink();
   entry.AutoUnlinkHook::unlink();
   unused_entries_.push_front(entry);
 }
@@ -71,14 +73,16 @@ void WriteTable::abandon_entry(Entry& entry) {
   entry.session = nullptr;
   entry.AutoUnlinkHook::unlink();
   abandoned_entries_.push_back(entry);
+  entry.ResendHook::unlink();
   abandoned_index_.insert(entry);
   if (++abandoned_count_ > kMaxAbandonedCount) remove_entry(abandoned_entries_.front());
 }
 
 WriteTable::Entry* WriteTable::adopt_entry(uint32_t index) {
-  if (index >= entries_.size() || !entries_[index].AbandonedHook::is_linked()) return nullptr;
+  if (index >= entries_.size()) return nullptr;
   Entry& entry = entries_[index];
-  entry.AbandonedHook::unlink();
+  if (entry.session != nullptr || !entry.ResendHook::is_linked()) return nullptr;
+  entry.ResendHook::unlink();
   entry.AutoUnlinkHook::unlink();
   --abandoned_count_;
   return &entry;
@@ -116,6 +120,15 @@ WriteTable::Entries WriteTable::find_overlapping_entries(const ByteRange& range,
         found.push_back(&entry);
       }
     }
+  }
+  return found;
+}
+
+WriteTable::Entries WriteTable::find_equal_entries(uint64_t offset_bytes, uint32_t checksum) {
+  Entries found;
+  for (auto [position, end] = content_index_.equal_range({offset_bytes, checksum}); position != end;
+       ++position) {
+    found.push_back(&*position);
   }
   return found;
 }

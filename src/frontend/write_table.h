@@ -79,7 +79,7 @@ class WriteTable {
   using Hook = boost::intrusive::set_base_hook<boost::intrusive::tag<std::integral_constant<int, kTag>>,
                                                boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
   using OverlapHook = Hook<0>;
-  using AbandonedHook = Hook<1>;
+  using ResendHook = Hook<1>;  // For content_index_, then for abandoned_index_.
 
  public:
   static constexpr size_t kInitialRecordCount = 1024;
@@ -88,9 +88,10 @@ class WriteTable {
   static constexpr uint64_t kNever = UINT64_MAX;
 
   // It is in the list of its request, then in that of its session, and abandoned if that session ends.
-  struct Entry : AutoUnlinkHook, OverlapHook, AbandonedHook {
+  struct Entry : AutoUnlinkHook, OverlapHook, ResendHook {
     uint32_t index = 0;
     ByteRange range;
+    uint32_t checksum = 0;
     ExportSession* session = nullptr;  // Null once abandoned.
     uint32_t client_id = 0;
     uint64_t reply_number = kNever;  // Counts the replies of `session`.
@@ -121,6 +122,9 @@ class WriteTable {
 
   // Omits the writes that were replaced before `oldest_sequence`, which must never decrease.
   Entries find_overlapping_entries(const ByteRange& range, uint64_t oldest_sequence);
+  // Makes a write visible to find_equal_entries() for as long as it has its session.
+  void index_content(Entry& entry) { content_index_.insert(entry); }
+  Entries find_equal_entries(uint64_t offset_bytes, uint32_t checksum);
   // Returns the abandoned writes that lie within `range`, by offset.
   Entries find_abandoned_entries(const ByteRange& range);
 
@@ -133,6 +137,10 @@ class WriteTable {
   struct Offset {
     using type = uint64_t;  // NOLINT(readability-identifier-naming): Boost requires it.
     type operator()(const Entry& entry) const { return entry.range.offset_bytes; }
+  };
+  struct OffsetAndChecksum {
+    using type = std::pair<uint64_t, uint32_t>;  // NOLINT(readability-identifier-naming): Boost requires it.
+    type operator()(const Entry& entry) const { return {entry.range.offset_bytes, entry.checksum}; }
   };
   template <typename IndexHook, typename Key>
   using Index = boost::intrusive::multiset<Entry, boost::intrusive::base_hook<IndexHook>,
@@ -149,7 +157,8 @@ class WriteTable {
   EntryList abandoned_entries_;  // Oldest first.
   size_t abandoned_count_ = 0;
   Index<OverlapHook, SizeClassAndOffset> overlap_index_;
-  Index<AbandonedHook, Offset> abandoned_index_;
+  Index<ResendHook, OffsetAndChecksum> content_index_;
+  Index<ResendHook, Offset> abandoned_index_;
   uint32_t used_size_classes_ = 0;  // A bit mask.
 };
 

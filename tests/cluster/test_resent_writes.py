@@ -16,7 +16,7 @@ from harness.machine import REPOSITORY_DIRECTORY, wait_until
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
 
-from queues import HOST_NQN, NvmeQueue  # noqa: E402
+from queues import HOST_NQN, NbdQueue, NvmeQueue  # noqa: E402
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 NBD_REPLY_MAGIC = struct.pack(">I", 0x67446698)
@@ -200,3 +200,22 @@ def test_write_in_the_socket_of_a_paused_node_does_not_outlast_a_reservation(clu
     with pytest.raises(nbd.Error, match="EPERM"):
         wait_for_reply(handle, cookie)
     assert queue.read(0, 4096) == ("ok", NEW_BLOCK)
+
+
+def test_unread_write_of_a_closed_connection_does_not_replace_that_of_an_open_one(cluster, daemon):
+    daemon.attach("volume")
+    handle = connect_nbd(daemon.get_uri("volume"))
+    target_ids = cluster.list_process_ids("target")
+    cluster.pause(*target_ids)
+    lost_queue = NbdQueue(str(daemon.socket_path), "volume")
+    lost_queue.is_abandoned = True
+    for index in reversed(range(513)):  # The server stops reading after 512 requests.
+        with pytest.raises(ConnectionAbortedError):
+            lost_queue.write(index * 4096, OLD_BLOCK)
+    handle.flush()
+    lost_queue.close()
+    cookie = start_write(handle, NEW_BLOCK)
+    handle.flush()
+    cluster.resume(*target_ids)
+    wait_for_reply(handle, cookie)
+    assert connect_nbd(daemon.get_uri("volume")).pread(4096, 0) == NEW_BLOCK

@@ -173,7 +173,8 @@ void SocketStream::receive() {
     return;
   if (!is_receiving_) {
     if (send_error_number_ != 0) return report_close(make_connection_error(send_error_number_));
-    if ((events & POLLERR) != 0) return report_close(make_connection_error(ECONNRESET));
+    // After POLLHUP the peer can receive no reply, so it takes its unread requests for failed.
+    if ((events & (POLLERR | POLLHUP)) != 0) return report_close(make_connection_error(ECONNRESET));
     return;
   }
   if (!is_readable_ || (should_present_input_ && !input_.empty())) return;

@@ -10,7 +10,11 @@ struct Client final : ExportSession::Transport {
   explicit Client(std::shared_ptr<Export> exported) : session(std::move(exported), *this, kQueueDepth) {}
   bool has_delivered_replies() const override { return has_read_replies; }
   void check_access() override {}
+  void close_if_lost() override {
+    if (has_closed) session.abandon_writes();
+  }
 
+  bool has_closed = false;
   bool has_read_replies = false;
   uint64_t next_tag = 0;
   ExportSession session;
@@ -150,6 +154,14 @@ TEST_F(ResendTest, ResendIsRecognizedInsideAMergedWrite) {
   read_and_overwrite();
   reconnect();
   old_block.resize(2 * kBlockSize);
+  expect_refused_write();
+}
+
+TEST_F(ResendTest, ResendOnAnotherConnectionCanPrecedeTheEndOfTheFirst) {
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  first->has_closed = true;
+  std::swap(first, second);
   expect_refused_write();
 }
 

@@ -1,0 +1,67 @@
+# Failed and resent writes in the front ends
+
+## Problem
+
+In release 1.0.0, each of these replaced acknowledged data on real processes:
+
+| Case | Cause |
+|---|---|
+| A failed export or a detach went on executing throttled writes. | Closing a connection did not cancel its requests. |
+| A write that waited for its data survived Preempt and Abort. | It took its access generation when the data came. |
+| A resend on a shared export | NBD had no check. NVMe took two keep-alives on another connection as proof of receipt. |
+| Reads returned A, B, A around a crash. | Nothing recognized a resend. |
+| QEMU wrote after a fence, or into another volume. | The next export had the same NBD name. |
+
+The constraints: a file system must ride through a crash, and a write gets no extra round trip or system call.
+
+## Recognizing a resend (F5)
+
+Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Hold a write until overlapping ones are answered | Not enough. In the A, B, A case, A was answered, and its reply lay unread in a socket. |
+| Fail the export whenever a connection is lost after a write | A killed `fio` would end a shared export, and a crash every file system. |
+| Acknowledge a repeated write without applying it | Loses a new write with the same data. |
+| Fail every repeat of an unconfirmed, overwritten write | A bitmap block goes A, B, A in ordinary use, and the last reply on an idle NVMe queue is never confirmed. |
+| The same, but only if the first was also read (chosen) | Without that read, the write linearizes at its second time. |
+
+A read that is answered later on the same connection does not count: whoever has its data has the write's reply, and will not
+resend. So a single connection that waits for each write never sees a false failure, unless another node is attached.
+Nodes are not told of other attachments, so the manager counts them, and a suspected resend asks for the count.
+
+## Evidence that a reply arrived
+
+| Evidence | Result |
+|---|---|
+| Keep-alives, elapsed time, a TCP acknowledgement | Unsound. |
+| Reuse of the tag | Sound, and immediate for QEMU. libnbd and Linux put counters in their tags, so it is rare or absent there. |
+| The queue depth | Sound, and bounds the records. |
+| The peer's receive queue is empty (`SIOCOUTQ`, `sock_diag`) | Exact for a direct local client, wrong behind a proxy that drops replies. Used only for exclusive exports, where the client would also have to race with itself. Without it, four `nbdsh` calls that write A, read, write B and write A would fail. |
+
+The first plan polled the socket 10 ms after every write reply, which at low rates is a system call per write. It is now polled
+50 ms after an unconfirmed write is overwritten, when another connection reads such a write, and at the close.
+
+## Cost
+
+One `perf` run per protocol of the daemon under random 4 KiB writes at depth 32, on a loaded machine: the records took about
+4.5% of its samples. CRC32C took 4.7%, which includes the client's own checksum of the same bytes. Passing one checksum
+down would save about half of that. Throughput was not compared.
+
+## Export names (F3)
+
+| Option | Result |
+|---|---|
+| The instance id in every name | `nbd+unix:///NAME` is the interface. |
+| A new name whenever a client was connected or had left writes unanswered | An interrupted `fio` would rename the export at the next start. |
+| A new name after a failure; after an ordinary end, answer all requests and keep the records (chosen) | A client that reconnects after an ordinary end joins the next export, and its resends are still checked. |
+
+What remains: a client that is idle at SIGTERM reaches a new volume of the same name, and a write that never reached the old
+export is a new write for the next one. The server cannot tell either from a new client.
+
+## Failures
+
+- Cancelling at the close left two orders open for NBD with several connections, found by reading. A resend could be read before
+  the end of the first connection, and a connection at its request limit executed unread writes after its client had gone.
+- `FusedCompareAndWrite` began to fail, because its second host repeated the last command of the first, which had not shut down.
+  That is the rule's false positive, and the test now shuts down.
