@@ -46,7 +46,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   const pb::ExportRecord* find_record(const std::string& volume_name) const;
   ExportIdentity identify_export(const pb::ExportRecord& record);
   bool was_fenced(AttachmentId attachment_id) const;
-  void note_planned_end(const pb::ExportRecord& record);
+  Task<> observe_planned_end(ExportIdentity identity);
   void connect_new_exports(int64_t invoke_ns);
   void connect_export(const pb::ExportDescription& description, int64_t invoke_ns);
 

@@ -27,8 +27,8 @@ void Host::abort_io() {
 RequestPointer Host::make_request(OperationKind kind, ByteRange range) {
   const size_t block_count =
       (range.offset_bytes + range.size_bytes - 1) / kBlockSize - range.offset_bytes / kBlockSize + 1;
-  return std::make_shared<HostRequest>(HostRequest{
-      .kind = kind, .ranges = {range}, .unread_operations = context_.list_last_operations(block_count)});
+  return std::make_shared<HostRequest>(
+      HostRequest{.kind = kind, .ranges = {range}, .operations = context_.list_last_operations(block_count)});
 }
 
 Task<Status> Host::read(uint64_t offset_bytes, MutableByteSpan data) {
@@ -56,7 +56,7 @@ Task<Status> Host::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
   if (const RequestPointer merged = plugged_discard_) {
     context_.count_event("front_end.merged_discard");
     merged->ranges.push_back(request->ranges.front());
-    std::ranges::copy(request->unread_operations, std::back_inserter(merged->unread_operations));
+    std::ranges::copy(request->operations, std::back_inserter(merged->operations));
     while (!merged->result) co_await state_changes_.wait();
     co_return *merged->result;
   }
@@ -84,8 +84,8 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
         const RequestPointer current = weak_request.lock();
         if (!current || current->result) return;
         const int64_t time_ns = context.get_time_ns();
-        for (history::Operation* operation : current->unread_operations) {
-          operation->invoke_ns = time_ns;
+        for (history::Operation* operation : current->operations) {
+          if (!current->was_read) operation->invoke_ns = time_ns;
           operation->attachment_id = to_integer(attachment_id);
         }
       });
@@ -93,7 +93,7 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
 
 void Host::observe_data(const RequestPointer& request, HostConnection& connection) {
   connection.observe_consumption([weak_request = std::weak_ptr(request)] {
-    if (const RequestPointer current = weak_request.lock()) current->unread_operations.clear();
+    if (const RequestPointer current = weak_request.lock()) current->was_read = true;
   });
 }
 
@@ -154,9 +154,9 @@ Task<> Host::wait_for_daemon_close(RequestPointer request) {
     for (Duration delay = 10us; connection->is_open(HostConnection::Side::kDaemon); delay += delay / 4)
       co_await sleep_for(process_, delay);
   }
-  if (request->unread_operations.empty()) context_.count_event("front_end.request_failed_by_host");
+  if (request->was_read) co_return context_.count_event("front_end.request_failed_by_host");
   // The checker allows a failed read no effect.
-  for (history::Operation* operation : request->unread_operations) {
+  for (history::Operation* operation : request->operations) {
     operation->kind = OperationKind::kRead;
     operation->write_id = history::kZeroValue;
   }

@@ -20,8 +20,8 @@ struct HostRequest {
   MutableByteSpan output;
   // Whether a discard is sent as write-zeroes, and not as trim or Dataset Management.
   bool uses_write_zeroes = false;
-  // The recorded operations, until the daemon has read a whole transmission.
-  std::vector<history::Operation*> unread_operations;
+  std::vector<history::Operation*> operations;
+  bool was_read = false;                                     // The daemon has read a whole transmission.
   std::vector<std::shared_ptr<HostConnection>> connections;  // One for each transmission.
   bool overlaps_write = false;  // Another write to one of its sectors was in flight at the same time.
   std::optional<Status> result;
