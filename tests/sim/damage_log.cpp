@@ -101,7 +101,9 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
   event.disk = &disk;
   drive_uuids_.erase(disk.shared_from_this());
-  for (const auto& [group_id, records] : records_) event.epochs[group_id] = records.rbegin()->first;
+  for (const auto& [group_id, records] : records_)
+    event.epochs[group_id] =
+        std::max(records.rbegin()->first, Epoch{get_stored_group(group_id).last_epoch()});
   for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
   const DriveImage& image = get_image(disk);
   event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||

@@ -222,6 +222,16 @@ std::set<std::string> LossOracle::list_restored_drives(GroupId group_id) {
   return drive_uuids;
 }
 
+std::set<std::string> LossOracle::list_silently_restored_drives() {
+  std::set<std::string> drive_uuids;
+  for (const auto& [group_id, records] : damage_.get_active_records()) {
+    for (const std::string& drive_uuid : list_restored_drives(group_id)) {
+      if (!damage_.has_witness(group_id, drive_uuid)) drive_uuids.insert(drive_uuid);
+    }
+  }
+  return drive_uuids;
+}
+
 // A write that a power loss has torn was neither acknowledged nor read. One that a fault has damaged may have
 // been.
 std::set<std::string> LossOracle::list_drives_with_damaged_tail() {

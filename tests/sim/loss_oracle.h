@@ -14,6 +14,8 @@ class LossOracle {
   void inspect_groups();
 
   bool may_be_unreadable(const BlockRange& block) const;
+  // Only a former replica may have it intact.
+  bool may_await_repair(const BlockRange& block) const { return damaged_blocks_.contains(block); }
   bool may_have_unreadable_blocks() const;
   bool may_have_torn_blocks() const {
     return !torn_blocks_.empty() || !damaged_blocks_.empty() || !lost_groups_.empty();
@@ -35,6 +37,8 @@ class LossOracle {
   // The present drives about which `cluster confirm-drives`, or its --accept-torn-blocks, would be false.
   std::set<std::string> list_restored_drives(GroupId group_id);
   std::set<std::string> list_drives_with_damaged_tail();
+  // The restored drives that no witness exposes.
+  std::set<std::string> list_silently_restored_drives();
 
   // The operator could not make the statement that would have kept these blocks.
   void allow_torn_blocks() { are_torn_blocks_allowed_ = true; }

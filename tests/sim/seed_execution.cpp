@@ -247,8 +247,9 @@ class SeedExecution {
     for (uint64_t index = 0; index < block_count; ++index) {
       const Status status = co_await attachment.execute_request(
           history::OperationKind::kRead, {index * history::kSectorCount, history::kSectorCount});
+      const BlockRange block = layout.locate_blocks(index, 1);
       if (status.get_code() == ErrorCode::kDataLoss &&
-          oracle_.may_be_unreadable(layout.locate_blocks(index, 1))) {
+          (oracle_.may_be_unreadable(block) || (may_be_full && oracle_.may_await_repair(block)))) {
         context_.count_event("total.lost_blocks");
       } else if (status.get_code() == ErrorCode::kNoSpace && may_be_full &&
                  may_need_repair(cluster_.volumes.at(volume.name), index)) {

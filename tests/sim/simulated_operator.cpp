@@ -227,7 +227,9 @@ bool SimulatedOperator::resolve_wait(const pb::ClusterStatus& status, const pb::
 }
 
 bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
-  if (requests_metadata_recovery(status)) return recover_metadata(true);
+  // To give up the other copies of what these drives have lost would complete the excluded case.
+  if (requests_metadata_recovery(status))
+    return erase_drives(oracle_.list_silently_restored_drives()) || recover_metadata(true);
   oracle_.inspect_groups();
   // A manager that lacks a majority cannot judge its groups.
   for (const pb::WaitCause cause : {pb::WAIT_CAUSE_NO_TARGET_MAJORITY, pb::WAIT_CAUSE_RESTARTED_VOTERS}) {
