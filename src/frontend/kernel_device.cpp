@@ -8,7 +8,7 @@
 
 namespace twinblock {
 
-Task<bool> KernelDevice::is_in_use() const {
+Task<bool> LinuxDevice::is_in_use() const {
   bool is_busy = false;
   co_await environment_.run_blocking([&, path = get_path()] {
     const FileDescriptor device(open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
@@ -17,13 +17,13 @@ Task<bool> KernelDevice::is_in_use() const {
   co_return is_busy;
 }
 
-uint64_t KernelDevice::read_size_bytes() const {
+uint64_t LinuxDevice::read_size_bytes() const {
   uint64_t sector_count = 0;
   std::ifstream(fmt::format("/sys/block/{}/size", get_name())) >> sector_count;
   return sector_count * kSectorSize;
 }
 
-Task<> KernelDevice::shorten_request_timeout() const {
+Task<> LinuxDevice::shorten_request_timeout() const {
   co_await environment_.run_blocking([path = fmt::format("/sys/block/{}/queue/io_timeout", get_name())] {
     if (!(std::ofstream(path) << kRequestTimeout / 1ms << std::flush)) {
       spdlog::warn("cannot write {}: IO may stall for 30 s when the daemon restarts", path);

@@ -29,25 +29,38 @@ class KernelDevice {
   virtual Task<> drain() { co_return; }
   virtual Task<> update_size(std::shared_ptr<Export> exported) = 0;
   // Whether a file system or another exclusive user has the device open.
-  Task<bool> is_in_use() const;
+  virtual Task<bool> is_in_use() const = 0;
   // The size that the kernel knows.
-  uint64_t read_size_bytes() const;
+  virtual uint64_t read_size_bytes() const = 0;
+
+ protected:
+  KernelDevice(uint64_t instance_id, std::optional<uint32_t> index)
+      : instance_id_(instance_id), index_(index) {}
+
+  // As under /dev and /sys/block.
+  virtual std::string get_name() const = 0;
+
+  uint64_t instance_id_;
+  std::optional<uint32_t> index_;
+};
+
+// What the ublk and NBD drivers share.
+class LinuxDevice : public KernelDevice {
+ public:
+  Task<bool> is_in_use() const override;
+  uint64_t read_size_bytes() const override;
 
  protected:
   static constexpr Duration kRequestTimeout = 2s;
 
-  KernelDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)
-      : environment_(environment), instance_id_(instance_id), index_(index) {}
+  LinuxDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)
+      : KernelDevice(instance_id, index), environment_(environment) {}
 
-  // As under /dev and /sys/block.
-  virtual std::string get_name() const = 0;
   // Both drivers requeue the requests of a dead process only when the block layer's timeout expires, and
   // otherwise just restart that timer. This shortens it from 30 s to kRequestTimeout.
   Task<> shorten_request_timeout() const;
 
   UringEnvironment& environment_;
-  uint64_t instance_id_;
-  std::optional<uint32_t> index_;
 };
 
 }  // namespace twinblock

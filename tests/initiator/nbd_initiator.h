@@ -15,6 +15,7 @@ class NbdInitiator final : public Initiator {
   // Returns nothing if the server refuses, or closes the connection.
   Task<std::optional<nbd::ExportDetails>> select_export(std::string name,
                                                         nbd::Option option = nbd::kOptionExportName);
+  void skip_handshake() { phase_ = Phase::kTransmission; }
   Task<uint32_t> execute_request(nbd::Request request, ByteSpan output = {}, MutableByteSpan input = {});
   Task<uint32_t> read(uint64_t offset_bytes, MutableByteSpan data) override;
   Task<uint32_t> write(uint64_t offset_bytes, ByteSpan data) override;

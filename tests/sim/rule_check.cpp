@@ -78,6 +78,14 @@ std::vector<Rule> list_rules() {
        Search::kDestructive},
       {ProtocolRule::kF1Repair, "F1: repair before the report"},
       {ProtocolRule::kF1WaitBeforeAttach, "F1: fence before a conflicting attach", {}, Search::kSlow},
+      {ProtocolRule::kF3ExportName, "F3: a failed export keeps its NBD name", {"export_fence"}},
+      {ProtocolRule::kF3SavedMode, "F3: saved state widens no mode", {"socket_reuse"}},
+      {ProtocolRule::kF3SocketOwner, "F3: a socket keeps its daemon", {"socket_reuse"}},
+      {ProtocolRule::kF4AbortOnFailure, "F4: an ended export stops its IO", {"export_detach"}},
+      {ProtocolRule::kF4BindAccess, "F4: a command is bound on arrival", {"export_preempt"}},
+      {ProtocolRule::kF4CancelOnClose, "F4: a close cancels the requests", {"host_cut"}},
+      {ProtocolRule::kF5ReplyEvidence, "F5: a sent reply may be lost", {"host_cut", "host_stall"}},
+      {ProtocolRule::kF5ResendCheck, "F5: a resend is checked", {"host_cut", "daemon_crash"}},
       {ProtocolRule::kCommandResult, "A resent command acts once", {"resent_command"}},
       {ProtocolRule::kCommandObject, "A resent command keeps its object", {"resent_command"}},
       {ProtocolRule::kCancelAttach, "A failed attach is cancelled", {"late_attach"}},
@@ -120,7 +128,8 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
     if (report.failures.empty()) break;
     for (const auto& [seed, check] : report.failures) {
       // A crash or a stall would not show that a check works.
-      if (!check.starts_with('G') && check != "reservation" && check != "command") continue;
+      if (!check.starts_with('G') && check != "reservation" && check != "command" && check != "read_only")
+        continue;
       if (run_seed(seed, intact_options).violation) continue;
       fmt::print("caught  {:<44} {:<11} --seed {}{}\n", rule.description, check, seed,
                  format_flags(run_options));

@@ -19,11 +19,11 @@ constexpr uint64_t kDeadConnectionTimeoutSeconds = 600;
 // For the kernel to notice that the socket of the previous process is closed.
 constexpr Duration kReconnectTimeout = 60s;
 
-class NbdDevice final : public KernelDevice {
+class NbdDevice final : public LinuxDevice {
  public:
   NbdDevice(UringEnvironment& environment, ConnectionSet& connections, uint64_t instance_id,
             std::optional<uint32_t> index)
-      : KernelDevice(environment, instance_id, index), connections_(connections) {}
+      : LinuxDevice(environment, instance_id, index), connections_(connections) {}
 
   // NBD_ATTR_TIMEOUT stays unset. With it, the kernel would resend a slow request while it is in progress.
   Task<Status> create(std::shared_ptr<Export> exported) override {

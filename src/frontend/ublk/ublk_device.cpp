@@ -44,10 +44,10 @@ ublk_params make_parameters(const Export& exported) {
                       .max_discard_segments = 1}};
 }
 
-class UblkDevice final : public KernelDevice {
+class UblkDevice final : public LinuxDevice {
  public:
   UblkDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)
-      : KernelDevice(environment, instance_id, index) {}
+      : LinuxDevice(environment, instance_id, index) {}
 
   Task<Status> create(std::shared_ptr<Export> exported) override {
     index_.reset();

@@ -2,6 +2,7 @@
 
 #include "frontend/daemon/socket_state.h"
 #include "sim/cluster.h"
+#include "sim/frontend/nbd_device.h"
 
 namespace twinblock::sim {
 namespace {
@@ -24,7 +25,7 @@ pb::DaemonReply DaemonProcess::describe_exports() const {
 void DaemonProcess::start(DaemonOptions options) {
   TWINBLOCK_CHECK(state_ == State::kExited);
   options_ = std::move(options);
-  tasks_.spawn(run_start(saved_state_));
+  tasks_.spawn(run_start(get_directory().state));
 }
 
 void DaemonProcess::stop() {
@@ -38,20 +39,19 @@ void DaemonProcess::restart() {
 void DaemonProcess::kill() {
   sockets_.kill_daemon([this] {
     // A killed process runs no destructor, so what these save is discarded.
-    const pb::DaemonState saved_state = saved_state_;
-    for (auto& [volume_uuid, file] : write_records_) {
+    const pb::DaemonState saved_state = get_directory().state;
+    for (auto& [volume_uuid, file] : get_directory().write_records) {
       file = std::make_shared<VolatileWriteRecordStorage>(std::as_bytes(file->get_records()));
     }
     tasks_.cancel_all();
     exit_process();
-    saved_state_ = saved_state;
+    get_directory().state = saved_state;
   });
 }
 
 void DaemonProcess::remove_sockets_and_state() {
   sockets_.remove_socket_files();
-  saved_state_.Clear();
-  write_records_.clear();
+  for (auto& [path, directory] : directories_) directory = {};
 }
 
 void DaemonProcess::destroy_daemon() {
@@ -82,7 +82,7 @@ Task<> DaemonProcess::run_start(pb::DaemonState previous_state) {
   if (!start_status_.is_ok()) co_return exit_process();
   state_ = State::kReady;
   if (!previous_state.is_drained()) check_read_only_exports();
-  on_ready_(start_ns);
+  callbacks_.on_ready(start_ns);
 }
 
 void DaemonProcess::check_read_only_exports() {
@@ -117,13 +117,13 @@ Task<> DaemonProcess::run_restart() {
 }
 
 Status DaemonProcess::save_state(const pb::DaemonState& state) {
-  saved_state_ = state;
+  get_directory().state = state;
   return {};
 }
 
 Result<std::unique_ptr<WriteRecordStorage>> DaemonProcess::open_write_records(
     const pb::ExportRecord& record) {
-  std::shared_ptr<WriteRecordStorage>& file = write_records_[record.volume_uuid()];
+  std::shared_ptr<WriteRecordStorage>& file = get_directory().write_records[record.volume_uuid()];
   if (file == nullptr) file = std::make_shared<VolatileWriteRecordStorage>();
   return std::make_unique<MappedWriteRecords>(file);
 }
@@ -145,6 +145,13 @@ std::unique_ptr<Stream> DaemonProcess::adopt_socket(const pb::ConnectionState& s
   std::unique_ptr<Stream> stream = std::move(released_sockets_.at(state.file_descriptor()));
   static_cast<HostConnection::Endpoint&>(*stream).restore_input(to_bytes(state.unread_input()));
   return stream;
+}
+
+std::unique_ptr<KernelDevice> DaemonProcess::make_device(const pb::ExportRecord& record,
+                                                         ConnectionSet& nbd_connections) {
+  if (!contains_frontend(record.frontends(), pb::FRONTEND_NBD_DEVICE)) return nullptr;
+  return create_nbd_device(process_, sockets_, nbd_connections, record.instance_id(),
+                           std::bind_front(callbacks_.on_device_removal, record.instance_id()));
 }
 
 }  // namespace twinblock::sim

@@ -10,14 +10,18 @@ class DaemonProcess final : private DaemonPlatform {
  public:
   enum class State : uint8_t { kExited, kStarting, kReady, kEnding };
 
-  // `on_ready` is called after each successful start, with the time at which that start began.
-  DaemonProcess(RunContext& context, Process& process, SocketTable& sockets,
-                std::function<void(int64_t start_ns)> on_ready)
-      : context_(context), process_(process), sockets_(sockets), on_ready_(std::move(on_ready)) {}
+  struct Callbacks {
+    // After each successful start, with the time at which that start began.
+    std::function<void(int64_t start_ns)> on_ready;
+    std::function<void(uint64_t instance_id)> on_device_removal;
+  };
+
+  DaemonProcess(RunContext& context, Process& process, SocketTable& sockets, Callbacks callbacks)
+      : context_(context), process_(process), sockets_(sockets), callbacks_(std::move(callbacks)) {}
 
   State get_state() const { return state_; }
   const Status& get_start_status() const { return start_status_; }
-  const pb::DaemonState& get_saved_state() const { return saved_state_; }
+  const pb::DaemonState& get_saved_state() const { return directories_.at(options_.state_directory).state; }
   // Empty if no daemon runs.
   pb::DaemonReply describe_exports() const;
 
@@ -31,6 +35,12 @@ class DaemonProcess final : private DaemonPlatform {
   void remove_sockets_and_state();
 
  private:
+  struct StateDirectory {
+    pb::DaemonState state;
+    std::map<std::string, std::shared_ptr<WriteRecordStorage>> write_records;  // By volume UUID.
+  };
+
+  StateDirectory& get_directory() { return directories_[options_.state_directory]; }
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            Network::AcceptCallback callback) override {
     return sockets_.listen(address, std::move(callback));
@@ -42,16 +52,14 @@ class DaemonProcess final : private DaemonPlatform {
   void create_socket_file(const std::string& path) override { sockets_.create_socket_file("unix:" + path); }
   Result<std::unique_ptr<WriteRecordStorage>> open_write_records(const pb::ExportRecord& record) override;
   void remove_write_records(const pb::ExportRecord& record) override {
-    write_records_.erase(record.volume_uuid());
+    get_directory().write_records.erase(record.volume_uuid());
   }
   uint64_t draw_random_value() override { return context_.random(); }
   Task<Status> release_socket(std::unique_ptr<Stream> stream, TimePoint deadline,
                               pb::ConnectionState& state) override;
   std::unique_ptr<Stream> adopt_socket(const pb::ConnectionState& state) override;
-  std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& /*record*/,
-                                            ConnectionSet& /*nbd_connections*/) override {
-    return nullptr;
-  }
+  std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record,
+                                            ConnectionSet& nbd_connections) override;
 
   Task<> run_start(pb::DaemonState previous_state);
   Task<> run_stop();
@@ -63,13 +71,12 @@ class DaemonProcess final : private DaemonPlatform {
   RunContext& context_;
   Process& process_;
   SocketTable& sockets_;
-  std::function<void(int64_t)> on_ready_;
+  Callbacks callbacks_;
   DaemonOptions options_;
   State state_ = State::kExited;
   Status start_status_;
-  pb::DaemonState saved_state_;
-  std::map<std::string, std::shared_ptr<WriteRecordStorage>> write_records_;  // By volume UUID.
-  std::vector<std::unique_ptr<Stream>> released_sockets_;                     // By descriptor.
+  std::map<std::filesystem::path, StateDirectory> directories_;
+  std::vector<std::unique_ptr<Stream>> released_sockets_;  // By descriptor.
   std::unique_ptr<ClientNode> node_;
   std::unique_ptr<Daemon> daemon_;
   TaskScope tasks_{process_};

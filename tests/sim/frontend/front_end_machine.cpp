@@ -43,12 +43,9 @@ FrontEndMachine::FrontEndMachine(const RunComponents& components, size_t client_
                .nbd_socket_path = kNbdSocketPath,
                .nvme_address = kNvmeAddress,
                .allowed_host_nqn = kHostNqn},
-      daemon_(context_, client_.get_process(), sockets_, [this](int64_t start_ns) {
-        // A crash can interrupt a detach, and the export then resumes.
-        std::erase_if(detached_instance_ids_,
-                      [this](uint64_t instance_id) { return is_export_working(instance_id); });
-        connect_new_exports(start_ns);
-      }) {
+      daemon_(context_, client_.get_process(), sockets_,
+              {std::bind_front(&FrontEndMachine::handle_daemon_start, this),
+               std::bind_front(&FrontEndMachine::handle_device_removal, this)}) {
   if (!options_.has_control_socket) draw_command_line();
   // G5 bounds one request to the client library. A host's request also waits for reconnects and resends.
   client_.add_excluded_time({}, Duration::max());
@@ -63,10 +60,15 @@ pb::DaemonAttachRequest FrontEndMachine::draw_attach_request(const VolumeScenari
   const double nvme_probability = volume.use == VolumeUse::kReservations ? 0.8 : 0.5;
   request.add_frontends(draw_boolean(context_.random, nvme_probability) ? pb::FRONTEND_NVME_TCP
                                                                         : pb::FRONTEND_NBD);
+  if (options_.has_control_socket && draw_boolean(context_.random, 0.15))
+    request.set_frontends(0, pb::FRONTEND_NBD_DEVICE);
   return request;
 }
 
 void FrontEndMachine::draw_command_line() {
+  if (draw_boolean(context_.random, 0.3)) options_.has_control_socket = !options_.has_control_socket;
+  options_.state_directory =
+      options_.has_control_socket ? kStateDirectory : options_.nbd_socket_path + ".state";
   options_.initial_exports = {
       draw_attach_request(choose_element(context_.random, context_.scenario.volumes))};
   if (!sessions_.empty() && draw_boolean(context_.random, 0.2))
@@ -148,9 +150,8 @@ Task<> FrontEndMachine::run_operator() {
 // socket.
 void FrontEndMachine::start_daemon() {
   if (!daemon_.get_start_status().is_ok()) {
-    if (options_.has_control_socket) {
-      options_.initial_exports.clear();
-    } else if (draw_boolean(context_.random)) {
+    if (options_.has_control_socket) options_.initial_exports.clear();
+    if (draw_boolean(context_.random)) {
       for (const auto& session : sessions_) session->end_session(false);
       sockets_.remove_socket_files();
       draw_command_line();
@@ -274,10 +275,25 @@ bool FrontEndMachine::is_export_working(uint64_t instance_id) const {
   });
 }
 
+void FrontEndMachine::handle_daemon_start(int64_t start_ns) {
+  // A crash can interrupt a detach, and the export then resumes.
+  std::erase_if(detached_instance_ids_,
+                [this](uint64_t instance_id) { return is_export_working(instance_id); });
+  connect_new_exports(start_ns);
+}
+
+void FrontEndMachine::handle_device_removal(uint64_t instance_id) {
+  const auto session = std::ranges::find(sessions_, instance_id, &HostSession::get_instance_id);
+  if (session == sessions_.end()) return;
+  (*session)->get_host().handle_device_removal();
+  (*session)->end_session(false);
+}
+
 void FrontEndMachine::connect_new_exports(int64_t invoke_ns) {
   const pb::DaemonReply status = daemon_.describe_exports();
   for (const pb::ExportDescription& description : status.exports()) {
-    const bool has_endpoint = !description.nbd_socket_path().empty() || !description.subsystem_nqn().empty();
+    const bool has_endpoint = !description.nbd_socket_path().empty() ||
+                              !description.subsystem_nqn().empty() || !description.device_path().empty();
     if (description.failure().empty() && has_endpoint) connect_export(description, invoke_ns);
   }
 }
@@ -295,7 +311,10 @@ void FrontEndMachine::connect_export(const pb::ExportDescription& description, i
                        client_.get_name(), history::convert_mode(record.mode()), invoke_ns,
                        context_.get_time_ns()});
   const bool uses_nbd = description.subsystem_nqn().empty();
-  if (uses_nbd) {
+  if (!description.device_path().empty()) {
+    target.address = "unix:" + description.device_path();
+    target.is_kernel_device = true;
+  } else if (uses_nbd) {
     target.address = "unix:" + description.nbd_socket_path();
     target.export_name = description.nbd_export_name();
     // The empty name selects the only export of `serve VOLUME`.

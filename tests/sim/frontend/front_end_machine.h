@@ -32,7 +32,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   // `twinblock detach --force`, or SIGTERM for a daemon without a control socket.
   void detach_volume(const std::string& volume_name);
   void stop_daemon();
-  // The next start of the daemon names another volume or mode.
+  // The next start of the daemon names another volume, mode or state directory.
   void draw_command_line();
 
  private:
@@ -47,6 +47,8 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   ExportIdentity identify_export(const pb::ExportRecord& record);
   bool was_fenced(AttachmentId attachment_id) const;
   Task<> observe_planned_end(ExportIdentity identity);
+  void handle_daemon_start(int64_t start_ns);
+  void handle_device_removal(uint64_t instance_id);
   void connect_new_exports(int64_t invoke_ns);
   void connect_export(const pb::ExportDescription& description, int64_t invoke_ns);
 

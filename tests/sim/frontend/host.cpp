@@ -151,8 +151,10 @@ void Host::check_continuity(const HostRequest& request, const Status& status, Du
 
 Task<> Host::wait_for_daemon_close(RequestPointer request) {
   for (const std::shared_ptr<HostConnection>& connection : request->connections) {
-    for (Duration delay = 10us; connection->is_open(HostConnection::Side::kDaemon); delay += delay / 4)
+    for (Duration delay = 10us; connection->is_open(HostConnection::Side::kDaemon); delay += delay / 4) {
+      if (is_removed_) co_return;
       co_await sleep_for(process_, delay);
+    }
   }
   if (request->was_read) co_return context_.count_event("front_end.request_failed_by_host");
   // The checker allows a failed read no effect.

@@ -48,7 +48,8 @@ class ExportObserver {
 
 struct HostTarget {
   std::string address;
-  std::string export_name;  // The NBD export name, or the subsystem NQN.
+  std::string export_name;        // The NBD export name, or the subsystem NQN.
+  bool is_kernel_device = false;  // The daemon provides its socket.
   pb::VolumeRecord volume;
   ExportIdentity identity;
   ExportObserver& observer;
@@ -75,6 +76,8 @@ class Host : public Attachment {
   Task<Status> flush() override { co_return Status(); }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
 
+  // The daemon itself fails the requests of a kernel device that it removes, so they end at once.
+  void handle_device_removal() { is_removed_ = true; }
   uint64_t get_instance_id() const { return target_.identity.instance_id; }
   bool is_export_working() const { return target_.observer.is_export_working(get_instance_id()); }
   virtual bool is_connected() const = 0;
@@ -115,6 +118,7 @@ class Host : public Attachment {
   void check_continuity(const HostRequest& request, const Status& status, Duration latency);
 
   bool is_stopped_ = false;
+  bool is_removed_ = false;
   std::optional<TimePoint> disconnection_time_;
   RequestPointer plugged_discard_;  // Later discards are merged into it, as in the Linux block layer.
 };

@@ -1,10 +1,11 @@
-// An NBD client, as one of two stock implementations:
+// An NBD client, as one of three stock implementations:
 //
 // - QEMU has one connection and no request timeout. After a loss it reconnects at once, then with a delay
 //   that doubles from 1 s to 16 s. It resends within `reconnect-delay`, and afterwards fails requests until
 //   it is connected again.
 // - Linux has several connections. It closes one whose request times out, and resends its requests on
 // another.
+// - The Linux device of an `nbd-device` export has one connection, which only the daemon replaces.
 #include "initiator/nbd_initiator.h"
 #include "sim/frontend/host.h"
 
@@ -12,6 +13,7 @@ namespace twinblock::sim {
 namespace {
 
 constexpr Duration kMaxReconnectDelay = 16s;
+constexpr Duration kDeviceResendDelay = 1s;
 
 Status convert_nbd_error(uint32_t error) {
   switch (error) {
@@ -33,12 +35,13 @@ class NbdHost final : public Host {
   NbdHost(RunContext& context, Process& process, SocketTable& sockets, HostTarget target)
       : Host(context, process, sockets, std::move(target)) {
     Random& random = context.random;
-    const bool is_qemu = draw_boolean(random, 0.7);
-    hold_timeout_ = choose_value<Duration>(random, {0s, 2s, 30s, 30s});
-    if (!is_qemu) request_timeout_ = choose_value<Duration>(random, {1s, 30s});
-    links_.resize(is_qemu ? 1 : 2 + random.draw_below(2));
-    spdlog::info("{} uses the NBD export '{}' with {} connections, and holds requests for {} s",
-                 is_qemu ? "QEMU" : "Linux", target_.export_name, links_.size(), to_seconds(hold_timeout_));
+    const bool has_several_links = !target_.is_kernel_device && draw_boolean(random, 0.3);
+    hold_timeout_ = target_.is_kernel_device ? 60s : choose_value<Duration>(random, {0s, 2s, 30s, 30s});
+    if (has_several_links) request_timeout_ = choose_value<Duration>(random, {1s, 30s});
+    links_.resize(has_several_links ? 2 + random.draw_below(2) : 1);
+    spdlog::info("{} uses the NBD export '{}' at {} with {} connections, and holds requests for {} s",
+                 is_linux() ? "Linux" : "QEMU", target_.export_name, target_.address, links_.size(),
+                 to_seconds(hold_timeout_));
     for (Link& link : links_) tasks_.spawn(maintain_link(link));
   }
 
@@ -54,6 +57,7 @@ class NbdHost final : public Host {
   }
 
   void cut_connection() override {
+    if (target_.is_kernel_device) return;
     if (const Link& link = choose_element(context_.random, links_); link.initiator) link.initiator->close();
   }
 
@@ -76,6 +80,7 @@ class NbdHost final : public Host {
     bool is_usable() const { return has_export && !initiator->is_closed(); }
   };
 
+  bool is_linux() const { return target_.is_kernel_device || links_.size() > 1; }
   bool can_resend(const HostRequest& /*request*/) const override { return true; }
 
   void close_connections() override {
@@ -88,15 +93,17 @@ class NbdHost final : public Host {
     std::optional<SocketTable::ConnectedSocket> socket = sockets_.connect(target_.address);
     if (!socket) co_return false;
     link = {socket->connection, std::make_shared<NbdInitiator>(process_, std::move(socket->stream))};
-    link.has_export =
-        (co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo)).has_value();
-    if (link.has_export) {
-      if (links_.size() > 1) link.initiator->enable_tag_generations();
+    if (target_.is_kernel_device) {
+      link.initiator->skip_handshake();
+    } else if (co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo)) {
       target_.identity = target_.observer.find_successor(target_.volume.name(), target_.identity);
     } else {
       link.initiator->close();
+      co_return false;
     }
-    co_return link.has_export;
+    if (is_linux()) link.initiator->enable_tag_generations();
+    link.has_export = true;
+    co_return true;
   }
 
   Task<> maintain_link(Link& link) {
@@ -110,7 +117,8 @@ class NbdHost final : public Host {
         handle_connection_change();
         delay = 1s;
       } else {
-        co_await sleep_for(process_, std::exchange(delay, std::min(2 * delay, kMaxReconnectDelay)));
+        co_await sleep_for(process_, target_.is_kernel_device ? kDeviceResendDelay : delay);
+        delay = std::min(2 * delay, kMaxReconnectDelay);
       }
     }
   }
