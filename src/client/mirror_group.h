@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "client/connection_pool.h"
 #include "client/io_context.h"
@@ -83,6 +84,7 @@ class MirrorGroup {
   const Membership& get_membership() const { return membership_; }
   Replica& get_replica(int index) { return replicas_[index]; }
   Epoch get_last_salvage_epoch() const { return last_salvage_epoch_; }
+  const std::vector<pb::MergeSource>& get_recent_merge_sources() const { return recent_merge_sources_; }
   // Whether it serves, and no replica is known to leave requests unanswered.
   bool is_responsive() const;
 
@@ -112,6 +114,7 @@ class MirrorGroup {
   TaggedList<Observer, GroupObserverTag> observers_;
   IntrusiveList<EpochListener> epoch_listeners_;
   Epoch last_salvage_epoch_{};
+  std::vector<pb::MergeSource> recent_merge_sources_;
 };
 
 // The groups in use by one node. A group exists for as long as a reference to it does.

@@ -63,6 +63,8 @@ void RollbackGuard::accept_epoch() {
 }
 
 void RollbackGuard::on_epoch_end() {
+  // Without writes, all that the epoch has returned precedes its install record, which the manager checks.
+  if (!group_.get_membership().is_writable) return;
   for (KnownReplica& known : known_replicas_) {
     if (const auto index = find_member(known)) known.history.merge(group_.get_replica(*index).history);
   }
@@ -112,6 +114,7 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
     known_replicas_.clear();
     has_served_after_rollback_ = newest_write_.is_missing = newest_read_.is_missing = false;
   }
+  check_merge_sources();
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_sequences(context));
   bool are_known_blocks_unchanged = true;
   for (KnownBlock* block : {&newest_write_, &newest_read_}) {
@@ -132,6 +135,18 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
     accept_epoch();
   }
   co_return Status();
+}
+
+void RollbackGuard::check_merge_sources() {
+  for (KnownReplica& known : known_replicas_) {
+    // An interrupted merge is repeated, so the last entry counts.
+    for (const pb::MergeSource& source : group_.get_recent_merge_sources()) {
+      if (source.incarnation() != known.history.incarnation) continue;
+      known.has_merged_intact = source.retained_commit_sequence() >= known.history.commit_sequence;
+      known.has_gone_back |= !known.has_merged_intact;
+      has_served_after_rollback_ |= known.has_gone_back && known.was_in_sync;
+    }
+  }
 }
 
 Task<Status> RollbackGuard::check_sequences(const EpochContext& context) {
@@ -172,11 +187,12 @@ Task<Result<bool>> RollbackGuard::check_block(const EpochContext& context, Known
   co_return is_unchanged;
 }
 
-// Whether a replica that went back has merged with one that did not (E4). If that one has left the group
-// since, only the known blocks can show it.
+// Whether a replica that went back has merged with one that did not (E4). If that one has left the group, and
+// the record no longer lists the merge, only the known blocks can show it.
 bool RollbackGuard::is_resynchronized(bool are_known_blocks_unchanged) const {
   return std::ranges::any_of(known_replicas_, [&](const KnownReplica& known) {
-    return !known.has_gone_back && (are_known_blocks_unchanged || find_member(known));
+    return known.has_merged_intact ||
+           (!known.has_gone_back && (are_known_blocks_unchanged || find_member(known)));
   });
 }
 

@@ -39,6 +39,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
     ReplicaHistory history;
     bool was_in_sync = false;
     bool has_gone_back = false;  // Stays set, because the drive's next restart may hide it.
+    bool has_merged_intact = false;
   };
 
   void on_epoch_end() override;
@@ -51,6 +52,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   void accept_epoch();
   Task<> verify_in_background();
   Task<Status> check_epoch(const EpochContext& context);
+  void check_merge_sources();
   Task<Status> check_sequences(const EpochContext& context);
   // Returns whether the block still has exactly its known version.
   static Task<Result<bool>> check_block(const EpochContext& context, KnownBlock& block);

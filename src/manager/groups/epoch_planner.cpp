@@ -3,6 +3,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
+#include "manager/health/drive_witnesses.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -10,6 +11,7 @@ namespace {
 
 // A replacement that has come this far is faster to finish than a returned original.
 constexpr double kNearlyCompleteFraction = 0.9;
+constexpr int kMaxRecentMergeSourceCount = 8;
 
 bool is_nearly_complete(const pb::CopyProgress& copy) {
   return copy.total_bytes() > 0 && static_cast<double>(copy.compared_bytes()) >=
@@ -24,6 +26,7 @@ class EpochPlanner {
     record_.set_epoch(group.stored->last_epoch + 1);
     record_.set_copy_count(group.get_active().copy_count());
     record_.set_last_salvage_epoch(group.get_active().last_salvage_epoch());
+    *record_.mutable_recent_merge_sources() = group.get_active().recent_merge_sources();
     record_.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
     for (const uint64_t id : group.unrepaired_volume_ids) {
       if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
@@ -154,6 +157,7 @@ class EpochPlanner {
     if (members_.size() == 1) return record_.set_phase(pb::GROUP_PHASE_SERVING);
     for (pb::Replica& replica : *record_.mutable_replicas()) {
       const ReplicaAssignment& assignment = *group_.find_assignment(replica.drive_uuid());
+      add_merge_source(assignment);
       // An unproven replica may have lost a write of which only an absent member has an intact copy.
       const bool is_member_absent = members_.size() < current_assignments_.size();
       replica.set_has_unknown_tail(is_member_absent ? !is_proven(group_, assignment)
@@ -162,6 +166,16 @@ class EpochPlanner {
           assignment.stored->is_damaged() ||
           (assignment.replica->has_damaged_map() && !assignment.stored->is_copy_complete()));
     }
+  }
+
+  // C5: a source may leave the group before a client has asked it for its commit sequence.
+  void add_merge_source(const ReplicaAssignment& assignment) {
+    auto& sources = *record_.mutable_recent_merge_sources();
+    if (sources.size() >= kMaxRecentMergeSourceCount) sources.erase(sources.begin());
+    pb::MergeSource& source = *sources.Add();
+    source.set_incarnation(get_serving_incarnation(group_, assignment));
+    source.set_retained_commit_sequence(
+        get_retained_sequence(assignment.drive->history, source.incarnation()));
   }
 
   static void remove_rejoining_assignments(std::vector<const ReplicaAssignment*>& assignments) {

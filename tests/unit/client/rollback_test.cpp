@@ -107,16 +107,19 @@ TEST_F(RollbackTest, AcceptsARestoredMirrorThatHasMerged) {
 }
 
 TEST_F(RollbackTest, AcceptsARestoredMirrorWhoseMergeSourceHasLeft) {
-  Client& client = attach(kExclusive);
+  Client& reader = attach(kReadOnly);
+  Client& writer = attach(kExclusive);
   stop_manager_and_take_images();
-  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
-  client.process.pause();
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_TRUE(read_bytes(reader, 0) == make_bytes(1));
+  reader.process.pause();
   restart_mirrors({0});
   wait_until_healthy();
   mirrors_[1]->shard.reset();
   wait_until_healthy();
-  client.process.resume();
-  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(2)), ErrorCode::kOk);
+  reader.process.resume();
+  EXPECT_TRUE(read_bytes(reader, 0) == make_bytes(2));
 }
 
 TEST_F(RollbackTest, AcceptsRestoredMirrorsAfterASalvage) {
