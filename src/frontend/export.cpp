@@ -4,9 +4,19 @@
 
 #include "base/simulation_hooks.h"
 #include "frontend/export_session.h"
+#include "io/task_scope.h"
 
 namespace twinblock {
 namespace {
+
+// Longer than a manager failover, and shorter than the IO timeout.
+constexpr Duration kRefreshTimeout = 5s;
+
+// The reply to a reservation report has the whole volume state.
+Task<> request_report(Export& exported, std::optional<Status>& status, WaitQueue& completion) {
+  status = (co_await exported.change_reservation({})).get_status();
+  completion.notify_one();
+}
 
 Task<Status> complete_with(Status status) { co_return status; }
 
@@ -69,6 +79,15 @@ Task<Status> Export::flush() { return status_.is_ok() ? attachment_->flush() : c
 Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest request) {
   if (!status_.is_ok()) co_return status_;
   co_return co_await attachment_->change_reservation(std::move(request));
+}
+
+Task<Status> Export::refresh_volume_state() {
+  std::optional<Status> status;
+  WaitQueue completion(environment_);
+  TaskScope report(environment_);
+  report.spawn(request_report(*this, status, completion));
+  if (!status) co_await completion.wait(environment_.get_time() + kRefreshTimeout);
+  co_return status.value_or(ErrorCode::kTimeout);
 }
 
 Task<Status> Export::detach() {

@@ -47,6 +47,9 @@ class Export {
 
   Task<Status> flush();
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
+  // Asks the manager for the current volume state, which includes the other attachments. Fails with kTimeout
+  // after a few seconds, or with kFenced.
+  Task<Status> refresh_volume_state();
   // Precondition: close() was called.
   Task<Status> detach();
 

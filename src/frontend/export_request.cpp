@@ -122,19 +122,21 @@ Task<Status> ExportRequest::execute_write(Write write) {
 }
 
 Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& operation) {
-  // Nodes are not told of new attachments. The reply to a reservation report has the current volume state.
-  if (std::ranges::any_of(find_originals(write), [&](const Entry* original) {
-        const uint8_t flags = get_flags(*original);
-        return export_.is_shared() ? flags != kConflictFlags : flags == WriteRecord::kOverwritten;
-      })) {
-    const Result<pb::Reservation> report = co_await export_.change_reservation({});
-    TWINBLOCK_CO_RETURN_IF_ERROR(report.get_status());
+  // Nodes are not told of new attachments, so without an answer from the manager there may be one.
+  uint8_t flags = 0;
+  const bool depends_on_other_attachments =
+      std::ranges::any_of(find_originals(write), [&](const Entry* original) {
+        return export_.is_shared() ? get_flags(*original) != kConflictFlags
+                                   : get_flags(*original) == WriteRecord::kOverwritten;
+      });
+  if (depends_on_other_attachments) {
+    const Status status = co_await export_.refresh_volume_state();
+    if (!status.is_ok()) flags = kConflictFlags;
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
 
   // The reply to the resend can be lost too, so its record inherits the flags.
   WriteTable::Entries originals = find_originals(write);
-  uint8_t flags = 0;
   for (const Entry* original : originals) flags |= get_flags(*original);
   const Result<Entry*> entry = record_write_start(write, flags);
   if (!entry.is_ok()) co_return entry.get_status();
@@ -220,7 +222,9 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
   uint32_t checksum = 0;
   for (Entry* entry : export_.writes_.find_abandoned_entries(write.range)) {
     const WriteRecord& record = export_.writes_.get_record(*entry);
-    if (record.kind != write.kind) continue;
+    if (record.kind != write.kind || record.protocol != session_.protocol_) continue;
+    // All zeros are equal, so any later fstrim would match.
+    if (write.kind == Kind::kZeroes && record.range != write.range && !export_.is_shared()) continue;
     if (std::exchange(checksum_range, record.range) != record.range)
       checksum = write.compute_checksum(record.range);
     if (record.checksum == checksum) originals.push_back(entry);
@@ -251,6 +255,7 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
   // The result of a compare-and-write reveals earlier writes, and depends on its own place among them.
   const uint8_t read_flag = write.kind == Kind::kCompareAndWrite ? WriteRecord::kObserved : 0;
   for (const Entry* other : find_overlapping_writes(write.range)) {
+    if (write.kind == Kind::kZeroes && export_.writes_.get_record(*other).kind == Kind::kZeroes) continue;
     export_.writes_.get_record(*other).flags |= WriteRecord::kOverwritten | read_flag;
     if (other->end_sequence == WriteTable::kNever) {
       const bool is_reading = export_.writes_.get_record(*other).kind == Kind::kCompareAndWrite;
@@ -264,7 +269,8 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
                                                     .checksum = write.checksum,
                                                     .attach_count = volume.attach_count(),
                                                     .kind = write.kind,
-                                                    .flags = static_cast<uint8_t>(flags | read_flag)});
+                                                    .flags = static_cast<uint8_t>(flags | read_flag),
+                                                    .protocol = session_.protocol_});
   if (entry.is_ok()) {
     (*entry)->session = &session_;
     (*entry)->client_id = session_.client_id_;

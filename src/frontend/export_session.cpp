@@ -9,10 +9,11 @@ constexpr Duration kMinPollInterval = 50ms;
 
 }  // namespace
 
-ExportSession::ExportSession(std::shared_ptr<Export> exported, Transport& transport, uint32_t queue_depth,
-                             uint32_t client_id)
+ExportSession::ExportSession(std::shared_ptr<Export> exported, Transport& transport,
+                             WriteRecord::Protocol protocol, uint32_t queue_depth, uint32_t client_id)
     : export_(std::move(exported)),
       transport_(transport),
+      protocol_(protocol),
       queue_depth_(queue_depth),
       client_id_(client_id),
       access_generation_(export_->attachment_->get_access_generation()) {
@@ -24,9 +25,10 @@ bool ExportSession::update_access() {
   return std::exchange(access_generation_, generation) < generation;
 }
 
-// An NVMe host, which has a client id, resends only on a new controller, and that closes the old one first.
+// An NVMe host resends only on a new controller, and that closes the old one first.
 bool ExportSession::may_resend_on_other_session() const {
-  return client_id_ == 0 && &export_->sessions_.front() != &export_->sessions_.back();
+  return protocol_ == WriteRecord::Protocol::kNbd &&
+         &export_->sessions_.front() != &export_->sessions_.back();
 }
 
 ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {

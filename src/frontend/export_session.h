@@ -24,8 +24,8 @@ class ExportSession : public AutoUnlinkHook {
   };
 
   // The client has at most `queue_depth` requests outstanding. Its sessions have the same `client_id`, or 0.
-  ExportSession(std::shared_ptr<Export> exported, Transport& transport, uint32_t queue_depth,
-                uint32_t client_id = 0);
+  ExportSession(std::shared_ptr<Export> exported, Transport& transport, WriteRecord::Protocol protocol,
+                uint32_t queue_depth, uint32_t client_id = 0);
   ExportSession(const ExportSession&) = delete;
   // Precondition: it has no ExportRequest.
   ~ExportSession() { abandon_writes(); }
@@ -65,6 +65,7 @@ class ExportSession : public AutoUnlinkHook {
 
   std::shared_ptr<Export> export_;
   Transport& transport_;
+  WriteRecord::Protocol protocol_;
   uint32_t queue_depth_;
   uint32_t client_id_;
   uint32_t access_generation_;

@@ -88,9 +88,9 @@ WriteTable::Entry* WriteTable::adopt_entry(uint32_t index) {
   return &entry;
 }
 
-void WriteTable::remove_abandoned_entries(uint32_t client_id) {
+void WriteTable::remove_abandoned_entries(const std::function<bool(const Entry&)>& is_obsolete) {
   for (auto position = abandoned_entries_.begin(); position != abandoned_entries_.end();) {
-    if (Entry& entry = *position++; entry.client_id == client_id) remove_entry(entry);
+    if (Entry& entry = *position++; is_obsolete(entry)) remove_entry(entry);
   }
 }
 

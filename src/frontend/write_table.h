@@ -30,6 +30,7 @@ struct ByteRange {
 // saved state.
 struct WriteRecord {
   enum class Kind : uint8_t { kUnused, kData, kZeroes, kCompareAndWrite };
+  enum class Protocol : uint8_t { kNbd, kNvme, kUblk };
   enum Flag : uint8_t {
     kObserved = 1,     // A read may have returned its data to someone who lacks its reply.
     kOverwritten = 2,  // Another write may have changed a part of its range afterwards.
@@ -41,7 +42,8 @@ struct WriteRecord {
   uint32_t attach_count = 0;  // pb::VolumeState::attach_count, as known when the write started.
   Kind kind = Kind::kUnused;
   uint8_t flags = 0;
-  std::array<uint8_t, 6> reserved{};
+  Protocol protocol = Protocol::kNbd;
+  std::array<uint8_t, 5> reserved{};
 };
 static_assert(sizeof(WriteRecord) == 32);
 
@@ -116,7 +118,7 @@ class WriteTable {
   void abandon_entry(Entry& entry);
   // Undoes abandon_entry(). Returns null if the record at `index` is not an abandoned write.
   Entry* adopt_entry(uint32_t index);
-  void remove_abandoned_entries(uint32_t client_id);
+  void remove_abandoned_entries(const std::function<bool(const Entry&)>& is_obsolete);
   // Takes over the abandoned writes of an earlier export, for the attachment that made `attach_count`.
   void inherit_entries(uint32_t attach_count);
 

@@ -91,6 +91,7 @@ def test_name_of_a_failed_export_stays_unused_until_the_socket_is_removed(cluste
     cluster.run("volume", "fence", "volume", node="fenced")
     with pytest.raises(nbd.Error):
         handle.pwrite(BLOCK, 0)
+    del handle  # A client between two reconnects has no connection either.
     for _ in range(2):
         assert server.terminate() == 0
         server, (new_uri,) = start_server(cluster, socket_path)

@@ -115,17 +115,26 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
   }
   entry.exported = std::make_shared<Export>(environment_, std::move(*attachment), entry.record.instance_id(),
                                             std::move(*storage));
-  if (WriteTable& writes = entry.exported->get_write_table();
-      is_new_export && writes.has_abandoned_entries()) {
-    writes.inherit_entries(volume.attach_count());
-    entry.record.set_has_inherited_writes(true);
-  }
   if (entry.record.was_selected_as_default()) entry.exported->mark_selected_as_default();
   if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
       contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
     entry.record.set_nbd_export_name(nbd_names_.select_name(entry.record));
   }
+  if (is_new_export) {
+    remove_unreachable_writes(entry.record, *entry.exported);
+    entry.exported->get_write_table().inherit_entries(volume.attach_count());
+  }
   co_return save_state_();
+}
+
+// Only an NBD client can get from one export to the next, and only by the volume's name or the empty one.
+void ExportRegistry::remove_unreachable_writes(const pb::ExportRecord& record, Export& exported) const {
+  const bool is_name_allowed = nbd_names_.is_allowed(record.volume_name(), record) ||
+                               nbd_names_.is_allowed(NbdNames::kDefaultName, record);
+  WriteTable& writes = exported.get_write_table();
+  writes.remove_abandoned_entries([&](const WriteTable::Entry& write) {
+    return !is_name_allowed || writes.get_record(write).protocol != WriteRecord::Protocol::kNbd;
+  });
 }
 
 Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt) {
@@ -170,6 +179,11 @@ void ExportRegistry::handle_resize(Entry& entry) {
 }
 
 Task<Status> ExportRegistry::close_export(Entry& entry) {
+  // This node may not have heard of a fence yet, and the name of a fenced export must not be reused.
+  if (entry.exported != nullptr && !entry.record.nbd_export_name().empty()) {
+    const Status status = co_await entry.exported->refresh_volume_state();
+    if (!status.is_ok()) entry.exported->fail("the manager has not confirmed the attachment");
+  }
   const bool has_failed = !entry.get_failure().empty();
   entry.record.set_failure(has_failed ? entry.get_failure() : "the volume was being detached");
   nbd_exports_.erase(entry.record.nbd_export_name());
@@ -187,43 +201,37 @@ Task<Status> ExportRegistry::close_export(Entry& entry) {
     entry.device.reset();
   }
   if (entry.exported != nullptr) entry.exported->close();
-  co_await close_nbd_connections(entry, has_failed);
+  co_await release_nbd_name(entry, has_failed);
   entry.record.clear_nbd_export_name();
   update_default_export();
   if (const std::shared_ptr<Export> exported = std::move(entry.exported)) {
+    nbd_connections_.close_connections(*exported);
     nvme_server_.get_connections().close_connections(*exported);
+    remove_unreachable_writes(entry.record, *exported);
+    if (!exported->get_write_table().has_abandoned_entries()) platform_.remove_write_records(entry.record);
     if (Status detach_status = co_await exported->detach(); status.is_ok()) status = std::move(detach_status);
   }
   co_return status;
 }
 
-// Also decides what the next export needs to know about the clients of this one.
-Task<> ExportRegistry::close_nbd_connections(Entry& entry, bool has_failed) {
+// Answers the last NBD requests, and decides which later exports the clients may reach.
+Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   const pb::ExportRecord& record = entry.record;
-  const bool has_name = !record.nbd_export_name().empty();
-  Export* exported = entry.exported.get();  // Null if this process never resumed it, and so knows nothing.
-  bool has_clients = exported == nullptr || nbd_connections_.has_open_connection(*exported);
-  if (exported == nullptr || (has_name && !co_await nbd_connections_.answer_last_requests(*exported))) {
-    has_failed = true;
-  }
-  if (exported != nullptr) nbd_connections_.close_connections(*exported);
-  const bool has_abandoned_writes =
-      exported == nullptr || exported->get_write_table().has_abandoned_entries();
+  if (record.nbd_export_name().empty()) co_return;
+  Export* exported = entry.exported.get();  // Null if this process never resumed it.
+  bool has_clients = exported != nullptr && nbd_connections_.has_open_connection(*exported);
+  if (exported == nullptr || !co_await nbd_connections_.answer_last_requests(*exported)) has_failed = true;
+  const bool has_abandoned_writes = !has_failed && exported->get_write_table().has_abandoned_entries();
   has_clients |= has_abandoned_writes;
 
-  // The records stay if their clients can reach the next export.
-  const bool is_reachable = (has_name && !has_failed) || record.has_inherited_writes();
-  if (!has_abandoned_writes || !is_reachable) platform_.remove_write_records(record);
-  if (!has_name) co_return;
-
   const bool has_volume_name = record.nbd_export_name() == record.volume_name();
-  // A restriction makes a stopping daemon leave its socket file, which an ordinary stop should not.
-  if (has_failed && (has_clients || !is_stopping_)) {
+  if (has_failed) {
     constexpr auto kSuccessor = NbdNames::Successor::kSameVolumeReadOnly;
     if (has_volume_name) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
     nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
   } else if (has_clients) {
     constexpr auto kSuccessor = NbdNames::Successor::kSameVolume;
+    // A restriction makes a stopping daemon leave its socket file, which an ordinary stop should not.
     if (has_volume_name && !is_stopping_) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
     // A crash loses the first of these facts.
     if (exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {

@@ -59,7 +59,8 @@ class ExportRegistry {
   Task<Status> recover_export(Entry& entry, bool is_planned_restart);
   Task<Status> close_export(Entry& entry);
   Task<> detach_and_record_error(std::string volume_name, Status& first_error);
-  Task<> close_nbd_connections(Entry& entry, bool has_failed);
+  Task<> release_nbd_name(Entry& entry, bool has_failed);
+  void remove_unreachable_writes(const pb::ExportRecord& record, Export& exported) const;
   void update_default_export();
   void publish_export(Entry& entry);
   void handle_resize(Entry& entry);

@@ -87,7 +87,7 @@ NbdConnection::NbdConnection(Environment& environment, std::unique_ptr<Stream> s
 // NBD negotiates no queue depth. Of the clients that resend, QEMU has 16 requests outstanding and Linux 128.
 void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
   export_ = std::move(exported);
-  open_session(export_, kMaxRequestCount);
+  open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount);
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {

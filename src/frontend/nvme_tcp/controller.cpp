@@ -137,7 +137,8 @@ void NvmeController::set_configuration(uint32_t configuration) {
   state_.set_configuration(configuration);
   if ((configuration & kConfigurationShutdown) != 0 && export_ != nullptr) {
     // Linux closes its IO queues before it sends the shutdown notification.
-    export_->get_write_table().remove_abandoned_entries(get_id());
+    export_->get_write_table().remove_abandoned_entries(
+        [&](const WriteTable::Entry& entry) { return entry.client_id == get_id(); });
     for (const auto& [queue_id, queue] : queues_) queue->confirm_replies();
   }
   if (is_enabled()) return;

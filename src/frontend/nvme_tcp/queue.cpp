@@ -69,7 +69,9 @@ bool NvmeQueue::save_state(pb::ConnectionState& connection_state) const {
 void NvmeQueue::bind_controller(std::shared_ptr<NvmeController> controller) {
   controller_ = std::move(controller);
   controller_->add_queue(queue_id_, *this);
-  if (queue_id_ != 0) open_session(controller_->get_export(), entry_count_, controller_->get_id());
+  if (queue_id_ != 0)
+    open_session(controller_->get_export(), WriteRecord::Protocol::kNvme, entry_count_,
+                 controller_->get_id());
   complete_handshake();
 }
 

@@ -30,7 +30,7 @@ int to_error_number(ErrorCode code) {
 
 UblkQueue::UblkQueue(UringEnvironment& environment, std::shared_ptr<Export> exported)
     : environment_(environment),
-      session_(std::move(exported), *this, kDepth),
+      session_(std::move(exported), *this, WriteRecord::Protocol::kUblk, kDepth),
       ring_(environment),
       requests_(environment),
       poller_(environment) {}

@@ -7,7 +7,8 @@ namespace {
 constexpr uint32_t kQueueDepth = 8;
 
 struct Client final : ExportSession::Transport {
-  explicit Client(std::shared_ptr<Export> exported) : session(std::move(exported), *this, kQueueDepth) {}
+  explicit Client(std::shared_ptr<Export> exported)
+      : session(std::move(exported), *this, WriteRecord::Protocol::kNbd, kQueueDepth) {}
   bool has_delivered_replies() const override { return has_read_replies; }
   void check_access() override {}
   void close_if_lost() override {
@@ -163,6 +164,19 @@ TEST_F(ResendTest, ResendOnAnotherConnectionCanPrecedeTheEndOfTheFirst) {
   first->has_closed = true;
   std::swap(first, second);
   expect_refused_write();
+}
+
+TEST_F(ResendTest, LargerDiscardOfAnExclusiveVolumeIsNoResend) {
+  const auto discard_blocks = [&](size_t block_count) {
+    return run(execute_request(
+        *first, [=](ExportRequest& request) { return request.write_zeroes(0, block_count * kBlockSize); }));
+  };
+  discard_blocks(1);
+  read_and_overwrite();
+  reconnect();
+  EXPECT_EQ(discard_blocks(2), ErrorCode::kOk);
+  write_bytes(*second, new_block);
+  EXPECT_EQ(discard_blocks(1), ErrorCode::kIoError);
 }
 
 TEST_F(ResendTest, LaterWriteWaitsForAResend) {
