@@ -83,6 +83,8 @@ def test_late_mirror_repairs_a_torn_block_after_the_rebuild(start_cluster):
     with open_volume(cluster, "data") as handle:
         tear_last_write(cluster, handle, ["target-1"])
         cluster.start(only="target-1")
+        # Ends the wait of a cold start.
+        cluster.run("target", "drain", "target-2")
         cluster.wait_until_healthy()
         cluster.run("volume", "salvage", "data", check=False)
         assert_unreadable(handle, 0)

@@ -127,8 +127,10 @@ class EpochPlanner {
           remove_rejoining_assignments(assignments);
           remove_surplus(assignments);
         }
+        Drive* former_drive = must_be_running ? displace_for_former_replica(assignments) : nullptr;
         for (const ReplicaAssignment* assignment : assignments)
           add_replica(*assignment->drive, pb::REPLICA_STATE_IN_SYNC);
+        if (former_drive != nullptr) add_replica(*former_drive, pb::REPLICA_STATE_SYNCING);
         if (!must_be_running) plan_merge(assignments);
         return true;
       }
@@ -206,6 +208,22 @@ class EpochPlanner {
     }
   }
 
+  // R8. A record cannot name two drives of one target, so a member leaves for a former replica beside it.
+  // Returns the drive of that replica, if there is one.
+  Drive* displace_for_former_replica(std::vector<const ReplicaAssignment*>& assignments) const {
+    if (std::ssize(assignments) < group_.get_copy_count()) return nullptr;
+    for (const ReplicaAssignment* former : ranked_assignments_) {
+      if (!former->drive->is_placeable() || !former->stored->was_in_sync() ||
+          !may_hold_unreadable_blocks(group_, *former))
+        continue;
+      const auto shares_target = [&](const ReplicaAssignment* member) {
+        return member->drive->target == former->drive->target;
+      };
+      if (std::erase_if(assignments, shares_target) > 0) return former->drive;
+    }
+    return nullptr;
+  }
+
   void add_syncing_replicas() {
     if (!is_short()) {
       Drive* destination = group_.stored->move_destination;
@@ -244,17 +262,14 @@ class EpochPlanner {
     }
   }
 
-  // R7. An unproven replica counts only if no absent one may have an intact copy.
+  // R7. An unproven replica may be a restored image.
   void describe_returned_replicas() {
-    const bool is_any_absent =
-        std::ranges::any_of(group_.assignments, [&](const ReplicaAssignment& assignment) {
-          return std::ranges::count(members_, assignment.drive) == 0;
-        });
     for (pb::Replica& replica : *record_.mutable_replicas()) {
       const ReplicaAssignment* assignment = group_.find_assignment(replica.drive_uuid());
-      if (is_in_sync(replica) || assignment == nullptr || assignment->stored->is_rolled_back()) continue;
-      const pb::WaitCause proof = get_missing_proof(group_, *assignment);
-      if (proof == pb::WAIT_CAUSE_UNKNOWN_TAIL || (proof != pb::WAIT_CAUSE_NONE && is_any_absent)) continue;
+      if (is_in_sync(replica) || assignment == nullptr || assignment->stored->is_rolled_back() ||
+          get_missing_proof(group_, *assignment) != pb::WAIT_CAUSE_NONE) {
+        continue;
+      }
       replica.set_complete_through_epoch(group_.is_eligible(*assignment)
                                              ? group_.get_active().epoch()
                                              : assignment->stored->complete_through_epoch());
@@ -301,10 +316,15 @@ class EpochPlanner {
     if (group_.is_salvage_requested && may_salvage(group_)) {
       for (const ReplicaAssignment* assignment : ranked_assignments_) add_salvage_source(*assignment);
     }
-    if (!members_.empty()) return;
-    // Nothing is left: a blank replica marks every block as lost, which makes the volume writable again.
-    if (Drive* drive = placement_.choose_replacement(group_, members_))
-      add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
+    // The first replica stores the result. If nothing is left, a blank one marks every block as lost, which
+    // makes the volume writable again.
+    const auto has_space = [](const Drive* drive) { return has_physical_space(*drive, 0); };
+    if (std::ranges::none_of(members_, has_space)) {
+      if (Drive* drive = placement_.choose_replacement(group_, members_))
+        add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
+    }
+    if (const auto destination = std::ranges::find_if(members_, has_space); destination != members_.end())
+      record_.mutable_replicas()->SwapElements(0, static_cast<int>(destination - members_.begin()));
   }
 
   void add_salvage_source(const ReplicaAssignment& assignment) {

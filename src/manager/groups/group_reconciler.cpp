@@ -57,6 +57,13 @@ bool has_lost_replica(const Group& group) {
   });
 }
 
+// R6: it is in a planned stop, and its target has not restarted without it.
+bool is_expected_back(const Drive& drive) {
+  return drive.stored->is_stopping() && std::ranges::all_of(drive.target->shards, [&](const auto& entry) {
+           return entry.second->incarnation == drive.stored->incarnation();
+         });
+}
+
 // Fewer than half of the targets have stayed up during the last minute.
 bool is_cold_start(const ClusterState& state) {
   const size_t stable_count = std::ranges::count_if(state.targets, [&](const auto& entry) {
@@ -439,7 +446,7 @@ void GroupReconciler::permit_copies(Group& group) {
     if (assignment.is_running() && !is_in_sync(*assignment.replica))
       syncing_assignments.push_back(&assignment);
     is_original_stopping |= assignment.replica == nullptr && assignment.stored->was_in_sync() &&
-                            assignment.drive->stored->is_stopping();
+                            is_expected_back(*assignment.drive);
   }
   const int copy_count = group.count_running_copies();
   if (syncing_assignments.empty() || copy_count == 0) return;

@@ -30,11 +30,6 @@ bool shares_rack_with_any(const Drive& drive, const DriveList& members) {
   return std::ranges::any_of(members, [&](const Drive* member) { return share_rack(drive, *member); });
 }
 
-bool has_physical_space(const Drive& drive, uint64_t size_bytes) {
-  return static_cast<double>(drive.report.used_bytes() + size_bytes) <
-         kFullFraction * static_cast<double>(drive.stored->capacity_bytes());
-}
-
 // Drives report only their total, so this assumes that their groups are equally full.
 uint64_t estimate_used_bytes(const Group& group, const Drive& member) {
   if (member.provisioned_bytes == 0) return 0;
@@ -78,6 +73,11 @@ bool accepts_volumes(const Group& group) {
 bool share_rack(const Drive& first, const Drive& second) {
   const std::string& rack = first.target->stored->rack();
   return first.target == second.target || (!rack.empty() && rack == second.target->stored->rack());
+}
+
+bool has_physical_space(const Drive& drive, uint64_t size_bytes) {
+  return static_cast<double>(drive.report.used_bytes() + size_bytes) <
+         kFullFraction * static_cast<double>(drive.stored->capacity_bytes());
 }
 
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {

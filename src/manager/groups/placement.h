@@ -14,6 +14,7 @@ using DriveList = std::vector<Drive*>;
 bool share_rack(const Drive& first, const Drive& second);
 // Whether `drive` is on another target than all `members`, and its recovery agent can reach them.
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now);
+bool has_physical_space(const Drive& drive, uint64_t size_bytes = 0);
 
 class Placement {
  public:
