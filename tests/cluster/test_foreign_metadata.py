@@ -1,4 +1,4 @@
-"""Metadata of another cluster, volumes that the metadata lacks, and an etcd member of another etcd cluster."""
+"""Metadata of another cluster, unknown volumes, and an etcd member of another etcd cluster."""
 
 import contextlib
 import sqlite3
