@@ -2,13 +2,13 @@
 --
 -- A backup is taken at any moment, also inside a commit, and is restored later. Targets restart with current,
 -- restored or blank drives. The check: once an epoch that the backup does not record as active has served, the
--- restored metadata activates none. Fences, deletions and revocations wait for the same majority as a proposal.
+-- restored metadata proposes none. Fences, deletions and revocations wait for the same majority as a proposal.
 
 const
-  TARGET_COUNT: 3;
-  INITIAL_VOTER_COUNT: 3;
-  MAX_REVISION: 5;
-  MAX_RESTARTS: 1;
+  TARGET_COUNT: 5;
+  INITIAL_VOTER_COUNT: 5;
+  MAX_REVISION: 3;
+  MAX_RESTARTS: 2;
   MAX_VOTER_CHANGES: 0;
 
   -- model/check disables each of these in turn, and expects a counterexample.
@@ -16,7 +16,7 @@ const
   M1_REVISION_LAST: true;
   M2_MAJORITY: true;
   M2_NO_EARLY_COMMIT: true;
-  M2_NO_BLANK_VOTER: true;
+  M2_TERM_IDS: true;
   M2_EXTRA_VOTER: true;
   M2_ALL_VOTERS: true;  -- One extra voter makes up for only one restored target.
   M3_OLD_MAJORITY: true;
@@ -81,7 +81,7 @@ function has_enough_registrations(voters: TargetSet): boolean;
 var counted: TargetSet; continuous: TargetSet; half_count: Count;
 begin
   for t: TargetId do
-    counted[t] := voters[t] & registered[t] & (stored_revisions[t] != 0 | !M2_NO_BLANK_VOTER);
+    counted[t] := voters[t] & registered[t] & stored_revisions[t] != 0;
     continuous[t] := counted[t] & (has_followed_leader[t] | !M2_EXTRA_VOTER);
   end;
   half_count := count_members(voters) / 2;
@@ -111,7 +111,8 @@ begin
   voter_change_revision := store.revision;
   is_verified := false;
   proposal_revision := 0;
-  for t: TargetId do registered[t] := stored_revisions[t] <= store.revision; end;
+  -- A term id exposes a revision that the restored store has issued again.
+  for t: TargetId do registered[t] := stored_revisions[t] <= store.revision & (registered[t] | !M2_TERM_IDS); end;
 end;
 
 startstate
@@ -124,6 +125,7 @@ begin
     store.voters[t] := count_members(store.voters) < INITIAL_VOTER_COUNT;
     stored_revisions[t] := store.voters[t] ? 1 : 0;
     has_followed_leader[t] := store.voters[t];
+    registered[t] := true;
   end;
   store.next_voters := store.voters;
   backup_state := NO_BACKUP;
@@ -161,10 +163,12 @@ end;
 
 ruleset first: TargetId; second: TargetId; is_backup_inside: boolean do
   rule "propose an epoch"
-    can_commit() & first != second & registered[first] & registered[second] &
+    is_verified & (store.revision < MAX_REVISION - 1 | backup_state = RESTORED) &
+    first != second & registered[first] & registered[second] &
     (proposal_revision != 0 | count_members(store.proposed_members) = 0 | !M4_PROPOSED_MEMBERS) &
     (!is_backup_inside | backup_state = NO_BACKUP) ==>
   begin
+    assert backup_state != RESTORED "G2: restored metadata plans an epoch from former replicas";
     if !M1_REVISION_LAST then
       store.revision := store.revision + 1;
       if is_backup_inside then backup := store; end;
@@ -183,8 +187,6 @@ end;
 -- Only the members learn the revision of the activation.
 rule "activate the epoch" can_commit() & proposal_revision != 0 & (is_on_majority(proposal_revision) | !M1_MAJORITY) ==>
 begin
-  assert backup_state != RESTORED | count_members(has_unrecorded_writes) = 0
-    "G2: restored metadata activates a former replica";
   if backup_state = TAKEN then has_unrecorded_writes := store.proposed_members; end;
   store.revision := store.revision + 1;
   for t: TargetId do

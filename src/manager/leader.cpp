@@ -251,6 +251,16 @@ class Leader final : public TermHandler {
     if (is_query(request) || request.has_confirm_metadata() || request.has_confirm_drives() ||
         request.has_recover_metadata())
       return {};
+    if (request.has_create_volume() && state_.cluster->last_volume_id() == 0) {
+      for (const auto& [id, node] : state_.nodes) {
+        if (node.unknown_attachments.empty()) continue;
+        return make_error(
+            ErrorCode::kUnavailable,
+            "node {} uses a volume that the metadata lacks; start all targets and run `twinblock "
+            "cluster recover-metadata`, or stop that node if the cluster is new",
+            node.name);
+      }
+    }
     const bool needs_majority = request.has_create_volume() || is_deletion(request) ||
                                 request.update_volume().has_size_bytes() ||
                                 request.change_target().action() == pb::TARGET_ACTION_REMOVE ||

@@ -103,6 +103,16 @@ std::vector<std::pair<std::string, std::string>> encode_added_revocations(
   return changes;
 }
 
+uint64_t decode_replica_term_id(const std::map<std::string, std::string>& records) {
+  for (auto entry = records.lower_bound(std::string(kReplicaPrefix));
+       entry != records.end() && entry->first.starts_with(kReplicaPrefix); ++entry) {
+    pb::ReplicaReport report;
+    const auto header = decode_record(entry->second, report);
+    if (header.is_ok() && header->term_id != 0) return header->term_id;
+  }
+  return 0;
+}
+
 pb::TargetList decode_target_list(const std::map<std::string, std::string>& records) {
   pb::TargetList list;
   if (const auto entry = records.find(std::string(kTargetListKey)); entry != records.end())

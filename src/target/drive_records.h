@@ -44,7 +44,8 @@ std::vector<std::pair<std::string, std::string>> encode_added_revocations(
 // Ignores the keys of other modules.
 Result<DriveRecords> decode_records(const std::map<std::string, std::string>& records);
 Result<pb::VolumeState> decode_volume(const std::string& value);
-// Both are empty if the records are missing. Precondition: decode_records() has accepted the drive.
+// These are empty or 0 if the records are missing. Precondition: decode_records() has accepted the drive.
+uint64_t decode_replica_term_id(const std::map<std::string, std::string>& records);
 pb::TargetList decode_target_list(const std::map<std::string, std::string>& records);
 pb::CredentialRevocations decode_revocations(const std::map<std::string, std::string>& records);
 

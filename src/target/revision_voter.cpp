@@ -16,7 +16,13 @@ Task<bool> write_record(TargetDrive& drive, std::string key, std::string value) 
 
 }  // namespace
 
-void RevisionVoter::add_to_registration(pb::RegisterShard& registration) const {
+void RevisionVoter::add_to_registration(pb::RegisterShard& registration) {
+  if (const auto revision = has_followed_leader_ ? std::nullopt : counters_.load_revision()) {
+    shard_.metadata_revision = std::max(shard_.metadata_revision, *revision);
+    // The counter of a drive that is not open may be newer.
+    has_followed_leader_ =
+        shard_.options.missing_drives.empty() && std::ranges::all_of(drives_, &TargetDrive::is_open);
+  }
   registration.set_highest_metadata_revision(shard_.metadata_revision.number);
   registration.set_metadata_term_id(shard_.metadata_revision.term_id);
   registration.set_has_followed_leader(has_followed_leader_);
@@ -40,6 +46,7 @@ void RevisionVoter::adopt_revision(const pb::TargetUpdate& update) {
   const bool is_level_raised = shard_.metadata_revision.term_id == 0 && update.metadata_term_id() != 0;
   shard_.metadata_revision = std::max(
       shard_.metadata_revision, MetadataRevision{update.metadata_revision(), update.metadata_term_id()});
+  counters_.store_revision(shard_.metadata_revision);
   // Even a drive without replicas tells a manager with empty metadata that the cluster is not new. From
   // feature level 2 on, the record also keeps release 1.0.0 from using the drive.
   for (const auto& drive : drives_) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/task_scope.h"
+#include "target/revision_counters.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -17,7 +18,7 @@ class RevisionVoter {
   RevisionVoter(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives)
       : shard_(shard), drives_(drives), drive_states_(drives.size()), tasks_(shard.environment) {}
 
-  void add_to_registration(pb::RegisterShard& registration) const;
+  void add_to_registration(pb::RegisterShard& registration);
   void add_to_inventory(pb::TargetUpdateResult& result) const;
   // Call before anything else in `update` is applied, so that its records carry the revision.
   void adopt_revision(const pb::TargetUpdate& update);
@@ -36,6 +37,7 @@ class RevisionVoter {
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   std::vector<DriveState> drive_states_;  // By drive.
+  RevisionCounters counters_{shard_.options, drives_};
   bool has_followed_leader_ = false;
   uint64_t request_count_ = 0;
   std::optional<pb::TargetList> target_list_;

@@ -295,6 +295,7 @@ pb::DriveReport TargetDrive::make_report() const {
 pb::DriveInventory TargetDrive::make_inventory() const {
   pb::DriveInventory inventory;
   *inventory.mutable_report() = make_report();
+  if (is_open()) inventory.set_replica_term_id(decode_replica_term_id(store_->get_records()));
   inventory.set_opened_commit_sequence(opened_commit_sequence_);
   witness_.add_to_inventory(inventory);
   if (is_open()) inventory.set_discarded_record_count(store_->get_statistics().discarded_record_count);

@@ -122,7 +122,10 @@ def test_forced_recovery_does_not_serve_a_former_replica(start_cluster, are_targ
     erase_metadata(cluster)
     cluster.network.allow_new_connections()
     cluster.start(only="manager-1")
-    wait_until(lambda: len(cluster.get_status()["targets"]) == 3, "the running targets")
+    wait_until(
+        lambda: [target["state"] for target in cluster.get_status()["targets"]].count("up") == 3,
+        "the running targets",
+    )
     assert_refused(cluster.run("cluster", "recover-metadata", check=False), "--allow-missing-targets")
     cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
     wait_for_status_text(cluster, "the metadata recovery did not reach")

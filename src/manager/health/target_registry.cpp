@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/health/drive_witnesses.h"
 #include "manager/metadata/feature_upgrade.h"
+#include "manager/metadata/history_id.h"
 #include "manager/volumes/volume_deletions.h"
 #include "protocol/names.h"
 
@@ -41,6 +43,19 @@ bool has_diverged(const ClusterState& state, const pb::RegisterShard& registrati
          std::prev(next_term)->term_id() != registration.metadata_term_id();
 }
 
+// Precondition: the drive has not registered in its new incarnation.
+bool matches_seal(ClusterState& state, const pb::DriveInventory& inventory) {
+  const Drive* drive = state.find_drive(inventory.report().drive_uuid());
+  const auto& starts = inventory.history().starts();
+  if (drive == nullptr || starts.size() < 2) return false;
+  const uint64_t incarnation = drive->stored->incarnation();
+  return starts[starts.size() - 2].incarnation() == incarnation &&
+         std::ranges::any_of(drive->stored->witnesses(), [&](const pb::CommitWitness& witness) {
+           return witness.is_final() && witness.incarnation() == incarnation &&
+                  witness.commit_sequence() <= get_retained_sequence(inventory.history(), incarnation);
+         });
+}
+
 void update_rates(Shard& shard, TimePoint now) {
   const std::chrono::duration<double> interval = now - shard.rate_sample_time;
   if (interval < kRateInterval) return;
@@ -68,6 +83,10 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
   }
   for (const pb::DriveInventory& inventory : registration.drives()) {
     if (!is_identified(inventory.report())) continue;
+    if (const uint32_t history_id = get_history_id(inventory.replica_term_id());
+        history_id != 0 && history_id != state_.cluster->history_id()) {
+      return fmt::format("history {:08x}", history_id);
+    }
     if (const Drive* drive = state_.find_drive(inventory.report().drive_uuid())) {
       known_revision = std::max(known_revision, drive->sent_revision);
     }
@@ -161,8 +180,12 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   shard.index = registration.shard_index();
   shard.shard_count = registration.shard_count();
   shard.protocol_version = sessions_.get_protocol_version(id);
-  shard.vote = {.has_revision = registration.highest_metadata_revision() != 0,
-                .has_followed_leader = registration.has_followed_leader()};
+  shard.vote = {
+      .has_revision = registration.highest_metadata_revision() != 0,
+      .has_followed_leader = registration.has_followed_leader(),
+      .matches_seals = std::ranges::all_of(registration.drives(), [&](const pb::DriveInventory& inventory) {
+        return matches_seal(state_, inventory);
+      })};
   shard.address = registration.address();
   target.shards[shard.index] = &shard;
   spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,

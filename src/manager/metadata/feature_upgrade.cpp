@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "manager/metadata/history_id.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock::manager {
@@ -30,6 +31,8 @@ bool is_upgrading(const ClusterState& state) {
 void set_highest_feature_level(ClusterState& state) {
   spdlog::info("the feature level is now {}", to_integer(kHighestFeatureLevel));
   state.edit_cluster().set_feature_level(to_integer(kHighestFeatureLevel));
+  if (state.cluster->history_id() == 0)
+    state.edit_cluster().set_history_id(generate_history_id(state.environment.get_random()));
   state.quorum.confirmed_revision = state.cluster->revision();
   state.request_majority();
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/metadata/history_id.h"
 
 namespace twinblock::manager {
 namespace {
@@ -149,7 +150,7 @@ void add_revision(ClusterState& state, bool is_cluster_changed, std::vector<Muta
   if (is_cluster_changed) mutations.insert(mutations.begin(), encode_cluster(*state.cluster));
   state.raise_revision();
   if (state.term_id == 0) {
-    state.term_id = state.environment.get_random()() | 1;
+    state.term_id = generate_term_id(state.cluster->history_id(), state.environment.get_random());
     if (state.terms.size() >= kMaxStoredTermCount) state.terms.erase(state.terms.begin());
     pb::StoredTerm& term = state.terms.emplace_back();
     term.set_term_id(state.term_id);

@@ -77,6 +77,7 @@ class MetadataBuilder {
     cluster_.set_last_attachment_id(base);
     cluster_.set_recovery_base_id(base);
     cluster_.set_feature_level(to_integer(evidence.get_feature_level()));
+    cluster_.set_history_id(evidence.get_history_id());
     cluster_.set_is_stale(false);
     cluster_.clear_awaited_targets();
   }
@@ -288,6 +289,7 @@ class MetadataRecovery final : public TermHandler {
       const RecoveryEvidence evidence(shards_);
       const MetadataBuilder builder(shards_, attached_volumes_, evidence, cluster_, old_keys_);
       Status status = check_credentials(peer, evidence);
+      if (status.is_ok()) status = evidence.check_single_history();
       if (status.is_ok() && !request.allow_missing_targets()) status = check_completeness(evidence, builder);
       if (!status.is_ok()) {
         callback(make_error_reply(status));

@@ -1,12 +1,25 @@
 #include "manager/metadata/recovery_evidence.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "manager/health/drive_witnesses.h"
+#include "manager/metadata/history_id.h"
 #include "manager/metadata/target_list.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock::manager {
+namespace {
+
+bool has_lost_commits(const pb::DriveInventory& drive) {
+  return std::ranges::any_of(drive.witnesses(), [&](const pb::CommitWitness& witness) {
+    return get_retained_sequence(drive.history(), witness.incarnation()) < witness.commit_sequence();
+  });
+}
+
+}  // namespace
 
 bool is_readable(const pb::DriveInventory& drive) {
   return drive.report().health() != pb::DRIVE_HEALTH_FOREIGN &&
@@ -14,11 +27,13 @@ bool is_readable(const pb::DriveInventory& drive) {
 }
 
 RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
+  for (const auto& [id, shard] : shards) TWINBLOCK_CHECK(shard.volumes.has_value());
+  choose_history(shards);
   bool has_outdated_target = false;
   for (const auto& [id, shard] : shards) {
-    TWINBLOCK_CHECK(shard.volumes.has_value());
     add_drives(shard);
-    if (shard.volumes->target_list().revision() > target_list_.revision())
+    if (manager::get_history_id(shard.registration.metadata_term_id()) == history_id_ &&
+        shard.volumes->target_list().revision() > target_list_.revision())
       target_list_ = shard.volumes->target_list();
     const auto& serials = shard.volumes->revocations().certificate_serials();
     revoked_serials_.insert(serials.begin(), serials.end());
@@ -28,15 +43,51 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
   }
   if (has_outdated_target) feature_level_ = FeatureLevel::kLevel1;
   for (const pb::ListedTarget& target : target_list_.targets()) {
-    if (compute_drive_set_checksum(drive_uuids_[target.name()]) != target.drive_set_checksum())
-      incomplete_targets_.insert(target.name());
+    for (const uint32_t checksum : target.drive_checksums()) {
+      if (!drive_checksums_.contains(checksum)) incomplete_targets_.insert(target.name());
+    }
   }
+  unreliable_targets_.insert(incomplete_targets_.begin(), incomplete_targets_.end());
+}
+
+// A history without replicas or deletions is chosen only if there is no other.
+void RecoveryEvidence::choose_history(const ShardInventories& shards) {
+  uint64_t highest_revision = 0;
+  for (const auto& [id, shard] : shards) {
+    const uint32_t history_id = manager::get_history_id(shard.registration.metadata_term_id());
+    if (shard.registration.highest_metadata_revision() > highest_revision) {
+      highest_revision = shard.registration.highest_metadata_revision();
+      history_id_ = history_id;
+    }
+    if (!shard.volumes->recorded_deletions().gaps_and_lengths().empty())
+      history_holders_[history_id].insert(shard.peer.name);
+    for (const pb::DriveInventory& drive : shard.registration.drives()) {
+      history_holders_[manager::get_history_id(drive.replica_term_id())].insert(
+          fmt::format("{} {:?}", shard.peer.name, drive.report().path()));
+    }
+  }
+  history_holders_.erase(0);
+  if (!history_holders_.empty()) history_id_ = history_holders_.begin()->first;
+}
+
+Status RecoveryEvidence::check_single_history() const {
+  if (history_holders_.size() < 2) return {};
+  return make_error(ErrorCode::kBusy,
+                    "the drives belong to two histories, because volumes were created after the metadata was "
+                    "lost; take out or format either ({}) or ({})",
+                    fmt::join(history_holders_.begin()->second, ", "),
+                    fmt::join(history_holders_.rbegin()->second, ", "));
 }
 
 void RecoveryEvidence::add_drives(const ShardInventory& shard) {
   for (const pb::DriveInventory& drive : shard.registration.drives()) {
     if (!is_readable(drive)) continue;
-    drive_uuids_[shard.peer.name].insert(drive.report().drive_uuid());
+    drive_checksums_.insert(compute_drive_checksum(drive.report().drive_uuid()));
+    // Its records may be older than the epochs that it has served. The leader decides that for each replica.
+    if (has_lost_commits(drive)) {
+      unreliable_targets_.insert(shard.peer.name);
+      continue;
+    }
     for (const pb::ReplicaReport& replica : drive.replicas()) {
       uint32_t& epoch = installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}];
       epoch = std::max(epoch, replica.installed_epoch());
@@ -52,7 +103,7 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
   };
   // Only a majority is certain to have the current list.
   const bool are_all_writes_reported =
-      incomplete_targets_.size() < 2 && 2 * std::ssize(incomplete_targets_) < target_list_.targets_size();
+      unreliable_targets_.size() < 2 && 2 * std::ssize(unreliable_targets_) < target_list_.targets_size();
   return are_all_writes_reported || std::ranges::all_of(record.replicas(), has_reported) ||
          !is_rule_enabled(ProtocolRule::kM5);
 }

@@ -26,21 +26,27 @@ class RecoveryEvidence {
   // Precondition: every shard has listed its volumes.
   explicit RecoveryEvidence(const ShardInventories& shards);
 
-  // The targets of the cluster that have not reported exactly the drives that the manager knew.
+  // The targets of the cluster that had a drive which nobody has reported.
   const std::set<std::string>& get_incomplete_targets() const { return incomplete_targets_; }
   // Whether no later epoch can have acknowledged a write. `record` is the newest that was reported.
   bool is_proven(const pb::GroupRecord& record) const;
   const std::set<uint64_t>& get_revoked_serials() const { return revoked_serials_; }
   FeatureLevel get_feature_level() const { return feature_level_; }
+  uint32_t get_history_id() const { return history_id_; }
+  Status check_single_history() const;
   pb::StoredVoters make_voters() const;
 
  private:
+  void choose_history(const ShardInventories& shards);
   void add_drives(const ShardInventory& shard);
 
   pb::TargetList target_list_;
-  std::map<std::string, std::set<std::string>> drive_uuids_;               // By target.
+  std::set<uint32_t> drive_checksums_;
   std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
   std::set<std::string> incomplete_targets_;
+  std::set<std::string> unreliable_targets_;  // Incomplete, or with a drive that has lost commits.
+  std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.
+  uint32_t history_id_ = 0;
   std::set<std::string> voter_names_;
   std::set<uint64_t> revoked_serials_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;

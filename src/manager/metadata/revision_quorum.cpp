@@ -21,6 +21,7 @@ constexpr size_t kMinVoterCount = 3;
 enum class Evidence : uint8_t {
   kNone,        // It is absent or blank.
   kDrivesOnly,  // It has followed no leader since it started, so its drives may have been restored.
+  kSealed,      // As before, but the metadata has a seal for each of its drives.
   kContinuous,
 };
 
@@ -54,15 +55,17 @@ Evidence get_evidence(const Target* target) {
   if (target == nullptr) return Evidence::kNone;
   bool has_revision = false;
   bool has_followed_leader = true;
+  bool matches_seals = true;
   for (const auto& [index, shard] : target->shards) {
     // Any shard may have been the one that voted.
     if (target->shards.size() < shard->shard_count) return Evidence::kNone;
     has_revision |= shard->vote.has_revision;
     has_followed_leader &= shard->vote.has_followed_leader;
+    matches_seals &= shard->vote.matches_seals;
   }
   if (!has_revision) return Evidence::kNone;
-  return has_followed_leader || !is_rule_enabled(ProtocolRule::kM2ExtraVoter) ? Evidence::kContinuous
-                                                                              : Evidence::kDrivesOnly;
+  if (has_followed_leader || !is_rule_enabled(ProtocolRule::kM2ExtraVoter)) return Evidence::kContinuous;
+  return matches_seals ? Evidence::kSealed : Evidence::kDrivesOnly;
 }
 
 int count_voters(const ClusterState& state, const VoterNames& names, const auto& is_counted) {
@@ -71,6 +74,7 @@ int count_voters(const ClusterState& state, const VoterNames& names, const auto&
 }
 
 bool has_evidence(const Target* target) { return get_evidence(target) != Evidence::kNone; }
+bool has_witness(const Target* target) { return get_evidence(target) >= Evidence::kSealed; }
 bool has_continuous_evidence(const Target* target) { return get_evidence(target) == Evidence::kContinuous; }
 bool can_vote(const Target* target) { return find_voting_shard(target) != nullptr; }
 
@@ -81,12 +85,13 @@ bool has_both_majorities(const ClusterState& state, const auto& is_counted) {
   return has_majority(state.voters->names()) && has_majority(state.voters->next_names());
 }
 
-// M2
+// M2. One more voter makes up for one restored target. Without witnesses, any number may have been restored.
 bool has_enough_registrations(const ClusterState& state) {
   const auto is_sufficient = [&](const VoterNames& names) {
     const int majority_count = get_majority_count(names);
     return count_voters(state, names, has_continuous_evidence) >= majority_count ||
-           count_voters(state, names, has_evidence) >= std::min(majority_count + 1, names.size());
+           count_voters(state, names, has_witness) > majority_count ||
+           count_voters(state, names, has_evidence) == names.size();
   };
   return !is_rule_enabled(ProtocolRule::kM2) ||
          (is_sufficient(state.voters->names()) && is_sufficient(state.voters->next_names()));

@@ -3,14 +3,13 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <string>
 
 #include "manager/state/cluster_state.h"
 
 namespace twinblock::manager {
 
-uint32_t compute_drive_set_checksum(const std::set<std::string>& drive_uuids);
+uint32_t compute_drive_checksum(const std::string& drive_uuid);
 pb::TargetList make_target_list(const ClusterState& state);
 
 }  // namespace twinblock::manager

@@ -22,6 +22,7 @@ struct ShardVote {
   // From its registration.
   bool has_revision = false;
   bool has_followed_leader = false;
+  bool matches_seals = false;  // Each of its drives has returned as it was sealed.
   uint64_t requested_revision = 0;
   uint64_t stored_revision = 0;
   uint64_t drive_set_version = 0;  // Of the target list that it has been sent.

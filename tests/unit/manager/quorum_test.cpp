@@ -167,7 +167,7 @@ TEST_F(QuorumTest, RestoredTargetDoesNotCompleteAMajority) {
   const TargetImage image(replacement);
   evict_first_replica();
   crash_manager(0);
-  replacement.crash();
+  replacement.lose_power();
   image.restore(replacement);
   replacement.start();
   restart_manager(backup, {second});
@@ -177,12 +177,43 @@ TEST_F(QuorumTest, RestoredTargetDoesNotCompleteAMajority) {
   EXPECT_FALSE(managers[0].manager->is_leader());
 }
 
+TEST_F(QuorumTest, SeveralRestoredTargetsDoNotCompleteAMajority) {
+  start(5);
+  const Snapshot backup = metadata.content;
+  std::map<StubTarget*, TargetImage> images;
+  for (StubTarget* target : list_targets_without_replicas()) images.emplace(target, *target);
+  evict_first_replica();
+  crash_manager(0);
+  for (const auto& [target, image] : images) {
+    target->lose_power();
+    image.restore(*target);
+    target->start();
+  }
+  restart_manager(backup, {second});
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_RESTARTED_VOTERS);
+}
+
+TEST_F(QuorumTest, SealedClusterStartsWithOneVoterMoreThanAMajority) {
+  start(5);
+  expect_admin("stop_cluster {}");
+  crash_manager(0);
+  StubTarget& late_target = *list_targets_without_replicas()[0];
+  for (StubTarget& target : targets) {
+    target.lose_power();
+    if (&target != second && &target != &late_target) target.start();
+  }
+  restart_manager(metadata.content, {});
+  EXPECT_THAT(list_wait_causes(), Contains(pb::WAIT_CAUSE_RESTARTED_VOTERS));
+  late_target.start();
+  EXPECT_TRUE(complete_copies(120s));
+}
+
 TEST_F(QuorumTest, BlankTargetDoesNotCompleteAMajority) {
   start(3);
   const Snapshot backup = metadata.content;
   StubTarget& replacement = evict_first_replica();
   crash_manager(0);
-  replacement.crash();
+  replacement.lose_power();
   TargetImage(add_target()).restore(replacement);
   replacement.start();
   restart_manager(backup, {second});
@@ -345,6 +376,28 @@ TEST_F(QuorumTest, OperatorCanAcceptTheGroupsOfAForcedRecovery) {
   expect_admin("confirm_metadata { accept_unproven_groups: true }");
   EXPECT_TRUE(complete_copies());
   EXPECT_THAT(list_wait_causes(), IsEmpty());
+}
+
+TEST_F(QuorumTest, RecoveryDoesNotMixTwoHistories) {
+  start(2);
+  StubNode& node = add_node("a");
+  ASSERT_TRUE(attach(node, "SHARED").is_ok());
+  restart_manager({}, {first, second});
+  for (int count = 0; count < 2; ++count) add_target().start();
+  simulation.run_for(1s);
+  EXPECT_EQ(run_admin("create_volume { name: 'x' size_bytes: 4096 }").get_code(), ErrorCode::kUnavailable);
+  node.connection.reset();
+  simulation.run_for(1s);
+  create_volume("other");
+  restart_manager(metadata.content, {});
+  first->start();
+  second->start();
+  simulation.run_for(5s);
+  EXPECT_EQ(run_admin("recover_metadata { allow_missing_targets: true }").get_code(), ErrorCode::kBusy);
+  restart_manager({}, {&targets[2], &targets[3]});
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
 }
 
 TEST_F(QuorumTest, RecoveryKeepsRevocations) {

@@ -87,7 +87,7 @@ TEST_F(RestartTest, OnlyInSyncReplicaMergesWithSyncingOne) {
 }
 
 TEST_F(RestartTest, RestartedSyncingReplicaRejoinsAfterTheMerge) {
-  start();
+  start(5);
   StubTarget& replacement = replace_first_replica();
   second->lose_power();
   replacement.lose_power();

@@ -22,7 +22,7 @@ pb::DriveReport make_report(const StubDrive& drive, size_t index, bool is_sealed
 
 void StubTarget::start() {
   incarnation_ = environment.get_random()();
-  has_followed_leader_ = is_sealed_ = false;
+  is_sealed_ = false;
   for (StubDrive& drive : drives) {
     opened_sequences_[drive.uuid] = drive.commit_sequence;
     if (keeps_witnesses) {
@@ -38,6 +38,7 @@ void StubTarget::start() {
 }
 
 void StubTarget::lose_power() {
+  has_followed_leader_ = false;
   crash();
   counters_.clear();
 }
@@ -86,6 +87,7 @@ void StubTarget::on_leader_connected() {
     *inventory.mutable_history() = drives[index].history;
     for (const pb::CommitWitness& counter : counters_[drives[index].uuid])
       *inventory.add_witnesses() = counter;
+    if (!drives[index].replicas.empty()) inventory.set_replica_term_id(metadata_term_id);
     inventory.set_discarded_record_count(drives[index].discarded_record_count);
     for (const auto& [id, replica] : drives[index].replicas) *inventory.add_replicas() = replica;
   }
