@@ -100,7 +100,7 @@ void DaemonProcess::check_read_only_exports() {
 }
 
 Task<> DaemonProcess::run_stop() {
-  state_ = State::kEnding;
+  state_ = State::kStopping;
   co_await sleep_for(process_, 0s);
   const Status status = co_await daemon_->stop();
   spdlog::info("the daemon exits: {}", status);
@@ -108,7 +108,7 @@ Task<> DaemonProcess::run_stop() {
 }
 
 Task<> DaemonProcess::run_restart() {
-  state_ = State::kEnding;
+  state_ = State::kRestarting;
   co_await sleep_for(process_, 0s);
   pb::DaemonState state = co_await daemon_->suspend();
   spdlog::info("the daemon restarts with {} connections", state.connections_size());

@@ -8,7 +8,7 @@ namespace twinblock::sim {
 // Runs the production Daemon as `twinblock serve` does, and keeps what outlives its process.
 class DaemonProcess final : private DaemonPlatform {
  public:
-  enum class State : uint8_t { kExited, kStarting, kReady, kEnding };
+  enum class State : uint8_t { kExited, kStarting, kReady, kStopping, kRestarting };
 
   struct Callbacks {
     // After each successful start, with the time at which that start began.

@@ -43,9 +43,12 @@ class FrontEndFaults final : public Extension {
 
  private:
   Task<> run_faults() {
-    // The wait for a limit is no part of the IO timeout, which G5 checks for the other kind of client.
+    // The wait for a limit is no part of the IO timeout, so G5 does not apply under one.
     const bool is_throttled = machines_.size() == components_.clients.size() && draw_boolean(random_);
-    if (is_throttled) co_await set_iops_limit(choose_value(random_, {10, 40}));
+    if (is_throttled) {
+      for (ClientMachine& client : components_.clients) client.add_excluded_time({}, Duration::max());
+      co_await set_iops_limit(choose_value(random_, {10, 40}));
+    }
     for (size_t count = 2 + random_.draw_below(20); count > 0 && !context_.violation; --count) {
       co_await sleep_for(process_, draw_duration(random_, 100ms, 3s));
       FrontEndMachine& machine = choose_element(random_, machines_);
@@ -93,9 +96,10 @@ class FrontEndFaults final : public Extension {
     co_await sleep_for(process_, draw_duration(random_, request_time_ / 2, 4 * request_time_));
   }
 
-  void stall_connections(const Host& host, Duration duration) {
+  void stall_connections(Victim victim, Duration duration) {
+    injector_.exclude_time(victim.machine.get_client(), duration);
     const Side receiver = draw_boolean(random_, 0.7) ? Side::kHost : Side::kDaemon;
-    const auto connections = host.list_connections();
+    const auto connections = victim.session.get_host().list_connections();
     const size_t chosen_index = random_.draw_below(connections.size());
     for (size_t index = 0; index < connections.size(); ++index) {
       if (index != chosen_index && draw_boolean(random_)) continue;
@@ -108,7 +112,7 @@ class FrontEndFaults final : public Extension {
 
   // Delays replies, R2T data or commands, often beyond the host's timeouts.
   Task<> stall_host(Victim victim) {
-    stall_connections(victim.session.get_host(), draw_duration(random_, 500ms, 8s));
+    stall_connections(victim, draw_duration(random_, 500ms, 8s));
     co_await start_requests(victim);
   }
 
@@ -150,9 +154,9 @@ class FrontEndFaults final : public Extension {
 
   Task<> restart_daemon(Victim victim) {
     // Longer than the drain limit.
-    if (draw_boolean(random_, 0.2)) stall_connections(victim.session.get_host(), 17s);
+    if (draw_boolean(random_, 0.2)) stall_connections(victim, 17s);
     co_await start_requests(victim);
-    victim.machine.get_daemon().restart();
+    victim.machine.restart_daemon();
   }
 
   Task<> crash_daemon(Victim victim) {
@@ -208,7 +212,7 @@ class FrontEndFaults final : public Extension {
     co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);
     co_await change_reservation(victim, host, pb::RESERVATION_ACTION_REGISTER, 0, victim_key);
     co_await change_reservation(victim, host, pb::RESERVATION_ACTION_ACQUIRE, victim_key);
-    if (draw_boolean(random_, 0.7)) stall_connections(host, draw_duration(random_, 200ms, 2s));
+    if (draw_boolean(random_, 0.7)) stall_connections(victim, draw_duration(random_, 200ms, 2s));
     co_await start_requests(victim);
     // An NBD client cannot hold a reservation, so it loses its access when another node acquires one.
     const pb::ReservationAction action =

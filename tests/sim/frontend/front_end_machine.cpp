@@ -47,8 +47,6 @@ FrontEndMachine::FrontEndMachine(const RunComponents& components, size_t client_
               {std::bind_front(&FrontEndMachine::handle_daemon_start, this),
                std::bind_front(&FrontEndMachine::handle_device_removal, this)}) {
   if (!options_.has_control_socket) draw_command_line();
-  // G5 bounds one request to the client library. A host's request also waits for reconnects and resends.
-  client_.add_excluded_time({}, Duration::max());
 }
 
 pb::DaemonAttachRequest FrontEndMachine::draw_attach_request(const VolumeScenario& volume) {
@@ -175,6 +173,11 @@ void FrontEndMachine::detach_volume(const std::string& volume_name) {
   }
 }
 
+void FrontEndMachine::restart_daemon() {
+  if (daemon_.get_state() == State::kReady) restart_time_ = context_.get_elapsed_time();
+  daemon_.restart();
+}
+
 void FrontEndMachine::stop_daemon() {
   if (daemon_.get_state() != State::kReady) return;
   for (const pb::ExportRecord& record : daemon_.get_saved_state().exports())
@@ -276,6 +279,7 @@ bool FrontEndMachine::is_export_working(uint64_t instance_id) const {
 }
 
 void FrontEndMachine::handle_daemon_start(int64_t start_ns) {
+  if (restart_time_) exclude_time_since(*std::exchange(restart_time_, std::nullopt));
   // A crash can interrupt a detach, and the export then resumes.
   std::erase_if(detached_instance_ids_,
                 [this](uint64_t instance_id) { return is_export_working(instance_id); });
@@ -325,6 +329,8 @@ void FrontEndMachine::connect_export(const pb::ExportDescription& description, i
   const auto create_host = uses_nbd ? create_nbd_host : create_nvme_host;
   sessions_.push_back(std::make_shared<HostSession>(
       context_, host_process_, create_host(context_, host_process_, sockets_, std::move(target))));
+  // A stopping daemon still completes an attach that it has begun.
+  if (daemon_.get_state() == State::kStopping) tasks_.spawn(observe_planned_end(identify_export(record)));
 }
 
 }  // namespace twinblock::sim

@@ -20,18 +20,21 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   bool is_idle() const override;
   bool is_export_working(uint64_t instance_id) const override;
   ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) override;
+  void exclude_time_since(Duration start_time) override {
+    client_.add_excluded_time(start_time, context_.get_elapsed_time());
+  }
   std::vector<RequestPointer>& get_writes(const std::string& volume_name) override {
     return writes_[volume_name];
   }
 
   ClientMachine& get_client() const { return client_; }
   size_t get_client_index() const { return client_index_; }
-  DaemonProcess& get_daemon() { return daemon_; }
   // Returns null if no host is connected.
   std::shared_ptr<HostSession> choose_session();
   // `twinblock detach --force`, or SIGTERM for a daemon without a control socket.
   void detach_volume(const std::string& volume_name);
   void stop_daemon();
+  void restart_daemon();
   // The next start of the daemon names another volume, mode or state directory.
   void draw_command_line();
 
@@ -61,6 +64,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   DaemonOptions options_;
   DaemonProcess daemon_;
   bool is_holding_ = false;
+  std::optional<Duration> restart_time_;
   std::map<uint64_t, ExportIdentity> identities_;  // By instance id.
   std::set<uint64_t> connected_instance_ids_;
   // The operator ended these exports before they had failed or were fenced.

@@ -167,14 +167,17 @@ Task<> Host::wait_for_daemon_close(RequestPointer request) {
 Task<Status> Host::execute_request(RequestPointer request) {
   if (request->kind != OperationKind::kRead) note_overlaps(request);
   std::optional<Status> status;
+  const Duration submission_time = context_.get_elapsed_time();
   while (!status && can_resend(*request)) {
     if (!co_await wait_until_connected()) break;
+    if (!request->connections.empty()) target_.observer.exclude_time_since(submission_time);
     const TimePoint start_time = process_.get_time();
     status = co_await transmit_request(request);
     if (status) check_continuity(*request, *status, process_.get_time() - start_time);
   }
   if (!status) {
     co_await wait_for_daemon_close(request);
+    target_.observer.exclude_time_since(submission_time);
     status = Status(ErrorCode::kUnavailable, "the host has lost its connection");
   }
   if (!status->is_ok() && status->get_code() != ErrorCode::kMiscompare && !is_export_working())
