@@ -12,15 +12,25 @@ constexpr Duration kNoSpaceRetryDelay = 250ms;
 
 }  // namespace
 
+void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_t opened_commit_sequence) {
+  auto& starts = *history.mutable_starts();
+  if (!starts.empty() && opened_commit_sequence == starts.rbegin()->opened_commit_sequence() + 1) {
+    starts.rbegin()->clear_incarnation();
+    if (starts.size() > 1 && starts[starts.size() - 2].incarnation() == 0) starts.RemoveLast();
+  }
+  if (starts.size() >= kMaxWitnessedIncarnationCount) starts.DeleteSubrange(0, 1);
+  pb::IncarnationStart& start = *starts.Add();
+  start.set_incarnation(incarnation);
+  start.set_opened_commit_sequence(opened_commit_sequence);
+}
+
 Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::string drive_path) {
   const auto record = store.get_records().find(kHistoryKey);
   if (record != store.get_records().end() && !history_.ParseFromString(record->second))
     co_return Status(ErrorCode::kDataLoss, "the drive's incarnation history is malformed");
-  if (history_.starts_size() >= kMaxWitnessedIncarnationCount)
-    history_.mutable_starts()->DeleteSubrange(0, 1);
-  pb::IncarnationStart& start = *history_.add_starts();
-  start.set_incarnation(shard.options.incarnation);
-  start.set_opened_commit_sequence(store.get_statistics().commit_sequence);
+  const uint64_t previous_incarnation =
+      history_.starts().empty() ? 0 : history_.starts().rbegin()->incarnation();
+  append_start(history_, shard.options.incarnation, store.get_statistics().commit_sequence);
   for (;;) {
     const Status status = co_await store.put_record(kHistoryKey, history_.SerializeAsString());
     if (status.is_ok()) break;
@@ -33,9 +43,9 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
   const std::string& drive_uuid = store.get_identity().drive_uuid;
   final_sequences_ = counters->read_counters(drive_uuid);
   final_sequences_.erase(shard.options.incarnation);  // That of a clone which another shard has refused.
-  if (const std::optional<uint64_t> final_sequence = find_previous_final_sequence()) {
+  if (const auto previous = final_sequences_.find(previous_incarnation); previous != final_sequences_.end()) {
     // Without space the blocks stay listed, and a mirror decides.
-    const Status status = co_await store.roll_back_commits_after(*final_sequence);
+    const Status status = co_await store.roll_back_commits_after(previous->second);
     if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) co_return status;
   }
   auto counter = counters->create_counter(drive_uuid, drive_path, shard.options.incarnation);
@@ -48,12 +58,6 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
   counter_->store_sequence(store.get_statistics().commit_sequence);
   store.set_commit_callback([this](uint64_t commit_sequence) { counter_->store_sequence(commit_sequence); });
   co_return Status();
-}
-
-std::optional<uint64_t> DriveWitness::find_previous_final_sequence() const {
-  if (history_.starts_size() < 2) return std::nullopt;
-  const auto entry = final_sequences_.find(history_.starts(history_.starts_size() - 2).incarnation());
-  return entry == final_sequences_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void DriveWitness::add_to_inventory(pb::DriveInventory& inventory) const {

@@ -5,12 +5,15 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "io/commit_counters.h"
 #include "target/shard_context.h"
 
 namespace twinblock {
+
+// Consecutive incarnations that committed only the history share one entry, with incarnation 0, so that a
+// crash loop does not displace the incarnation that served.
+void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_t opened_commit_sequence);
 
 class DriveWitness {
  public:
@@ -22,8 +25,6 @@ class DriveWitness {
   void add_to_inventory(pb::DriveInventory& inventory) const;
 
  private:
-  std::optional<uint64_t> find_previous_final_sequence() const;
-
   pb::IncarnationHistory history_;
   std::map<uint64_t, uint64_t> final_sequences_;  // By incarnation.
   std::unique_ptr<CommitCounter> counter_;

@@ -26,6 +26,11 @@ pb::WaitCause get_missing_member_proof(const Group& group, const ReplicaAssignme
   return get_missing_proof(member, get_serving_incarnation(group, member));
 }
 
+bool agrees_with_witness(const Drive& drive, uint64_t incarnation) {
+  return has_final_witness(drive, incarnation) ? is_witnessed(drive, incarnation)
+                                               : count_missing_commits(drive, incarnation) == 0;
+}
+
 // Whether the reachable members supply every write of the last serving epoch to an unproven replica. A proven
 // in_sync member does not count: it serves by itself, as one that stayed up does, and the others rejoin.
 bool are_merge_sources_complete(const Group& group) {
@@ -37,7 +42,7 @@ bool are_merge_sources_complete(const Group& group) {
     if (!member.is_merge_source() || !member.drive->is_reachable()) continue;
     // A record cannot name two drives of one target.
     if (!targets.insert(member.drive->target).second) return false;
-    if (count_missing_commits(*member.drive, get_serving_incarnation(group, member)) == 0) ++source_count;
+    if (agrees_with_witness(*member.drive, get_serving_incarnation(group, member))) ++source_count;
     has_known_tail |= !has_unknown_tail(group, member) && !member.stored->is_damaged();
     has_proven_syncing_source |= !is_in_sync(*member.replica) && is_proven(group, member);
   }

@@ -56,6 +56,7 @@ bool shows_new_rollback(const Drive& drive, const pb::DriveInventory& inventory,
 
 // The loss of only a last commit, with a trace of it on the drive, is damage that an operator can accept.
 bool has_reverted_commits(const Group& group, const ReplicaAssignment& assignment, uint64_t incarnation) {
+  if (assignment.stored->is_rolled_back() && !is_in_history(*assignment.drive, incarnation)) return true;
   const bool has_dropped_commit = assignment.stored->may_lack_last_commit() ||
                                   group.stored->accepts_torn_blocks ||
                                   is_confirmed(*assignment.drive, incarnation);
@@ -213,10 +214,17 @@ Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inv
 }
 
 void DriveRegistry::begin_incarnation(Drive& drive, const pb::DriveInventory& inventory) {
-  pb::CommitWitness last_report;
-  last_report.set_incarnation(drive.stored->incarnation());
-  last_report.set_commit_sequence(drive.stored->commit_sequence());
-  store_witness(state_, drive, last_report);
+  const auto store_lower_bound = [&](uint64_t incarnation, uint64_t commit_sequence) {
+    pb::CommitWitness witness;
+    witness.set_incarnation(incarnation);
+    witness.set_commit_sequence(commit_sequence);
+    if (incarnation != 0) store_witness(state_, drive, witness);
+  };
+  store_lower_bound(drive.stored->incarnation(), drive.stored->commit_sequence());
+  // These expose a later return to an image that is older than the present one.
+  const auto& starts = drive.history.starts();
+  for (int index = 1; index < starts.size(); ++index)
+    store_lower_bound(starts[index - 1].incarnation(), starts[index].opened_commit_sequence());
   for (const pb::CommitWitness& witness : inventory.witnesses()) store_witness(state_, drive, witness);
 
   pb::StoredDrive& stored = state_.edit_drive(drive);

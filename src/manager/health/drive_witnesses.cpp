@@ -10,7 +10,7 @@ namespace {
 
 std::optional<int> find_start(const pb::IncarnationHistory& history, uint64_t incarnation) {
   const auto start = std::ranges::find(history.starts(), incarnation, &pb::IncarnationStart::incarnation);
-  if (start == history.starts().end()) return std::nullopt;
+  if (incarnation == 0 || start == history.starts().end()) return std::nullopt;
   return static_cast<int>(start - history.starts().begin());
 }
 
@@ -41,13 +41,17 @@ uint64_t get_retained_sequence(const pb::IncarnationHistory& history, uint64_t i
   return history.starts(uses_successor ? *index + 1 : last_index).opened_commit_sequence();
 }
 
+bool is_in_history(const Drive& drive, uint64_t incarnation) {
+  return find_start(drive.history, incarnation).has_value();
+}
+
 uint64_t count_missing_commits(const Drive& drive, uint64_t incarnation) {
   const uint64_t witnessed_sequence = get_witness(drive, incarnation).commit_sequence();
   return witnessed_sequence - std::min(witnessed_sequence, get_retained_sequence(drive.history, incarnation));
 }
 
 bool is_witnessed(const Drive& drive, uint64_t incarnation) {
-  if (!find_start(drive.history, incarnation)) return false;
+  if (!is_in_history(drive, incarnation)) return false;
   return incarnation == drive.stored->incarnation() ||
          (has_final_witness(drive, incarnation) && count_missing_commits(drive, incarnation) == 0);
 }

@@ -11,8 +11,9 @@ pb::IncarnationHistory get_history(const pb::DriveInventory& inventory, uint64_t
 // that incarnation and a successor.
 uint64_t get_retained_sequence(const pb::IncarnationHistory& history, uint64_t incarnation);
 
-// These three describe the drive as it last registered in this term.
-// Commits of `incarnation` that a witness attests and the drive lacks.
+// These four describe the drive as it last registered in this term.
+bool is_in_history(const Drive& drive, uint64_t incarnation);
+// Commits of `incarnation` that a witness attests and the drive lacks. A lower bound unless is_in_history().
 uint64_t count_missing_commits(const Drive& drive, uint64_t incarnation);
 // The drive has every commit on which a reply of `incarnation` depends.
 bool is_witnessed(const Drive& drive, uint64_t incarnation);

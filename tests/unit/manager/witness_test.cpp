@@ -103,6 +103,33 @@ TEST_F(WitnessTest, CommitsOfLaterIncarnationsDoNotHideARestoredImage) {
   expect_serving(*first);
 }
 
+TEST_F(WitnessTest, RollbackStaysKnownWhenItsIncarnationLeavesTheHistory) {
+  start_copies();
+  const StubDrive image = first->drives[0];
+  stop_replicas(&StubTarget::crash, 2);
+  second->lose_power();
+  first->drives[0] = image;
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
+  first->crash();
+  restart_without_registering(*first, 5);
+  first->drives[0].history.mutable_starts()->DeleteSubrange(0, 1);
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
+}
+
+TEST_F(WitnessTest, RegistrationExposesALaterRestore) {
+  start_copies();
+  const StubDrive image = first->drives[0];
+  stop_replicas(&StubTarget::lose_power, 2);
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  first->lose_power();
+  first->drives[0] = image;
+  first->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
+}
+
 TEST_F(WitnessTest, CounterOfAnotherIncarnationProvesNothing) {
   start_copies();
   first->crash();

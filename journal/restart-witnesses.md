@@ -1,0 +1,44 @@
+# What a restarted replica may claim
+
+**Problem.** Release 1.0.0 let a restarted replica serve alone 2 s after its mirror failed to return. A drive restored from an
+image, or with a zeroed last header, looks like a crashed one, so real processes returned old data with the health `ok`.
+[undetectable-faults.md](undetectable-faults.md) had rejected waiting, because a crash of both mirrors would always need an
+operator. The task was to wait, and to keep that rare.
+
+## Evidence
+
+| Option | Result |
+|---|---|
+| Commit sequences in heartbeats | Kept, as a lower bound. It lags by 200 ms, or by a whole manager outage. |
+| A boot id, a sibling drive, or a clean-stop mark on the drive | Rejected: an image brings its own, or they say nothing about this drive. |
+| A counter on another disk | Rejected: a second serial device write. Unsynced, it is too low after a power loss and proves a restored drive current. |
+| A counter on tmpfs | Chosen: one store per commit, and either exact or absent. |
+| A seal at the manager | Chosen. It needs closed admission: the model loses a write if the target keeps serving. |
+| The install record | Chosen. It proves everything before the active epoch, so one proven `syncing` replica completes a rebooted `in_sync` one. |
+| A merge with any second replica, as in the first prototype | Rejected: two restored copies of three agree while the intact one is absent. Without a witness all members are needed. |
+
+## What went wrong on the way
+
+- Comparing a witness with the sequence at the current opening is unsound: each start of a restored drive commits something, and
+  it overtakes the witness. The drive now stores where each incarnation opened it, as that incarnation's first commit.
+- That history has 16 entries. The simulator restarted a rolled-back drive 18 times, its incarnation left the history, and the
+  rollback was forgotten. A rollback is now cleared only by an exact comparison, and starts that commit nothing else share an entry.
+- A drive that had registered once and was restored afterwards still counted as a merge source. Each registration now leaves a
+  lower bound for the earlier incarnations.
+- The first model accepted a confirmation that the drive's history did not contain, and lost a write to an image from before it.
+- A finished copy is not covered by the install record, so a restarted replica that was about to be promoted needs its own witness.
+- A counter that is still being written is no witness: a second process with a clone could read it just before the original
+  acknowledges more. The writer holds a lock. Refusing a drive whose counter is locked was rejected, because a clone that started
+  first would lock out its original.
+
+## Decisions for operators
+
+| Question | Choice |
+|---|---|
+| Salvage with an unproven source | Refused. Treating the source as empty is as safe, but marks a whole group lost for good where one confirmation would lose nothing. |
+| Freezing epochs for a cluster stop | No stored flag, which would need a rule for its end. All drives become unreachable in one step, so no group can fail over. |
+| A drive on another target | It waits for evidence that the original has stopped. A timeout would let a clone displace a partitioned original. |
+| Targets of release 1.0.0 | The same rule, without counters and seals. A rolling upgrade keeps a mirror up and needs neither. |
+
+## Cost
+
