@@ -42,3 +42,12 @@ operator. The task was to wait, and to keep that rare.
 
 ## Cost
 
+Runs that needed an operator, from seed 200000 on. "Without" is `--disable-rule e6_proof` on the same code.
+
+| Faults | Seeds | Without the rule | With it |
+|---|---|---|---|
+| Crashes and power losses after which every target returns | 2,000 | 2, for torn blocks | 2, for torn blocks |
+| All faults: any action, mostly after lost metadata | 3,000 | 767 | 796 |
+| All faults: `confirm-drives` | 3,000 | 26 | 91 |
+
+Two of those 3,000 seeds (200018 and 200461) return old data only without the rule.
