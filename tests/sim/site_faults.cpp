@@ -2,8 +2,23 @@
 #include "sim/fault_injector.h"
 
 namespace twinblock::sim {
+namespace {
 
+// A commit with a data block has at least two pages.
+bool is_committing_data(const TargetNode& target) {
+  return std::ranges::any_of(
+      target.disks, [](const std::shared_ptr<Disk>& disk) { return disk->get_unsynced_page_count() > 1; });
+}
+
+}  // namespace
+
+// Often at a moment when it can tear commits on several targets.
 void FaultInjector::cut_all_power() {
+  if (draw_boolean(random_) && provoke_trigger(Trigger::kWrite)) {
+    context_.simulation.run_until(
+        [this] { return std::ranges::count_if(cluster_.targets, is_committing_data) > 1; },
+        4 * context_.scenario.get_request_time());
+  }
   const TargetNode& late_target = choose_target();
   for (TargetNode* target : choose_targets())
     stop_node(*target, true, {}, target == &late_target ? draw_outage_duration() : Duration());

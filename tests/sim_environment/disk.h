@@ -68,6 +68,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   const std::string& get_path() const { return path_; }
   // Increases whenever the content or its durable part may have changed.
   uint64_t get_change_count() const { return change_count_; }
+  size_t get_unsynced_page_count() const { return undo_records_.size(); }
   // The offsets of the 4 KiB pages that hold written data, ascending.
   std::vector<uint64_t> list_written_pages() const;
   std::vector<uint64_t> list_unchanged_pages(const Disk& snapshot) const;
