@@ -24,8 +24,8 @@ A host's own times are too strict in two cases that no server can handle.
 - A host that times out alone can fail a write that the daemon is about to read. So that failure counts once the daemon has closed
   the connection. When the daemon removes a kernel device it causes the failure itself, which then counts at once.
 
-A request that the daemon never read is recorded as having no effect. Before that, the search took over 90 s on one failing seed,
-among hundreds of failed writes of disconnected hosts.
+A request that the daemon never read is recorded as having no effect. Before that, one failing seed ran for over 90 s, probably
+in the checker's search among the failed writes of disconnected hosts.
 
 At first every request of a host counted for its first export for ever. After the fixes, 5 of 3,000 seeds then failed because an idle
 QEMU reconnected after an ordinary detach and attach. That is required: a name works until its export fails. Such a host is now recorded under

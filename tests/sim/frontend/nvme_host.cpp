@@ -289,7 +289,7 @@ class NvmeHost final : public Host {
   NvmeConnectOptions options_;
   Duration io_timeout_{};
   Duration reconnect_delay_{};
-  size_t io_queue_count_ = 1;
+  uint16_t io_queue_count_ = 1;
   bool stops_when_refused_ = false;  // Linux 6.12 obeys the Do Not Retry bit of a Connect; 6.1 does not.
   bool has_tag_generations_ = true;
   State state_ = State::kConnecting;
