@@ -156,15 +156,15 @@ Result<pb::AdminReply> Cluster::show_volume(const std::string& name) {
   return run_admin(request);
 }
 
-Task<> Cluster::recover_metadata() {
+Task<> Cluster::recover_metadata(bool allows_missing_targets) {
   pb::AdminRequest request;
   request.mutable_get_status();
   const Result<pb::AdminReply> reply = co_await call_admin(request);
   if (!reply.is_ok() || !requests_metadata_recovery(reply->status())) co_return;
   context_.count_operator_action("recover_metadata");
-  request.mutable_recover_metadata();
+  request.mutable_recover_metadata()->set_allow_missing_targets(allows_missing_targets);
   const Status status = (co_await call_admin(request, 5s)).get_status();
-  spdlog::info("ADMIN recover_metadata: {}", status);
+  spdlog::info("ADMIN {}: {}", request.ShortDebugString(), status);
 }
 
 Status Cluster::wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition,

@@ -108,7 +108,7 @@ class Cluster {
   Result<pb::AdminReply> run_admin(const pb::AdminRequest& request, Duration timeout = 30s);
   Result<pb::AdminReply> show_volume(const std::string& name);
   // Follows the documented procedure: does nothing unless the manager asks for it.
-  Task<> recover_metadata();
+  Task<> recover_metadata(bool allows_missing_targets);
   // Polls the status until `condition` holds. Returns the last status as an error after `timeout`.
   Status wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition, Duration timeout);
 

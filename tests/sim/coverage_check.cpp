@@ -10,12 +10,23 @@ constexpr uint64_t kBatchSeedCount = 256;
 constexpr uint64_t kMaxSeedCount = 100'000;
 
 constexpr auto kUnreachableMarks = std::to_array<std::string_view>({
+    // Only the excluded case reaches these two.
+    "c5_refused",
+    "copy_found_settled_excess",
+    // It needs a constant load for many seconds, and the workload runs in bursts.
+    "manager_slow_drive",
+    // The store accepts records on a full drive.
     "metadata_change_without_space",
 });
 
 // For a mark that all faults together reach in under one seed of about a thousand.
 RunOptions get_search_options(const std::string& mark) {
-  static const std::map<std::string, RunOptions> kOptions = {};
+  static const std::map<std::string, RunOptions> kOptions = {
+      {"copy_of_deleted_volume", {.allowed_faults = {"drain", "target_pause", "volume_change"}}},
+      {"drive_opened_late", {.allowed_faults = {"clock", "slow_drive", "target_crash"}}},
+      {"retained_block_restored", {.allowed_faults = {"outage_rot"}, .destroys_data = true}},
+      {"torn_block_accepted", {.allowed_faults = {"site_target_loss"}, .destroys_data = true}},
+  };
   const auto entry = kOptions.find(mark);
   return entry == kOptions.end() ? RunOptions() : entry->second;
 }

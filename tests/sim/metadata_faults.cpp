@@ -3,12 +3,14 @@
 
 namespace twinblock::sim {
 
-// If this attempt to recover is refused, the operator repeats it after the faults.
+// If this attempt to recover is refused, the operator repeats it after the faults. Giving up
+// targets that are only late must not return old data either.
 bool FaultInjector::replace_metadata(MetadataContent content, Duration manager_outage) {
   spdlog::info("FAULT the metadata is {}", content.empty() ? "lost" : "restored from a backup");
   if (!damage_.try_replace_metadata(std::move(content))) return false;
   for (Node& manager : cluster_.managers) stop_node(manager, false, {}, manager_outage);
-  schedule_end(draw_fault_duration(), [this] { admin_tasks_.spawn(cluster_.recover_metadata()); });
+  schedule_end(draw_fault_duration(),
+               [this] { admin_tasks_.spawn(cluster_.recover_metadata(draw_boolean(random_, 0.2))); });
   return true;
 }
 

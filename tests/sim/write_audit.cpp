@@ -165,6 +165,8 @@ Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
         identity.is_ok() ? find_replica(sample.record, identity->drive_uuid) : nullptr;
     if (replica == nullptr || sample.damaged_targets.contains(replica->target_name())) continue;
     const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
+    // A later write to the block may have been torn. That of the sample then has to be its previous content.
+    if (store.is_ok()) std::ignore = co_await (*store)->roll_back_commits_after(0);
     RunBuffer content;
     if (store.is_ok() && (co_await (*store)->read(sample.write.range, ReadMode::kData, content)).is_ok()) {
       runs.emplace_back(replica, content.runs.empty() ? BlockRun{} : content.runs.front());
