@@ -105,7 +105,7 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
     event.epochs[group_id] =
         std::max(records.rbegin()->first, Epoch{get_stored_group(group_id).last_epoch()});
   for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
-  const DriveImage& image = get_image(disk);
+  const DriveImage& image = event.image = get_image(disk);
   event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||
                            image.commit_sequence < event.previous_image.commit_sequence;
   event.is_below_stored_sequence =
@@ -245,6 +245,20 @@ bool DamageLog::has_lost_version(const Disk& disk, const BlockRange& block) {
       [&](const Event* event) { return shows_older_version(get_image(disk), event->previous_image, block); });
 }
 
+bool DamageLog::was_corrupted(const BlockRange& block) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return event.kind != DamageKind::kErasure &&
+           find_serving_replica(block.segment.group_id, event.drive_uuid) != nullptr &&
+           (!event.image.can_open || !event.image.is_intact(block));
+  });
+}
+
+bool DamageLog::was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return event.drive_uuid == drive_uuid && !event.image.find_version(block);
+  });
+}
+
 DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRange& block) {
   const DriveImage& image = get_image(disk);
   if (!has_lost_version(disk, block))
@@ -252,10 +266,13 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
   const GroupId group_id = block.segment.group_id;
   const std::string& drive_uuid = get_drive_uuid(disk);
   if (!is_restored(group_id, drive_uuid)) return CopyState::kDamaged;
-  return has_witness(group_id, drive_uuid) ||
-                 std::ranges::any_of(list_open_events(group_id, drive_uuid), &Event::is_below_stored_sequence)
-             ? CopyState::kRevertedWithWitness
-             : CopyState::kReverted;
+  bool is_below_stored_sequence = false;
+  for (const Event* event : list_open_events(group_id, drive_uuid)) {
+    if (event->has_lost_commits)
+      is_below_stored_sequence = event->image.can_open && event->is_below_stored_sequence;
+  }
+  return is_below_stored_sequence || has_witness(group_id, drive_uuid) ? CopyState::kRevertedWithWitness
+                                                                       : CopyState::kReverted;
 }
 
 // A clone that lacks a write is the drive with its earlier content, on a host without its counter.

@@ -70,12 +70,17 @@ class DamageLog {
   bool is_restored(GroupId group_id, const std::string& drive_uuid) const;
   // A fault has taken a version of `block` from `disk`, which now shows an older one.
   bool has_lost_version(const Disk& disk, const BlockRange& block);
+  // A fault has corrupted a copy of `block`, at any time.
+  bool was_corrupted(const BlockRange& block) const;
+  // A fault has left the drive without the version of `block`, at any time.
+  bool was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const;
 
  private:
   struct Event {
     DamageKind kind{};
     std::string drive_uuid;
     DriveImage previous_image;
+    DriveImage image;
     std::map<GroupId, Epoch> epochs;
     std::map<const TargetNode*, uint64_t> start_counts;
     const Disk* disk = nullptr;

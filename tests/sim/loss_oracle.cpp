@@ -59,7 +59,8 @@ bool LossOracle::is_complete(GroupId group_id, const pb::Replica& replica) {
   if (is_missing(group_id, replica) || has_unknown_tail(group_id, replica)) return false;
   return !damage_.has_damage(replica.drive_uuid()) ||
          std::ranges::all_of(damage_.list_blocks(group_id), [&](const BlockRange& block) {
-           return damage_.get_image(*find_disk(replica)).find_version(block).has_value();
+           return damage_.get_image(*find_disk(replica)).find_version(block) &&
+                  !damage_.was_map_corrupted(replica.drive_uuid(), block);
          });
 }
 
@@ -233,17 +234,19 @@ std::set<std::string> LossOracle::list_silently_restored_drives() {
 }
 
 // A write that a power loss has torn was neither acknowledged nor read. One that a fault has damaged may have
-// been.
+// been, and a rebuild copies its torn state to other drives.
 std::set<std::string> LossOracle::list_drives_with_damaged_tail() {
   std::set<std::string> drive_uuids;
   for (const TargetNode& target : cluster_.targets) {
     for (const std::shared_ptr<Disk>& disk : target.disks) {
       const std::string& drive_uuid = damage_.get_drive_uuid(*disk);
-      if (target.is_destroyed || !damage_.has_damage(drive_uuid)) continue;
+      if (target.is_destroyed || drive_uuid.empty()) continue;
+      const bool is_damaged = damage_.has_damage(drive_uuid);
       const DriveImage& image = damage_.get_image(*disk);
       const auto is_affected = [&](const BlockRange& block) {
         return damage_.has_lost_version(*disk, block) ||
-               (image.runs.contains(block) && image.runs.at(block).has_flag(kRunTorn));
+               (image.runs.contains(block) && image.runs.at(block).has_flag(kRunTorn) &&
+                (is_damaged || damage_.was_corrupted(block)));
       };
       if (!image.can_open || std::ranges::any_of(damage_.get_working_set(), is_affected))
         drive_uuids.insert(drive_uuid);

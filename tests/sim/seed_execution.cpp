@@ -18,10 +18,7 @@ constexpr Duration kScrubTimeout = 90s;
 class SeedExecution {
  public:
   SeedExecution(uint64_t seed, const RunOptions& options) : context_(seed, options) {
-    // Blocks that are only torn stay so until the operator decides, and are inspected then.
-    audit_.epoch_observer = [this] {
-      if (damage_.has_damage()) oracle_.inspect_groups();
-    };
+    audit_.epoch_observer = [this] { oracle_.inspect_groups(); };
     for (size_t index = 0; index < scenario_.client_count; ++index)
       clients_.emplace_back(context_, index, reservations_);
   }

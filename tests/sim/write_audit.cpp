@@ -179,7 +179,10 @@ void WriteAudit::check_durability(const Sample& sample) {
   context_.count_event("check.G1");
   std::set<std::string> durable_targets = sample.damaged_targets;
   for (const auto& [replica, run] : context_.simulation.run_task(recover_block(sample))) {
-    if (is_newer(run, {}) && !run.has_flag(kRunDamaged) && run.version >= sample.write.version) {
+    // The newer version that superseded the write may have come from a damaged drive.
+    const bool may_be_damaged = !sample.damaged_targets.empty() && run.version > sample.write.version;
+    if (is_newer(run, {}) && (may_be_damaged || !run.has_flag(kRunDamaged)) &&
+        run.version >= sample.write.version) {
       durable_targets.insert(replica->target_name());
     }
   }
