@@ -192,7 +192,8 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
   Task<Status> read = is_previous_content ? drive.get_store().read_previous_content(header.range, content)
                                           : drive.get_store().read(header.range, header.read_mode, content);
   Status status = co_await read;
-  if (status.is_ok() && replica.is_serving(header.epoch)) {
+  // Suspect content under a torn block is no new damage: it stays until the block is resolved.
+  if (status.is_ok() && replica.is_serving(header.epoch) && !is_previous_content) {
     replica.inspect_runs(header.range.segment, to_span(content.runs));
   }
   status = check_store_result(header, replica, status);

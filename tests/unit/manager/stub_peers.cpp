@@ -244,6 +244,7 @@ void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
   for (size_t index = 0; index < drives.size(); ++index)
     *heartbeat.add_drives() = make_report(drives[index], index, is_sealed_);
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
+  heartbeat.mutable_unreadable_blocks()->Add(unreadable_blocks.begin(), unreadable_blocks.end());
   const std::vector<std::string> addresses = connection_->list_outdated_managers();
   heartbeat.mutable_outdated_managers()->mutable_addresses()->Add(addresses.begin(), addresses.end());
   for (const auto& [group_id, epoch] : copy_epochs) {

@@ -66,6 +66,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::vector<pb::VersionedRange> unsettled_ranges;
   std::set<uint64_t> active_attachments;  // Reported as just used.
   std::vector<std::string> unreachable_targets;
+  std::vector<pb::UnreadableBlocks> unreadable_blocks;
   std::function<void(const pb::TargetUpdate&)> update_observer;
 
   std::map<uint32_t, uint32_t> copy_epochs;  // Of the permitted copies and the merges, by group.

@@ -117,6 +117,7 @@ TEST_F(DamagedBlocksTest, SyncingReplicaProvesOnlyVersionsFromItsJoinEpochOn) {
   write({0}, make_write(1, {make_token(Epoch{2}, 1), 0}, 't'), false);
   tear_last_commit(0, 't');
   activate_epoch({{0}, {2, 2}});
+  simulation.run_for(2s);  // No record of the activation may follow the write.
   write_unsettled({0}, 2, 'u');
   tear_last_commit(0, 'u');
   merge_replicas({{0}, {2, 2}});

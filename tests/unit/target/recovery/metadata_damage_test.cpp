@@ -81,6 +81,16 @@ TEST_F(RecoveryTest, DamagedMapPageDoesNotProveATornWriteUnacknowledged) {
   EXPECT_EQ(read_block(1, 0), "a");
 }
 
+TEST_F(MetadataDamageTest, TornBlockWithoutPreviousContentDoesNotStopARebuild) {
+  write({0}, make_write(0, take_version(), 'n'), false);
+  tear_last_commit(0, 'n');
+  activate_epoch({{0}});
+  EXPECT_EQ(read_block(0, 1), "not ready");
+  activate_epoch({{0}, {2, 4}});
+  copy_replica(2);
+  EXPECT_THAT(read_blocks(2, {0, 1, 1000}), testing::ElementsAre("damaged", "lost", "a"));
+}
+
 TEST_F(MetadataDamageTest, OnlyCopyLosesTheBlocksAndRefusesStaleRetries) {
   EXPECT_EQ(resend_stale_write(), ErrorCode::kNotReady);
   simulation.run_for(100ms);
