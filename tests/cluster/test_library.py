@@ -33,6 +33,8 @@ OTHER_SCENARIOS = [
 
 def run_program(cluster, name, *arguments):
     environment = {**os.environ, **cluster.get_environment()}
+    # The default is 1 s for each process that exits with a running thread.
+    environment["TSAN_OPTIONS"] = environment.get("TSAN_OPTIONS", "") + " atexit_sleep_ms=50"
     result = subprocess.run(
         [BINARY_DIRECTORY / name, *arguments], capture_output=True, text=True, timeout=300, env=environment
     )
