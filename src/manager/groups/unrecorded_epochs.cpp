@@ -65,7 +65,7 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
     store_proposal(state, group);
   }
   if (!group.stored->is_unproven) return;
-  if (std::ranges::any_of(group.assignments, is_unreported_replica)) {
+  if (group.stored->is_unprovable || std::ranges::any_of(group.assignments, is_unreported_replica)) {
     if (!group.is_salvage_requested) return;
     mark_coverage("manager_unproven_group_salvaged");
     // Any block may have been written in the unrecorded epoch, so no source proves one current (R5).

@@ -15,7 +15,9 @@ namespace {
 // Drives do not store every id and version that was issued. Each recovery therefore moves all 64-bit counters
 // to the next multiple of 2^40, and the 32-bit ones ahead by a margin.
 constexpr int kGenerationShift = 40;
-constexpr uint32_t kEpochMargin = 1024;
+constexpr uint32_t kMinEpochMargin = 1024;
+// Random, so that two recoveries from the same drives are unlikely to issue the same epoch.
+constexpr uint32_t kMaxExtraEpochMargin = 16384;
 constexpr uint32_t kGroupIdMargin = 1 << 20;
 constexpr Duration kInventoryTimeout = 10s;
 constexpr size_t kMaxWaitingRequestCount = 16;
@@ -32,7 +34,7 @@ class MetadataBuilder {
  public:
   MetadataBuilder(const ShardInventories& shards, const AttachedVolumes& attached_volumes,
                   const RecoveryEvidence& evidence, pb::StoredCluster cluster,
-                  const std::set<std::string>& old_keys)
+                  const std::set<std::string>& old_keys, Random& random)
       : cluster_(std::move(cluster)) {
     highest_number_ =
         std::max({cluster_.revision(), cluster_.last_volume_id(), cluster_.last_attachment_id()});
@@ -58,17 +60,19 @@ class MetadataBuilder {
              (was_unknown && has_replica_without(entry.second));
     });
     const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
+    const uint32_t epoch_margin = kMinEpochMargin + random.draw_below(kMaxExtraEpochMargin);
     std::set<std::string> names;
     // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.
     for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry)
       finish_volume(entry->second, base, names);
     for (auto& [id, group] : groups_) {
-      group.set_last_epoch(group.last_epoch() + kEpochMargin);
+      group.set_last_epoch(group.last_epoch() + epoch_margin);
       // It is never used again, so that an absent drive which does have data in it still proves this stale.
       if (!referenced_group_ids_.contains(id) &&
           (group.active().epoch() == 0 || !evidence.is_proven(group.active())))
         group.set_is_missing(true);
       group.set_is_unproven(referenced_group_ids_.contains(id) && !evidence.is_proven(group.active()));
+      group.set_is_unprovable(group.is_unproven() && evidence.is_unprovable(group.active()));
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
     cluster_.set_last_group_id(cluster_.last_group_id() + kGroupIdMargin);
@@ -78,6 +82,7 @@ class MetadataBuilder {
     cluster_.set_recovery_base_id(base);
     cluster_.set_feature_level(to_integer(evidence.get_feature_level()));
     cluster_.set_history_id(evidence.get_history_id());
+    cluster_.set_has_unknown_drives(!evidence.are_all_writes_reported());
     cluster_.set_is_stale(false);
     cluster_.clear_awaited_targets();
   }
@@ -287,7 +292,8 @@ class MetadataRecovery final : public TermHandler {
         continue;
       }
       const RecoveryEvidence evidence(shards_);
-      const MetadataBuilder builder(shards_, attached_volumes_, evidence, cluster_, old_keys_);
+      const MetadataBuilder builder(shards_, attached_volumes_, evidence, cluster_, old_keys_,
+                                    context_.environment.get_random());
       Status status = check_credentials(peer, evidence);
       if (status.is_ok()) status = evidence.check_single_history();
       if (status.is_ok() && !request.allow_missing_targets()) status = check_completeness(evidence, builder);

@@ -19,6 +19,12 @@ bool has_lost_commits(const pb::DriveInventory& drive) {
   });
 }
 
+bool is_listed_as_unprovable(const pb::TargetList& list, const pb::GroupRecord& record) {
+  return std::ranges::any_of(list.unprovable_groups(), [&](const pb::GroupEpoch& entry) {
+    return entry.group_id() == record.group_id() && entry.epoch() >= record.epoch();
+  });
+}
+
 }  // namespace
 
 bool is_readable(const pb::DriveInventory& drive) {
@@ -29,9 +35,14 @@ bool is_readable(const pb::DriveInventory& drive) {
 RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
   for (const auto& [id, shard] : shards) TWINBLOCK_CHECK(shard.volumes.has_value());
   choose_history(shards);
+  uint64_t lost_revision = 0;  // No commit that a drive is known to have lost had a higher one.
+  for (const auto& [id, shard] : shards) {
+    if (std::ranges::any_of(shard.registration.drives(), has_lost_commits))
+      lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
+  }
   bool has_outdated_target = false;
   for (const auto& [id, shard] : shards) {
-    add_drives(shard);
+    add_drives(shard, lost_revision);
     if (manager::get_history_id(shard.registration.metadata_term_id()) == history_id_ &&
         shard.volumes->target_list().revision() > target_list_.revision())
       target_list_ = shard.volumes->target_list();
@@ -79,16 +90,20 @@ Status RecoveryEvidence::check_single_history() const {
                     fmt::join(history_holders_.rbegin()->second, ", "));
 }
 
-void RecoveryEvidence::add_drives(const ShardInventory& shard) {
+void RecoveryEvidence::add_drives(const ShardInventory& shard, uint64_t lost_revision) {
   for (const pb::DriveInventory& drive : shard.registration.drives()) {
     if (!is_readable(drive)) continue;
     drive_checksums_.insert(compute_drive_checksum(drive.report().drive_uuid()));
-    // Its records may be older than the epochs that it has served. The leader decides that for each replica.
-    if (has_lost_commits(drive)) {
+    // The commits that one drive has lost may have had their other copy on any drive without a witness.
+    const bool is_doubtful =
+        has_lost_commits(drive) || (shard.registration.highest_metadata_revision() < lost_revision &&
+                                    !shard.registration.has_followed_leader());
+    if (is_doubtful) {
       unreliable_targets_.insert(shard.peer.name);
-      continue;
+      doubtful_drive_uuids_.insert(drive.report().drive_uuid());
     }
     for (const pb::ReplicaReport& replica : drive.replicas()) {
+      if (is_doubtful && !replica.is_serving()) continue;
       uint32_t& epoch = installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}];
       epoch = std::max(epoch, replica.installed_epoch());
     }
@@ -101,11 +116,22 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
     const auto entry = installed_epochs_.find({record.group_id(), replica.drive_uuid()});
     return entry != installed_epochs_.end() && entry->second >= record.epoch();
   };
-  // Only a majority is certain to have the current list.
-  const bool are_all_writes_reported =
-      unreliable_targets_.size() < 2 && 2 * std::ssize(unreliable_targets_) < target_list_.targets_size();
-  return are_all_writes_reported || std::ranges::all_of(record.replicas(), has_reported) ||
-         !is_rule_enabled(ProtocolRule::kM5);
+  return !is_rule_enabled(ProtocolRule::kM5) ||
+         (!is_listed_as_unprovable(target_list_, record) &&
+          (are_all_writes_reported() || std::ranges::all_of(record.replicas(), has_reported)));
+}
+
+bool RecoveryEvidence::is_unprovable(const pb::GroupRecord& record) const {
+  return is_listed_as_unprovable(target_list_, record) ||
+         std::ranges::any_of(record.replicas(), [&](const pb::Replica& replica) {
+           return doubtful_drive_uuids_.contains(replica.drive_uuid());
+         });
+}
+
+// Only a majority is certain to have the current list.
+bool RecoveryEvidence::are_all_writes_reported() const {
+  return !target_list_.is_incomplete() && unreliable_targets_.size() < 2 &&
+         2 * std::ssize(unreliable_targets_) < target_list_.targets_size();
 }
 
 pb::StoredVoters RecoveryEvidence::make_voters() const {

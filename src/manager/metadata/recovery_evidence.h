@@ -30,6 +30,10 @@ class RecoveryEvidence {
   const std::set<std::string>& get_incomplete_targets() const { return incomplete_targets_; }
   // Whether no later epoch can have acknowledged a write. `record` is the newest that was reported.
   bool is_proven(const pb::GroupRecord& record) const;
+  // Whether a replica of `record` may have lost the trace of a later epoch.
+  bool is_unprovable(const pb::GroupRecord& record) const;
+  // Whether every pair of targets includes one that has reported all that it ever stored.
+  bool are_all_writes_reported() const;
   const std::set<uint64_t>& get_revoked_serials() const { return revoked_serials_; }
   FeatureLevel get_feature_level() const { return feature_level_; }
   uint32_t get_history_id() const { return history_id_; }
@@ -38,13 +42,14 @@ class RecoveryEvidence {
 
  private:
   void choose_history(const ShardInventories& shards);
-  void add_drives(const ShardInventory& shard);
+  void add_drives(const ShardInventory& shard, uint64_t lost_revision);
 
   pb::TargetList target_list_;
   std::set<uint32_t> drive_checksums_;
   std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
   std::set<std::string> incomplete_targets_;
-  std::set<std::string> unreliable_targets_;  // Incomplete, or with a drive that has lost commits.
+  std::set<std::string> unreliable_targets_;  // Incomplete, or with a drive in doubtful_drive_uuids_.
+  std::set<std::string> doubtful_drive_uuids_;
   std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.
   uint32_t history_id_ = 0;
   std::set<std::string> voter_names_;

@@ -3,6 +3,11 @@
 #include "base/checksum.h"
 
 namespace twinblock::manager {
+namespace {
+
+constexpr int kMaxListedGroupCount = 1024;
+
+}  // namespace
 
 uint32_t compute_drive_checksum(const std::string& drive_uuid) {
   return compute_crc32c(to_bytes(drive_uuid));
@@ -15,6 +20,15 @@ pb::TargetList make_target_list(const ClusterState& state) {
     pb::ListedTarget& entry = *list.add_targets();
     entry.set_name(name);
     for (const auto& [uuid, drive] : target.drives) entry.add_drive_checksums(compute_drive_checksum(uuid));
+  }
+  list.set_is_incomplete(state.cluster->has_unknown_drives());
+  if (!list.is_incomplete()) return list;
+  for (const auto& [id, group] : state.groups) {
+    if (!group.stored->is_unproven || !group.stored->is_unprovable) continue;
+    if (list.unprovable_groups_size() == kMaxListedGroupCount) break;
+    pb::GroupEpoch& entry = *list.add_unprovable_groups();
+    entry.set_group_id(to_integer(id));
+    entry.set_epoch(group.get_active().epoch());
   }
   return list;
 }
