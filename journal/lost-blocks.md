@@ -11,7 +11,7 @@ succeed, and a stale retry must not make old data readable.
 | Situation | Version | Reason |
 |---|---|---|
 | Salvage | The highest that any replica has | An exclusive attachment keeps its old token. With a version above all old tokens its writes would be superseded, which counts as success. |
-| Damaged source block | That of the damaged block | Skipping the block, the first idea, leaves the destination's older version readable. |
+| Damaged source block | That of the damaged block | Skipping the block, the first idea, leaves the destination's older version readable. It has since stopped being a lost block: see [torn-blocks.md](torn-blocks.md). |
 | Damaged metadata | Above every token of an earlier epoch | The true version is unknown, so any old write might be stale. |
 
 The last row has the flaw that the first avoids. The target therefore answers "data loss" to a write with an old

@@ -4,6 +4,7 @@
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
+#include "protocol/block_run.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -213,9 +214,7 @@ class EpochPlanner {
   Drive* displace_for_former_replica(std::vector<const ReplicaAssignment*>& assignments) const {
     if (std::ssize(assignments) < group_.get_copy_count()) return nullptr;
     for (const ReplicaAssignment* former : ranked_assignments_) {
-      if (!former->drive->is_placeable() || !former->stored->was_in_sync() ||
-          !may_hold_unreadable_blocks(group_, *former))
-        continue;
+      if (!former->drive->is_placeable() || !may_hold_unreadable_blocks(group_, *former)) continue;
       const auto shares_target = [&](const ReplicaAssignment* member) {
         return member->drive->target == former->drive->target;
       };
@@ -318,9 +317,12 @@ class EpochPlanner {
     }
     // The first replica stores the result. If nothing is left, a blank one marks every block as lost, which
     // makes the volume writable again.
-    const auto has_space = [](const Drive* drive) { return has_physical_space(*drive, 0); };
+    const auto has_space = [](const Drive* drive) {
+      return has_physical_space(*drive, uint64_t{kMaxDataBlockCount} * kBlockSize);
+    };
     if (std::ranges::none_of(members_, has_space)) {
-      if (Drive* drive = placement_.choose_replacement(group_, members_))
+      Drive* drive = placement_.choose_replacement(group_, members_);
+      if (drive != nullptr && (members_.empty() || has_space(drive)))
         add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
     }
     if (const auto destination = std::ranges::find_if(members_, has_space); destination != members_.end())

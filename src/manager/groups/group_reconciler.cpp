@@ -461,7 +461,11 @@ void GroupReconciler::permit_copies(Group& group) {
   if (syncing_assignments.size() > missing_count) syncing_assignments.resize(missing_count);
   for (ReplicaAssignment* assignment : syncing_assignments) {
     if (!assignment->stored->was_in_sync() && group.stored->move_source == nullptr) {
-      if (is_original_stopping) continue;
+      if (is_original_stopping) {
+        // No event of this group shows that the target has returned without the drive.
+        state_.wake_group_at(group, state_.get_time() + kCopyDelay);
+        continue;
+      }
       if (state_.get_time() < group.copy_start_time) {
         state_.wake_group_at(group, group.copy_start_time);
         continue;

@@ -51,6 +51,12 @@ std::optional<int> find_proving_replica(const ReplicaContext& context, const Blo
   return std::nullopt;
 }
 
+// What a syncing replica holds from before it joined may be outdated or fenced.
+bool may_be_stale(const pb::Replica& replica, const BlockRun& state) {
+  return !is_in_sync(replica) && state.applied_epoch < replica.join_epoch() &&
+         state.applied_epoch > replica.complete_through_epoch();
+}
+
 // Returns whether it has stored one.
 Task<Result<bool>> fetch_intact_copy(ReplicaContext& context, SegmentId segment, const BlockStates& states,
                                      BlockRun damaged) {
@@ -88,7 +94,7 @@ Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_ind
       co_await context.read_source(source_index, block, ReadMode::kData, kRequestPreviousContent);
   if (!content.is_ok()) co_return content.get_status();
   BlockRun run = get_block_state(*content, block.first_block);
-  if (run.has_flag(kRunSuspect)) co_return false;
+  if (run.has_flag(kRunSuspect) || may_be_stale(context.group.replicas(source_index), run)) co_return false;
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(block.segment, {&run, 1}, content->data));
   co_return true;
 }
@@ -99,11 +105,12 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
   BlockRun damaged = states[source_index];
   const pb::Replica& replica = context.get_own_replica();
   const bool is_proof = proves_unacknowledged(replica, states[context.replica_index], damaged);
-  if (is_in_sync(replica) || states[context.replica_index].has_flag(kRunSuspect)) {
-    if (is_proof) co_return Status();
+  const bool is_suspect = states[context.replica_index].has_flag(kRunSuspect);
+  if (is_in_sync(replica) || is_suspect) {
     // The version goes first: with only the previous content, this replica would be a proof after a crash.
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_damaged_run(context, block.segment, damaged));
-    if (!damaged.has_flag(kRunTorn) || !can_replace_suspect_blocks(context.group.replicas(source_index)))
+    if (!is_proof) TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_damaged_run(context, block.segment, damaged));
+    if (!damaged.has_flag(kRunTorn) ||
+        (is_suspect && !can_replace_suspect_blocks(context.group.replicas(source_index))))
       co_return Status();
     co_return (co_await copy_previous_content(context, source_index, block)).get_status();
   }
@@ -120,11 +127,7 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
 // A lower write may have been acknowledged as superseded by the torn one. Only the proving replica stored it.
 Task<Status> adopt_proven_state(ReplicaContext& context, int source_index, SegmentId segment,
                                 BlockRun state) {
-  const pb::Replica& source = context.group.replicas(source_index);
-  if (!is_in_sync(source) && state.applied_epoch < source.join_epoch() &&
-      state.applied_epoch > source.complete_through_epoch()) {
-    co_return Status();
-  }
+  if (may_be_stale(context.group.replicas(source_index), state)) co_return Status();
   if (state.has_flag(kRunDamaged)) co_return co_await store_damaged_run(context, segment, state);
   if (!state.has_data()) co_return co_await context.store_runs(segment, {&state, 1});
   RunList damaged_runs;
@@ -153,8 +156,11 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
   Version mirrored_version;
   if (const std::optional<int> index = find_proving_replica(context, *states, torn.run)) {
     mark_coverage("torn_block_unacknowledged");
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await adopt_proven_state(context, *index, torn.segment, (*states)[*index]));
+    for (int other = *index; other < context.group.replicas_size(); ++other) {
+      const BlockRun& state = (*states)[other];
+      if (!proves_unacknowledged(context.group.replicas(other), state, torn.run)) continue;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await adopt_proven_state(context, other, torn.segment, state));
+    }
     mirrored_version =
         is_in_sync(context.group.replicas(*index)) ? (*states)[*index].version : torn.run.version;
   } else if (context.group.accepts_torn_blocks() || !is_rule_enabled(ProtocolRule::kR7)) {

@@ -60,6 +60,16 @@ TEST_F(DamagedBlocksTest, RollbackKeepsAWriteThatTheTornOneSuperseded) {
   expect_state(1, "s");
 }
 
+TEST_F(DamagedBlocksTest, MergeCopiesTheContentUnderATornBlockToARestoredMirror) {
+  write({0}, make_write(1, take_version(), 'b'));
+  write_unsettled({0}, 1, 't');
+  tear_last_commit(0, 't');
+  targets[0]->disks[0]->faults.latency = 20ms;  // Target 1 finishes before the rollback.
+  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(1));
+  expect_state(1, "b", {1});
+}
+
 TEST_F(DamagedBlocksTest, HigherTornVersionProvesNothingAboutALowerOne) {
   const RawRequest superseded_write = make_write(1, take_version(), 's');
   write_unsettled({0}, 1, 't');
