@@ -38,13 +38,6 @@ void wake_groups_with_unreadable_blocks(ClusterState& state, const Shard& shard,
   }
 }
 
-uint32_t count_unreadable_blocks(const Group& group) {
-  uint32_t block_count = 0;
-  for (const pb::UnreadableBlocks* report : list_member_reports(group))
-    block_count = std::max({block_count, report->block_count(), 1U});
-  return block_count;
-}
-
 bool has_torn_blocks(const Group& group) {
   return std::ranges::any_of(list_member_reports(group), [](const pb::UnreadableBlocks* report) {
     return report->torn_block_count() > 0;
@@ -64,14 +57,25 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 }
 
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
-  return !(group.is_eligible(assignment) && assignment.is_running()) &&
-         count_unreadable_blocks(group) > assignment.shared_unreadable_block_count;
+  return !(group.is_eligible(assignment) && assignment.is_running()) && !assignment.is_superfluous &&
+         !list_member_reports(group).empty();
 }
 
 bool needs_former_replica(const Group& group) {
   return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
     return assignment.replica == nullptr && may_hold_unreadable_blocks(group, assignment);
   });
+}
+
+bool leaves_as_superfluous(const Group& group, const ReplicaAssignment& assignment,
+                           const pb::GroupRecord& next) {
+  const Drive& drive = *assignment.drive;
+  if (!group.is_eligible(assignment) || !assignment.is_running() ||
+      find_replica(next, drive.get_uuid()) != nullptr)
+    return false;
+  return std::ranges::count(next.replicas(), pb::REPLICA_STATE_IN_SYNC, &pb::Replica::state) >=
+             group.get_copy_count() ||
+         std::ranges::count(next.replicas(), drive.target->get_name(), &pb::Replica::target_name) > 0;
 }
 
 }  // namespace twinblock::manager

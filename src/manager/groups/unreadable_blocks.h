@@ -14,8 +14,6 @@ void register_unreadable_blocks(const Drive& drive, const pb::DriveInventory& in
 void wake_groups_with_unreadable_blocks(ClusterState& state, const Shard& shard,
                                         const pb::ShardHeartbeat& heartbeat);
 
-// The highest count of any member.
-uint32_t count_unreadable_blocks(const Group& group);
 bool has_torn_blocks(const Group& group);
 // For each group that has any, the report of the member with the most.
 std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const ClusterState& state);
@@ -24,5 +22,8 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 // can.
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment);
 bool needs_former_replica(const Group& group);
+// Whether `next` drops a complete, running member because it has enough copies, or one on the same target.
+bool leaves_as_superfluous(const Group& group, const ReplicaAssignment& assignment,
+                           const pb::GroupRecord& next);
 
 }  // namespace twinblock::manager

@@ -30,8 +30,8 @@ struct ReplicaAssignment {
   const pb::Replica* replica = nullptr;  // In the active record.
   AssignmentProgress progress;
   pb::CopyProgress copy;
-  // R8: how many blocks of the group were unreadable when it was last a complete, running member.
-  uint32_t shared_unreadable_block_count = 0;
+  // R8: it left as a complete, running member that the group did not need, so it can repair nothing more.
+  bool is_superfluous = false;
 
   // It is reachable and has stayed up since the active epoch named it.
   bool is_running() const {
