@@ -106,6 +106,9 @@ def test_every_operation_matches_the_openapi_document(cluster):
     call_operation("post", "/v1/recover-metadata", body={})
     call_operation("delete", "/v1/volumes/{name}", "data")
     call_operation("get", "/v1/volumes/{name}", "data", expected_status=404)
+    call_operation("post", "/v1/confirm-metadata", body={})
+    call_operation("post", "/v1/confirm-drives", body={"accept_torn_blocks": True})
+    call_operation("post", "/v1/stop", body={})
     assert untested_operations == set()
     assert wait_for_audit_entry(cluster, command="revoke_credential")["arguments"] == {
         "certificate_serial": 2**62 + 1

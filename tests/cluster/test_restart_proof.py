@@ -165,10 +165,15 @@ def test_sigterm_and_cluster_stop_seal_every_shard(start_cluster):
     cluster = start_cluster(targets=3, drives=2, shards=2)
     with open_volume(cluster, cluster.create_volume("v")) as handle:
         handle.pwrite(NEW_BLOCK, 0)
-    assert len(cluster.list_commit_counters()) == 6
+    incarnations = {str(target["incarnation"]) for target in cluster.get_status()["targets"]}
+
+    def count_unsealed_drives():
+        return sum(path.name.split("-")[1] in incarnations for path in cluster.list_commit_counters())
+
+    assert count_unsealed_drives() == 6
     cluster.send_signal(signal.SIGTERM, ["target-1"])
     cluster.wait_for_exit(["target-1"])
-    assert len(cluster.list_commit_counters()) == 4
+    assert count_unsealed_drives() == 4
     assert "6 of 6 drives are sealed" in cluster.run("cluster", "stop").stdout
     assert cluster.get_target_status("target-2")["state"] == "stopped"
-    wait_until(lambda: not cluster.list_commit_counters(), "the erasure of the counters")
+    wait_until(lambda: count_unsealed_drives() == 0, "the erasure of the counters")
