@@ -119,6 +119,7 @@ Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& 
   struct SentWrite {
     Version base_version;
     Version own_version;
+    Buffer block;
   };
   std::optional<SentWrite> sent;  // A write whose lock was lost, and whose outcome is unknown.
   Environment& environment = io.get_environment();
@@ -146,21 +147,24 @@ Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& 
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
 
     const Version base_version = read.get_version();
-    if (sent && base_version == sent->own_version) {
-      mark_coverage("l4_done");
-      co_return Status();
-    }
-    if (sent && base_version != sent->base_version) {
+    if (sent && base_version == sent->own_version && !read.content.runs.front().has_flag(kRunLost)) {
+      if (read.content.runs.front().has_data()) {
+        mark_coverage("l4_done");
+        co_return Status();
+      }
+      // No replica has the data of that version intact, so the write is not durable yet.
+      mark_coverage("l4_rewrite");
+    } else if (sent && base_version != sent->base_version) {
       mark_coverage("l4_error");
       co_return Status(ErrorCode::kIoError,
                        "the outcome of the write is unknown: every replica lost its block lock");
+    } else {
+      if (sent) mark_coverage("l4_redo");
+      sent = {base_version, {base_version.major, read.token}};  // L2
+      TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
     }
-    if (sent) mark_coverage("l4_redo");
 
-    Buffer block;
-    TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, block));
-    sent = {base_version, {base_version.major, read.token}};  // L2
-    VersionedWrite write(update.range, block);
+    VersionedWrite write(update.range, sent->block);
     write.set_version(sent->own_version);
     do {
       if (!rollback_guard_.admits_io())

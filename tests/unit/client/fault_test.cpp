@@ -347,6 +347,25 @@ TEST_F(ClientTest, VerifierIgnoresWritesInFlight) {
   for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
 }
 
+// L4
+TEST_F(ClientTest, PartialWriteIsRewrittenIfItsVersionIsDamagedOnAllReplicas) {
+  const std::array replicas = {&get_replica_target(0), &get_replica_target(1)};
+  Client& client = attach(kShared);
+  ASSERT_EQ(write_bytes(client, kSectorSize, make_bytes(2, kBlockSize - kSectorSize)), ErrorCode::kOk);
+  requests_.clear();
+  const PendingStatus& status = start_io(client.volume->write(0, make_bytes(2, kSectorSize)));
+  simulation_.run_until([this] { return count_requests(Opcode::kLockedWrite) == 2; });
+  for (const Target* target : replicas) fabric_.stall_connections(target->process, client.process, 1h);
+  simulation_.run_for(5ms);
+  for (Target* target : replicas) {
+    target->shard.reset();
+    damage_blocks(*target, 2);
+    start_target(*target);
+  }
+  ASSERT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(2));
+}
+
 TEST_F(ClientTest, VerifierReportsAHalfWrittenBlockAndRepairsNothing) {
   Target& first = get_replica_target(0);
   Target& second = get_replica_target(1);
