@@ -51,7 +51,13 @@ std::vector<BlockRange> DamageLog::list_blocks(GroupId group_id) {
 
 const std::string& DamageLog::get_drive_uuid(const Disk& disk) {
   std::string& drive_uuid = drive_uuids_[disk.shared_from_this()];
-  if (drive_uuid.empty()) drive_uuid = read_drive_uuid(disk);
+  // A target formats a drive again if zeroing has made it look blank.
+  if (drive_uuid.empty() || unidentified_disks_.contains(&disk)) {
+    if (std::string stored_uuid = read_drive_uuid(disk); !stored_uuid.empty()) {
+      drive_uuid = std::move(stored_uuid);
+      unidentified_disks_.erase(&disk);
+    }
+  }
   return drive_uuid;
 }
 
@@ -100,7 +106,6 @@ uint64_t DamageLog::get_stored_revision() const {
 void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
   Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
   event.disk = &disk;
-  drive_uuids_.erase(disk.shared_from_this());
   for (const auto& [group_id, records] : records_)
     event.epochs[group_id] =
         std::max(records.rbegin()->first, Epoch{get_stored_group(group_id).last_epoch()});
@@ -133,19 +138,27 @@ bool DamageLog::try_change(const std::function<void()>& change, const std::funct
   return false;
 }
 
+std::shared_ptr<Disk> DamageLog::damage_disk(DamageKind kind, Disk& disk,
+                                             const std::function<void()>& change) {
+  std::shared_ptr<Disk> previous_disk = copy_disk(disk);
+  drive_uuids_[previous_disk] = get_drive_uuid(disk);
+  change();
+  // A running target keeps the identity of a drive whose superblocks are corrupted.
+  if (kind == DamageKind::kRestore || kind == DamageKind::kErasure)
+    drive_uuids_.erase(disk.shared_from_this());
+  unidentified_disks_.insert(&disk);
+  record_damage(kind, *previous_disk, disk);
+  return previous_disk;
+}
+
 bool DamageLog::try_damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change) {
-  const std::shared_ptr<Disk> previous_disk = copy_disk(disk);
-  context_.count_event("total.drive_damage_attempts");
-  return try_change(
-      [&] {
-        change();
-        record_damage(kind, *previous_disk, disk);
-      },
-      [&, event_count = events_.size()] {
-        events_.resize(event_count);
-        disk.restore(*previous_disk);
-        drive_uuids_.erase(disk.shared_from_this());
-      });
+  std::shared_ptr<Disk> previous_disk;
+  return try_change([&] { previous_disk = damage_disk(kind, disk, change); },
+                    [&, event_count = events_.size()] {
+                      events_.resize(event_count);
+                      disk.restore(*previous_disk);
+                      drive_uuids_[disk.shared_from_this()] = drive_uuids_.at(previous_disk);
+                    });
 }
 
 bool DamageLog::try_record_power_loss(const TargetNode& target) {

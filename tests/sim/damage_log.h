@@ -34,6 +34,8 @@ class DamageLog {
   // Call it before the power loss, which voids the counters of `target`.
   bool try_record_power_loss(const TargetNode& target);
 
+  // Returns a copy of `disk` from before `change`.
+  std::shared_ptr<Disk> damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change);
   void replace_metadata(MetadataContent content);
   // Records that a drive has changed from `previous_disk` to `disk`.
   void record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk);
@@ -44,6 +46,7 @@ class DamageLog {
   bool has_damage(const std::string& drive_uuid) const;
   // One of its drives has been erased, restored or made unusable.
   bool has_lost_drive(const TargetNode& target) const;
+  bool has_power_loss() const { return !power_loss_start_counts_.empty(); }
   bool is_metadata_replaced() const { return replaced_revision_.has_value(); }
   const ActiveRecords& get_active_records() const { return records_; }
   // The single blocks that the workload uses, sorted.
@@ -115,6 +118,7 @@ class DamageLog {
   std::map<const TargetNode*, uint64_t> sealed_start_counts_;
   std::optional<uint64_t> replaced_revision_;  // The highest that a replacement has taken from the metadata.
   std::vector<BlockRange> working_set_;
+  std::set<const Disk*> unidentified_disks_;  // No superblock has been read since their last damage.
   // The keys keep the disks alive, so that no other disk gets their addresses.
   std::map<std::shared_ptr<const Disk>, std::string> drive_uuids_;
   std::map<std::shared_ptr<const Disk>, CachedImage> images_;

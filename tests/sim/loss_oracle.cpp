@@ -149,9 +149,15 @@ bool LossOracle::may_have_unreadable_blocks() const {
          (are_torn_blocks_allowed_ && !torn_blocks_.empty());
 }
 
+bool LossOracle::may_hide_epoch(GroupId group_id) {
+  const auto has_lost_drive = [this](const TargetNode& target) { return damage_.has_lost_drive(target); };
+  return damage_.is_metadata_replaced() &&
+         (has_missing_drive(group_id) ||
+          (std::ranges::any_of(cluster_.targets, has_lost_drive) && damage_.has_power_loss()));
+}
+
 bool LossOracle::may_need_salvage(GroupId group_id) {
-  // Without the metadata, a missing drive may have been in a later epoch.
-  if (damage_.is_metadata_replaced() && has_missing_drive(group_id)) return true;
+  if (damage_.get_stored_group(group_id).is_missing()) return may_hide_epoch(group_id);
   const pb::GroupRecord record = get_record(group_id);
   const auto& replicas = record.replicas();
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {

@@ -50,9 +50,7 @@ void SimulatedOperator::run_command(std::string_view action, const pb::AdminRequ
 void SimulatedOperator::erase_disk(TargetNode& target, Disk& disk) {
   spdlog::info("OPERATOR replaces {} with a blank drive", disk.get_path());
   target.crash();
-  const std::shared_ptr<Disk> previous_disk = copy_disk(disk);
-  disk.erase_content();
-  damage_.record_damage(DamageKind::kErasure, *previous_disk, disk);
+  damage_.damage_disk(DamageKind::kErasure, disk, [&disk] { disk.erase_content(); });
   oracle_.inspect_groups();
   target.start();
 }
@@ -155,6 +153,19 @@ bool SimulatedOperator::accept_torn_blocks(const pb::ClusterStatus& status) {
   return true;
 }
 
+bool SimulatedOperator::accept_unproven_groups(const pb::Problem& problem) {
+  const auto has_last_epoch = [this](uint32_t id) {
+    const auto records = damage_.get_active_records().find(GroupId{id});
+    return records != damage_.get_active_records().end() &&
+           records->second.rbegin()->first == Epoch{damage_.get_stored_group(GroupId{id}).active().epoch()};
+  };
+  if (!std::ranges::all_of(problem.group_ids(), has_last_epoch)) return false;
+  pb::AdminRequest request;
+  request.mutable_confirm_metadata()->set_accept_unproven_groups(true);
+  run_command("accept_unproven_groups", request);
+  return true;
+}
+
 bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
   for (const uint32_t id : problem.group_ids()) oracle_.allow_group_loss(GroupId{id});
   for (const std::string& name : problem.volumes()) {
@@ -199,8 +210,9 @@ bool SimulatedOperator::is_explained(const pb::Problem& problem) {
     case pb::WAIT_CAUSE_PROPOSED_EPOCH:
       return oracle_.may_doubt_metadata();
     case pb::WAIT_CAUSE_NO_CURRENT_COPY:
-    case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
       return holds_for_groups(&LossOracle::may_need_salvage);
+    case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
+      return holds_for_groups(&LossOracle::may_hide_epoch);
     case pb::WAIT_CAUSE_UNPROVEN_REPLICA:
     case pb::WAIT_CAUSE_UNKNOWN_TAIL:
     case pb::WAIT_CAUSE_MOVED_DRIVE:
@@ -219,8 +231,9 @@ bool SimulatedOperator::resolve_wait(const pb::ClusterStatus& status, const pb::
     case pb::WAIT_CAUSE_UNKNOWN_TAIL:
       return confirm_drives(status, true);
     case pb::WAIT_CAUSE_NO_CURRENT_COPY:
-    case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
       return salvage_volumes(problem);
+    case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
+      return accept_unproven_groups(problem) || salvage_volumes(problem);
     default:
       return confirm_metadata(status, problem.wait_cause());
   }

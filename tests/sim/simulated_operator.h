@@ -27,6 +27,7 @@ class SimulatedOperator {
   bool erase_drives(const std::set<std::string>& drive_uuids);
   bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
   bool accept_torn_blocks(const pb::ClusterStatus& status);
+  bool accept_unproven_groups(const pb::Problem& problem);
   bool salvage_volumes(const pb::Problem& problem);
 
   bool is_explained(const pb::Problem& problem);
