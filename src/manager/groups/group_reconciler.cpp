@@ -463,7 +463,7 @@ void GroupReconciler::permit_copies(Group& group) {
     if (!assignment->stored->was_in_sync() && group.stored->move_source == nullptr) {
       if (is_original_stopping) {
         // No event of this group shows that the target has returned without the drive.
-        state_.wake_group_at(group, state_.get_time() + kCopyDelay);
+        state_.wake_group_at(group, std::chrono::floor<std::chrono::seconds>(state_.get_time()) + 1s);
         continue;
       }
       if (state_.get_time() < group.copy_start_time) {
