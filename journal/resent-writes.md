@@ -65,3 +65,27 @@ export is a new write for the next one. The server cannot tell either from a new
   the end of the first connection, and a connection at its request limit executed unread writes after its client had gone.
 - `FusedCompareAndWrite` began to fail, because its second host repeated the last command of the first, which had not shut down.
   That is the rule's false positive, and the test now shuts down.
+- The simulator's front-end hosts found five more:
+  - A larger resent discard consumed the record of a smaller one inside it, whose own resend then replaced another node's write
+    (seed 5531 at 4bd595c). A contained record now stays.
+  - A daemon took over a socket that another process had since created at the same path (8614). The state now identifies the file.
+  - A stop kept the name of a fenced export that had no open connection, or had not heard of the fence (8645 and 3284 at 8d388df).
+    A fence that arrives after the detach has stopped the IO still counts as following it.
+  - With the targets down, each resend ran alone for a full timeout, and requests took up to 52 s (211 at b050f73). A timeout now ends
+    the waiting requests too.
+  - Any later discard that contained an abandoned one failed. On an exclusive export the range must now be equal.
+
+## Open: new writes that fail
+
+A new write that equals an unconfirmed one can still fail once, although it overlapped nothing. The simulator discards the same few
+blocks again and again, and shows it in 36 of 10,000 seeds with all front-end faults, and 46 of 4,000 with only daemon crashes
+(a3cab4f). Of the 44 in that run that the continuity check reported:
+
+| The first write was | Unix socket | Loopback TCP | Remote TCP |
+|---|---|---|---|
+| Never answered | 2 | 5 | 2 |
+| Answered, and read on another connection | 5 | 3 | 10 |
+| Answered, beside another attachment | 8 | 0 | 9 |
+
+Expiring records after some time or progress would remove most of these. It was rejected, because no client promises to resend
+before its new requests, and the price of a wrong guess is wrong data.

@@ -82,11 +82,14 @@ Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest 
 }
 
 Task<Status> Export::refresh_volume_state() {
+  // Resends ask one after another, and must not each wait for an unreachable manager.
+  if (environment_.get_time() < next_refresh_time_) co_return ErrorCode::kTimeout;
   std::optional<Status> status;
   WaitQueue completion(environment_);
   TaskScope report(environment_);
   report.spawn(request_report(*this, status, completion));
   if (!status) co_await completion.wait(environment_.get_time() + kRefreshTimeout);
+  if (!status) next_refresh_time_ = environment_.get_time() + kRefreshTimeout;
   co_return status.value_or(ErrorCode::kTimeout);
 }
 

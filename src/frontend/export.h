@@ -65,6 +65,7 @@ class Export {
   uint64_t instance_id_;
   uint64_t reported_size_bytes_;
   Status status_;
+  TimePoint next_refresh_time_ = TimePoint::min();
   bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;
   WriteTable writes_;

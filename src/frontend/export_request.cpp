@@ -59,13 +59,14 @@ ExportRequest::~ExportRequest() {
 
 Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
   Operation operation(export_.gate_, OperationGate::Mode::kConcurrent);
-  if (!operation.has_started()) co_await operation.wait_for_start();
+  if (!operation.has_started()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
   TWINBLOCK_CO_RETURN_IF_ERROR(export_.get_status());
   TWINBLOCK_CO_RETURN_IF_ERROR(export_.check_range(offset_bytes, data.size()));
   if (data.empty()) co_return {};
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await export_.attachment_->read(offset_bytes, data));
-  record_read({offset_bytes, data.size()}, operation);
-  co_return {};
+  const Status status = co_await export_.attachment_->read(offset_bytes, data);
+  export_.gate_.report_status(status);
+  if (status.is_ok()) record_read({offset_bytes, data.size()}, operation);
+  co_return status;
 }
 
 Task<Status> ExportRequest::write(uint64_t offset_bytes, ByteSpan data) {
@@ -109,7 +110,7 @@ Task<Status> ExportRequest::execute_write(Write write) {
   if (is_resend || !operation.has_started()) {
     write.data = stable_data = Buffer(write.data);
     write.expected = stable_expected = Buffer(write.expected);
-    if (!operation.has_started()) co_await operation.wait_for_start();
+    if (!operation.has_started()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
     if (is_resend) co_return co_await execute_resend(write, operation);
     TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
   }
@@ -136,17 +137,11 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
   TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
 
   // The reply to the resend can be lost too, so its record inherits the flags.
-  WriteTable::Entries originals = find_originals(write);
+  const WriteTable::Entries originals = find_originals(write);
   for (const Entry* original : originals) flags |= get_flags(*original);
   const Result<Entry*> entry = record_write_start(write, flags);
   if (!entry.is_ok()) co_return entry.get_status();
-  // Each of several equal originals may be resent, so only one is removed: that with the fewest flags.
-  std::ranges::sort(originals, {}, [&](const Entry* original) {
-    return std::tuple(original->range.offset_bytes, original->range.size_bytes,
-                      std::popcount(get_flags(*original)), original->index);
-  });
-  originals.erase(std::ranges::unique(originals, {}, &Entry::range).begin(), originals.end());
-  for (Entry* original : originals) export_.writes_.remove_entry(*original);
+  consume_originals(originals, write.range);
 
   mark_coverage(flags == kConflictFlags ? "f5_resend_compared" : "f5_resend_applied");
   Status status = ErrorCode::kMiscompare;
@@ -223,6 +218,7 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
   for (Entry* entry : export_.writes_.find_abandoned_entries(write.range)) {
     const WriteRecord& record = export_.writes_.get_record(*entry);
     if (record.kind != write.kind || record.protocol != session_.protocol_) continue;
+    if (record.range != write.range && (record.flags & WriteRecord::kMatchedInside) != 0) continue;
     // All zeros are equal, so any later fstrim would match.
     if (write.kind == Kind::kZeroes && record.range != write.range && !export_.is_shared()) continue;
     if (std::exchange(checksum_range, record.range) != record.range)
@@ -230,6 +226,19 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
     if (record.checksum == checksum) originals.push_back(entry);
   }
   return originals;
+}
+
+void ExportRequest::consume_originals(const WriteTable::Entries& originals, const ByteRange& range) const {
+  // Each of several equal originals may be resent, so only one is removed: that with the fewest flags.
+  Entry* equal = nullptr;
+  for (Entry* original : originals) {
+    if (original->range != range) continue;
+    if (equal == nullptr || std::popcount(get_flags(*original)) < std::popcount(get_flags(*equal)))
+      equal = original;
+  }
+  if (equal != nullptr) return export_.writes_.remove_entry(*equal);
+  for (const Entry* original : originals)
+    export_.writes_.get_record(*original).flags |= WriteRecord::kMatchedInside;
 }
 
 // Returns what other attachments may have done to a write that started at `attach_count`.
@@ -282,6 +291,7 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
 
 void ExportRequest::record_write_end(Entry& entry, const Operation& operation, const Status& status) {
   entry.end_sequence = export_.gate_.advance_sequence();
+  export_.gate_.report_status(status);
   if (!status.is_ok()) return;
   for (Entry* other : find_overlapping_writes(entry.range)) {
     if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;

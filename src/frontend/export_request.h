@@ -56,6 +56,7 @@ class ExportRequest {
 
   void close_lost_sessions(const Write& write) const;
   WriteTable::Entries find_originals(const Write& write) const;
+  void consume_originals(const WriteTable::Entries& originals, const ByteRange& range) const;
   uint8_t get_foreign_flags(uint32_t attach_count) const;
   uint8_t get_flags(const WriteTable::Entry& original) const;
   Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/status.h"
 #include "io/synchronization.h"
 
 namespace twinblock {
@@ -23,8 +24,10 @@ class OperationGate {
     }
 
     bool has_started() const { return start_sequence_ != 0; }
-    // Precondition: !has_started().
-    [[nodiscard]] Waiter wait_for_start() { return start_.wait(); }
+    Task<Status> wait_for_start() {
+      if (!has_started() && is_linked()) co_await start_.wait();
+      co_return has_started() ? ErrorCode::kOk : ErrorCode::kTimeout;
+    }
     uint64_t get_start_sequence() const { return start_sequence_; }
 
    private:
@@ -38,6 +41,13 @@ class OperationGate {
 
   explicit OperationGate(Environment& environment) : environment_(environment) {}
 
+  // G5: a timeout fails the waiting operations too. Otherwise each would wait for a timeout of its own in
+  // turn.
+  void report_status(const Status& status) {
+    for (; status.get_code() == ErrorCode::kTimeout && !waiting_.empty(); waiting_.pop_front()) {
+      waiting_.front().start_.notify_one();
+    }
+  }
   uint64_t advance_sequence() { return ++sequence_; }
   // Precondition: an operation is running.
   uint64_t get_oldest_sequence() const { return running_.front().start_sequence_; }

@@ -32,9 +32,10 @@ struct WriteRecord {
   enum class Kind : uint8_t { kUnused, kData, kZeroes, kCompareAndWrite };
   enum class Protocol : uint8_t { kNbd, kNvme, kUblk };
   enum Flag : uint8_t {
-    kObserved = 1,     // A read may have returned its data to someone who lacks its reply.
-    kOverwritten = 2,  // Another write may have changed a part of its range afterwards.
-    kReplaced = 4,     // A later write has changed all of it.
+    kObserved = 1,       // A read may have returned its data to someone who lacks its reply.
+    kOverwritten = 2,    // Another write may have changed a part of its range afterwards.
+    kReplaced = 4,       // A later write has changed all of it.
+    kMatchedInside = 8,  // A larger write was taken for its resend, so only an equal range matches now.
   };
 
   ByteRange range;

@@ -84,6 +84,18 @@ def test_socket_of_a_crashed_process_is_refused_to_others(cluster, socket_path):
     connect_nbd(f"nbd+unix:///?socket={socket_path}").pwrite(BLOCK, 0)
 
 
+def test_socket_that_another_process_has_replaced_is_refused(cluster, socket_path):
+    cluster.create_volume("volume")
+    state_arguments = ["--state-directory", cluster.work_directory / "state"]
+    start_server(cluster, socket_path, *state_arguments)[0].kill()
+    socket_path.unlink()
+    start_server(cluster, socket_path, "--mode", "read-only")[0].kill()
+    result = cluster.run(
+        "serve", "volume", *state_arguments, nbd=socket_path, check=False, timeout_seconds=30
+    )
+    assert result.returncode == 1 and f"remove {socket_path}" in result.stderr
+
+
 def test_name_of_a_failed_export_stays_unused_until_the_socket_is_removed(cluster, socket_path):
     cluster.create_volume("volume")
     server, (uri,) = start_server(cluster, socket_path, "--node", "fenced")

@@ -51,6 +51,7 @@ Daemon::Daemon(Environment& environment, DaemonPlatform& platform, ClientNode& n
 
 Task<Status> Daemon::start(pb::DaemonState previous_state) {
   owned_socket_path_ = previous_state.nbd_socket_path();
+  owned_socket_id_ = previous_state.nbd_socket_id();
   const std::set<std::string> replaced_names = limit_to_options(previous_state);
   // Hosts reconnect to the port that they know, so a port that the kernel chose is kept.
   if (!previous_state.exports().empty() || previous_state.is_drained()) {
@@ -150,6 +151,7 @@ pb::DaemonState Daemon::get_state() const {
   state.set_format_version(kDaemonStateVersion);
   state.set_node_name(options_.node_name);
   state.set_nbd_socket_path(owned_socket_path_);
+  state.set_nbd_socket_id(owned_socket_id_);
   registry_.get_nbd_names().save_state(state);
   state.set_nvme_address(registry_.get_nvme_server().get_address());
   for (pb::ExportRecord& record : registry_.get_records()) *state.add_exports() = std::move(record);
@@ -183,12 +185,15 @@ Task<Status> Daemon::open_listeners(std::vector<int> frontends) {
   }
   if (nbd_listener_ == nullptr && contains_frontend(frontends, pb::FRONTEND_NBD)) {
     owned_socket_path_ = std::filesystem::absolute(get_nbd_socket_path(options_));
+    owned_socket_id_ = 0;
     TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listener(
         nbd_listener_, "unix:" + get_nbd_socket_path(options_), [this](std::unique_ptr<Stream> stream) {
           registry_.get_nbd_connections().add(
               std::make_unique<NbdConnection>(environment_, std::move(stream), registry_.get_nbd_exports()));
         }));
+    owned_socket_id_ = platform_.get_socket_file_id(get_nbd_socket_path(options_));
+    TWINBLOCK_CO_RETURN_IF_ERROR(save_state());
     spdlog::info("NBD listens on {}", get_nbd_socket_path(options_));
   }
   co_return {};
@@ -226,6 +231,8 @@ void Daemon::close_nbd_listener(bool is_planned_restart) {
     nbd_listener_.reset();
     if (is_planned_restart || registry_.get_nbd_names().has_restrictions()) {
       platform_.create_socket_file(path);
+      owned_socket_id_ = platform_.get_socket_file_id(path);
+      std::ignore = save_state();  // Without it, a start after a crash refuses the socket.
     }
   }
   if (!platform_.has_socket_file(path)) owned_socket_path_.clear();

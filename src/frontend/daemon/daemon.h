@@ -66,6 +66,7 @@ class Daemon {
   ExportRegistry registry_;
   ConnectionSet control_connections_;
   std::string owned_socket_path_;  // As pb::DaemonState::nbd_socket_path.
+  uint64_t owned_socket_id_ = 0;
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> nvme_listener_;
   std::unique_ptr<Listener> control_listener_;

@@ -43,9 +43,12 @@ class LinuxPlatform final : public DaemonPlatform {
     return filtered;
   }
 
-  bool has_socket_file(const std::string& path) const override {
-    std::error_code ignored_error;
-    return std::filesystem::is_socket(path, ignored_error);
+  uint64_t get_socket_file_id(const std::string& path) const override {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) return 0;
+    // Inode numbers are reused. The modification time of a socket is that of its creation.
+    const Duration time = std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+    return status.st_ino + time.count();
   }
 
   void create_socket_file(const std::string& path) override {

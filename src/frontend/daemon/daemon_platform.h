@@ -20,7 +20,9 @@ class DaemonPlatform {
   // Local users other than root and the daemon's own cannot connect.
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    Network::AcceptCallback callback) = 0;
-  virtual bool has_socket_file(const std::string& path) const = 0;
+  // Differs for each file that is created at `path`. 0 if there is no socket.
+  virtual uint64_t get_socket_file_id(const std::string& path) const = 0;
+  bool has_socket_file(const std::string& path) const { return get_socket_file_id(path) != 0; }
   // Creates a socket file with no listener, as a crash leaves one.
   virtual void create_socket_file(const std::string& path) = 0;
   // The state outlives a crash of the process, but not a reboot.

@@ -10,7 +10,10 @@ namespace twinblock {
 namespace {
 
 // Returns why the clients of the existing socket file are not those of a daemon with `options`.
-std::optional<std::string> find_socket_conflict(const DaemonOptions& options, const pb::DaemonState& state) {
+std::optional<std::string> find_socket_conflict(const DaemonOptions& options, const pb::DaemonState& state,
+                                                uint64_t socket_id) {
+  if (state.nbd_socket_id() != 0 && state.nbd_socket_id() != socket_id)
+    return "created it after this state was saved";
   const bool is_named_by_state =
       options.has_control_socket
           ? state.nbd_socket_path() == std::filesystem::absolute(get_nbd_socket_path(options))
@@ -53,7 +56,8 @@ Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platfo
       state.Clear();
     }
   } else if (!state.is_drained() && is_rule_enabled(ProtocolRule::kF3SocketOwner)) {
-    if (const std::optional<std::string> conflict = find_socket_conflict(options, state)) {
+    if (const std::optional<std::string> conflict =
+            find_socket_conflict(options, state, platform.get_socket_file_id(socket_path))) {
       return make_error(
           ErrorCode::kBusy,
           "the socket {0} belongs to a process that {1}. If that process has ended, its NBD clients "

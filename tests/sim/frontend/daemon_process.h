@@ -45,8 +45,8 @@ class DaemonProcess final : private DaemonPlatform {
                                            Network::AcceptCallback callback) override {
     return sockets_.listen(address, std::move(callback));
   }
-  bool has_socket_file(const std::string& path) const override {
-    return sockets_.has_socket_file("unix:" + path);
+  uint64_t get_socket_file_id(const std::string& path) const override {
+    return sockets_.get_socket_file_id("unix:" + path);
   }
   Status save_state(const pb::DaemonState& state) override;
   void create_socket_file(const std::string& path) override { sockets_.create_socket_file("unix:" + path); }

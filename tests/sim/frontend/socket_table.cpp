@@ -9,7 +9,7 @@ class SocketTable::BoundListener final : public Listener {
   BoundListener(SocketTable& table, std::string address, Network::AcceptCallback callback)
       : table_(table), address_(std::move(address)), callback_(std::move(callback)) {
     TWINBLOCK_CHECK(table_.listeners_.emplace(address_, this).second);
-    table_.socket_files_.insert(address_);
+    table_.create_socket_file(address_);
   }
   ~BoundListener() override {
     table_.listeners_.erase(address_);
@@ -50,7 +50,7 @@ std::optional<SocketTable::ConnectedSocket> SocketTable::connect(const std::stri
 
 void SocketTable::kill_daemon(const std::function<void()>& destroy_daemon) {
   for (const auto& connection : connections_) connection->drop_daemon_output();
-  const std::set<std::string> socket_files = socket_files_;
+  const auto socket_files = socket_files_;
   destroy_daemon();
   socket_files_ = socket_files;
 }

@@ -20,7 +20,10 @@ class SocketTable {
   // Returns nothing if no process listens on `address`.
   std::optional<ConnectedSocket> connect(const std::string& address);
   bool has_socket_file(const std::string& address) const { return socket_files_.contains(address); }
-  void create_socket_file(const std::string& address) { socket_files_.insert(address); }
+  uint64_t get_socket_file_id(const std::string& address) const {
+    return has_socket_file(address) ? socket_files_.at(address) : 0;
+  }
+  void create_socket_file(const std::string& address) { socket_files_[address] = ++socket_file_count_; }
   void remove_socket_files() { socket_files_.clear(); }
   // Runs `destroy_daemon` with the effects of SIGKILL: queued output is lost, and socket files remain.
   void kill_daemon(const std::function<void()>& destroy_daemon);
@@ -34,7 +37,8 @@ class SocketTable {
   HostConnection::Transport tcp_transport_ = choose_value(
       context_.random, {HostConnection::Transport::kLoopbackTcp, HostConnection::Transport::kRemoteTcp});
   std::map<std::string, BoundListener*> listeners_;
-  std::set<std::string> socket_files_;
+  std::map<std::string, uint64_t> socket_files_;  // With their ids.
+  uint64_t socket_file_count_ = 0;
   std::vector<std::shared_ptr<HostConnection>> connections_;
 };
 

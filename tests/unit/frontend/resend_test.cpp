@@ -156,6 +156,9 @@ TEST_F(ResendTest, ResendIsRecognizedInsideAMergedWrite) {
   reconnect();
   old_block.resize(2 * kBlockSize);
   expect_refused_write();
+  // That may have been another write, so the original can still be resent by itself.
+  old_block.resize(kBlockSize);
+  expect_refused_write();
 }
 
 TEST_F(ResendTest, ResendOnAnotherConnectionCanPrecedeTheEndOfTheFirst) {
@@ -223,6 +226,14 @@ TEST_F(ResendTest, EachRangeOfARequestNeedsTheAccessOfItsArrival) {
   ++volume->access_generation;
   EXPECT_EQ(run(request.write_zeroes(0, kBlockSize)).get_code(), ErrorCode::kReservationConflict);
   EXPECT_TRUE(contains_bytes(0, old_block));
+}
+
+TEST_F(ResendTest, TimeoutEndsTheOperationsThatWaitBehindIt) {
+  OperationGate gate(process);
+  const OperationGate::Operation running(gate, OperationGate::Mode::kAlone);
+  OperationGate::Operation waiting(gate, OperationGate::Mode::kAlone);
+  gate.report_status(ErrorCode::kTimeout);
+  EXPECT_EQ(run(waiting.wait_for_start()).get_code(), ErrorCode::kTimeout);
 }
 
 TEST_F(ResendTest, QueueDepthBoundsTheRecordsOfASession) {
