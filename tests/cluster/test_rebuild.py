@@ -116,9 +116,17 @@ def start_held_rebuild(start_cluster, held_bytes):
     return cluster, history, recorder
 
 
+def continue_without_majority(cluster):
+    wait_until(
+        lambda: "confirm-metadata" in str(cluster.get_status()["problems"]), "the loss of the majority"
+    )
+    cluster.run("cluster", "confirm-metadata")
+
+
 def check_rebuilt_copy_alone(cluster, history):
     history.check()
     cluster.kill("target-2")
+    continue_without_majority(cluster)
     history.read_back()
     history.check_linearizability()
     check_volume(cluster, "filled", FILL_BYTES)
@@ -202,6 +210,9 @@ def test_salvage_keeps_every_write_acknowledged_while_degraded(start_cluster, ha
     cluster.network.heal()
     if has_former_copy:
         cluster.start(only="target-1")
+        wait_until(lambda: cluster.get_target_status("target-1")["state"] == "up", "target-1")
+    else:
+        continue_without_majority(cluster)
     wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the loss of the last complete copy")
 
     lost_ranges = json.loads(cluster.run("volume", "salvage", "volume", json=True).stdout)["lost_ranges"]

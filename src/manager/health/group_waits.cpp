@@ -38,9 +38,12 @@ WaitText get_wait_text(pb::WaitCause cause) {
       return {"may have served in an epoch that an earlier leader proposed", kIfLost,
               "run `twinblock cluster confirm-metadata`, unless the managers were started on a backup"};
     case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
-      return {"may have newer copies on targets that the metadata recovery did not reach", kIfLost,
-              "run `twinblock volume salvage` to mark their blocks as lost, or `twinblock cluster "
-              "confirm-metadata --accept-unproven-groups` if those targets held nothing newer"};
+      return {
+          "may have had newer copies on drives that the metadata recovery did not reach, or that were "
+          "restored",
+          kIfLost,
+          "run `twinblock volume salvage` to mark their blocks as lost, or `twinblock cluster "
+          "confirm-metadata --accept-unproven-groups` if those drives held nothing newer"};
     default:
       return {"have no reachable in_sync copy", kIfLost,
               "run `twinblock volume salvage` on the affected volumes"};

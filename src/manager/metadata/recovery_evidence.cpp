@@ -35,14 +35,11 @@ bool is_readable(const pb::DriveInventory& drive) {
 RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
   for (const auto& [id, shard] : shards) TWINBLOCK_CHECK(shard.volumes.has_value());
   choose_history(shards);
-  uint64_t lost_revision = 0;  // No commit that a drive is known to have lost had a higher one.
-  for (const auto& [id, shard] : shards) {
-    if (std::ranges::any_of(shard.registration.drives(), has_lost_commits))
-      lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
-  }
   bool has_outdated_target = false;
   for (const auto& [id, shard] : shards) {
-    add_drives(shard, lost_revision);
+    for (const pb::DriveInventory& drive : shard.registration.drives()) {
+      if (is_readable(drive)) drive_checksums_.insert(compute_drive_checksum(drive.report().drive_uuid()));
+    }
     if (manager::get_history_id(shard.registration.metadata_term_id()) == history_id_ &&
         shard.volumes->target_list().revision() > target_list_.revision())
       target_list_ = shard.volumes->target_list();
@@ -59,6 +56,13 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
     }
   }
   unreliable_targets_.insert(incomplete_targets_.begin(), incomplete_targets_.end());
+  // An upper bound of the revisions of the commits that are known to be missing.
+  uint64_t lost_revision = incomplete_targets_.empty() ? 0 : UINT64_MAX;
+  for (const auto& [id, shard] : shards) {
+    if (std::ranges::any_of(shard.registration.drives(), has_lost_commits))
+      lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
+  }
+  for (const auto& [id, shard] : shards) add_replicas(shard, lost_revision);
 }
 
 // A history without replicas or deletions is chosen only if there is no other.
@@ -90,11 +94,10 @@ Status RecoveryEvidence::check_single_history() const {
                     fmt::join(history_holders_.rbegin()->second, ", "));
 }
 
-void RecoveryEvidence::add_drives(const ShardInventory& shard, uint64_t lost_revision) {
+void RecoveryEvidence::add_replicas(const ShardInventory& shard, uint64_t lost_revision) {
   for (const pb::DriveInventory& drive : shard.registration.drives()) {
     if (!is_readable(drive)) continue;
-    drive_checksums_.insert(compute_drive_checksum(drive.report().drive_uuid()));
-    // The commits that one drive has lost may have had their other copy on any drive without a witness.
+    // The missing commits may have had their other copy on any drive without a witness.
     const bool is_doubtful =
         has_lost_commits(drive) || (shard.registration.highest_metadata_revision() < lost_revision &&
                                     !shard.registration.has_followed_leader());

@@ -42,7 +42,7 @@ class RecoveryEvidence {
 
  private:
   void choose_history(const ShardInventories& shards);
-  void add_drives(const ShardInventory& shard, uint64_t lost_revision);
+  void add_replicas(const ShardInventory& shard, uint64_t lost_revision);
 
   pb::TargetList target_list_;
   std::set<uint32_t> drive_checksums_;

@@ -14,7 +14,7 @@ namespace {
 
 using VoterNames = google::protobuf::RepeatedPtrField<std::string>;
 
-// Fewer voters tolerate no failure, so only an operator reduces their number further.
+// Fewer voters tolerate no failure, so no failure reduces their number further.
 constexpr size_t kMinVoterCount = 3;
 
 // What a target's registration says about the metadata, in increasing order of weight.
@@ -49,6 +49,11 @@ uint64_t get_stored_revision(const Target* target) {
 bool is_replaced(const Target& target) {
   return find_voting_shard(&target) == nullptr &&
          std::ranges::all_of(target.drives, [](const auto& entry) { return entry.second->groups.empty(); });
+}
+
+bool is_stopping(const Target& target) {
+  return std::ranges::all_of(target.drives,
+                             [](const auto& entry) { return entry.second->stored->is_stopping(); });
 }
 
 Evidence get_evidence(const Target* target) {
@@ -165,11 +170,16 @@ void RevisionQuorum::update_voters() {
   const VoterNames& names = state_.voters->names();
   std::vector<std::string_view> next_names;
   std::vector<std::string_view> replaced_names;
+  std::vector<std::string_view> stopping_names;
   for (const auto& [name, target] : state_.targets) {
     if (get_stored_revision(&target) == 0 && !std::binary_search(names.begin(), names.end(), name)) continue;
     next_names.push_back(name);
     if (is_replaced(target)) replaced_names.push_back(name);
+    if (is_stopping(target)) stopping_names.push_back(name);
   }
+  // In a planned stop, one of two targets can still vote for its own absence.
+  if (next_names.size() == 2 && stopping_names.size() == 1 && state_.quorum.has_majority)
+    std::erase(next_names, stopping_names[0]);
   if (state_.quorum.has_majority && !state_.is_starting && !state_.is_suspicious()) {
     for (const std::string_view name : replaced_names) {
       if (next_names.size() > kMinVoterCount) std::erase(next_names, name);

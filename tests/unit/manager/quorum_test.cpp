@@ -323,6 +323,18 @@ TEST_F(QuorumTest, WithTwoTargetsOnlyAnEpochWithoutWritesNeedsNoOperator) {
   EXPECT_EQ(count_voters(), 3);
 }
 
+TEST_F(QuorumTest, PlannedStopOfOneOfTwoTargetsLeavesAMajority) {
+  start(2);
+  StubNode& node = add_node("a");
+  const auto attachment_id = attach(node, "EXCLUSIVE");
+  EXPECT_OK(change_target(first->name, "PREPARE_STOP").get_status());
+  first->crash();
+  EXPECT_OK(simulation.run_task(node.detach(*attachment_id)));
+  first->start();
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(count_voters(), 2);
+}
+
 TEST_F(QuorumTest, EqualRevisionOfAnotherTermProvesTheMetadataStale) {
   start(5);
   StubTarget& voter = *list_targets_without_replicas()[0];
@@ -352,6 +364,22 @@ TEST_F(QuorumTest, ForcedRecoveryDoesNotServeAFormerReplica) {
   restart_manager(metadata.content, {});
   expect_former_replica_to_wait(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY);
   expect_recovery_with({second, &replacement});
+}
+
+TEST_F(QuorumTest, RecoveriesDoubtARebootedReplicaWhileATargetIsMissing) {
+  start(5);
+  const TargetImage image(*second);
+  StubTarget& replacement = evict_first_replica();
+  crash_manager(0);
+  second->lose_power();
+  image.restore(*second);
+  second->start();
+  for (int count = 0; count < 2; ++count) {
+    restart_manager({}, {&replacement});
+    expect_admin("recover_metadata { allow_missing_targets: true }");
+    simulation.run_for(90s);
+    expect_former_replica_to_wait(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY);
+  }
 }
 
 TEST_F(QuorumTest, SalvageAfterForcedRecoveryProvesNoBlockCurrent) {

@@ -75,6 +75,32 @@ TEST_F(DriveTest, AcknowledgesNothingAfterFailedSync) {
   EXPECT_EQ(get_code(0, make_request(Opcode::kProbe, kWriter)), ErrorCode::kNotReady);
 }
 
+TEST(EmptyDriveTest, VoteStoresTheRevisionTheRevocationsAndTheTargetList) {
+  ScriptedCluster cluster(1);
+  pb::TargetUpdate update;
+  update.set_metadata_term_id(99);
+  update.mutable_vote_request()->mutable_target_list()->add_targets()->set_name("other");
+  // The second list fills the first record of revocations, and continues in another.
+  for (const int serial_count : {1000, 1500}) {
+    update.set_metadata_revision(serial_count);
+    for (int serial = update.revocations().certificate_serials_size(); serial < serial_count; ++serial)
+      update.mutable_revocations()->add_certificate_serials(10'000 + serial);
+    cluster.send_update(0, update);
+    ASSERT_TRUE(cluster.simulation.run_until(
+        [&] { return cluster.targets[0]->results.stored_revision() == update.metadata_revision(); }));
+  }
+  cluster.start_target(0);
+  pb::TargetUpdate inventory_request;
+  inventory_request.set_is_volume_inventory_requested(true);
+  cluster.send_update(0, inventory_request);
+  const ScriptedTarget& target = *cluster.targets[0];
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return target.results.has_volume_inventory(); }));
+  EXPECT_EQ(target.registration.highest_metadata_revision(), 1500);
+  EXPECT_EQ(target.registration.metadata_term_id(), 99);
+  EXPECT_EQ(target.results.target_list().targets(0).name(), "other");
+  EXPECT_EQ(target.results.revocations().DebugString(), update.revocations().DebugString());
+}
+
 TEST(EmptyDriveTest, StoresFirstRevisionAndDrivesOfAnInactiveEpoch) {
   ScriptedCluster cluster(2);
   pb::TargetUpdate update;
