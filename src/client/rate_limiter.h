@@ -21,12 +21,21 @@ class RateLimiter {
     if (units_per_second_ == 0) return now;
     next_start_time_ = std::max(next_start_time_, now);
     const TimePoint start_time = next_start_time_ - kBurstDuration;
-    next_start_time_ += std::chrono::duration_cast<Duration>(
-        std::chrono::duration<double>(static_cast<double>(unit_count) / units_per_second_));
+    next_start_time_ += compute_duration(unit_count);
     return start_time;
   }
 
+  // Undoes reserve_units() for an operation that never starts.
+  void release_units(uint64_t unit_count) {
+    if (units_per_second_ != 0) next_start_time_ -= compute_duration(unit_count);
+  }
+
  private:
+  Duration compute_duration(uint64_t unit_count) const {
+    return std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(static_cast<double>(unit_count) / units_per_second_));
+  }
+
   static constexpr Duration kBurstDuration = 100ms;
 
   double units_per_second_ = 0;

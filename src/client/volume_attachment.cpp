@@ -69,6 +69,12 @@ class VolumeAttachment::Io {
         size_bytes_(size_bytes),
         metrics_(attachment.node_.get_io_metrics(is_write)),
         channel_use_(attachment) {}
+  // Otherwise a caller that cancels and retries would wait longer each time.
+  ~Io() {
+    if (!is_throttled() || attachment_.environment_.get_time() >= start_time_) return;
+    attachment_.operation_limiter_.release_units(1);
+    attachment_.byte_limiter_.release_units(size_bytes_);
+  }
 
   bool is_throttled() const { return start_time_ > submission_time_; }
   // The timeout starts afterwards: a limit slows IO down and does not fail it.

@@ -18,6 +18,7 @@
 
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
+#include "io/task_scope.h"
 
 namespace twinblock {
 namespace {
@@ -31,6 +32,11 @@ constexpr uint8_t kConflictFlags = WriteRecord::kObserved | WriteRecord::kOverwr
 ByteSpan get_zeros(size_t size_bytes) {
   static const std::vector<std::byte> kZeros(ExportRequest::kZeroChunkBytes);
   return std::span(kZeros).first(size_bytes);
+}
+
+Task<> store_first_error(Task<Status> task, Status& first_error) {
+  Status status = co_await task;
+  if (first_error.is_ok()) first_error = std::move(status);
 }
 
 }  // namespace
@@ -77,6 +83,15 @@ Task<Status> ExportRequest::write_zeroes(uint64_t offset_bytes, uint64_t size_by
   return execute_write({Kind::kZeroes, {offset_bytes, size_bytes}});
 }
 
+Task<Status> ExportRequest::write_zeroes(std::span<const ByteRange> ranges) {
+  Status first_error;
+  TaskScope tasks(export_.environment_);
+  for (const ByteRange& range : ranges)
+    tasks.spawn(store_first_error(execute_write({Kind::kZeroes, range}), first_error));
+  co_await tasks.wait_for_all();
+  co_return first_error;
+}
+
 Task<Status> ExportRequest::write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
   return execute_write(
       {.kind = Kind::kZeroes, .range = {offset_bytes, size_bytes}, .allocates_zeroes = true});
@@ -97,10 +112,20 @@ Status ExportRequest::check_write(const ByteRange& range) const {
   return export_.check_range(range.offset_bytes, range.size_bytes);
 }
 
+// The reply to an aborted write can be lost too, so such a write gets a record although it never starts.
+Status ExportRequest::admit_write(const Write& write) {
+  Status status = check_write(write.range);
+  if (status.get_code() != ErrorCode::kReservationConflict) return status;
+  TWINBLOCK_RETURN_IF_ERROR(export_.check_range(write.range.offset_bytes, write.range.size_bytes));
+  const Result<Entry*> entry = add_record(write, WriteRecord::kAborted);
+  if (entry.is_ok()) (*entry)->end_sequence = export_.gate_.advance_sequence();
+  return status;
+}
+
 Task<Status> ExportRequest::execute_write(Write write) {
-  TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
-  if (write.range.size_bytes == 0) co_return {};
+  if (write.range.size_bytes == 0) co_return check_write(write.range);
   write.checksum = write.compute_checksum(write.range);
+  TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
   close_lost_sessions(write);
   const bool is_resend = !find_originals(write).empty();
   Operation operation(export_.gate_,
@@ -112,7 +137,7 @@ Task<Status> ExportRequest::execute_write(Write write) {
     write.expected = stable_expected = Buffer(write.expected);
     if (!operation.has_started()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
     if (is_resend) co_return co_await execute_resend(write, operation);
-    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
+    TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
   }
   const Result<Entry*> entry = record_write_start(write, 0);
   if (!entry.is_ok()) co_return entry.get_status();
@@ -134,18 +159,23 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
     const Status status = co_await export_.refresh_volume_state();
     if (!status.is_ok()) flags = kConflictFlags;
   }
-  TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
+  TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
 
   // The reply to the resend can be lost too, so its record inherits the flags.
   const WriteTable::Entries originals = find_originals(write);
   for (const Entry* original : originals) flags |= get_flags(*original);
+  const bool was_aborted = std::ranges::any_of(originals, [&](const Entry* original) {
+    return (export_.writes_.get_record(*original).flags & WriteRecord::kAborted) != 0;
+  });
   const Result<Entry*> entry = record_write_start(write, flags);
   if (!entry.is_ok()) co_return entry.get_status();
   consume_originals(originals, write.range);
 
   mark_coverage(flags == kConflictFlags ? "f5_resend_compared" : "f5_resend_applied");
   Status status = ErrorCode::kMiscompare;
-  if (flags != kConflictFlags) {
+  if (was_aborted) {
+    status = ErrorCode::kReservationConflict;
+  } else if (flags != kConflictFlags) {
     status = co_await apply_write(write);
   } else if (write.kind != Kind::kCompareAndWrite) {
     status = co_await compare_content(write);
@@ -272,13 +302,17 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
     }
     if (other->session != nullptr) other->session->schedule_poll();
   }
+  return add_record(
+      write, flags | read_flag | get_foreign_flags(export_.attachment_->get_volume_state().attach_count()));
+}
+
+Result<Entry*> ExportRequest::add_record(const Write& write, uint8_t flags) {
   const pb::VolumeState& volume = export_.attachment_->get_volume_state();
-  flags |= get_foreign_flags(volume.attach_count());
   Result<Entry*> entry = export_.writes_.add_entry({.range = write.range,
                                                     .checksum = write.checksum,
                                                     .attach_count = volume.attach_count(),
                                                     .kind = write.kind,
-                                                    .flags = static_cast<uint8_t>(flags | read_flag),
+                                                    .flags = flags,
                                                     .protocol = session_.protocol_});
   if (entry.is_ok()) {
     (*entry)->session = &session_;
@@ -292,6 +326,8 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
 void ExportRequest::record_write_end(Entry& entry, const Operation& operation, const Status& status) {
   entry.end_sequence = export_.gate_.advance_sequence();
   export_.gate_.report_status(status);
+  if (status.get_code() == ErrorCode::kReservationConflict)
+    export_.writes_.get_record(entry).flags |= WriteRecord::kAborted;
   if (!status.is_ok()) return;
   for (Entry* other : find_overlapping_writes(entry.range)) {
     if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;

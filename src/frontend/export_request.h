@@ -30,6 +30,8 @@ class ExportRequest {
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data);
   Task<Status> write(uint64_t offset_bytes, ByteSpan data);
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
+  // The ranges run concurrently, so that one IO timeout covers them all. Returns the first error.
+  Task<Status> write_zeroes(std::span<const ByteRange> ranges);
   // Writes zeros as data, kZeroChunkBytes at a time.
   Task<Status> write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
   Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
@@ -48,6 +50,7 @@ class ExportRequest {
   };
 
   Status check_write(const ByteRange& range) const;
+  Status admit_write(const Write& write);
   Task<Status> execute_write(Write write);
   Task<Status> execute_resend(const Write& write, const OperationGate::Operation& operation);
   Task<Status> apply_write(const Write& write);
@@ -59,6 +62,7 @@ class ExportRequest {
   void consume_originals(const WriteTable::Entries& originals, const ByteRange& range) const;
   uint8_t get_foreign_flags(uint32_t attach_count) const;
   uint8_t get_flags(const WriteTable::Entry& original) const;
+  Result<WriteTable::Entry*> add_record(const Write& write, uint8_t flags);
   Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags);
   void record_write_end(WriteTable::Entry& entry, const OperationGate::Operation& operation,
                         const Status& status);

@@ -36,6 +36,7 @@ struct WriteRecord {
     kOverwritten = 2,    // Another write may have changed a part of its range afterwards.
     kReplaced = 4,       // A later write has changed all of it.
     kMatchedInside = 8,  // A larger write was taken for its resend, so only an equal range matches now.
+    kAborted = 16,       // A reservation failed it, so its resend fails even if the access has returned.
   };
 
   ByteRange range;

@@ -49,17 +49,14 @@ Task<CommandResult> execute_dataset_management(ExportRequest& request, Command c
   if (data.size() < ranges.size() * sizeof(DatasetRange)) co_return kInvalidSglLength;
   if ((command.dword11 & kDatasetDeallocate) == 0) co_return kSuccess;  // The other attributes are hints.
   std::memcpy(ranges.data(), data.data(), ranges.size() * sizeof(DatasetRange));
+  std::vector<ByteRange> byte_ranges;
   for (const DatasetRange& range : ranges) {
-    const Status status = request.get_export().check_range(to_bytes_saturated(range.first_sector),
-                                                           to_bytes_saturated(range.sector_count));
+    const ByteRange bytes{to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count)};
+    const Status status = request.get_export().check_range(bytes.offset_bytes, bytes.size_bytes);
     if (!status.is_ok()) co_return to_status_code(status);
+    byte_ranges.push_back(bytes);
   }
-  for (const DatasetRange& range : ranges) {
-    const Status status = co_await request.write_zeroes(to_bytes_saturated(range.first_sector),
-                                                        to_bytes_saturated(range.sector_count));
-    if (!status.is_ok()) co_return to_status_code(status);
-  }
-  co_return kSuccess;
+  co_return to_status_code(co_await request.write_zeroes(byte_ranges));
 }
 
 pb::ReservationAction find_reservation_action(const Command& command) {

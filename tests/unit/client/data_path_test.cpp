@@ -210,6 +210,20 @@ TEST_F(ClientTest, AttachmentsShareTheIopsLimit) {
   EXPECT_NEAR((simulation_.get_elapsed_time() - start_time) / 1.0s, 15, 0.3);
 }
 
+TEST_F(ClientTest, CancelledIoDoesNotCountForTheLimit) {
+  Client& client = attach(kExclusive);
+  pb::UpdateVolume update;
+  update.set_iops_limit(10);
+  update_volume(update);
+  for (int index = 0; index < 100; ++index) {
+    Task<Status> discard = client.volume->write_zeroes(0, kBlockSize);
+    EXPECT_FALSE(discard.await_ready());  // Starts the task, whose destructor then cancels it.
+  }
+  const Duration start_time = simulation_.get_elapsed_time();
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 1s);
+}
+
 TEST_F(ClientTest, EnforcesTheBandwidthLimit) {
   Client& client = attach(kExclusive);
   pb::UpdateVolume update;

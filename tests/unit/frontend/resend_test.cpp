@@ -90,6 +90,19 @@ TEST_F(ResendTest, WriteThatWasReadAndOverwrittenFailsUntilTheClientHasTheError)
   expect_applied_write();
 }
 
+TEST_F(ResendTest, ResendOfAnAbortedWriteFails) {
+  {
+    ExportRequest request(first->session, 0);
+    ++volume->access_generation;
+    EXPECT_EQ(run(request.write(0, old_block)).get_code(), ErrorCode::kReservationConflict);
+    request.record_reply();
+  }
+  reconnect();
+  EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kReservationConflict);
+  EXPECT_FALSE(contains_bytes(0, old_block));
+  expect_applied_write();
+}
+
 TEST_F(ResendTest, ReadAndOverwriteAfterTheCrashCountToo) {
   write_bytes(*first, old_block);
   crash_daemon();
