@@ -8,7 +8,7 @@ namespace {
 
 using Side = HostConnection::Side;
 
-constexpr double kRunFraction = 0;
+constexpr double kRunFraction = 0.25;
 
 class FrontEndFaults final : public Extension {
  public:

@@ -49,7 +49,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   const pb::ExportRecord* find_record(const std::string& volume_name) const;
   ExportIdentity identify_export(const pb::ExportRecord& record);
   bool was_fenced(AttachmentId attachment_id) const;
-  Task<> observe_planned_end(ExportIdentity identity);
+  void note_planned_end(const pb::ExportRecord& record);
   void handle_daemon_start(int64_t start_ns);
   void handle_device_removal(uint64_t instance_id);
   void connect_new_exports(int64_t invoke_ns);
