@@ -29,7 +29,9 @@ in the checker's search among the failed writes of disconnected hosts.
 
 At first every request of a host counted for its first export for ever. After the fixes, 5 of 3,000 seeds then failed because an idle
 QEMU reconnected after an ordinary detach and attach. That is required: a name works until its export fails. Such a host is now recorded under
-the next export, unless the history, not the daemon, shows a fence before its connections were closed. That condition found two more faults.
+the next export, unless the history, not the daemon, shows a fence that was reported before the operator's command. That condition found two
+more faults. A version that also counted fences reported during the detach failed 4 of 15,000 seeds. It was wrong: the two commands are
+concurrent, and the outcome equals that of a detach followed by a fence.
 
 ## Results on the code of release 1.0.0
 
@@ -52,10 +54,14 @@ These counts predate the rule for an ordinary detach, so they overstate `export_
 |---|---|
 | A new discard failed because it resembled a write of a connection that had been lost long before. | 5 in 1,000 |
 | Resends ran one at a time, each with a full IO timeout: a stall of 52 s. | 1.4 in 1,000 |
-| A fence during a detach, or a stop between two reconnects of a fenced client, left the NBD name usable. | 0.7 in 1,000 |
+| A stop before the daemon had heard of its fence, or between two reconnects of the fenced client, left the NBD name usable. | Under 1 in 1,000 |
 | A large resend removed the record of a small write within its range, whose own resend then replaced another node's write. | 1 in 8,000 |
 | An old state directory still claimed a socket that another process had since created, and a client reached another volume. | 1 in 10,000 |
 | Cancelled requests kept their share of an IOPS limit, so a host that timed out and resent never completed any. | 1 in 10,000 |
+| The reply to a write that Preempt and Abort had failed was lost, and its resend succeeded after the release. | 2 in 15,000 |
+| Each range of a deallocation had its own IO timeout: 15 s for three. | 1 in 9,000 |
+
+The first row is only partly fixed, and still fails 50 of 15,000 seeds; see [resent-writes.md](resent-writes.md).
 
 ## Wrong guesses
 
