@@ -1,0 +1,62 @@
+# Damaged last commits and unreadable blocks
+
+## Problem
+
+Release 1.0.0 dropped a last log record with any damaged byte. One flipped bit on each mirror undid an acknowledged write
+and the intact blocks of its commit, and a salvage reported 0 bytes lost. Separately, a copy turned a damaged source block
+into a lost one. Lost orders above intact, so the mark destroyed the intact copy when its replica returned.
+
+## How the store remembers a torn block
+
+These options were compared on paper; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Apply the record and let the checksum fail | Loses the previous content, so a plain power loss on both mirrors would destroy acknowledged data. |
+| Change the kind of the entries in place | The head can span sectors, so a second crash would turn a listed tail into an unknown one. |
+| Append a record that voids the entries | Needs log space on a full drive, can tear too, and raises the commit sequence that witnesses compare. |
+| Note the record and a bitmap in the superblock | One sector, no space and no commit. It holds four records, and a checkpoint empties it. |
+
+The list is an overlay: reads see "damaged", and writes compare with the map below. Clients therefore needed no new state,
+and R4 repairs torn blocks. A write below the torn version must reach the map, because it is acknowledged and the torn
+version may be rolled back.
+
+The format version gets a flag only while the list is in use. That leaves version 2 to the next store format.
+
+## Who decides
+
+The target decides, per block. The rule "a replica that lacks the version proves it unacknowledged" stays true only if every
+replica that is *not* such a proof stores the version. A merge therefore gives the torn version to a replica with an unknown
+tail or a damaged map page.
+
+An unknown tail beside a damaged map page could have marked the page's blocks as lost. The group waits instead, because the
+data is almost always intact and a lost mark is final.
+
+The first plan copied only the torn version to a new replica. Two restarts or a drain would then have destroyed the previous
+content without any destructive fault, so a copy transfers both.
+
+Former replicas repair by rejoining as `syncing`. Letting them serve reads would have needed a second admission path. The
+cost is one copy pass. E5 destroys their unsettled blocks, so up to 256 are held in memory across the rejoin.
+
+## Failures
+
+The simulator found each of these after the unit tests had passed.
+
+| Commit, seed | Cause | Fix |
+|---|---|---|
+| 646e2d0, 382 | Each damaged map page leaked its slots, until no rejoin fitted. | The checkpoint that replaces such a page marks and sweeps. |
+| 81791d6, 8394 | A restored image without a witness rejoined, and counted as a proof. Wrong data. | A returning replica proves nothing without a witness. |
+| 81791d6, 5466; 8815e6a, 3240 | The intact copy was on another drive of a member's target. | The former replica displaces that member, which gets one more turn. |
+| 81791d6, 2451 | A planned stop deferred the rebuild although the target was back without the drive. | The deferral ends with the new incarnation. |
+| 81791d6, 4766 | The salvage stored its result on a full drive. | It prefers a drive with space. |
+| 1d7151e, 3339 | Reading suspect content under a torn block reported damage in every epoch. | That read reports nothing. |
+| 1d7151e, 951 | "Already consulted" was a count of unreadable blocks. A second outage had the same count and another block. | Only a replica that left as a superfluous copy counts as consulted. |
+| 8815e6a, 4537 | A restored mirror proved a torn write unacknowledged, and skipped the acknowledged write under it. Wrong data. | A merge always copies the previous content. |
+| beb161c, 6714 | L4 took its own torn version for a completed write. | The client writes it again. |
+
+With `--faults last_commit_rot --destroy-data`, disabling `r7` fails 5 of the first 110 seeds, and `r7_unknown_tail` 5 of 339.
+
+## Not solved
+
+Format 1 stores each log entry and checkpoint page once. An unreadable sector in one that recovery needs, other than in the
+last record, still fails the drive. A zeroed last header still looks unwritten, which only a witness or a mirror reveals.
