@@ -103,6 +103,15 @@ std::vector<std::pair<std::string, std::string>> encode_added_revocations(
   return changes;
 }
 
+uint64_t decode_voted_revision(const std::map<std::string, std::string>& records) {
+  const auto entry = records.find(std::string(kVoteKey));
+  if (entry == records.end()) return 0;
+  pb::EmptyMessage message;
+  const auto header = decode_record(entry->second, message);
+  TWINBLOCK_CHECK(header.is_ok());
+  return header->revision_number;
+}
+
 uint64_t decode_replica_term_id(const std::map<std::string, std::string>& records) {
   for (auto entry = records.lower_bound(std::string(kReplicaPrefix));
        entry != records.end() && entry->first.starts_with(kReplicaPrefix); ++entry) {
@@ -142,7 +151,8 @@ Result<DriveRecords> decode_records(const std::map<std::string, std::string>& re
   for (const auto& [key, value] : records) {
     const bool is_replica = key.starts_with(kReplicaPrefix);
     pb::EmptyMessage empty_message;
-    google::protobuf::MessageLite* message = key == kRevisionKey ? &empty_message : nullptr;
+    google::protobuf::MessageLite* message =
+        key == kRevisionKey || key == kVoteKey ? &empty_message : nullptr;
     pb::TargetList target_list;
     pb::CredentialRevocations revocations;
     if (key == kTargetListKey) message = &target_list;

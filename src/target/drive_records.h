@@ -26,7 +26,8 @@ struct DriveRecords {
   MetadataRevision highest_metadata_revision;
 };
 
-// Its value is only the header.
+// The values of these two are only the header.
+constexpr std::string_view kVoteKey = "vote";
 constexpr std::string_view kRevisionKey = "metadata-revision";
 constexpr std::string_view kTargetListKey = "target-list";
 
@@ -45,6 +46,7 @@ std::vector<std::pair<std::string, std::string>> encode_added_revocations(
 Result<DriveRecords> decode_records(const std::map<std::string, std::string>& records);
 Result<pb::VolumeState> decode_volume(const std::string& value);
 // These are empty or 0 if the records are missing. Precondition: decode_records() has accepted the drive.
+uint64_t decode_voted_revision(const std::map<std::string, std::string>& records);
 uint64_t decode_replica_term_id(const std::map<std::string, std::string>& records);
 pb::TargetList decode_target_list(const std::map<std::string, std::string>& records);
 pb::CredentialRevocations decode_revocations(const std::map<std::string, std::string>& records);

@@ -32,6 +32,7 @@ void RevisionVoter::add_to_inventory(pb::TargetUpdateResult& result) const {
   for (const auto& drive : drives_) {
     if (!drive->is_open()) continue;
     const auto& records = drive->get_store().get_records();
+    result.set_stored_revision(std::max(result.stored_revision(), decode_voted_revision(records)));
     result.mutable_revocations()->MergeFrom(decode_revocations(records));
     if (pb::TargetList list = decode_target_list(records); list.revision() > result.target_list().revision())
       *result.mutable_target_list() = std::move(list);
@@ -83,9 +84,7 @@ Task<> RevisionVoter::write_votes(TargetDrive& drive) {
       if (!co_await write_content(drive)) break;
       state.content_version = version;
     }
-    // The newest revision, because another write of this record may have been started meanwhile.
-    if (!co_await write_record(drive, std::string(kRevisionKey), encode_revision(shard_.metadata_revision)))
-      break;
+    if (!co_await write_record(drive, std::string(kVoteKey), encode_revision(revision))) break;
     pb::TargetUpdateResult& result = shard_.reporter->get_pending_result();
     result.set_stored_revision(std::max(result.stored_revision(), revision.number));
   }

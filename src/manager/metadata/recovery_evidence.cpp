@@ -19,6 +19,22 @@ bool has_lost_commits(const pb::DriveInventory& drive) {
   });
 }
 
+// Those without a witness. Each was either absent during that vote, or has been restored since.
+std::set<std::string> list_targets_without_last_vote(const ShardInventories& shards) {
+  uint64_t voted_revision = 0;
+  std::set<std::string> names;
+  for (const auto& [id, shard] : shards) {
+    if (shard.volumes) voted_revision = std::max(voted_revision, shard.volumes->stored_revision());
+    names.insert(shard.peer.name);
+  }
+  for (const auto& [id, shard] : shards) {
+    if (shard.registration.highest_metadata_revision() >= voted_revision ||
+        shard.registration.has_followed_leader())
+      names.erase(shard.peer.name);
+  }
+  return names;
+}
+
 bool is_listed_as_unprovable(const pb::TargetList& list, const pb::GroupRecord& record) {
   return std::ranges::any_of(list.unprovable_groups(), [&](const pb::GroupEpoch& entry) {
     return entry.group_id() == record.group_id() && entry.epoch() >= record.epoch();
@@ -62,7 +78,10 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
     if (std::ranges::any_of(shard.registration.drives(), has_lost_commits))
       lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
   }
-  for (const auto& [id, shard] : shards) add_replicas(shard, lost_revision);
+  std::set<std::string> lagging_targets = list_targets_without_last_vote(shards);
+  if (lagging_targets.size() < 2) lagging_targets.clear();  // One cannot hide a mirrored write.
+  for (const auto& [id, shard] : shards)
+    add_replicas(shard, lagging_targets.contains(shard.peer.name) ? UINT64_MAX : lost_revision);
 }
 
 // A history without replicas or deletions is chosen only if there is no other.

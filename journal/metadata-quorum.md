@@ -1,0 +1,43 @@
+# Keeping old metadata from leading
+
+## Problem
+
+Release 1.0.0 stored the metadata revision only with a target's own changes. Three histories returned old
+data: managers on a backup with 5 of 7 targets up, a revoked manager with one target that had missed the
+revocation, and `recover-metadata --allow-missing-targets` with only a former replica present.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Which revision does a failover wait for? | The activation's, which adds a round; or the proposal's, which travels with the installs | The proposal's. A backup between the two commits then passes the vote, so a proposal stores its members (M4). |
+| Who writes a vote? | All 1,600 drives; or one shard of each target, on two drives | The second: 160 messages and 320 records. |
+| Is half enough for an even count? | It intersects every majority, and would let 2 of 4 targets continue | Not built. It tolerates fewer restored targets. |
+| Do dead targets keep their votes? | Until removed; or until rebuilt | Until rebuilt, down to three. With the first rule, a test that replaces 30 targets without removing them lost its majority. |
+| How does the leader know the standbys' versions? | A key in etcd; or the targets, which connect to every manager | The targets. Standbys of release 1.0.0 would write no key. |
+| What does a forced recovery trust? | An epoch table on every target, about 100 KB each per failover; or a list of drives | The list. A later epoch's writes are on two targets, so one missing target hides nothing. The price: with two missing, every group with a replica there waits. |
+
+## Wrong guesses
+
+| Guess | Counterexample | Found by | Rule now |
+|---|---|---|---|
+| One extra voter covers restarted targets. | Two restored targets of five | Model | All voters after a power loss; one extra only with seals. |
+| A crash needs the extra voter too. | Restored voters counted although their hosts' counters were ahead: 1 in 1,200 destructive seeds | Simulator | The host keeps the revision too. A crash then needs no extra voter. |
+| Revision numbers can be compared. | A restored leader legitimately reissues a number that a minority has. | Review, then the model | Each revision carries a random term id. |
+| One checksum of a target's drive set is enough. | A list from before the second shard registered refused every recovery. | Simulator | One checksum per drive; only missing ones count. |
+| Empty metadata meets a target with a revision. | Blank targets registered first, and volume 1 was issued twice. | Simulator | A history id; recovery refuses to mix two. |
+| A replica that reports its record rules out a later epoch. | It was restored after a power loss, and its partner was missing or restored too: 28 of 10,530 seeds with metadata faults | Simulator | A rebooted target is doubted if commits are known to be missing, or if it lacks the last vote. |
+| Each recovery stands alone. | A second one forgot the drives that the first had missed. | Simulator | The list carries the doubts. |
+| Two targets need an operator only after a failure. | A detach failed during a planned stop. | Cluster test | The stopping target gives up its vote first. |
+
+## Cost
+
+`TWINBLOCK_SCALE=1 manager_test --gtest_filter='*Scale*'`, with 160 stub targets and 30,000 volumes, on a busy machine:
+a target failover takes 30 ms of virtual time and 49 ms of CPU, and 10 s at rest take 5 transactions. Release 1.0.0 was not
+measured beside it.
+
+## Not covered
+
+- With five or more targets: a backup from a sealed cluster, together with two voters restored to that seal, and every target
+  with a later revision absent. Seals are trusted, so this looks like a clean start.
+- 4,000 seeds did not expose `m4` or `m1_revision_last` when disabled. The model does expose both.
