@@ -393,8 +393,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
     group.last_outage_time = state_.get_time();
   }
   for (ReplicaAssignment& assignment : group.assignments) {
-    if (assignment.replica != nullptr || find_replica(record, assignment.drive->get_uuid()) != nullptr)
-      assignment.is_superfluous = leaves_as_superfluous(group, assignment, record);
+    update_superfluous_flag(group, assignment, record);
     update_history(group, record, assignment, state_.edit_assignment(group, assignment));
     const pb::Replica* replica = find_replica(record, assignment.stored->drive_uuid());
     if (replica != nullptr && assignment.replica != nullptr &&

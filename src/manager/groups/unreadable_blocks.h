@@ -22,8 +22,7 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 // can.
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment);
 bool needs_former_replica(const Group& group);
-// Whether `next` drops a complete, running member because it has enough copies, or one on the same target.
-bool leaves_as_superfluous(const Group& group, const ReplicaAssignment& assignment,
-                           const pb::GroupRecord& next);
+// Call for each assignment before `next` becomes active.
+void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next);
 
 }  // namespace twinblock::manager

@@ -32,6 +32,7 @@ struct ReplicaAssignment {
   pb::CopyProgress copy;
   // R8: it left as a complete, running member that the group did not need, so it can repair nothing more.
   bool is_superfluous = false;
+  bool has_displaced_member = false;  // It joined in place of another drive of its target.
 
   // It is reachable and has stayed up since the active epoch named it.
   bool is_running() const {

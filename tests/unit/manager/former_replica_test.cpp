@@ -68,8 +68,11 @@ TEST_F(FormerReplicaTest, DisplacesAMemberOnItsOwnTarget) {
   ASSERT_TRUE(complete_copies());
   ASSERT_EQ(get_group().replicas(1).drive_uuid(), "new-drive");
   first->drives[0].health = pb::DRIVE_HEALTH_OK;
+  set_copies_completing(false);
   simulation.run_for(120s);
   EXPECT_EQ(get_group().replicas(1).drive_uuid(), first->drives[0].uuid);
+  set_copies_completing(true);
+  simulation.run_for(60s);
   EXPECT_EQ(first->count_replicas(), 1);
 }
 
