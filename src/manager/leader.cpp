@@ -332,11 +332,7 @@ class Leader final : public TermHandler {
         TWINBLOCK_CO_RETURN_IF_ERROR(bind_command_to_drives(execution, list_drives(state_)));
         co_return co_await witnesses_.stop_cluster();
       case pb::AdminRequest::kConfirmDrives:
-        quorum_.confirm_drives();
-        confirm_proposal_members(state_);
-        TWINBLOCK_CO_RETURN_IF_ERROR(quorum_.check_verification());
-        groups_.reconcile_woken_groups();
-        co_return witnesses_.confirm_drives(request.confirm_drives());
+        co_return confirm_drives(request.confirm_drives());
       case pb::AdminRequest::kRebalance:
         co_return maintenance_.start_rebalance();
       case pb::AdminRequest::kRevokeCredential:
@@ -388,6 +384,18 @@ class Leader final : public TermHandler {
     }
     pb::AdminReply reply;
     reply.set_message("the credential is revoked");
+    return reply;
+  }
+
+  Result<pb::AdminReply> confirm_drives(const pb::ConfirmDrives& request) {
+    const bool was_metadata_verified = state_.quorum.is_metadata_verified;
+    quorum_.confirm_drives();
+    confirm_proposal_members(state_);
+    TWINBLOCK_RETURN_IF_ERROR(quorum_.check_verification());
+    groups_.reconcile_woken_groups();
+    pb::AdminReply reply = witnesses_.confirm_drives(request);
+    if (!was_metadata_verified)
+      reply.set_message("the running targets have proved the metadata current; " + reply.message());
     return reply;
   }
 

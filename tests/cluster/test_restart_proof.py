@@ -161,6 +161,20 @@ def test_seals_of_a_cluster_stop_survive_a_reboot(block):
     assert block.handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
 
 
+def test_three_of_four_sealed_targets_serve_after_a_confirmation(cluster):
+    with open_volume(cluster, cluster.create_volume("v", size="128K")) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+    absent_id = cluster.get_replica_targets("v")[0]
+    cluster.run("cluster", "down", cluster.directory)
+    cluster.erase_commit_counters()
+    start_all_except(cluster, absent_id)
+    wait_until(lambda: "confirm-drives" in json.dumps(cluster.get_status()), "the advice to confirm")
+    assert "proved the metadata current" in cluster.run("cluster", "confirm-drives").stdout
+    cluster.run("target", "drain", absent_id)
+    with open_volume(cluster, "v") as handle:
+        assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
 def test_sigterm_and_cluster_stop_seal_every_shard(start_cluster):
     cluster = start_cluster(targets=3, drives=2, shards=2)
     with open_volume(cluster, cluster.create_volume("v")) as handle:
