@@ -67,7 +67,9 @@ def test_block_torn_on_both_mirrors_fails_reads_and_is_listed(start_cluster, rem
         (problem,) = list_block_problems(cluster)
         assert problem["volumes"] == ["data"] and "--accept-torn-blocks" in problem["action"]
         report = json.loads(cluster.run("volume", "verify", "data", "--json", check=False).stdout)
-        assert [(entry["offset_bytes"], entry["size_bytes"]) for entry in report["lost_ranges"]] == [(0, BLOCK_SIZE)]
+        assert [(entry["offset_bytes"], entry["size_bytes"]) for entry in report["lost_ranges"]] == [
+            (0, BLOCK_SIZE)
+        ]
 
         if remedy == "accept":
             cluster.run("cluster", "confirm-drives", "--accept-torn-blocks")
