@@ -69,17 +69,20 @@ bool needs_former_replica(const Group& group) {
 
 void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next) {
   const Drive& drive = *assignment.drive;
-  const auto names_target = [&](const pb::GroupRecord& record) {
-    return std::ranges::count(record.replicas(), drive.target->get_name(), &pb::Replica::target_name) > 0;
-  };
   if (find_replica(next, drive.get_uuid()) != nullptr) {
     assignment.is_superfluous = false;
-    if (assignment.replica == nullptr) assignment.has_displaced_member = names_target(group.get_active());
+    if (assignment.replica != nullptr) return;
+    assignment.has_displaced_member =
+        std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
+          return member.is_running() && member.drive->target == drive.target;
+        });
   } else if (group.is_eligible(assignment) && assignment.is_running()) {
     // A displaced member returns once, because the copy to its successor can find more damage.
-    assignment.is_superfluous = std::ranges::count(next.replicas(), pb::REPLICA_STATE_IN_SYNC,
-                                                   &pb::Replica::state) >= group.get_copy_count() ||
-                                (assignment.has_displaced_member && names_target(next));
+    assignment.is_superfluous =
+        std::ranges::count(next.replicas(), pb::REPLICA_STATE_IN_SYNC, &pb::Replica::state) >=
+            group.get_copy_count() ||
+        (assignment.has_displaced_member &&
+         std::ranges::count(next.replicas(), drive.target->get_name(), &pb::Replica::target_name) > 0);
   }
 }
 
