@@ -183,6 +183,19 @@ bool LossOracle::may_wait(GroupId group_id) {
   });
 }
 
+std::string LossOracle::describe_group(GroupId group_id) {
+  const pb::GroupRecord record = get_record(group_id);
+  std::string text = fmt::format("group {} epoch {} {}:", to_integer(group_id), record.epoch(),
+                                 pb::GroupPhase_Name(record.phase()));
+  for (const pb::Replica& replica : record.replicas()) {
+    text += fmt::format(" {}{}{}{}{};", replica.target_name(), is_in_sync(replica) ? "" : " syncing",
+                        is_missing(group_id, replica) ? " missing" : "",
+                        is_complete(group_id, replica) ? " complete" : "",
+                        has_witnesses(group_id, replica) ? " witnessed" : "");
+  }
+  return text;
+}
+
 bool LossOracle::has_failed(const TargetNode& target) const {
   return target.is_destroyed || damage_.has_lost_drive(target);
 }

@@ -47,6 +47,9 @@ class LossOracle {
   void allow_torn_blocks() { are_torn_blocks_allowed_ = true; }
   void allow_group_loss(GroupId group_id) { lost_groups_.insert(group_id); }
 
+  // The facts about each replica on which the decisions depend.
+  std::string describe_group(GroupId group_id);
+
  private:
   pb::GroupRecord get_record(GroupId group_id) const;
   // Each drive that an epoch of the group has named.

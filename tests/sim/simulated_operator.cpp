@@ -281,8 +281,11 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
     if (is_satisfied) return {};
   }
   if (!last_status) return result;
-  return make_error(ErrorCode::kTimeout, "{}\n{}", format_problems(*last_status),
-                    last_status->ShortDebugString());
+  std::string description = format_problems(*last_status);
+  for (const pb::Problem& problem : last_status->problems()) {
+    for (const uint32_t id : problem.group_ids()) description += "\n" + oracle_.describe_group(GroupId{id});
+  }
+  return make_error(ErrorCode::kTimeout, "{}\n{}", description, last_status->ShortDebugString());
 }
 
 // A manager that has lost its metadata sees a healthy, empty cluster until a target connects.
