@@ -31,16 +31,41 @@ bool has_disk(const TargetNode& target, const Disk* disk) {
 
 }  // namespace
 
-const std::vector<BlockRange>& DamageLog::get_working_set() {
-  if (!working_set_.empty()) return working_set_;
-  for (const VolumeScenario& volume : context_.scenario.volumes) {
-    const VolumeLayout layout(cluster_.volumes.at(volume.name));
-    const uint64_t block_count = std::min(context_.scenario.workload.block_count, layout.get_block_count());
-    for (uint64_t index = 0; index < block_count; ++index)
-      working_set_.push_back(layout.locate_blocks(index, 1));
+void DamageLog::add_to_working_set(const pb::VolumeRecord& volume) {
+  std::vector<BlockRange>& blocks = volume_blocks_[volume.volume_id()];
+  const uint64_t block_count =
+      std::min(context_.scenario.workload.block_count, volume.size_bytes() / kBlockSize);
+  if (blocks.size() >= block_count) return;
+  const VolumeLayout layout(volume);
+  while (blocks.size() < block_count) {
+    const BlockRange block = working_set_.emplace_back(layout.locate_blocks(blocks.size(), 1));
+    blocks.push_back(block);
+    for (Event& event : events_) {
+      for (DriveImage* image : {&event.previous_image, &event.image})
+        image->runs[block] = {.flags = kRunZero};
+    }
   }
   std::ranges::sort(working_set_);
-  return working_set_;
+  images_.clear();
+}
+
+void DamageLog::update_working_set() {
+  for (const VolumeScenario& scenario : context_.scenario.volumes) {
+    const auto volume = cluster_.volumes.find(scenario.name);
+    if (volume == cluster_.volumes.end()) continue;
+    const uint64_t volume_id = volume->second.volume_id();
+    if (volume_blocks_[volume_id].size() == context_.scenario.workload.block_count) continue;
+    const auto stored =
+        parse_record<pb::StoredVolume>(cluster_.metadata.content, fmt::format("volume/{}", volume_id));
+    if (stored.state().volume().uuid() == volume->second.uuid()) add_to_working_set(stored.state().volume());
+  }
+}
+
+const BlockRange* DamageLog::find_block(const history::Operation& operation) const {
+  const auto blocks = volume_blocks_.find(operation.volume_id);
+  return blocks == volume_blocks_.end() || operation.block_index >= blocks->second.size()
+             ? nullptr
+             : &blocks->second[operation.block_index];
 }
 
 std::vector<BlockRange> DamageLog::list_blocks(GroupId group_id) {
@@ -99,6 +124,10 @@ pb::StoredGroup DamageLog::get_stored_group(GroupId group_id) const {
                                        fmt::format("group/{}", to_integer(group_id)));
 }
 
+pb::StoredVoters DamageLog::get_stored_voters() const {
+  return parse_record<pb::StoredVoters>(cluster_.metadata.content, "voters");
+}
+
 uint64_t DamageLog::get_stored_revision() const {
   return parse_record<pb::StoredCluster>(cluster_.metadata.content, "cluster").revision();
 }
@@ -106,9 +135,13 @@ uint64_t DamageLog::get_stored_revision() const {
 void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
   Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
   event.disk = &disk;
-  for (const auto& [group_id, records] : records_)
-    event.epochs[group_id] =
-        std::max(records.rbegin()->first, Epoch{get_stored_group(group_id).last_epoch()});
+  for (const auto& [group_id, records] : records_) event.epochs[group_id] = records.rbegin()->first;
+  for (const auto& [key, value] : cluster_.metadata.content) {
+    if (!key.starts_with("group/")) continue;
+    const auto group = parse_record<pb::StoredGroup>(cluster_.metadata.content, key);
+    Epoch& epoch = event.epochs[GroupId{group.active().group_id()}];
+    epoch = std::max(epoch, Epoch{group.last_epoch()});
+  }
   for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
   const DriveImage& image = event.image = get_image(disk);
   event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||
@@ -180,6 +213,18 @@ bool DamageLog::try_replace_metadata(MetadataContent content) {
   return try_change([&] { replace_metadata(std::move(content)); }, [&] { state = previous_state; });
 }
 
+void DamageLog::record_seal(const TargetNode& target) {
+  const auto is_seal = [&](const pb::CommitWitness& witness) {
+    return witness.is_final() &&
+           target.has_started_since(target.get_start_count() - 1, witness.incarnation());
+  };
+  const auto is_sealed = [&](const std::shared_ptr<Disk>& disk) {
+    const pb::StoredDrive stored = get_stored_drive(get_drive_uuid(*disk));
+    return std::ranges::any_of(stored.witnesses(), is_seal);
+  };
+  if (std::ranges::all_of(target.disks, is_sealed)) sealed_start_counts_[&target] = target.get_start_count();
+}
+
 bool DamageLog::has_damage(const std::string& drive_uuid) const {
   return std::ranges::count(events_, drive_uuid, &Event::drive_uuid) > 0;
 }
@@ -220,6 +265,7 @@ bool DamageLog::has_witness(const pb::Replica& replica) const {
 // The drive has been in_sync in a later incarnation, or the group has been whole without it.
 bool DamageLog::has_caught_up(const Event& event, GroupId group_id) const {
   if (!event.epochs.contains(group_id)) return true;
+  if (!records_.contains(group_id)) return false;
   const auto& records = records_.at(group_id);
   return std::any_of(records.lower_bound(event.epochs.at(group_id)), records.end(), [&](const auto& entry) {
     const pb::GroupRecord& record = entry.second;
@@ -288,14 +334,19 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
                                                                        : CopyState::kReverted;
 }
 
-// A clone that lacks a write is the drive with its earlier content, on a host without its counter.
+// A clone that takes the place of its original is the drive with its earlier content, on a host without its
+// counter. So is an original that returns after its clone has advanced.
 DamageLog::CopyState DamageLog::get_copy_state(const std::string& drive_uuid, const BlockRange& block) {
   const std::vector<AttachedDisk> disks = find_disks(drive_uuid);
   CopyState state = disks.empty() ? CopyState::kDamaged : CopyState::kCurrent;
+  for (const auto& [target, disk] : disks) state = std::max(state, get_disk_state(*disk, block));
   for (const auto& [target, disk] : disks) {
-    if (get_image(*disk).find_version(block) != get_image(*disks.front().disk).find_version(block))
+    if (disk != target->extra_disk.get()) continue;
+    const bool has_advanced = get_stored_drive(drive_uuid).target_name() == target->get_name() &&
+                              get_image(*disks.front().disk).find_version(block) !=
+                                  get_image(*disks.back().disk).find_version(block);
+    if (has_advanced || (state != CopyState::kCurrent && get_image(*disk).is_intact(block)))
       return CopyState::kReverted;
-    state = std::max(state, get_disk_state(*disk, block));
   }
   return state;
 }
@@ -318,19 +369,17 @@ bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange&
 }
 
 bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids) {
-  const auto reverted_count = std::ranges::count_if(reverted_uuids, [&](const std::string& drive_uuid) {
+  const auto is_reverted = [&](const std::string& drive_uuid) {
     return get_copy_state(drive_uuid, block) == CopyState::kReverted;
-  });
-  if (reverted_count == 0) return false;
-  std::map<CopyState, int> replica_counts;
-  for (const pb::Replica& replica : records_.at(block.segment.group_id).rbegin()->second.replicas()) {
+  };
+  const auto has_copy_or_witness = [&](const pb::Replica& replica) {
     const CopyState state = get_copy_state(replica.drive_uuid(), block);
-    if (state == CopyState::kCurrent && has_newest_version(replica, block)) return false;
-    ++replica_counts[std::max(state, CopyState::kDamaged)];
-  }
-  // The witnesses of all other replicas also expose the one without a witness, because nothing confirms it.
-  return reverted_count > 1 || replica_counts[CopyState::kReverted] != 1 ||
-         replica_counts[CopyState::kRevertedWithWitness] == 0 || replica_counts[CopyState::kDamaged] > 0;
+    return state == CopyState::kRevertedWithWitness ||
+           (state == CopyState::kCurrent && has_newest_version(replica, block));
+  };
+  const auto records = records_.find(block.segment.group_id);
+  return records != records_.end() && std::ranges::any_of(reverted_uuids, is_reverted) &&
+         std::ranges::none_of(records->second.rbegin()->second.replicas(), has_copy_or_witness);
 }
 
 bool DamageLog::has_kept_counter(const Event& event) const {

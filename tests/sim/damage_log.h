@@ -26,6 +26,9 @@ class DamageLog {
   DamageLog(RunContext& context, Cluster& cluster, const ActiveRecords& records)
       : context_(context), cluster_(cluster), records_(records) {}
 
+  // The drives with replicas that managers created after they had lost all trace of the cluster.
+  std::set<std::string> second_history_drive_uuids;
+
   // The `try_` functions return false, and change nothing, if the result would be the one excluded case:
   // every copy of a write is damaged, at least one by returning to its earlier content, and no witness
   // survives.
@@ -39,24 +42,30 @@ class DamageLog {
   void replace_metadata(MetadataContent content);
   // Records that a drive has changed from `previous_disk` to `disk`.
   void record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk);
-  // The manager has confirmed the clean stop of the current incarnation of `target`.
-  void record_seal(const TargetNode& target) { sealed_start_counts_[&target] = target.get_start_count(); }
+  // Call it after a clean stop. Does nothing unless the metadata has the seals of the target's last
+  // incarnation.
+  void record_seal(const TargetNode& target);
 
   bool has_damage() const { return !events_.empty(); }
   bool has_damage(const std::string& drive_uuid) const;
   // One of its drives has been erased, restored or made unusable.
   bool has_lost_drive(const TargetNode& target) const;
-  bool has_power_loss() const { return !power_loss_start_counts_.empty(); }
+  bool has_lost_power(const TargetNode& target) const { return power_loss_start_counts_.contains(&target); }
   bool is_metadata_replaced() const { return replaced_revision_.has_value(); }
   const ActiveRecords& get_active_records() const { return records_; }
   // The single blocks that the workload uses, sorted.
-  const std::vector<BlockRange>& get_working_set();
+  const std::vector<BlockRange>& get_working_set() const { return working_set_; }
+  // Call it once the volumes exist, and after each commit, which may resize one.
+  void update_working_set();
+  // Null outside the working set.
+  const BlockRange* find_block(const history::Operation& operation) const;
   std::vector<BlockRange> list_blocks(GroupId group_id);
 
   const std::string& get_drive_uuid(const Disk& disk);
   // Valid until `disk` changes.
   const DriveImage& get_image(const Disk& disk);
   pb::StoredDrive get_stored_drive(const std::string& drive_uuid) const;
+  pb::StoredVoters get_stored_voters() const;
   pb::StoredGroup get_stored_group(GroupId group_id) const;
   // None if the drive is erased, and several if it is cloned.
   std::vector<AttachedDisk> find_disks(const std::string& drive_uuid);
@@ -98,6 +107,7 @@ class DamageLog {
   enum class CopyState : uint8_t { kCurrent, kDamaged, kRevertedWithWitness, kReverted };
 
   const TargetNode& get_target(const pb::Replica& replica) const;
+  void add_to_working_set(const pb::VolumeRecord& volume);
   uint64_t get_stored_revision() const;
   bool has_kept_counter(const Event& event) const;
   bool has_caught_up(const Event& event, GroupId group_id) const;
@@ -118,6 +128,7 @@ class DamageLog {
   std::map<const TargetNode*, uint64_t> sealed_start_counts_;
   std::optional<uint64_t> replaced_revision_;  // The highest that a replacement has taken from the metadata.
   std::vector<BlockRange> working_set_;
+  std::map<uint64_t, std::vector<BlockRange>> volume_blocks_;  // By volume id, then by block index.
   std::set<const Disk*> unidentified_disks_;  // No superblock has been read since their last damage.
   // The keys keep the disks alive, so that no other disk gets their addresses.
   std::map<std::shared_ptr<const Disk>, std::string> drive_uuids_;

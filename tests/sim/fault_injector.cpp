@@ -18,6 +18,7 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
   select_faults();
   cluster.metadata.transaction_observer = [this] {
     context_.fire_trigger(Trigger::kCommit);
+    damage_.update_working_set();
     observe_metadata();
   };
 }

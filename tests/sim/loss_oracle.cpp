@@ -40,6 +40,8 @@ bool LossOracle::is_missing(GroupId group_id, const pb::Replica& replica) {
 
 // The incarnation that has merged needs one too, because it has stored what it copied.
 bool LossOracle::has_witnesses(GroupId group_id, const pb::Replica& replica) const {
+  // Only the metadata names the serving incarnation during a merge.
+  if (damage_.is_metadata_replaced() && get_record(group_id).phase() == pb::GROUP_PHASE_MERGING) return false;
   return damage_.has_witness(group_id, replica.drive_uuid()) && damage_.has_witness(replica);
 }
 
@@ -144,16 +146,11 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
          });
 }
 
-bool LossOracle::may_have_unreadable_blocks() const {
-  return !lost_groups_.empty() || !damaged_blocks_.empty() ||
-         (are_torn_blocks_allowed_ && !torn_blocks_.empty());
-}
-
 bool LossOracle::may_hide_epoch(GroupId group_id) {
-  const auto has_lost_drive = [this](const TargetNode& target) { return damage_.has_lost_drive(target); };
+  const auto has_lost_power = std::bind_front(&DamageLog::has_lost_power, &damage_);
   return damage_.is_metadata_replaced() &&
          (has_missing_drive(group_id) ||
-          (std::ranges::any_of(cluster_.targets, has_lost_drive) && damage_.has_power_loss()));
+          (has_missing_drive() && std::ranges::any_of(cluster_.targets, has_lost_power)));
 }
 
 bool LossOracle::may_need_salvage(GroupId group_id) {
@@ -203,16 +200,22 @@ bool LossOracle::has_failed(const TargetNode& target) const {
 bool LossOracle::may_lack_majority() const {
   const auto failed_count =
       std::ranges::count_if(cluster_.targets, std::bind_front(&LossOracle::has_failed, this));
-  return failed_count > 1 || 2 * failed_count >= std::ssize(cluster_.targets);
+  // Absent targets lose their vote, down to three voters.
+  const pb::StoredVoters voters = damage_.get_stored_voters();
+  auto voter_count = std::ssize(cluster_.targets);
+  for (const int count : {voters.names_size(), voters.next_names_size()}) {
+    if (count > 0) voter_count = std::min<ptrdiff_t>(voter_count, std::max(count, 3));
+  }
+  return 2 * failed_count >= voter_count;
 }
 
 bool LossOracle::may_doubt_metadata() const {
-  const auto has_only_restarted = [this](const TargetNode& target) {
-    return target.get_start_count() > 1 && !has_failed(target);
+  const auto has_only_lost_power = [this](const TargetNode& target) {
+    return damage_.has_lost_power(target) && !has_failed(target);
   };
   return may_lack_majority() ||
          (std::ranges::any_of(cluster_.targets, std::bind_front(&LossOracle::has_failed, this)) &&
-          std::ranges::any_of(cluster_.targets, has_only_restarted));
+          std::ranges::any_of(cluster_.targets, has_only_lost_power));
 }
 
 bool LossOracle::may_be_forgotten(const pb::VolumeRecord& volume) {
@@ -238,16 +241,6 @@ std::set<std::string> LossOracle::list_restored_drives(GroupId group_id) {
   for (const pb::Replica& replica : list_past_replicas(group_id)) {
     if (find_disk(replica) != nullptr && damage_.is_restored(group_id, replica.drive_uuid()))
       drive_uuids.insert(replica.drive_uuid());
-  }
-  return drive_uuids;
-}
-
-std::set<std::string> LossOracle::list_silently_restored_drives() {
-  std::set<std::string> drive_uuids;
-  for (const auto& [group_id, records] : damage_.get_active_records()) {
-    for (const std::string& drive_uuid : list_restored_drives(group_id)) {
-      if (!damage_.has_witness(group_id, drive_uuid)) drive_uuids.insert(drive_uuid);
-    }
   }
   return drive_uuids;
 }

@@ -16,7 +16,6 @@ class LossOracle {
   bool may_be_unreadable(const BlockRange& block) const;
   // Only a former replica may have it intact.
   bool may_await_repair(const BlockRange& block) const { return damaged_blocks_.contains(block); }
-  bool may_have_unreadable_blocks() const;
   bool may_have_torn_blocks() const {
     return !torn_blocks_.empty() || !damaged_blocks_.empty() || !lost_groups_.empty();
   }
@@ -27,9 +26,9 @@ class LossOracle {
   bool may_hide_epoch(GroupId group_id);
   // Each in_sync replica is missing or damaged.
   bool may_need_salvage(GroupId group_id);
-  // Several targets, or half of them, have lost their drives.
+  // At least half of the voters have lost their drives.
   bool may_lack_majority() const;
-  // One target has lost its drives, and another has restarted.
+  // One target has lost its drives, and another has lost power.
   bool may_doubt_metadata() const;
   // Neither the metadata nor a replica describes it any more.
   bool may_be_forgotten(const pb::VolumeRecord& volume);
@@ -40,8 +39,6 @@ class LossOracle {
   // The present drives about which `cluster confirm-drives`, or its --accept-torn-blocks, would be false.
   std::set<std::string> list_restored_drives(GroupId group_id);
   std::set<std::string> list_drives_with_damaged_tail();
-  // The restored drives that no witness exposes.
-  std::set<std::string> list_silently_restored_drives();
 
   // The operator could not make the statement that would have kept these blocks.
   void allow_torn_blocks() { are_torn_blocks_allowed_ = true; }

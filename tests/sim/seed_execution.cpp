@@ -83,6 +83,7 @@ class SeedExecution {
   }
 
   void inject_faults() {
+    damage_.update_working_set();
     for (ClientMachine& client : clients_) client.start();
     call_extensions(&Extension::start_workload);
     injector_.run_faults();
@@ -158,6 +159,22 @@ class SeedExecution {
     context_.count_event("check.G4");
   }
 
+  uint64_t count_data_loss_errors() const {
+    const auto& error_counts = context_.recording.statistics.error_counts;
+    return error_counts.contains(ErrorCode::kDataLoss) ? error_counts.at(ErrorCode::kDataLoss) : 0;
+  }
+
+  // The requests that have failed since `start_ns`, and include a block that may be unreadable.
+  uint64_t count_explained_failures(int64_t start_ns) const {
+    std::set<int64_t> invoke_times;
+    for (const history::Operation& operation : context_.get_operations()) {
+      if (operation.outcome != history::Outcome::kFailed || operation.response_ns < start_ns) continue;
+      const BlockRange* block = damage_.find_block(operation);
+      if (block != nullptr && oracle_.may_be_unreadable(*block)) invoke_times.insert(operation.invoke_ns);
+    }
+    return invoke_times.size();
+  }
+
   // Returns the number of requests that failed in one burst of every client, for a reason that time should
   // cure.
   uint64_t count_burst_errors() {
@@ -165,7 +182,7 @@ class SeedExecution {
       uint64_t total = 0;
       for (const auto& [code, count] : context_.recording.statistics.error_counts) {
         const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kReservationConflict ||
-                                 (code == ErrorCode::kDataLoss && oracle_.may_have_unreadable_blocks()) ||
+                                 code == ErrorCode::kDataLoss ||
                                  (code == ErrorCode::kNoSpace && scenario_.has_small_drives) ||
                                  (code == ErrorCode::kTimeout && scenario_.io_timeout < 10s);
         if (!is_expected) total += count;
@@ -173,10 +190,14 @@ class SeedExecution {
       return total;
     };
     const uint64_t previous_count = count_errors();
+    const uint64_t previous_loss_count = count_data_loss_errors();
+    const int64_t start_ns = context_.get_time_ns();
     for (ClientMachine& client : clients_) client.start_burst();
     simulation_.run_for(1ms);
     wait_for_idle_clients();
-    return count_errors() - previous_count;
+    const uint64_t loss_count = count_data_loss_errors() - previous_loss_count;
+    return count_errors() - previous_count + loss_count -
+           std::min(loss_count, count_explained_failures(start_ns));
   }
 
   size_t count_live_attachments() const {

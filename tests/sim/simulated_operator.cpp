@@ -103,6 +103,40 @@ bool SimulatedOperator::recover_metadata(bool allows_missing_targets) {
   return true;
 }
 
+// Managers without metadata start a second history if they meet only blank targets. The scenario's volumes
+// are in the first.
+std::set<std::string> SimulatedOperator::list_drives_of_second_history() {
+  std::set<std::string> drive_uuids;
+  for (const TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks) {
+      const std::string& drive_uuid = damage_.get_drive_uuid(*disk);
+      if (!target.is_destroyed && damage_.second_history_drive_uuids.contains(drive_uuid))
+        drive_uuids.insert(drive_uuid);
+    }
+  }
+  return drive_uuids;
+}
+
+// A salvage needs free space, and its group admits no discard.
+bool SimulatedOperator::add_drives_for_salvage(const pb::ClusterStatus& status) {
+  const pb::Problem* problem = find_problem(status, pb::WAIT_CAUSE_NO_CURRENT_COPY);
+  const auto is_salvaging = [this](uint32_t id) {
+    return damage_.get_stored_group(GroupId{id}).active().phase() == pb::GROUP_PHASE_SALVAGING;
+  };
+  if (!context_.scenario.has_small_drives || problem == nullptr ||
+      std::ranges::none_of(problem->group_ids(), is_salvaging) ||
+      cluster_.targets.front().disks.size() > context_.scenario.drives_per_target) {
+    return false;
+  }
+  context_.count_operator_action("add_drives");
+  for (TargetNode& target : cluster_.targets) {
+    target.disks.push_back(context_.simulation.create_disk(target.get_name() + "/added-drive", 8 << 20,
+                                                           context_.scenario.alignment_bytes));
+    restart_target(target);
+  }
+  return true;
+}
+
 bool SimulatedOperator::erase_drives(const std::set<std::string>& drive_uuids) {
   for (TargetNode& target : cluster_.targets) {
     for (const std::shared_ptr<Disk>& disk : target.disks) {
@@ -240,15 +274,15 @@ bool SimulatedOperator::resolve_wait(const pb::ClusterStatus& status, const pb::
 }
 
 bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
-  // To give up the other copies of what these drives have lost would complete the excluded case.
   if (requests_metadata_recovery(status))
-    return erase_drives(oracle_.list_silently_restored_drives()) || recover_metadata(true);
+    return erase_drives(list_drives_of_second_history()) || recover_metadata(true);
   oracle_.inspect_groups();
   // A manager that lacks a majority cannot judge its groups.
   for (const pb::WaitCause cause : {pb::WAIT_CAUSE_NO_TARGET_MAJORITY, pb::WAIT_CAUSE_RESTARTED_VOTERS}) {
     if (const pb::Problem* problem = find_problem(status, cause))
       return is_explained(*problem) && resolve_wait(status, *problem);
   }
+  if (add_drives_for_salvage(status)) return true;
   // One command ends the waits of all groups, so it would also end one that is a defect.
   if (!std::ranges::all_of(status.problems(), std::bind_front(&SimulatedOperator::is_explained, this)))
     return false;

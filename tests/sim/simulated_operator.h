@@ -28,10 +28,12 @@ class SimulatedOperator {
   bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
   bool accept_torn_blocks(const pb::ClusterStatus& status);
   bool accept_unproven_groups(const pb::Problem& problem);
+  bool add_drives_for_salvage(const pb::ClusterStatus& status);
   bool salvage_volumes(const pb::Problem& problem);
 
   bool is_explained(const pb::Problem& problem);
   std::set<std::string> list_restored_drives(const pb::ClusterStatus& status);
+  std::set<std::string> list_drives_of_second_history();
   void erase_disk(TargetNode& target, Disk& disk);
   void run_command(std::string_view action, const pb::AdminRequest& request);
 

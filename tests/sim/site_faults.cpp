@@ -53,31 +53,20 @@ void FaultInjector::terminate_targets() {
   const Duration timeout = draw_duration(random_, context_.scenario.get_request_time(), 10s);
   for (TargetNode* target : targets) {
     context_.simulation.run_until([target] { return !target->is_stopping(); }, timeout);
+    damage_.record_seal(*target);
     stop_node(*target, draw_boolean(random_, 0.8));
   }
 }
 
 // Seals the targets, and switches off all servers. The other faults continue meanwhile.
 Task<> FaultInjector::stop_and_restart_cluster() {
-  std::vector<uint64_t> start_counts;
-  for (const TargetNode& target : cluster_.targets)
-    start_counts.push_back(target.is_running() ? target.get_start_count() : 0);
   pb::AdminRequest request;
   request.mutable_stop_cluster();
   spdlog::info("ADMIN stop_cluster");
   const Status status = (co_await cluster_.call_admin(request)).get_status();
   spdlog::info("ADMIN stop_cluster: {}", status);
-  request.mutable_get_status();
-  const Result<pb::AdminReply> reply = co_await cluster_.call_admin(request, 1s);
-  for (size_t index = 0; index < cluster_.targets.size(); ++index) {
-    TargetNode& target = cluster_.targets[index];
-    const auto is_sealed = [&](const pb::TargetStatus& entry) {
-      return entry.id() == target.get_name() && entry.state() == "stopped";
-    };
-    if (status.is_ok() && reply.is_ok() && target.get_start_count() == start_counts[index] &&
-        std::ranges::any_of(reply->status().targets(), is_sealed)) {
-      damage_.record_seal(target);
-    }
+  for (TargetNode& target : cluster_.targets) {
+    damage_.record_seal(target);
     stop_node(target, true);
   }
   for (Node& manager : cluster_.managers) stop_node(manager, true);

@@ -22,7 +22,7 @@ std::string format_record(const pb::GroupRecord& record) {
 }  // namespace
 
 WriteAudit::WriteAudit(RunContext& context, Cluster& cluster, ActiveRecords& active_records,
-                       const DamageLog& damage)
+                       DamageLog& damage)
     : context_(context), cluster_(cluster), active_records_(active_records), damage_(damage) {
   context.recording.completion_observer = std::bind_front(&WriteAudit::observe_completion, this);
   context.fence_observer = std::bind_front(&WriteAudit::observe_fence, this);
@@ -33,7 +33,16 @@ WriteAudit::~WriteAudit() {
   context_.fence_observer = nullptr;
 }
 
-void WriteAudit::observe_active_record(const pb::GroupRecord& record) {
+void WriteAudit::observe_active_record(const pb::GroupRecord& record, uint32_t history_id) {
+  if (!first_history_id_) first_history_id_ = history_id;
+  if (history_id != *first_history_id_) {
+    if (!damage_.is_metadata_replaced())
+      context_.report_violation("E1", "the history id changed although the metadata was kept");
+    for (const pb::Replica& replica : record.replicas())
+      damage_.second_history_drive_uuids.insert(replica.drive_uuid());
+    context_.count_event("total.second_history_activations");
+    return;
+  }
   const auto [entry, is_new] =
       active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
   if (is_new) {

@@ -14,10 +14,10 @@ namespace twinblock::sim {
 // - E1: an epoch has one active record.
 class WriteAudit {
  public:
-  WriteAudit(RunContext& context, Cluster& cluster, ActiveRecords& active_records, const DamageLog& damage);
+  WriteAudit(RunContext& context, Cluster& cluster, ActiveRecords& active_records, DamageLog& damage);
   ~WriteAudit();
 
-  void observe_active_record(const pb::GroupRecord& record);
+  void observe_active_record(const pb::GroupRecord& record, uint32_t history_id);
   void observe_write(const DataRequest& request);
   void observe_lock(const RequestHeader& header);
   void observe_token_request(const RequestHeader& header);
@@ -62,7 +62,8 @@ class WriteAudit {
   RunContext& context_;
   Cluster& cluster_;
   ActiveRecords& active_records_;
-  const DamageLog& damage_;
+  DamageLog& damage_;
+  std::optional<uint32_t> first_history_id_;
   std::map<uint64_t, SentWrite> sent_writes_;
   std::map<BlockRange, std::vector<std::pair<int64_t, Version>>>
       acknowledgements_;  // Response time and version.
