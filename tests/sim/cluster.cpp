@@ -162,6 +162,7 @@ Task<> Cluster::recover_metadata(bool allows_missing_targets) {
   const Result<pb::AdminReply> reply = co_await call_admin(request);
   if (!reply.is_ok() || !requests_metadata_recovery(reply->status())) co_return;
   context_.count_operator_action("recover_metadata");
+  has_forced_recovery |= allows_missing_targets;
   request.mutable_recover_metadata()->set_allow_missing_targets(allows_missing_targets);
   const Status status = (co_await call_admin(request, 5s)).get_status();
   spdlog::info("ADMIN {}: {}", request.ShortDebugString(), status);

@@ -102,6 +102,8 @@ class Cluster {
   std::deque<TargetNode> targets;
   std::map<std::string, pb::VolumeRecord> volumes;  // As created, by name.
 
+  bool has_forced_recovery = false;  // recover_metadata() has allowed missing targets.
+
   // The administrator suffers no faults.
   Process& get_administrator() const { return administrator_; }
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout = 30s);

@@ -149,13 +149,15 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
 bool LossOracle::may_hide_epoch(GroupId group_id) {
   const auto has_lost_power = std::bind_front(&DamageLog::has_lost_power, &damage_);
   return damage_.is_metadata_replaced() &&
-         (has_missing_drive(group_id) ||
-          (has_missing_drive() && std::ranges::any_of(cluster_.targets, has_lost_power)));
+         (has_missing_drive(group_id) || ((has_missing_drive() || cluster_.has_forced_recovery) &&
+                                          std::ranges::any_of(cluster_.targets, has_lost_power)));
 }
 
 bool LossOracle::may_need_salvage(GroupId group_id) {
-  if (damage_.get_stored_group(group_id).is_missing()) return may_hide_epoch(group_id);
+  const pb::StoredGroup stored = damage_.get_stored_group(group_id);
   const pb::GroupRecord record = get_record(group_id);
+  // A recovery has not found the last epoch, which nodes may know.
+  if (stored.is_missing() || stored.active().epoch() < record.epoch()) return may_hide_epoch(group_id);
   const auto& replicas = record.replicas();
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
     return !is_in_sync(replica) || !can_merge(group_id, replica);
@@ -216,6 +218,15 @@ bool LossOracle::may_doubt_metadata() const {
   return may_lack_majority() ||
          (std::ranges::any_of(cluster_.targets, std::bind_front(&LossOracle::has_failed, this)) &&
           std::ranges::any_of(cluster_.targets, has_only_lost_power));
+}
+
+bool LossOracle::may_doubt_proposal() const {
+  const auto has_not_stayed_up = [this](const TargetNode& target) {
+    return target.get_start_count() > 1 || has_failed(target);
+  };
+  return may_lack_majority() ||
+         (std::ranges::any_of(cluster_.targets, std::bind_front(&LossOracle::has_failed, this)) &&
+          std::ranges::count_if(cluster_.targets, has_not_stayed_up) > 1);
 }
 
 bool LossOracle::may_be_forgotten(const pb::VolumeRecord& volume) {

@@ -30,6 +30,8 @@ class LossOracle {
   bool may_lack_majority() const;
   // One target has lost its drives, and another has lost power.
   bool may_doubt_metadata() const;
+  // The same, but any restart of the other target counts.
+  bool may_doubt_proposal() const;
   // Neither the metadata nor a replica describes it any more.
   bool may_be_forgotten(const pb::VolumeRecord& volume);
   // A drive that has been a replica of the group, or of any group, is erased, unusable or restored.

@@ -241,8 +241,9 @@ bool SimulatedOperator::is_explained(const pb::Problem& problem) {
     case pb::WAIT_CAUSE_NO_TARGET_MAJORITY:
       return oracle_.may_lack_majority();
     case pb::WAIT_CAUSE_RESTARTED_VOTERS:
-    case pb::WAIT_CAUSE_PROPOSED_EPOCH:
       return oracle_.may_doubt_metadata();
+    case pb::WAIT_CAUSE_PROPOSED_EPOCH:
+      return oracle_.may_doubt_proposal();
     case pb::WAIT_CAUSE_NO_CURRENT_COPY:
       return holds_for_groups(&LossOracle::may_need_salvage);
     case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
