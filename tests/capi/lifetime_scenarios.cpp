@@ -7,8 +7,10 @@
 #include <array>
 #include <cstring>
 #include <functional>
+#include <list>
 #include <thread>
 #include <twinblock/twinblock.hpp>
+#include <vector>
 
 namespace twinblock {
 namespace {
@@ -95,9 +97,13 @@ TEST(Library, CallbacksMayUseEveryVolumeDuringClose) {
     twinblock_volume* destination = nullptr;
     int callback_count = 0;
     twinblock_status last_submit_status = TWINBLOCK_OK;
+    std::list<std::vector<std::byte>> allocations;
   } state;
   const twinblock_callback submit_to_destination = [](twinblock_status /*status*/, void* user_data) {
     auto& copy = *static_cast<CopyState*>(user_data);
+    // Overwrites memory that this thread has freed, so that a build without a sanitizer notices too.
+    for (size_t size_bytes = 8; size_bytes <= 256; size_bytes += 8)
+      copy.allocations.emplace_back(size_bytes, std::byte{0x5a});
     const twinblock_request flush{.operation = TWINBLOCK_OPERATION_FLUSH, .callback = ignore_completion};
     copy.last_submit_status = twinblock_submit(copy.destination, &flush);
     ++copy.callback_count;
