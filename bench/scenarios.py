@@ -341,9 +341,7 @@ def measure_encryption(settings: Settings) -> Json:
     """The loads of B1 and B2 with and without encryption of block data."""
     names = "iops iops_per_core p50_us"
     plain = run_loads(settings, f"{SMALL_CLUSTER} --no-encrypt", names, plain=STEADY, plain_depth_1=DEPTH_1)
-    return plain | run_loads(
-        settings, SMALL_CLUSTER, names, encrypted=STEADY, encrypted_depth_1=DEPTH_1
-    )
+    return plain | run_loads(settings, SMALL_CLUSTER, names, encrypted=STEADY, encrypted_depth_1=DEPTH_1)
 
 
 def measure_patterns(settings: Settings) -> Json:
