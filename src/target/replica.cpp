@@ -239,6 +239,7 @@ void Replica::start_service(ReplicaContext context) {
   service_ = std::make_unique<Service>(std::move(context), [this] {
     service_->is_rejoin_requested = true;
     start_reporting();
+    shard_.reporter->request_heartbeat();
   });
 
   const pb::GroupPhase phase = service_->context.group.phase();
