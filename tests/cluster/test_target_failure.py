@@ -130,7 +130,6 @@ def test_no_write_is_acknowledged_on_one_copy(start_cluster):
     recorder.stop_without_errors()
     cluster.kill("target-1")
     cluster.wait_until_removed("target-1", "data")
-    cluster.run("cluster", "confirm-metadata")  # The detaches need a majority.
     assert history.read_back()["reads"] > 0
     only_writes = {f"{kind}_weight": 0 for kind in ("read", "compare_and_write")}
     recorder = history.start_recorder("during", **only_writes)

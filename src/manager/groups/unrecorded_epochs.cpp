@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "manager/metadata/recovery_evidence.h"
+#include "manager/metadata/target_list.h"
 
 namespace twinblock::manager {
 namespace {
@@ -65,7 +67,10 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
     store_proposal(state, group);
   }
   if (!group.stored->is_unproven) return;
-  if (group.stored->is_unprovable || std::ranges::any_of(group.assignments, is_unreported_replica)) {
+  const pb::RequiredProof proof = group.stored->required_proof;
+  if (proof == pb::REQUIRED_PROOF_OPERATOR ||
+      (proof == pb::REQUIRED_PROOF_MISSED_DRIVES && !state.cluster->missed_targets().empty()) ||
+      std::ranges::any_of(group.assignments, is_unreported_replica)) {
     if (!group.is_salvage_requested) return;
     mark_coverage("manager_unproven_group_salvaged");
     // Any block may have been written in the unrecorded epoch, so no source proves one current (R5).
@@ -76,6 +81,23 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
     }
   }
   state.edit_group(group).is_unproven = false;
+}
+
+void register_missed_drives(ClusterState& state, const pb::RegisterShard& registration) {
+  if (state.cluster->missed_targets().empty()) return;
+  std::set<uint32_t> checksums;
+  for (const pb::DriveInventory& drive : registration.drives()) {
+    if (is_readable(drive) && !has_lost_commits(drive))
+      checksums.insert(compute_drive_checksum(drive.report().drive_uuid()));
+  }
+  auto& targets = *state.edit_cluster().mutable_missed_targets();
+  for (pb::ListedTarget& target : std::exchange(targets, {})) {
+    for (const uint32_t checksum : std::exchange(*target.mutable_drive_checksums(), {})) {
+      if (!checksums.contains(checksum)) target.add_drive_checksums(checksum);
+    }
+    if (!target.drive_checksums().empty()) targets.Add(std::move(target));
+  }
+  state.should_wake_incomplete_groups = true;
 }
 
 std::set<std::string> list_unrecorded_epoch_witnesses(const Group& group) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/history_id.h"
@@ -192,6 +193,7 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
                shard.address, registration.drives_size());
   drives_.register_drives(shard, registration);
   drives_.resolve_moved_drives();
+  register_missed_drives(state_, registration);
   register_volumes(shard, registration);
   // Even an empty update acknowledges the registration.
   outbox_.get_update(shard);

@@ -58,7 +58,7 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   metadata.accepts_torn_blocks = record.accepts_torn_blocks();
   metadata.is_missing = record.is_missing();
   metadata.is_unproven = record.is_unproven();
-  metadata.is_unprovable = record.is_unprovable();
+  metadata.required_proof = record.required_proof();
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
                                      group.get_active().unrepaired_volume_ids().end());
   metadata.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
@@ -112,7 +112,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   record.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
   record.set_is_missing(group.stored->is_missing);
   record.set_is_unproven(group.stored->is_unproven);
-  record.set_is_unprovable(group.stored->is_unproven && group.stored->is_unprovable);
+  record.set_required_proof(group.stored->required_proof);
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
                                           group.stored->unmirrored_writes.end());
   record.mutable_volume_ids_with_lost_blocks()->Add(group.stored->volume_ids_with_lost_blocks.begin(),

@@ -65,6 +65,7 @@ class MetadataBuilder {
     // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.
     for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry)
       finish_volume(entry->second, base, names);
+    bool awaits_missed_drives = false;
     for (auto& [id, group] : groups_) {
       group.set_last_epoch(group.last_epoch() + epoch_margin);
       // It is never used again, so that an absent drive which does have data in it still proves this stale.
@@ -72,7 +73,8 @@ class MetadataBuilder {
           (group.active().epoch() == 0 || !evidence.is_proven(group.active())))
         group.set_is_missing(true);
       group.set_is_unproven(referenced_group_ids_.contains(id) && !evidence.is_proven(group.active()));
-      group.set_is_unprovable(group.is_unproven() && evidence.is_unprovable(group.active()));
+      if (group.is_unproven()) group.set_required_proof(evidence.get_required_proof(group.active()));
+      awaits_missed_drives |= group.required_proof() == pb::REQUIRED_PROOF_MISSED_DRIVES;
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
     cluster_.set_last_group_id(cluster_.last_group_id() + kGroupIdMargin);
@@ -82,6 +84,8 @@ class MetadataBuilder {
     cluster_.set_recovery_base_id(base);
     cluster_.set_feature_level(to_integer(evidence.get_feature_level()));
     cluster_.set_history_id(evidence.get_history_id());
+    cluster_.clear_missed_targets();
+    if (awaits_missed_drives) *cluster_.mutable_missed_targets() = evidence.get_missed_targets();
     cluster_.set_has_unknown_drives(!evidence.are_all_writes_reported());
     cluster_.set_is_stale(false);
     cluster_.clear_awaited_targets();
@@ -389,7 +393,7 @@ class MetadataRecovery final : public TermHandler {
     std::set<std::string> parts(cluster_.awaited_targets().begin(), cluster_.awaited_targets().end());
     for (const auto& [id, shard] : shards_) parts.erase(shard.peer.name);
     parts.merge(builder.list_missing_parts());
-    parts.insert(evidence.get_incomplete_targets().begin(), evidence.get_incomplete_targets().end());
+    for (const pb::ListedTarget& target : evidence.get_missed_targets()) parts.insert(target.name());
     if (parts.empty()) return {};
     return make_error(ErrorCode::kUnavailable,
                       "drives that may hold newer data have not reported ({}); start their targets, or pass "

@@ -13,12 +13,6 @@
 namespace twinblock::manager {
 namespace {
 
-bool has_lost_commits(const pb::DriveInventory& drive) {
-  return std::ranges::any_of(drive.witnesses(), [&](const pb::CommitWitness& witness) {
-    return get_retained_sequence(drive.history(), witness.incarnation()) < witness.commit_sequence();
-  });
-}
-
 // Those without a witness. Each was either absent during that vote, or has been restored since.
 std::set<std::string> list_targets_without_last_vote(const ShardInventories& shards) {
   uint64_t voted_revision = 0;
@@ -35,13 +29,21 @@ std::set<std::string> list_targets_without_last_vote(const ShardInventories& sha
   return names;
 }
 
-bool is_listed_as_unprovable(const pb::TargetList& list, const pb::GroupRecord& record) {
-  return std::ranges::any_of(list.unprovable_groups(), [&](const pb::GroupEpoch& entry) {
-    return entry.group_id() == record.group_id() && entry.epoch() >= record.epoch();
-  });
+pb::RequiredProof get_listed_proof(const pb::TargetList& list, const pb::GroupRecord& record) {
+  for (const pb::UnprovenGroup& entry : list.unproven_groups()) {
+    if (entry.group_id() == record.group_id() && entry.epoch() >= record.epoch())
+      return entry.required_proof();
+  }
+  return pb::REQUIRED_PROOF_REPLICAS;
 }
 
 }  // namespace
+
+bool has_lost_commits(const pb::DriveInventory& drive) {
+  return std::ranges::any_of(drive.witnesses(), [&](const pb::CommitWitness& witness) {
+    return get_retained_sequence(drive.history(), witness.incarnation()) < witness.commit_sequence();
+  });
+}
 
 bool is_readable(const pb::DriveInventory& drive) {
   return drive.report().health() != pb::DRIVE_HEALTH_FOREIGN &&
@@ -67,21 +69,31 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
   }
   if (has_outdated_target) feature_level_ = FeatureLevel::kLevel1;
   for (const pb::ListedTarget& target : target_list_.targets()) {
+    pb::ListedTarget missed;
+    missed.set_name(target.name());
     for (const uint32_t checksum : target.drive_checksums()) {
-      if (!drive_checksums_.contains(checksum)) incomplete_targets_.insert(target.name());
+      if (!drive_checksums_.contains(checksum)) missed.add_drive_checksums(checksum);
     }
+    if (missed.drive_checksums().empty()) continue;
+    unreliable_targets_.insert(target.name());
+    missed_targets_.Add(std::move(missed));
   }
-  unreliable_targets_.insert(incomplete_targets_.begin(), incomplete_targets_.end());
-  // An upper bound of the revisions of the commits that are known to be missing.
-  uint64_t lost_revision = incomplete_targets_.empty() ? 0 : UINT64_MAX;
+  uint64_t lost_revision = 0;  // No commit that a drive is known to have lost had a higher one.
   for (const auto& [id, shard] : shards) {
     if (std::ranges::any_of(shard.registration.drives(), has_lost_commits))
       lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
   }
-  std::set<std::string> lagging_targets = list_targets_without_last_vote(shards);
-  if (lagging_targets.size() < 2) lagging_targets.clear();  // One cannot hide a mirrored write.
-  for (const auto& [id, shard] : shards)
-    add_replicas(shard, lagging_targets.contains(shard.peer.name) ? UINT64_MAX : lost_revision);
+  const std::set<std::string> lagging_targets = list_targets_without_last_vote(shards);
+  // A write is on two targets. The other may be one that lags, is missing or has lost commits.
+  const bool has_lagging_pair = std::ssize(lagging_targets) + missed_targets_.size() >= 2;
+  for (const auto& [id, shard] : shards) {
+    auto proof = missed_targets_.empty() ? pb::REQUIRED_PROOF_REPLICAS : pb::REQUIRED_PROOF_MISSED_DRIVES;
+    if (shard.registration.highest_metadata_revision() < lost_revision ||
+        (has_lagging_pair && lagging_targets.contains(shard.peer.name))) {
+      proof = pb::REQUIRED_PROOF_OPERATOR;
+    }
+    add_replicas(shard, proof);
+  }
 }
 
 // A history without replicas or deletions is chosen only if there is no other.
@@ -113,16 +125,15 @@ Status RecoveryEvidence::check_single_history() const {
                     fmt::join(history_holders_.rbegin()->second, ", "));
 }
 
-void RecoveryEvidence::add_replicas(const ShardInventory& shard, uint64_t lost_revision) {
+void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredProof proof_after_reboot) {
   for (const pb::DriveInventory& drive : shard.registration.drives()) {
     if (!is_readable(drive)) continue;
-    // The missing commits may have had their other copy on any drive without a witness.
-    const bool is_doubtful =
-        has_lost_commits(drive) || (shard.registration.highest_metadata_revision() < lost_revision &&
-                                    !shard.registration.has_followed_leader());
+    auto proof = shard.registration.has_followed_leader() ? pb::REQUIRED_PROOF_REPLICAS : proof_after_reboot;
+    if (has_lost_commits(drive)) proof = pb::REQUIRED_PROOF_OPERATOR;
+    const bool is_doubtful = proof != pb::REQUIRED_PROOF_REPLICAS;
     if (is_doubtful) {
       unreliable_targets_.insert(shard.peer.name);
-      doubtful_drive_uuids_.insert(drive.report().drive_uuid());
+      doubtful_drives_[drive.report().drive_uuid()] = proof;
     }
     for (const pb::ReplicaReport& replica : drive.replicas()) {
       if (is_doubtful && !replica.is_serving()) continue;
@@ -138,16 +149,22 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
     const auto entry = installed_epochs_.find({record.group_id(), replica.drive_uuid()});
     return entry != installed_epochs_.end() && entry->second >= record.epoch();
   };
-  return !is_rule_enabled(ProtocolRule::kM5) ||
-         (!is_listed_as_unprovable(target_list_, record) &&
-          (are_all_writes_reported() || std::ranges::all_of(record.replicas(), has_reported)));
+  if (!is_rule_enabled(ProtocolRule::kM5)) return true;
+  const pb::RequiredProof listed_proof = get_listed_proof(target_list_, record);
+  if (listed_proof == pb::REQUIRED_PROOF_OPERATOR ||
+      (listed_proof == pb::REQUIRED_PROOF_MISSED_DRIVES && !missed_targets_.empty())) {
+    return false;
+  }
+  return are_all_writes_reported() || std::ranges::all_of(record.replicas(), has_reported);
 }
 
-bool RecoveryEvidence::is_unprovable(const pb::GroupRecord& record) const {
-  return is_listed_as_unprovable(target_list_, record) ||
-         std::ranges::any_of(record.replicas(), [&](const pb::Replica& replica) {
-           return doubtful_drive_uuids_.contains(replica.drive_uuid());
-         });
+pb::RequiredProof RecoveryEvidence::get_required_proof(const pb::GroupRecord& record) const {
+  pb::RequiredProof proof = get_listed_proof(target_list_, record);
+  for (const pb::Replica& replica : record.replicas()) {
+    if (const auto entry = doubtful_drives_.find(replica.drive_uuid()); entry != doubtful_drives_.end())
+      proof = std::max(proof, entry->second);
+  }
+  return proof;
 }
 
 // Only a majority is certain to have the current list.

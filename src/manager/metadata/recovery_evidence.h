@@ -26,12 +26,12 @@ class RecoveryEvidence {
   // Precondition: every shard has listed its volumes.
   explicit RecoveryEvidence(const ShardInventories& shards);
 
-  // The targets of the cluster that had a drive which nobody has reported.
-  const std::set<std::string>& get_incomplete_targets() const { return incomplete_targets_; }
+  // The drives of the cluster that nobody has reported, by their last target.
+  const auto& get_missed_targets() const { return missed_targets_; }
   // Whether no later epoch can have acknowledged a write. `record` is the newest that was reported.
   bool is_proven(const pb::GroupRecord& record) const;
-  // Whether a replica of `record` may have lost the trace of a later epoch.
-  bool is_unprovable(const pb::GroupRecord& record) const;
+  // For a record that is not proven.
+  pb::RequiredProof get_required_proof(const pb::GroupRecord& record) const;
   // Whether every pair of targets includes one that has reported all that it ever stored.
   bool are_all_writes_reported() const;
   const std::set<uint64_t>& get_revoked_serials() const { return revoked_serials_; }
@@ -42,14 +42,14 @@ class RecoveryEvidence {
 
  private:
   void choose_history(const ShardInventories& shards);
-  void add_replicas(const ShardInventory& shard, uint64_t lost_revision);
+  void add_replicas(const ShardInventory& shard, pb::RequiredProof proof_after_reboot);
 
   pb::TargetList target_list_;
   std::set<uint32_t> drive_checksums_;
   std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
-  std::set<std::string> incomplete_targets_;
-  std::set<std::string> unreliable_targets_;  // Incomplete, or with a drive in doubtful_drive_uuids_.
-  std::set<std::string> doubtful_drive_uuids_;
+  google::protobuf::RepeatedPtrField<pb::ListedTarget> missed_targets_;
+  std::set<std::string> unreliable_targets_;                   // With a missed or a doubtful drive.
+  std::map<std::string, pb::RequiredProof> doubtful_drives_;   // By UUID.
   std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.
   uint32_t history_id_ = 0;
   std::set<std::string> voter_names_;
@@ -59,5 +59,7 @@ class RecoveryEvidence {
 
 // Whether the inventory of the drive describes its content.
 bool is_readable(const pb::DriveInventory& drive);
+// According to the counters of its host.
+bool has_lost_commits(const pb::DriveInventory& drive);
 
 }  // namespace twinblock::manager

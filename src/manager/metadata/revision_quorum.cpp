@@ -148,8 +148,14 @@ void RevisionQuorum::count_votes() {
   if (quorum.confirmed_revision >= quorum.required_revision || state_.voters->names().empty()) return;
   const uint64_t revision = std::min(get_majority_revision(state_, state_.voters->names()),
                                      get_majority_revision(state_, state_.voters->next_names()));
-  if (revision <= quorum.confirmed_revision) return;
-  quorum.confirmed_revision = revision;
+  uint64_t fence_revision = revision;
+  if (state_.voters->names_size() <= 2) {
+    for (const std::string& name : state_.voters->names())
+      fence_revision = std::max(fence_revision, get_stored_revision(find_target(state_, name)));
+  }
+  if (revision <= quorum.confirmed_revision && fence_revision <= quorum.fence_revision) return;
+  quorum.confirmed_revision = std::max(quorum.confirmed_revision, revision);
+  quorum.fence_revision = std::max(quorum.fence_revision, fence_revision);
   for (const GroupId id : std::exchange(quorum.waiting_groups, {})) state_.wake_group(state_.groups.at(id));
   for (const VolumeId id : std::exchange(quorum.waiting_volumes, {})) {
     if (Volume* volume = state_.find_volume(to_integer(id))) state_.wake_volume(*volume);

@@ -23,13 +23,18 @@ pb::TargetList make_target_list(const ClusterState& state) {
   }
   list.set_is_incomplete(state.cluster->has_unknown_drives());
   if (!list.is_incomplete()) return list;
+  bool awaits_missed_drives = false;
   for (const auto& [id, group] : state.groups) {
-    if (!group.stored->is_unproven || !group.stored->is_unprovable) continue;
-    if (list.unprovable_groups_size() == kMaxListedGroupCount) break;
-    pb::GroupEpoch& entry = *list.add_unprovable_groups();
+    const pb::RequiredProof proof = group.stored->required_proof;
+    if (!group.stored->is_unproven || proof == pb::REQUIRED_PROOF_REPLICAS) continue;
+    awaits_missed_drives |= proof == pb::REQUIRED_PROOF_MISSED_DRIVES;
+    if (list.unproven_groups_size() == kMaxListedGroupCount) continue;
+    pb::UnprovenGroup& entry = *list.add_unproven_groups();
     entry.set_group_id(to_integer(id));
     entry.set_epoch(group.get_active().epoch());
+    entry.set_required_proof(proof);
   }
+  if (awaits_missed_drives) list.mutable_targets()->MergeFrom(state.cluster->missed_targets());
   return list;
 }
 

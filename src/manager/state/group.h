@@ -54,7 +54,7 @@ struct GroupMetadata {
   uint32_t last_epoch = 0;
   bool is_missing = false;
   bool is_unproven = false;
-  bool is_unprovable = false;  // Only together with is_unproven.
+  pb::RequiredProof required_proof{};  // If is_unproven.
   bool accepts_torn_blocks = false;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;

@@ -20,6 +20,11 @@ bool ClusterState::poll_majority(const Volume& volume, uint64_t revision) {
   return false;
 }
 
+bool ClusterState::poll_fence_votes(const Volume& volume) {
+  return volume.running_fence_revision <= quorum.fence_revision ||
+         poll_majority(volume, volume.running_fence_revision);
+}
+
 bool ClusterState::poll_majority(const Group& group) {
   TWINBLOCK_CHECK(group.pending.has_value());
   if (is_on_majority(group.proposal_revision) || !needs_majority(*group.pending)) return true;

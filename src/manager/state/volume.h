@@ -39,6 +39,7 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t distributed_version = 0;  // Confirmed by every running replica.
   uint64_t layout_revision = 0;      // Includes the volume and all its extents.
   uint64_t running_fence_version = 0;
+  bool fences_only_readers = false;  // The incomplete fences then need no vote.
   uint64_t running_fence_revision = 0;
   std::vector<GroupFence> group_fences;  // Parallel to groups.
   uint64_t completed_fence_version = 0;

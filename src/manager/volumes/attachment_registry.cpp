@@ -174,6 +174,7 @@ void AttachmentRegistry::revoke_attachment(Attachment& attachment, std::string_v
 void AttachmentRegistry::remove_attachment(Attachment& attachment) {
   Volume& volume = *attachment.volume;
   const AttachmentId id = attachment.id;
+  const bool is_reader = attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY;
   const int index = volume.get_attachment_index(attachment);
   remember_former_node(state_.edit_volume(volume), volume.get_attachment_record(attachment).node_name());
   state_.edit_volume(volume).mutable_state()->mutable_attachments()->DeleteSubrange(index, 1);
@@ -182,7 +183,11 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment) {
   unbind_attachment(attachment);
   unbound_attachments_.erase(id);
   state_.attachments.erase(id);
-  reconciler_.start_fence(volume);
+  if (is_reader) {
+    reconciler_.start_reader_fence(volume);
+  } else {
+    reconciler_.start_fence(volume);
+  }
   notify_if_limited(volume);
 }
 

@@ -85,7 +85,7 @@ void VolumeReconciler::reconcile(Volume& volume) {
   }
   if (volume.running_fence_version == 0 && volume.stored->fence_version() != 0) {
     volume.running_fence_version = volume.stored->fence_version();
-    volume.running_fence_revision = state_.request_majority();
+    volume.running_fence_revision = volume.fences_only_readers ? 0 : state_.request_majority();
     // Groups that a later resize adds have never admitted the revoked attachments.
     volume.group_fences.resize(volume.groups.size());
   }
@@ -104,8 +104,7 @@ void VolumeReconciler::reconcile(Volume& volume) {
   volume.needs_reconciliation =
       !are_groups_serving || distributed_version < volume.get_version() || volume.running_fence_version != 0;
   if (volume.running_fence_version != 0 &&
-      std::ranges::all_of(volume.group_fences, &GroupFence::is_complete) &&
-      state_.poll_majority(volume, volume.running_fence_revision)) {
+      std::ranges::all_of(volume.group_fences, &GroupFence::is_complete) && state_.poll_fence_votes(volume)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
     volume.group_fences = std::vector<GroupFence>();
     if (volume.stored->fence_version() == volume.completed_fence_version) {
@@ -159,7 +158,14 @@ void VolumeReconciler::cancel_fence(Volume& volume) {
   for (GroupFence& fence : volume.group_fences) reset_group_fence(fence);
 }
 
+void VolumeReconciler::start_reader_fence(Volume& volume) {
+  const bool fences_only_readers = volume.stored->fence_version() == 0 || volume.fences_only_readers;
+  start_fence(volume);
+  volume.fences_only_readers = fences_only_readers;
+}
+
 void VolumeReconciler::start_fence(Volume& volume) {
+  volume.fences_only_readers = false;
   state_.publish_volume(volume);
   state_.edit_volume(volume).set_fence_version(volume.get_version());
 }

@@ -323,6 +323,26 @@ TEST_F(QuorumTest, WithTwoTargetsOnlyAnEpochWithoutWritesNeedsNoOperator) {
   EXPECT_EQ(count_voters(), 3);
 }
 
+TEST_F(QuorumTest, WithTwoTargetsOneVoteCompletesAFence) {
+  start(2);
+  first->crash();
+  StubNode& node = add_node("a");
+  for (int count = 0; count < 2; ++count) {
+    const auto attachment_id = attach(node, "EXCLUSIVE");
+    ASSERT_TRUE(attachment_id.is_ok());
+    EXPECT_OK(simulation.run_task(node.detach(*attachment_id)));
+  }
+}
+
+TEST_F(QuorumTest, OnlyAReaderDetachesWithoutAMajority) {
+  start(4);
+  for (StubTarget* target : list_targets_without_replicas()) target->crash();
+  StubNode& node = add_node("a");
+  const auto writer_id = attach(node, "SHARED");
+  EXPECT_OK(simulation.run_task(node.detach(*attach(node, "READ_ONLY"))));
+  EXPECT_EQ(simulation.run_task(node.detach(*writer_id)).get_code(), ErrorCode::kTimeout);
+}
+
 TEST_F(QuorumTest, PlannedStopOfOneOfTwoTargetsLeavesAMajority) {
   start(2);
   StubNode& node = add_node("a");
@@ -380,6 +400,19 @@ TEST_F(QuorumTest, RecoveriesDoubtARebootedReplicaWhileATargetIsMissing) {
     simulation.run_for(90s);
     expect_former_replica_to_wait(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY);
   }
+}
+
+TEST_F(QuorumTest, RebootedReplicaServesOnceTheTargetThatARecoveryMissedReturns) {
+  start(5);
+  StubTarget& late_target = *list_targets_without_replicas()[0];
+  crash_manager(0);
+  second->lose_power();
+  second->start();
+  restart_manager({}, {&late_target});
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  EXPECT_FALSE(complete_copies());
+  late_target.start();
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(QuorumTest, SalvageAfterForcedRecoveryProvesNoBlockCurrent) {
