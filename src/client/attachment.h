@@ -63,6 +63,9 @@ class Attachment {
 
   // Fills in the ids and the idempotency key of `request`.
   virtual Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) = 0;
+  // Announces detach(). Until then the attachment stays at the manager even after abort_io(), and a
+  // reservation report still succeeds unless someone has fenced it.
+  virtual void begin_detach() {}
   // Refuses new IO, waits for started IO, and returns once the targets reject the attachment.
   virtual Task<Status> detach() = 0;
 };

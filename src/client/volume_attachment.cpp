@@ -177,7 +177,7 @@ void VolumeAttachment::abort_io() {
   fence_notification_.notify_all();
   if (is_fenced()) return;
   stop_io("was aborted");
-  if (mode_ == pb::ATTACHMENT_MODE_SHARED) node_.start_release(get_id(), get_volume_id());
+  if (mode_ == pb::ATTACHMENT_MODE_SHARED && !is_detaching_) node_.start_release(get_id(), get_volume_id());
 }
 
 void VolumeAttachment::fence(std::string_view reason) {
@@ -431,7 +431,8 @@ Task<Status> VolumeAttachment::check_attachment() {
 
 Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::ReservationRequest request) {
   const Semaphore::Permit permit = co_await reservation_permits_.acquire();
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await flush());
+  if (!is_detaching_ || request.action() != pb::RESERVATION_ACTION_REPORT)
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await flush());
   request.set_attachment_id(to_integer(get_id()));
   request.set_volume_id(to_integer(get_volume_id()));
   request.set_idempotency_key(environment_.get_random()());

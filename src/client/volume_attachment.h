@@ -35,6 +35,7 @@ class VolumeAttachment final : public Attachment {
   Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t max_count) override;
   Task<Status> check_attachment() override;
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
+  void begin_detach() override { is_detaching_ = true; }
   Task<Status> detach() override;
 
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }

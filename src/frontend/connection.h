@@ -69,6 +69,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
 
   void send(ByteSpan bytes) {
     if (stream_ != nullptr) stream_->send(bytes);
+    sent_bytes_ += bytes.size();
   }
   // The parameters are those of ExportSession.
   void open_session(std::shared_ptr<Export> exported, WriteRecord::Protocol protocol, uint32_t queue_depth,
@@ -97,6 +98,10 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   size_t on_receive(ByteSpan bytes) override;
   void on_close(const Status& /*status*/) override { close(); }
   void on_drain() override { update_state(); }
+  uint64_t get_sent_bytes() const override { return sent_bytes_; }
+  std::optional<size_t> get_undelivered_bytes() const override {
+    return is_closed() ? std::nullopt : stream_->get_undelivered_bytes();
+  }
   bool has_delivered_replies() const override { return !is_closed() && stream_->has_peer_read_all(); }
   void check_access() override { abort_input_if_access_was_lost(0); }
   void close_if_lost() override;
@@ -108,6 +113,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   Environment& environment_;
   ConnectionSet* owner_ = nullptr;
   std::unique_ptr<Stream> stream_;
+  uint64_t sent_bytes_ = 0;
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   bool is_paused_ = false;

@@ -10,11 +10,14 @@ namespace twinblock {
 namespace {
 
 // Longer than a manager failover, and shorter than the IO timeout.
-constexpr Duration kRefreshTimeout = 5s;
+constexpr Duration kConfirmationTimeout = 5s;
+constexpr Duration kRefreshTimeout = 500ms;
+// Resends ask one after another, and must not each wait for an unreachable manager.
+constexpr Duration kRefreshRetryDelay = 2s;
 
 // The reply to a reservation report has the whole volume state.
-Task<> request_report(Export& exported, std::optional<Status>& status, WaitQueue& completion) {
-  status = (co_await exported.change_reservation({})).get_status();
+Task<> request_report(Attachment& attachment, std::optional<Status>& status, WaitQueue& completion) {
+  status = (co_await attachment.change_reservation({})).get_status();
   completion.notify_one();
 }
 
@@ -50,6 +53,7 @@ void Export::fail(std::string_view cause) {
 }
 
 void Export::close() {
+  attachment_->begin_detach();
   if (status_.is_ok()) stop_io("the volume was detached");
 }
 
@@ -81,15 +85,21 @@ Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest 
   co_return co_await attachment_->change_reservation(std::move(request));
 }
 
-Task<Status> Export::refresh_volume_state() {
-  // Resends ask one after another, and must not each wait for an unreachable manager.
+Task<Status> Export::refresh_attach_count() {
   if (environment_.get_time() < next_refresh_time_) co_return ErrorCode::kTimeout;
+  const Status status = co_await refresh_volume_state(kRefreshTimeout);
+  if (!status.is_ok()) next_refresh_time_ = environment_.get_time() + kRefreshRetryDelay;
+  co_return status;
+}
+
+Task<Status> Export::confirm_attachment() { return refresh_volume_state(kConfirmationTimeout); }
+
+Task<Status> Export::refresh_volume_state(Duration timeout) {
   std::optional<Status> status;
   WaitQueue completion(environment_);
   TaskScope report(environment_);
-  report.spawn(request_report(*this, status, completion));
-  if (!status) co_await completion.wait(environment_.get_time() + kRefreshTimeout);
-  if (!status) next_refresh_time_ = environment_.get_time() + kRefreshTimeout;
+  report.spawn(request_report(*attachment_, status, completion));
+  if (!status) co_await completion.wait(environment_.get_time() + timeout);
   co_return status.value_or(ErrorCode::kTimeout);
 }
 

@@ -47,9 +47,10 @@ class Export {
 
   Task<Status> flush();
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
-  // Asks the manager for the current volume state, which includes the other attachments. Fails with kTimeout
-  // after a few seconds, or with kFenced.
-  Task<Status> refresh_volume_state();
+  // Asks the manager for the volume's attachments. All IO waits meanwhile, so it soon fails with kTimeout.
+  Task<Status> refresh_attach_count();
+  // Succeeds if the manager states that nobody has fenced the attachment. It also works after close().
+  Task<Status> confirm_attachment();
   // Precondition: close() was called.
   Task<Status> detach();
 
@@ -58,6 +59,7 @@ class Export {
   friend class ExportSession;
 
   void handle_attachment_change();
+  Task<Status> refresh_volume_state(Duration timeout);
   void stop_io(std::string_view cause);
 
   Environment& environment_;

@@ -27,6 +27,8 @@ using Entry = WriteTable::Entry;
 using Kind = WriteRecord::Kind;
 using Operation = OperationGate::Operation;
 
+constexpr Duration kRequestTimeout = 9750ms;
+constexpr Duration kTimeoutTick = 250ms;
 constexpr uint8_t kConflictFlags = WriteRecord::kObserved | WriteRecord::kOverwritten;
 
 ByteSpan get_zeros(size_t size_bytes) {
@@ -34,9 +36,10 @@ ByteSpan get_zeros(size_t size_bytes) {
   return std::span(kZeros).first(size_bytes);
 }
 
-Task<> store_first_error(Task<Status> task, Status& first_error) {
+Task<> store_first_error(Task<Status> task, Status& first_error, WaitQueue* completion = nullptr) {
   Status status = co_await task;
   if (first_error.is_ok()) first_error = std::move(status);
+  if (completion != nullptr) completion->notify_one();
 }
 
 }  // namespace
@@ -65,13 +68,36 @@ ExportRequest::~ExportRequest() {
 
 Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
   Operation operation(export_.gate_, OperationGate::Mode::kConcurrent);
+  Task<Status> task = execute_read({offset_bytes, data.size()}, data, operation);
+  if (!operation.has_started()) task = limit_duration(std::move(task));
+  co_return co_await task;
+}
+
+Task<Status> ExportRequest::execute_read(ByteRange range, MutableByteSpan data, Operation& operation) {
   if (!operation.has_started()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
   TWINBLOCK_CO_RETURN_IF_ERROR(export_.get_status());
-  TWINBLOCK_CO_RETURN_IF_ERROR(export_.check_range(offset_bytes, data.size()));
+  TWINBLOCK_CO_RETURN_IF_ERROR(export_.check_range(range.offset_bytes, range.size_bytes));
   if (data.empty()) co_return {};
-  const Status status = co_await export_.attachment_->read(offset_bytes, data);
+  const Status status = co_await export_.attachment_->read(range.offset_bytes, data);
   export_.gate_.report_status(status);
-  if (status.is_ok()) record_read({offset_bytes, data.size()}, operation);
+  if (status.is_ok()) record_read(range, operation);
+  co_return status;
+}
+
+// G5 for a request of several steps, each of which has a timeout of its own. As in the client, the wait for a
+// volume's limit fails nothing, and a pause of the process does not count: it takes one tick.
+Task<Status> ExportRequest::limit_duration(Task<Status> task) {
+  Environment& environment = export_.environment_;
+  Status status;
+  WaitQueue completion(environment);
+  TaskScope scope(environment);
+  scope.spawn(store_first_error(std::move(task), status, &completion));
+  for (Duration elapsed{}; !scope.is_empty();) {
+    if (elapsed >= kRequestTimeout) co_return ErrorCode::kTimeout;
+    co_await completion.wait(environment.get_time() + kTimeoutTick);
+    const pb::VolumeRecord& volume = export_.get_volume();
+    if (volume.iops_limit() == 0 && volume.bytes_per_second_limit() == 0) elapsed += kTimeoutTick;
+  }
   co_return status;
 }
 
@@ -114,6 +140,10 @@ Status ExportRequest::check_write(const ByteRange& range) const {
 
 // The reply to an aborted write can be lost too, so such a write gets a record although it never starts.
 Status ExportRequest::admit_write(const Write& write) {
+  if (export_.writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount) {
+    export_.fail(fmt::format("lost connections have left more than {} unconfirmed writes",
+                             WriteTable::kMaxAbandonedCount));
+  }
   Status status = check_write(write.range);
   if (status.get_code() != ErrorCode::kReservationConflict) return status;
   TWINBLOCK_RETURN_IF_ERROR(export_.check_range(write.range.offset_bytes, write.range.size_bytes));
@@ -130,15 +160,26 @@ Task<Status> ExportRequest::execute_write(Write write) {
   const bool is_resend = !find_originals(write).empty();
   Operation operation(export_.gate_,
                       is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent);
-  Buffer stable_data;
-  Buffer stable_expected;
-  if (is_resend || !operation.has_started()) {
-    write.data = stable_data = Buffer(write.data);
-    write.expected = stable_expected = Buffer(write.expected);
-    if (!operation.has_started()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
-    if (is_resend) co_return co_await execute_resend(write, operation);
-    TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
-  }
+  if (!is_resend && operation.has_started()) co_return co_await execute_new_write(write, operation);
+  Task<Status> task = execute_delayed_write(write, operation, is_resend);
+  // Gigabytes of zeros take longer without any stall.
+  if (!write.allocates_zeroes || write.range.size_bytes <= kMaxIoSizeBytes)
+    task = limit_duration(std::move(task));
+  co_return co_await task;
+}
+
+Task<Status> ExportRequest::execute_delayed_write(Write write, Operation& operation, bool is_resend) {
+  const Buffer stable_data(write.data);
+  const Buffer stable_expected(write.expected);
+  write.data = stable_data;
+  write.expected = stable_expected;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
+  if (is_resend) co_return co_await execute_resend(write, operation);
+  TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
+  co_return co_await execute_new_write(write, operation);
+}
+
+Task<Status> ExportRequest::execute_new_write(const Write& write, const Operation& operation) {
   const Result<Entry*> entry = record_write_start(write, 0);
   if (!entry.is_ok()) co_return entry.get_status();
   const Status status = co_await apply_write(write);
@@ -156,7 +197,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
                                    : get_flags(*original) == WriteRecord::kOverwritten;
       });
   if (depends_on_other_attachments) {
-    const Status status = co_await export_.refresh_volume_state();
+    const Status status = co_await export_.refresh_attach_count();
     if (!status.is_ok()) flags = kConflictFlags;
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
@@ -249,8 +290,6 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
     const WriteRecord& record = export_.writes_.get_record(*entry);
     if (record.kind != write.kind || record.protocol != session_.protocol_) continue;
     if (record.range != write.range && (record.flags & WriteRecord::kMatchedInside) != 0) continue;
-    // All zeros are equal, so any later fstrim would match.
-    if (write.kind == Kind::kZeroes && record.range != write.range && !export_.is_shared()) continue;
     if (std::exchange(checksum_range, record.range) != record.range)
       checksum = write.compute_checksum(record.range);
     if (record.checksum == checksum) originals.push_back(entry);
@@ -295,6 +334,11 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
   const uint8_t read_flag = write.kind == Kind::kCompareAndWrite ? WriteRecord::kObserved : 0;
   for (const Entry* other : find_overlapping_writes(write.range)) {
     if (write.kind == Kind::kZeroes && export_.writes_.get_record(*other).kind == Kind::kZeroes) continue;
+    // With both flags a repeat would fail. A client that waits for each reply has read this one by now.
+    if (other->session != nullptr && other->reply_number != WriteTable::kNever &&
+        (get_flags(*other) | read_flag) == WriteRecord::kObserved) {
+      other->session->poll_delivery();
+    }
     export_.writes_.get_record(*other).flags |= WriteRecord::kOverwritten | read_flag;
     if (other->end_sequence == WriteTable::kNever) {
       const bool is_reading = export_.writes_.get_record(*other).kind == Kind::kCompareAndWrite;

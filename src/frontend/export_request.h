@@ -52,6 +52,10 @@ class ExportRequest {
   Status check_write(const ByteRange& range) const;
   Status admit_write(const Write& write);
   Task<Status> execute_write(Write write);
+  Task<Status> execute_delayed_write(Write write, OperationGate::Operation& operation, bool is_resend);
+  Task<Status> execute_read(ByteRange range, MutableByteSpan data, OperationGate::Operation& operation);
+  Task<Status> execute_new_write(const Write& write, const OperationGate::Operation& operation);
+  Task<Status> limit_duration(Task<Status> task);
   Task<Status> execute_resend(const Write& write, const OperationGate::Operation& operation);
   Task<Status> apply_write(const Write& write);
   Task<Status> write_zero_chunks(ByteRange range);

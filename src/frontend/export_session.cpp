@@ -42,14 +42,25 @@ void ExportSession::record_command(uint64_t tag) {
 }
 
 void ExportSession::record_reply(uint64_t tag, WriteTable::EntryList& writes) {
+  record_reply_ends();
   get_last_reply(tag) = {tag, ++reply_count_};
   for (WriteTable::Entry& entry : writes) {
     entry.reply_number = reply_count_;
+    // Its task was cancelled at the deadline.
+    if (entry.end_sequence == WriteTable::kNever) entry.end_sequence = export_->gate_.advance_sequence();
     if ((export_->writes_.get_record(entry).flags & WriteRecord::kOverwritten) != 0) schedule_poll();
   }
   answered_writes_.splice(answered_writes_.end(), writes);
   if (reply_count_ > queue_depth_) confirm_replies(reply_count_ - queue_depth_);
   if (!is_rule_enabled(ProtocolRule::kF5ReplyEvidence)) confirm_all_replies();
+}
+
+// A reply is sent after record_reply(), so its end is known only later.
+void ExportSession::record_reply_ends() {
+  for (auto entry = answered_writes_.rbegin();
+       entry != answered_writes_.rend() && entry->reply_end_bytes == WriteTable::kNever; ++entry) {
+    entry->reply_end_bytes = transport_.get_sent_bytes();
+  }
 }
 
 void ExportSession::confirm_replies(uint64_t last_reply_number) {
@@ -61,8 +72,13 @@ void ExportSession::confirm_replies(uint64_t last_reply_number) {
 // The reader of the socket may be a proxy. On a shared volume a reply that it drops would be enough to
 // replace another node's write, so only the client's own messages count there.
 void ExportSession::poll_delivery() {
-  if (!answered_writes_.empty() && !export_->is_shared() && transport_.has_delivered_replies()) {
-    confirm_all_replies();
+  if (answered_writes_.empty() || export_->is_shared()) return;
+  const std::optional<size_t> undelivered_bytes = transport_.get_undelivered_bytes();
+  if (!undelivered_bytes) return;
+  record_reply_ends();
+  while (!answered_writes_.empty() &&
+         answered_writes_.front().reply_end_bytes + *undelivered_bytes <= transport_.get_sent_bytes()) {
+    export_->writes_.remove_entry(answered_writes_.front());
   }
 }
 

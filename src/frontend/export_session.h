@@ -17,6 +17,11 @@ class ExportSession : public AutoUnlinkHook {
     virtual ~Transport() = default;
     // Whether all replies have left the kernel's buffers at the client. It may take system calls.
     virtual bool has_delivered_replies() const = 0;
+    // A byte stream can also tell how far its client has read: all but at most this many of the sent bytes.
+    virtual std::optional<size_t> get_undelivered_bytes() const {
+      return has_delivered_replies() ? std::optional<size_t>(0) : std::nullopt;
+    }
+    virtual uint64_t get_sent_bytes() const { return 0; }
     // The volume's state has changed, so update_access() may return true.
     virtual void check_access() = 0;
     // Ends the session now if the client has closed it. It may take a system call.
@@ -38,7 +43,7 @@ class ExportSession : public AutoUnlinkHook {
 
   // The client has all replies so far, or has stated that it will resend nothing.
   void confirm_all_replies() { confirm_replies(reply_count_); }
-  // Confirms the replies if the transport has delivered them.
+  // Confirms the replies that the transport has delivered.
   void poll_delivery();
   void abandon_writes();
 
@@ -60,6 +65,7 @@ class ExportSession : public AutoUnlinkHook {
   void record_command(uint64_t tag);
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
   void confirm_replies(uint64_t last_reply_number);
+  void record_reply_ends();
   void schedule_poll();
   void run_scheduled_poll();
 

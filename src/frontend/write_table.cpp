@@ -39,6 +39,7 @@ void WriteTable::index_entry(Entry& entry) {
   entry.range = get_record(entry).range;
   entry.checksum = get_record(entry).checksum;
   entry.reply_number = entry.end_sequence = entry.replacement_sequence = kNever;
+  entry.reply_end_bytes = kNever;
   overlap_index_.insert(entry);
   used_size_classes_ |= 1U << SizeClassAndOffset()(entry).first;
 }
@@ -75,7 +76,7 @@ void WriteTable::abandon_entry(Entry& entry) {
   abandoned_entries_.push_back(entry);
   entry.ResendHook::unlink();
   abandoned_index_.insert(entry);
-  if (++abandoned_count_ > kMaxAbandonedCount) remove_entry(abandoned_entries_.front());
+  ++abandoned_count_;
 }
 
 WriteTable::Entry* WriteTable::adopt_entry(uint32_t index) {

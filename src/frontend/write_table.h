@@ -87,7 +87,7 @@ class WriteTable {
 
  public:
   static constexpr size_t kInitialRecordCount = 1024;
-  // Beyond it, the oldest abandoned write is dropped.
+  // Beyond it, the export fails, because a resend of a forgotten write could replace newer data.
   static constexpr size_t kMaxAbandonedCount = 1 << 16;
   static constexpr uint64_t kNever = UINT64_MAX;
 
@@ -98,7 +98,8 @@ class WriteTable {
     uint32_t checksum = 0;
     ExportSession* session = nullptr;  // Null once abandoned.
     uint32_t client_id = 0;
-    uint64_t reply_number = kNever;  // Counts the replies of `session`.
+    uint64_t reply_number = kNever;     // Counts the replies of `session`.
+    uint64_t reply_end_bytes = kNever;  // In the output of `session`.
     // On the scale of Export's operation sequence:
     uint64_t end_sequence = kNever;
     uint64_t replacement_sequence = kNever;
@@ -112,6 +113,7 @@ class WriteTable {
   std::span<const WriteRecord> get_records() const { return records_.first(entries_.size()); }
   // Valid until the next add_entry().
   WriteRecord& get_record(const Entry& entry) { return records_[entry.index]; }
+  size_t get_abandoned_count() const { return abandoned_count_; }
   bool has_abandoned_entries() const { return abandoned_count_ > 0; }
 
   Result<Entry*> add_entry(const WriteRecord& record);

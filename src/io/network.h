@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -57,8 +58,10 @@ class Stream {
   // The bytes that have arrived and are not consumed, without those that on_receive is being given. An
   // encrypted stream returns 0.
   virtual size_t get_unread_bytes() const { return 0; }
-  // Whether the peer is known to have taken all sent bytes from its socket. Only a local peer can be.
-  virtual bool has_peer_read_all() const { return false; }
+  // An upper bound on the sent bytes that the peer has not taken from its socket. Known only for a local
+  // peer.
+  virtual std::optional<size_t> get_undelivered_bytes() const { return std::nullopt; }
+  bool has_peer_read_all() const { return get_undelivered_bytes() == 0; }
   virtual const PeerIdentity& get_peer() const = 0;
 };
 

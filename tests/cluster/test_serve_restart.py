@@ -40,8 +40,28 @@ def test_exclusive_volume_resumes_after_a_crash(cluster, socket_path):
     os.kill(server.pid, signal.SIGUSR1)
     wait_until(lambda: server.stdout_path.read_text().splitlines() == 2 * endpoints, "the planned restart")
     assert handle.pread(len(BLOCK), 0) == BLOCK
+    handle.shutdown()
     assert server.terminate() == 0
     assert list(socket_path.parent.iterdir()) == []
+
+
+def test_client_that_outlives_a_stop_does_not_reach_a_new_volume_of_the_same_name(cluster, socket_path):
+    cluster.create_volume("volume")
+    for _ in range(2):
+        server, (uri,) = start_server(cluster, socket_path)
+        assert uri.startswith("nbd+unix:///volume?")
+        handle = connect_nbd(uri)
+        assert server.terminate() == 0 and not socket_path.exists()
+        del handle
+    cluster.run("volume", "delete", "volume")
+    cluster.create_volume("volume")
+    server, (new_uri,) = start_server(cluster, socket_path)
+    with pytest.raises(nbd.Error):
+        connect_nbd(uri)
+    assert connect_nbd(new_uri).pread(len(BLOCK), 0) == bytes(len(BLOCK))
+    assert server.terminate() == 0
+    socket_path.unlink()
+    assert start_server(cluster, socket_path)[1] == [uri]
 
 
 @pytest.mark.parametrize("mode", ["exclusive", "shared"])

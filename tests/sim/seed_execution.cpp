@@ -181,8 +181,9 @@ class SeedExecution {
     const auto count_errors = [this] {
       uint64_t total = 0;
       for (const auto& [code, count] : context_.recording.statistics.error_counts) {
-        const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kReservationConflict ||
-                                 code == ErrorCode::kDataLoss ||
+        // kBusy: a host's write whose failure AmbiguousWrites has explained.
+        const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kBusy ||
+                                 code == ErrorCode::kReservationConflict || code == ErrorCode::kDataLoss ||
                                  (code == ErrorCode::kNoSpace && scenario_.has_small_drives) ||
                                  (code == ErrorCode::kTimeout && scenario_.io_timeout < 10s);
         if (!is_expected) total += count;

@@ -226,10 +226,11 @@ Task<> Daemon::close_listeners() {
 // file for as long as that matters.
 void Daemon::close_nbd_listener(bool is_planned_restart) {
   const std::string path = get_nbd_socket_path(options_);
-  if (!platform_.has_socket_file(path)) registry_.get_nbd_names().clear_restrictions();
+  if (!owned_socket_path_.empty() && !platform_.has_socket_file(path))
+    registry_.get_nbd_names().clear_restrictions();
   if (nbd_listener_ != nullptr) {
     nbd_listener_.reset();
-    if (is_planned_restart || registry_.get_nbd_names().has_restrictions()) {
+    if (is_planned_restart || registry_.get_nbd_names().requires_socket_file()) {
       platform_.create_socket_file(path);
       owned_socket_id_ = platform_.get_socket_file_id(path);
       std::ignore = save_state();  // Without it, a start after a crash refuses the socket.

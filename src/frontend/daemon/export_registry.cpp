@@ -179,11 +179,6 @@ void ExportRegistry::handle_resize(Entry& entry) {
 }
 
 Task<Status> ExportRegistry::close_export(Entry& entry) {
-  // This node may not have heard of a fence yet, and the name of a fenced export must not be reused.
-  if (entry.exported != nullptr && !entry.record.nbd_export_name().empty()) {
-    const Status status = co_await entry.exported->refresh_volume_state();
-    if (!status.is_ok()) entry.exported->fail("the manager has not confirmed the attachment");
-  }
   const bool has_failed = !entry.get_failure().empty();
   entry.record.set_failure(has_failed ? entry.get_failure() : "the volume was being detached");
   nbd_exports_.erase(entry.record.nbd_export_name());
@@ -223,6 +218,11 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   if (exported == nullptr || !co_await nbd_connections_.answer_last_requests(*exported)) has_failed = true;
   const bool has_abandoned_writes = !has_failed && exported->get_write_table().has_abandoned_entries();
   has_clients |= has_abandoned_writes;
+  if (!has_failed) {
+    // Asked last, so that it covers every fence of the time in which a client was connected.
+    nbd_connections_.close_connections(*exported);
+    has_failed = !(co_await exported->confirm_attachment()).is_ok();
+  }
 
   const bool has_volume_name = record.nbd_export_name() == record.volume_name();
   if (has_failed) {
@@ -231,9 +231,8 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
     nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
   } else if (has_clients) {
     constexpr auto kSuccessor = NbdNames::Successor::kSameVolume;
-    // A restriction makes a stopping daemon leave its socket file, which an ordinary stop should not.
-    if (has_volume_name && !is_stopping_) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
-    // A crash loses the first of these facts.
+    if (has_volume_name) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
+    // A crash loses the first of these facts. This restriction makes a stopping daemon leave its socket file.
     if (exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {
       nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
     }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/simulation_hooks.h"
 
 namespace twinblock {
@@ -13,8 +15,15 @@ bool NbdNames::is_allowed(const std::string& name, const pb::ExportRecord& recor
          (found->second.allows_writes() || record.mode() == pb::ATTACHMENT_MODE_READ_ONLY);
 }
 
-std::string NbdNames::select_name(const pb::ExportRecord& record) const {
+bool NbdNames::requires_socket_file() const {
+  return std::ranges::any_of(restrictions_, [this](const auto& entry) {
+    return has_renamed_export_ || entry.first == kDefaultName || !entry.second.allows_writes();
+  });
+}
+
+std::string NbdNames::select_name(const pb::ExportRecord& record) {
   if (is_allowed(record.volume_name(), record)) return record.volume_name();
+  has_renamed_export_ = true;
   mark_coverage("f3_new_export_name");
   return fmt::format("{}~{:012x}", record.volume_name(), record.instance_id());
 }

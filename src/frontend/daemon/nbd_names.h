@@ -18,10 +18,12 @@ class NbdNames {
 
   enum class Successor : uint8_t { kSameVolume, kSameVolumeReadOnly };
 
-  bool has_restrictions() const { return !restrictions_.empty(); }
+  // False if the names only exclude later volumes of the same name, and none has come. An ordinary stop then
+  // removes its socket file, because scripts take that file as the sign that a daemon is ready.
+  bool requires_socket_file() const;
   bool is_allowed(const std::string& name, const pb::ExportRecord& record) const;
   // Returns the volume's name if it is allowed, else one with the instance id.
-  std::string select_name(const pb::ExportRecord& record) const;
+  std::string select_name(const pb::ExportRecord& record);
   // Limits who gets `name` after the export of `record`. Does nothing if that export could not have it.
   void restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor);
   void clear_restrictions() { restrictions_.clear(); }
@@ -31,6 +33,7 @@ class NbdNames {
 
  private:
   std::map<std::string, pb::NbdNameRestriction> restrictions_;
+  bool has_renamed_export_ = false;
 };
 
 }  // namespace twinblock

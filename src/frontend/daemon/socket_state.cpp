@@ -48,12 +48,15 @@ Result<std::filesystem::path> create_socket_state_directory(const std::string& s
 Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state) {
   const std::string socket_path = get_nbd_socket_path(options);
   if (!state.is_drained() && !platform.has_socket_file(socket_path)) {
+    // The path is empty if the last daemon removed the file itself, which lifts no restriction.
+    if (!state.nbd_socket_path().empty()) state.clear_nbd_name_restrictions();
     state.clear_nbd_socket_path();
-    state.clear_nbd_name_restrictions();
     for (pb::ExportRecord& record : *state.mutable_exports()) record.clear_nbd_export_name();
     if (!options.has_control_socket) {
       for (const pb::ExportRecord& record : state.exports()) platform.remove_write_records(record);
+      const auto restrictions = state.nbd_name_restrictions();
       state.Clear();
+      *state.mutable_nbd_name_restrictions() = restrictions;
     }
   } else if (!state.is_drained() && is_rule_enabled(ProtocolRule::kF3SocketOwner)) {
     if (const std::optional<std::string> conflict =
@@ -73,7 +76,10 @@ Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platfo
 void remove_socket_state_directory(const std::filesystem::path& state_directory) {
   const Result<pb::DaemonState> state = load_previous_state(state_directory);
   std::error_code ignored_error;
-  if (!state.is_ok() || !state->exports().empty() || !state->nbd_socket_path().empty()) return;
+  if (!state.is_ok() || !state->exports().empty() || !state->nbd_socket_path().empty() ||
+      !state->nbd_name_restrictions().empty()) {
+    return;
+  }
   for (const auto& file : std::filesystem::directory_iterator(state_directory, ignored_error)) {
     if (file.path().extension() == kWriteRecordExtension) return;
   }

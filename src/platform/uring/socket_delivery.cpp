@@ -28,7 +28,7 @@ void copy_host(const SocketAddress& address, void* destination) {
 }
 
 // Looks up the other end of a TCP connection with sock_diag(7).
-bool is_peer_receive_queue_empty(const SocketAddress& local, const SocketAddress& peer) {
+std::optional<size_t> get_peer_receive_queue_bytes(const SocketAddress& local, const SocketAddress& peer) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 query;
@@ -49,30 +49,33 @@ bool is_peer_receive_queue_empty(const SocketAddress& local, const SocketAddress
   const FileDescriptor netlink(
       socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
   // If no connection matches, the kernel reports a listener on the same port.
-  return send(netlink.get(), &request, sizeof(request), 0) > 0 &&
-         recv(netlink.get(), &reply, sizeof(reply), 0) == sizeof(reply) &&
-         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && reply.socket.idiag_state != TCP_LISTEN &&
-         reply.socket.idiag_rqueue == 0;
+  const bool is_found = send(netlink.get(), &request, sizeof(request), 0) > 0 &&
+                        recv(netlink.get(), &reply, sizeof(reply), 0) == sizeof(reply) &&
+                        reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
+                        reply.socket.idiag_state != TCP_LISTEN;
+  return is_found ? std::optional<size_t>(reply.socket.idiag_rqueue) : std::nullopt;
 }
 
 }  // namespace
 
-bool has_peer_read_socket(int socket) {
-  // For a Unix socket this counts unread bytes, and for TCP unacknowledged ones.
+std::optional<size_t> count_undelivered_bytes(int socket) {
+  // For a Unix socket this counts unread buffers with their overhead, and for TCP unacknowledged bytes.
   int pending_bytes = 0;
   SocketAddress local;
   SocketAddress peer;
-  if (ioctl(socket, SIOCOUTQ, &pending_bytes) != 0 || pending_bytes != 0 ||
+  if (ioctl(socket, SIOCOUTQ, &pending_bytes) != 0 ||
       getsockname(socket, local.get_pointer(), &local.size_bytes) != 0) {
-    return false;
+    return std::nullopt;
   }
-  if (local.get_family() != AF_UNIX && (getpeername(socket, peer.get_pointer(), &peer.size_bytes) != 0 ||
-                                        !is_peer_receive_queue_empty(local, peer))) {
-    return false;
+  std::optional<size_t> peer_bytes = 0;
+  if (local.get_family() != AF_UNIX) {
+    if (getpeername(socket, peer.get_pointer(), &peer.size_bytes) != 0) return std::nullopt;
+    peer_bytes = get_peer_receive_queue_bytes(local, peer);
   }
   // A peer that closes with unread bytes also empties the queue, after it has set an error on this socket.
   pollfd state{.fd = socket};
-  return poll(&state, 1, 0) >= 0 && (state.revents & POLLERR) == 0;
+  if (!peer_bytes || poll(&state, 1, 0) < 0 || (state.revents & POLLERR) != 0) return std::nullopt;
+  return *peer_bytes + pending_bytes;
 }
 
 }  // namespace twinblock

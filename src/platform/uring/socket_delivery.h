@@ -1,9 +1,13 @@
 #pragma once
 
+#include <cstddef>
+#include <optional>
+
 namespace twinblock {
 
-// Whether the peer of the connected stream `socket` has read every byte that was sent to it. False if that is
-// unknown, as for a TCP peer on another machine. Precondition: no call on `socket` has returned an error.
-bool has_peer_read_socket(int socket);
+// Returns an upper bound on the bytes that were sent on the connected stream `socket` and that its peer has
+// not read. Returns nothing if that is unknown, as for a TCP peer on another machine. Precondition: no call
+// on `socket` has returned an error.
+std::optional<size_t> count_undelivered_bytes(int socket);
 
 }  // namespace twinblock

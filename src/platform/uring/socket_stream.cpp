@@ -67,9 +67,10 @@ size_t SocketStream::get_unread_bytes() const {
   return input_.size() + socket_bytes;
 }
 
-bool SocketStream::has_peer_read_all() const {
-  return get_queued_bytes() == 0 && send_error_number_ == 0 && !may_have_lost_output_ &&
-         has_peer_read_socket(socket_.get());
+std::optional<size_t> SocketStream::get_undelivered_bytes() const {
+  if (send_error_number_ != 0 || may_have_lost_output_) return std::nullopt;
+  const std::optional<size_t> socket_bytes = count_undelivered_bytes(socket_.get());
+  return socket_bytes ? std::optional(*socket_bytes + get_queued_bytes()) : std::nullopt;
 }
 
 void SocketStream::send(ByteSpan bytes) {

@@ -29,7 +29,7 @@ class SocketStream final : public Stream {
     return poll(&state, 1, 0) > 0;
   }
   size_t get_unread_bytes() const override;
-  bool has_peer_read_all() const override;
+  std::optional<size_t> get_undelivered_bytes() const override;
   const PeerIdentity& get_peer() const override { return peer_; }
 
   // Returns the stream to its initial state, without a handler, for the user of an authenticating network.

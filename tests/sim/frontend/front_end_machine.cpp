@@ -180,7 +180,8 @@ void FrontEndMachine::restart_daemon() {
 
 void FrontEndMachine::stop_daemon() {
   if (daemon_.get_state() != State::kReady) return;
-  for (const pb::ExportRecord& record : daemon_.get_saved_state().exports()) note_planned_end(record);
+  for (const pb::ExportRecord& record : daemon_.get_saved_state().exports())
+    tasks_.spawn(observe_planned_end(identify_export(record)));
   daemon_.stop();
 }
 
@@ -196,10 +197,23 @@ bool FrontEndMachine::was_fenced(AttachmentId attachment_id) const {
   return history::check_history(history).verdict != history::Verdict::kOk;
 }
 
-// A fence that is concurrent with the operator's command may take effect after it, and then fences nothing.
-void FrontEndMachine::note_planned_end(const pb::ExportRecord& record) {
-  if (is_export_working(record.instance_id()) && !was_fenced(identify_export(record).attachment_id))
-    detached_instance_ids_.insert(record.instance_id());
+// The daemon detaches after it has closed the connections, so a fence that is reported earlier has hit the
+// attachment.
+Task<> FrontEndMachine::observe_planned_end(ExportIdentity identity) {
+  if (!is_export_working(identity.instance_id)) co_return;
+  detached_instance_ids_.insert(identity.instance_id);
+  const auto session = std::ranges::find(sessions_, identity.instance_id, &HostSession::get_instance_id);
+  std::vector<std::shared_ptr<HostConnection>> connections;
+  if (session != sessions_.end()) connections = (*session)->get_host().list_connections();
+  const auto is_open = [](const auto& connection) {
+    return connection->is_open(HostConnection::Side::kDaemon);
+  };
+  while (!was_fenced(identity.attachment_id)) {
+    co_await sleep_for(host_process_, 50ms);
+    if (!detached_instance_ids_.contains(identity.instance_id) || std::ranges::none_of(connections, is_open))
+      co_return;
+  }
+  detached_instance_ids_.erase(identity.instance_id);
 }
 
 // An NBD name stays valid until its export fails. After a detach and a new attach, it selects the new export.
@@ -218,7 +232,7 @@ Task<> FrontEndMachine::run_detach(std::string volume_name) {
   const pb::ExportRecord* record = find_record(volume_name);
   if (record == nullptr) co_return;
   const ExportIdentity identity = identify_export(*record);
-  note_planned_end(*record);
+  tasks_.spawn(observe_planned_end(identity));
   history::FenceEvent fence{.volume_id = cluster_.volumes.at(volume_name).volume_id(),
                             .attachment_id = to_integer(identity.attachment_id),
                             .invoke_ns = context_.get_time_ns()};
@@ -316,7 +330,7 @@ void FrontEndMachine::connect_export(const pb::ExportDescription& description, i
   sessions_.push_back(std::make_shared<HostSession>(
       context_, host_process_, create_host(context_, host_process_, sockets_, std::move(target))));
   // A stopping daemon still completes an attach that it has begun.
-  if (daemon_.get_state() == State::kStopping) note_planned_end(record);
+  if (daemon_.get_state() == State::kStopping) tasks_.spawn(observe_planned_end(identify_export(record)));
 }
 
 }  // namespace twinblock::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/extension.h"
+#include "sim/frontend/ambiguous_writes.h"
 #include "sim/frontend/daemon_process.h"
 #include "sim/frontend/host_session.h"
 
@@ -23,6 +24,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   void exclude_time_since(Duration start_time) override {
     client_.add_excluded_time(start_time, context_.get_elapsed_time());
   }
+  AmbiguousWrites& get_ambiguous_writes() override { return ambiguous_writes_; }
   std::vector<RequestPointer>& get_writes(const std::string& volume_name) override {
     return writes_[volume_name];
   }
@@ -49,7 +51,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   const pb::ExportRecord* find_record(const std::string& volume_name) const;
   ExportIdentity identify_export(const pb::ExportRecord& record);
   bool was_fenced(AttachmentId attachment_id) const;
-  void note_planned_end(const pb::ExportRecord& record);
+  Task<> observe_planned_end(ExportIdentity identity);
   void handle_daemon_start(int64_t start_ns);
   void handle_device_removal(uint64_t instance_id);
   void connect_new_exports(int64_t invoke_ns);
@@ -70,6 +72,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   // The operator ended these exports before they had failed or were fenced.
   std::set<uint64_t> detached_instance_ids_;
   std::map<std::string, std::vector<RequestPointer>> writes_;
+  AmbiguousWrites ambiguous_writes_{context_};
   std::vector<std::shared_ptr<HostSession>> sessions_;
   TaskScope commands_{host_process_};
   TaskScope tasks_{host_process_};

@@ -1,5 +1,7 @@
 #include "sim/frontend/host.h"
 
+#include "sim/frontend/ambiguous_writes.h"
+
 namespace twinblock::sim {
 
 using history::OperationKind;
@@ -80,10 +82,13 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
     context_.count_event("front_end.resent_write");
   request->connections.push_back(connection);
   connection->observe_consumption(
-      [&context = context_, attachment_id = get_id(), weak_request = std::weak_ptr(request)] {
+      [&context = context_, &ambiguous_writes = target_.observer.get_ambiguous_writes(),
+       link = connection.get(), attachment_id = get_id(), weak_request = std::weak_ptr(request)] {
         const RequestPointer current = weak_request.lock();
         if (!current || current->result) return;
         const int64_t time_ns = context.get_time_ns();
+        if (current->kind != OperationKind::kRead)
+          ambiguous_writes.add_transmission(*current, link->shared_from_this());
         for (history::Operation* operation : current->operations) {
           if (!current->was_read) operation->invoke_ns = time_ns;
           operation->attachment_id = to_integer(attachment_id);
@@ -130,17 +135,24 @@ void Host::note_overlaps(const RequestPointer& request) {
 }
 
 // A file system, whose writes never overlap, must survive a crash of the daemon or a lost connection. So a
-// working exclusive export may fail such a write only for a timeout or lost data, which NBD reports alike.
-void Host::check_continuity(const HostRequest& request, const Status& status, Duration latency) {
-  if (request.kind == OperationKind::kRead || request.overlaps_write ||
-      get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE || context_.scenario.damage_scope != DamageScope::kNone ||
-      latency > AttachOptions().io_timeout / 2 || context_.counters.contains("fault.clock")) {
-    return;
-  }
-  if (request.connections.size() > 1) context_.count_event("check.continuity");
+// working exclusive export may fail such a write only if it is ambiguous, which changes `status` to kBusy, or
+// for a timeout or lost data. NBD reports all three alike.
+void Host::check_continuity(const HostRequest& request, Status& status, Duration latency) {
+  if (request.kind == OperationKind::kRead) return;
+  if (request.connections.size() > 1 && !request.overlaps_write) context_.count_event("check.continuity");
   const bool is_io_error =
       status.get_code() == ErrorCode::kIoError || status.get_code() == ErrorCode::kDataLoss;
-  if (!is_io_error || !is_export_working()) return;
+  if (!is_io_error || !is_export_working() || latency > AttachOptions().io_timeout / 2) return;
+  if (target_.observer.get_ambiguous_writes().consume_original(request, *this)) {
+    if (!request.overlaps_write && get_mode() == pb::ATTACHMENT_MODE_EXCLUSIVE)
+      context_.count_event("front_end.ambiguous_write_failed.exclusive_without_overlap");
+    status = make_error(ErrorCode::kBusy, "the write may be a resend: {}", status);
+    return;
+  }
+  if (request.overlaps_write || get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE ||
+      context_.scenario.damage_scope != DamageScope::kNone || context_.counters.contains("fault.clock")) {
+    return;
+  }
   context_.report_violation(
       "continuity",
       fmt::format(

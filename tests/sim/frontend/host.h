@@ -12,6 +12,8 @@
 
 namespace twinblock::sim {
 
+class AmbiguousWrites;
+
 struct HostRequest {
   history::OperationKind kind = history::OperationKind::kRead;
   std::vector<ByteRange> ranges;  // Only a discard can have several.
@@ -44,6 +46,7 @@ class ExportObserver {
   virtual ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) = 0;
   // G5 does not count the time from `start_time` until now.
   virtual void exclude_time_since(Duration start_time) = 0;
+  virtual AmbiguousWrites& get_ambiguous_writes() = 0;
   // Includes the writes in flight of all hosts of the machine.
   virtual std::vector<RequestPointer>& get_writes(const std::string& volume_name) = 0;
 };
@@ -117,7 +120,7 @@ class Host : public Attachment {
   Task<Status> execute_request(RequestPointer request);
   Task<> wait_for_daemon_close(RequestPointer request);
   void note_overlaps(const RequestPointer& request);
-  void check_continuity(const HostRequest& request, const Status& status, Duration latency);
+  void check_continuity(const HostRequest& request, Status& status, Duration latency);
 
   bool is_stopped_ = false;
   bool is_removed_ = false;

@@ -40,9 +40,10 @@ size_t HostConnection::Endpoint::get_unread_bytes() const {
   return unconsumed_.size() + connection_->get_end(side_).arrived.size();
 }
 
-bool HostConnection::Endpoint::has_peer_read_all() const {
+std::optional<size_t> HostConnection::Endpoint::get_undelivered_bytes() const {
   const End& peer = connection_->get_end(get_opposite_side(side_));
-  return connection_->transport_ != Transport::kRemoteTcp && peer.read_bytes == peer.sent_bytes;
+  if (connection_->transport_ == Transport::kRemoteTcp) return std::nullopt;
+  return peer.sent_bytes - peer.read_bytes;
 }
 
 std::string HostConnection::Endpoint::release_input() {

@@ -29,7 +29,7 @@ class HostConnection : public std::enable_shared_from_this<HostConnection> {
     void set_receiving(bool is_receiving) override;
     bool has_peer_closed() const override;
     size_t get_unread_bytes() const override;
-    bool has_peer_read_all() const override;
+    std::optional<size_t> get_undelivered_bytes() const override;
     const PeerIdentity& get_peer() const override { return peer_; }
 
     // Stops the callbacks, and returns the bytes that were read but not consumed.

@@ -10,6 +10,10 @@ struct Client final : ExportSession::Transport {
   explicit Client(std::shared_ptr<Export> exported)
       : session(std::move(exported), *this, WriteRecord::Protocol::kNbd, kQueueDepth) {}
   bool has_delivered_replies() const override { return has_read_replies; }
+  uint64_t get_sent_bytes() const override { return sent_bytes; }
+  std::optional<size_t> get_undelivered_bytes() const override {
+    return has_read_replies ? 0 : sent_bytes - read_bytes;
+  }
   void check_access() override {}
   void close_if_lost() override {
     if (has_closed) session.abandon_writes();
@@ -17,6 +21,8 @@ struct Client final : ExportSession::Transport {
 
   bool has_closed = false;
   bool has_read_replies = false;
+  uint64_t sent_bytes = 0;
+  uint64_t read_bytes = 0;
   uint64_t next_tag = 0;
   ExportSession session;
 };
@@ -47,6 +53,7 @@ class ResendTest : public FrontendFixture {
     ExportRequest request(client.session, client.next_tag++);
     const Status status = co_await operation(request);
     request.record_reply();
+    client.sent_bytes += 16;
     co_return status.get_code();
   }
   static Task<ErrorCode> start_write(Client& client, ByteSpan data, uint64_t offset_bytes = 0) {
@@ -182,7 +189,7 @@ TEST_F(ResendTest, ResendOnAnotherConnectionCanPrecedeTheEndOfTheFirst) {
   expect_refused_write();
 }
 
-TEST_F(ResendTest, LargerDiscardOfAnExclusiveVolumeIsNoResend) {
+TEST_F(ResendTest, ResendIsRecognizedInsideAMergedDiscard) {
   const auto discard_blocks = [&](size_t block_count) {
     return run(execute_request(
         *first, [=](ExportRequest& request) { return request.write_zeroes(0, block_count * kBlockSize); }));
@@ -190,6 +197,8 @@ TEST_F(ResendTest, LargerDiscardOfAnExclusiveVolumeIsNoResend) {
   discard_blocks(1);
   read_and_overwrite();
   reconnect();
+  EXPECT_EQ(discard_blocks(2), ErrorCode::kIoError);
+  EXPECT_TRUE(contains_bytes(0, new_block));
   EXPECT_EQ(discard_blocks(2), ErrorCode::kOk);
   write_bytes(*second, new_block);
   EXPECT_EQ(discard_blocks(1), ErrorCode::kIoError);
@@ -247,6 +256,47 @@ TEST_F(ResendTest, TimeoutEndsTheOperationsThatWaitBehindIt) {
   OperationGate::Operation waiting(gate, OperationGate::Mode::kAlone);
   gate.report_status(ErrorCode::kTimeout);
   EXPECT_EQ(run(waiting.wait_for_start()).get_code(), ErrorCode::kTimeout);
+}
+
+TEST_F(ResendTest, OnlyTheRepliesThatTheClientHasReadAreConfirmed) {
+  write_bytes(*first, old_block);
+  const uint64_t first_reply_end = first->sent_bytes;
+  write_bytes(*first, old_block, kBlockSize);
+  for (const uint64_t block : {0, 1}) read_block(*second, block * kBlockSize);
+  first->read_bytes = first_reply_end;
+  for (const uint64_t block : {0, 1}) write_bytes(*second, new_block, block * kBlockSize);
+  crash_daemon();
+  expect_applied_write();
+  EXPECT_EQ(write_bytes(*first, old_block, kBlockSize), ErrorCode::kIoError);
+}
+
+TEST_F(ResendTest, OneDeadlineCoversTheWaitBehindAResend) {
+  write_bytes(*first, old_block);
+  reconnect();
+  volume->latency = 6s;
+  const TimePoint start_time = process.get_time();
+  std::optional<ErrorCode> result;
+  TaskScope resend(process);
+  resend.spawn(store_value(start_write(*first, old_block), result));
+  EXPECT_EQ(write_bytes(*second, new_block), ErrorCode::kTimeout);
+  EXPECT_LE(process.get_time() - start_time, 10s);
+  read_block(*second);
+  EXPECT_TRUE(contains_bytes(0, old_block));
+}
+
+TEST_F(ResendTest, ExportFailsInsteadOfForgettingAWrite) {
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  reconnect();
+  WriteTable& table = exports["volume"]->get_write_table();
+  for (size_t count = 0; count < WriteTable::kMaxAbandonedCount; ++count) {
+    WriteTable::Entry& entry =
+        **table.add_entry({.range = {kBlockSize, kBlockSize}, .kind = WriteRecord::Kind::kData});
+    entry.end_sequence = 0;
+    table.abandon_entry(entry);
+  }
+  EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kFenced);
+  EXPECT_TRUE(contains_bytes(0, new_block));
 }
 
 TEST_F(ResendTest, QueueDepthBoundsTheRecordsOfASession) {

@@ -1,0 +1,74 @@
+#include "sim/frontend/ambiguous_writes.h"
+
+namespace twinblock::sim {
+namespace {
+
+bool overlaps_range(const history::Operation& operation, const ByteRange& range) {
+  for (size_t sector = 0; sector < history::kSectorCount; ++sector) {
+    if (history::has_sector(operation.sector_mask, sector) &&
+        range.contains({operation.block_index * kBlockSize + sector * kSectorSize, kSectorSize})) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+bool AmbiguousWrites::is_repeated_by(const Original& original, const HostRequest& request,
+                                     const ByteRange& range) {
+  const history::Operation& operation = *request.operations.front();
+  return original.volume_id == operation.volume_id && original.write_id == operation.write_id &&
+         range.contains(original.range) && !original.connection->is_open(HostConnection::Side::kDaemon);
+}
+
+void AmbiguousWrites::add_transmission(const HostRequest& request,
+                                       const std::shared_ptr<HostConnection>& connection) {
+  const history::Operation& operation = *request.operations.front();
+  for (const ByteRange& range : request.ranges) {
+    int64_t start_ns = operation.invoke_ns;
+    for (const Original& original : originals_) {
+      if (!original.has_equal_failure && is_repeated_by(original, request, range))
+        start_ns = std::min(start_ns, original.start_ns);
+    }
+    originals_.push_back({operation.volume_id, operation.write_id, range, start_ns, connection});
+  }
+}
+
+// The daemon cannot see what another attachment does.
+bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const Host& host) const {
+  bool was_read = std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
+    return attach.volume_id == original.volume_id && attach.attachment_id != to_integer(host.get_id());
+  });
+  bool was_overwritten = was_read && host.get_mode() == pb::ATTACHMENT_MODE_SHARED;
+  for (const history::Operation& operation : context_.get_operations()) {
+    if (operation.volume_id != original.volume_id || operation.response_ns < original.start_ns ||
+        !overlaps_range(operation, original.range)) {
+      continue;
+    }
+    const bool is_read = operation.kind == history::OperationKind::kRead;
+    was_read |= is_read || operation.kind == history::OperationKind::kCompareAndWrite;
+    was_overwritten |= !is_read && operation.write_id != original.write_id;
+  }
+  return was_read && was_overwritten;
+}
+
+bool AmbiguousWrites::consume_original(const HostRequest& request, const Host& host) {
+  for (const bool is_equal : {true, false}) {
+    for (Original& original : originals_) {
+      bool& has_failure = is_equal ? original.has_equal_failure : original.has_larger_failure;
+      const auto is_match = [&](const ByteRange& range) {
+        return (range == original.range) == is_equal && is_repeated_by(original, request, range);
+      };
+      if (has_failure || std::ranges::none_of(request.ranges, is_match) ||
+          !was_read_and_overwritten(original, host))
+        continue;
+      has_failure = true;
+      context_.count_event("front_end.ambiguous_write_failed");
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace twinblock::sim

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "sim/frontend/host.h"
+
+namespace twinblock::sim {
+
+// Decides from what the hosts of one machine sent whether a write gave the daemon the same input as a resend
+// that would show A, B, A. Only then may it fail.
+class AmbiguousWrites {
+ public:
+  explicit AmbiguousWrites(RunContext& context) : context_(context) {}
+
+  // Call it when the daemon has read the command.
+  void add_transmission(const HostRequest& request, const std::shared_ptr<HostConnection>& connection);
+  // Whether `request` repeats a write of a lost connection whose range was read and overwritten. One such
+  // write explains the failure of one equal write, and of one larger write that a kernel could have merged.
+  bool consume_original(const HostRequest& request, const Host& host);
+
+ private:
+  struct Original {
+    uint64_t volume_id = 0;
+    uint64_t write_id = 0;
+    ByteRange range;
+    int64_t start_ns = 0;  // Of the earliest write that this one may itself have repeated.
+    std::shared_ptr<HostConnection> connection;
+    bool has_equal_failure = false;
+    bool has_larger_failure = false;
+  };
+
+  static bool is_repeated_by(const Original& original, const HostRequest& request, const ByteRange& range);
+  bool was_read_and_overwritten(const Original& original, const Host& host) const;
+
+  RunContext& context_;
+  std::vector<Original> originals_;
+};
+
+}  // namespace twinblock::sim
