@@ -147,17 +147,19 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
 }
 
 bool LossOracle::may_hide_epoch(GroupId group_id) {
-  const auto has_lost_power = std::bind_front(&DamageLog::has_lost_power, &damage_);
+  const auto is_doubtful = [this](const TargetNode& target) {
+    return damage_.has_lost_power(target) || has_failed(target);
+  };
+  const bool is_incomplete = has_missing_drive() || cluster_.has_forced_recovery;
   return damage_.is_metadata_replaced() &&
-         (has_missing_drive(group_id) || ((has_missing_drive() || cluster_.has_forced_recovery) &&
-                                          std::ranges::any_of(cluster_.targets, has_lost_power)));
+         (has_missing_drive(group_id) ||
+          std::ranges::count_if(cluster_.targets, is_doubtful) > (is_incomplete ? 0 : 1));
 }
 
 bool LossOracle::may_need_salvage(GroupId group_id) {
-  const pb::StoredGroup stored = damage_.get_stored_group(group_id);
+  // A node may know of an epoch that only the missing drive has stored.
+  if (damage_.is_metadata_replaced() && has_missing_drive(group_id)) return true;
   const pb::GroupRecord record = get_record(group_id);
-  // A recovery has not found the last epoch, which nodes may know.
-  if (stored.is_missing() || stored.active().epoch() < record.epoch()) return may_hide_epoch(group_id);
   const auto& replicas = record.replicas();
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
     return !is_in_sync(replica) || !can_merge(group_id, replica);
@@ -202,11 +204,12 @@ bool LossOracle::has_failed(const TargetNode& target) const {
 bool LossOracle::may_lack_majority() const {
   const auto failed_count =
       std::ranges::count_if(cluster_.targets, std::bind_front(&LossOracle::has_failed, this));
-  // Absent targets lose their vote, down to three voters.
+  // Absent targets lose their vote, down to three voters. A recovery keeps only those that it has reached.
+  const int minimum_count = damage_.is_metadata_replaced() ? 1 : 3;
   const pb::StoredVoters voters = damage_.get_stored_voters();
   auto voter_count = std::ssize(cluster_.targets);
   for (const int count : {voters.names_size(), voters.next_names_size()}) {
-    if (count > 0) voter_count = std::min<ptrdiff_t>(voter_count, std::max(count, 3));
+    if (count > 0) voter_count = std::min<ptrdiff_t>(voter_count, std::max(count, minimum_count));
   }
   return 2 * failed_count >= voter_count;
 }

@@ -21,8 +21,8 @@ class LossOracle {
   }
   // No in_sync replica is complete and has a witness, and no merge of all replicas can replace the witness.
   bool may_wait(GroupId group_id);
-  // The metadata was replaced, and a later epoch could have been on a missing replica, or on a lost drive and
-  // a drive without a witness.
+  // The metadata was replaced, and a later epoch could have been on a missing replica, or on two targets that
+  // are absent, damaged or without a witness.
   bool may_hide_epoch(GroupId group_id);
   // Each in_sync replica is missing or damaged.
   bool may_need_salvage(GroupId group_id);

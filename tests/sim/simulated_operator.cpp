@@ -117,14 +117,16 @@ std::set<std::string> SimulatedOperator::list_drives_of_second_history() {
   return drive_uuids;
 }
 
-// A salvage needs free space, and its group admits no discard.
-bool SimulatedOperator::add_drives_for_salvage(const pb::ClusterStatus& status) {
-  const pb::Problem* problem = find_problem(status, pb::WAIT_CAUSE_NO_CURRENT_COPY);
-  const auto is_salvaging = [this](uint32_t id) {
-    return damage_.get_stored_group(GroupId{id}).active().phase() == pb::GROUP_PHASE_SALVAGING;
-  };
-  if (!context_.scenario.has_small_drives || problem == nullptr ||
-      std::ranges::none_of(problem->group_ids(), is_salvaging) ||
+bool SimulatedOperator::is_any_group_recovering() const {
+  return std::ranges::any_of(damage_.get_active_records(), [this](const auto& entry) {
+    return damage_.get_stored_group(entry.first).active().phase() != pb::GROUP_PHASE_SERVING &&
+           !damage_.list_blocks(entry.first).empty();
+  });
+}
+
+// A salvage, or a merge that replaces damaged data, needs free space, and its group admits no discard.
+bool SimulatedOperator::add_drives() {
+  if (!context_.scenario.has_small_drives || !oracle_.has_missing_drive() || !is_any_group_recovering() ||
       cluster_.targets.front().disks.size() > context_.scenario.drives_per_target) {
     return false;
   }
@@ -283,7 +285,7 @@ bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
     if (const pb::Problem* problem = find_problem(status, cause))
       return is_explained(*problem) && resolve_wait(status, *problem);
   }
-  if (add_drives_for_salvage(status)) return true;
+  if (add_drives()) return true;
   // One command ends the waits of all groups, so it would also end one that is a defect.
   if (!std::ranges::all_of(status.problems(), std::bind_front(&SimulatedOperator::is_explained, this)))
     return false;
@@ -326,7 +328,7 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
 // A manager that has lost its metadata sees a healthy, empty cluster until a target connects.
 Status SimulatedOperator::wait_for_availability() {
   return wait_for_status([this](const pb::ClusterStatus& status) {
-    return status.health() != "unavailable" &&
+    return status.health() != "unavailable" && !is_any_group_recovering() &&
            find_problem(status, pb::WAIT_CAUSE_NO_TARGET_MAJORITY) == nullptr &&
            status.targets_size() >= std::ranges::count(cluster_.targets, false, &Node::is_destroyed);
   });

@@ -28,9 +28,10 @@ class SimulatedOperator {
   bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
   bool accept_torn_blocks(const pb::ClusterStatus& status);
   bool accept_unproven_groups(const pb::Problem& problem);
-  bool add_drives_for_salvage(const pb::ClusterStatus& status);
+  bool add_drives();
   bool salvage_volumes(const pb::Problem& problem);
 
+  bool is_any_group_recovering() const;
   bool is_explained(const pb::Problem& problem);
   std::set<std::string> list_restored_drives(const pb::ClusterStatus& status);
   std::set<std::string> list_drives_of_second_history();
