@@ -97,12 +97,13 @@ class SeedExecution {
         client.crash();
       }
     }
+    // Until then, the status may not show the last damage.
+    if (oracle_.has_missing_drive()) simulation_.run_for(5s);
   }
 
   // The groups must serve without a target that never returns. Full redundancy may need its replacement.
   void replace_destroyed_targets() {
     if (std::ranges::none_of(cluster_.targets, &Node::is_destroyed)) return;
-    simulation_.run_for(5s);
     if (!expect_ok("healing", "the cluster is unavailable", operator_.wait_for_availability())) return;
     count_burst_errors();
     operator_.replace_destroyed_targets();
@@ -315,6 +316,7 @@ class SeedExecution {
       };
       for (int attempt = 0; attempt < attempt_count && should_retry(); ++attempt) {
         if (attempt > 0) {
+          simulation_.run_for(2s);
           std::ignore = operator_.wait_for_availability();
           std::ignore = cluster_.wait_for_status(is_healthy, 5s);
         }
