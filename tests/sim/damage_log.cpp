@@ -129,7 +129,16 @@ pb::StoredVoters DamageLog::get_stored_voters() const {
 }
 
 uint64_t DamageLog::get_stored_revision() const {
-  return parse_record<pb::StoredCluster>(cluster_.metadata.content, "cluster").revision();
+  // A commit writes this key last.
+  return parse_record<pb::StoredRevision>(cluster_.metadata.content, "revision").revision();
+}
+
+std::optional<uint64_t> DamageLog::find_witnessed_incarnation(const Event& event) const {
+  const pb::StoredDrive stored = get_stored_drive(event.drive_uuid);
+  if (!event.image.can_open || event.image.commit_sequence >= stored.commit_sequence() ||
+      get_stored_revision() < replaced_revision_)
+    return std::nullopt;
+  return stored.incarnation();
 }
 
 void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
@@ -146,9 +155,7 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   const DriveImage& image = event.image = get_image(disk);
   event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||
                            image.commit_sequence < event.previous_image.commit_sequence;
-  event.is_below_stored_sequence =
-      get_stored_revision() >= replaced_revision_ &&
-      image.commit_sequence < get_stored_drive(event.drive_uuid).commit_sequence();
+  event.witnessed_incarnation = find_witnessed_incarnation(event);
   spdlog::info("the commit sequence of {} ({}) changes from {} to {}{}", disk.get_path(), event.drive_uuid,
                event.previous_image.commit_sequence, image.commit_sequence,
                image.can_open ? "" : ", and its store does not open");
@@ -157,8 +164,7 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   if (kind != DamageKind::kRestore || get_drive_uuid(disk) == event.drive_uuid) return;
   event.drive_uuid = get_drive_uuid(disk);
   event.previous_image = {};
-  event.is_below_stored_sequence =
-      image.commit_sequence < get_stored_drive(event.drive_uuid).commit_sequence();
+  event.witnessed_incarnation = find_witnessed_incarnation(event);
   events_.push_back(std::move(event));
 }
 
@@ -203,7 +209,7 @@ bool DamageLog::try_record_power_loss(const TargetNode& target) {
 void DamageLog::replace_metadata(MetadataContent content) {
   replaced_revision_ = std::max(replaced_revision_.value_or(0), get_stored_revision());
   cluster_.metadata.content = std::move(content);
-  for (Event& event : events_) event.is_below_stored_sequence = false;
+  for (Event& event : events_) event.witnessed_incarnation.reset();
   sealed_start_counts_.clear();
 }
 
@@ -325,13 +331,14 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
   const GroupId group_id = block.segment.group_id;
   const std::string& drive_uuid = get_drive_uuid(disk);
   if (!is_restored(group_id, drive_uuid)) return CopyState::kDamaged;
-  bool is_below_stored_sequence = false;
+  const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
+  bool is_witnessed = false;
   for (const Event* event : list_open_events(group_id, drive_uuid)) {
     if (event->has_lost_commits)
-      is_below_stored_sequence = event->image.can_open && event->is_below_stored_sequence;
+      is_witnessed = replica != nullptr && event->witnessed_incarnation == replica->incarnation();
   }
-  return is_below_stored_sequence || has_witness(group_id, drive_uuid) ? CopyState::kRevertedWithWitness
-                                                                       : CopyState::kReverted;
+  return is_witnessed || has_witness(group_id, drive_uuid) ? CopyState::kRevertedWithWitness
+                                                           : CopyState::kReverted;
 }
 
 // A clone that takes the place of its original is the drive with its earlier content, on a host without its
@@ -393,7 +400,7 @@ bool DamageLog::has_kept_counter(const Event& event) const {
 // A change of the metadata is a write too. Its copies are the record in the store and the revision on the
 // drives.
 bool DamageLog::is_metadata_change_lost() {
-  if (events_.empty()) return false;
+  if (events_.empty() || !is_metadata_replaced()) return false;
   const uint64_t revision = get_stored_revision();
   bool has_damaged_copy = false;
   for (const Event& event : events_) {

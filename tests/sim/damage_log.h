@@ -97,7 +97,8 @@ class DamageLog {
     std::map<const TargetNode*, uint64_t> start_counts;
     const Disk* disk = nullptr;
     bool has_lost_commits = false;
-    bool is_below_stored_sequence = false;  // The manager's metadata is a witness.
+    // The incarnation whose commit sequence in the metadata exposes the loss.
+    std::optional<uint64_t> witnessed_incarnation;
   };
   struct CachedImage {
     uint64_t change_count = UINT64_MAX;
@@ -109,6 +110,7 @@ class DamageLog {
   const TargetNode& get_target(const pb::Replica& replica) const;
   void add_to_working_set(const pb::VolumeRecord& volume);
   uint64_t get_stored_revision() const;
+  std::optional<uint64_t> find_witnessed_incarnation(const Event& event) const;
   bool has_kept_counter(const Event& event) const;
   bool has_caught_up(const Event& event, GroupId group_id) const;
   std::vector<const Event*> list_open_events(GroupId group_id, const std::string& drive_uuid) const;

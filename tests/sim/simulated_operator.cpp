@@ -23,6 +23,13 @@ const pb::Problem* find_problem(const pb::ClusterStatus& status, pb::WaitCause c
   return problem == status.problems().end() ? nullptr : &*problem;
 }
 
+bool has_failed_drive(const pb::ClusterStatus& status) {
+  return std::ranges::any_of(status.targets(), [](const pb::TargetStatus& target) {
+    return target.state() != "down" &&
+           std::ranges::count(target.drives(), "failed", &pb::DriveStatus::state) > 0;
+  });
+}
+
 void restart_target(TargetNode& target) {
   spdlog::info("OPERATOR restarts {}", target.get_name());
   target.crash();
@@ -62,6 +69,19 @@ void SimulatedOperator::replace_destroyed_targets() {
     target.is_destroyed = false;
     target.start();
   }
+}
+
+// The manager may have refused to end a drain while it waited for an operator.
+bool SimulatedOperator::resume_drained_targets(const pb::ClusterStatus& status) {
+  bool has_acted = false;
+  for (const pb::TargetStatus& target : status.targets()) {
+    if (!target.state().starts_with("drain") && target.state() != "stopping") continue;
+    pb::AdminRequest request;
+    request.mutable_change_target()->set_target_name(target.id());
+    request.mutable_change_target()->set_action(pb::TARGET_ACTION_RESUME);
+    has_acted |= cluster_.run_admin(request).is_ok();
+  }
+  return has_acted;
 }
 
 // Restarts the target of a failed drive, and replaces the drive if it fails again.
@@ -311,7 +331,7 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
       // This form of the command states nothing, and time does not replace it.
       if (requests_metadata_recovery(status)) recover_metadata(false);
       const Duration time = context_.get_elapsed_time();
-      return time >= action_time && (repair_failed_drives(status) ||
+      return time >= action_time && (repair_failed_drives(status) || resume_drained_targets(status) ||
                                      (time >= start_time + kSelfHealingTime && resolve_waits(status)));
     };
     result = cluster_.wait_for_status(is_satisfied_or_has_acted, kHealingTimeout);
@@ -328,7 +348,7 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
 // A manager that has lost its metadata sees a healthy, empty cluster until a target connects.
 Status SimulatedOperator::wait_for_availability() {
   return wait_for_status([this](const pb::ClusterStatus& status) {
-    return status.health() != "unavailable" && !is_any_group_recovering() &&
+    return status.health() != "unavailable" && !has_failed_drive(status) && !is_any_group_recovering() &&
            find_problem(status, pb::WAIT_CAUSE_NO_TARGET_MAJORITY) == nullptr &&
            status.targets_size() >= std::ranges::count(cluster_.targets, false, &Node::is_destroyed);
   });

@@ -20,6 +20,7 @@ class SimulatedOperator {
   Status wait_for_status(const std::function<bool(const pb::ClusterStatus&)>& condition);
   // Each of these returns whether it has acted.
   bool repair_failed_drives(const pb::ClusterStatus& status);
+  bool resume_drained_targets(const pb::ClusterStatus& status);
   bool recover_metadata(bool allows_missing_targets);
   bool resolve_waits(const pb::ClusterStatus& status);
   bool resolve_wait(const pb::ClusterStatus& status, const pb::Problem& problem);
