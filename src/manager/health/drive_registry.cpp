@@ -278,8 +278,12 @@ void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& in
          (!group->is_served_alone() &&
           has_reverted_commits(*group, assignment, get_serving_incarnation(*group, assignment))));
     rolled_back_count += is_rolled_back ? 1 : 0;
-    if (is_rolled_back != assignment.stored->is_rolled_back())
+    if (is_rolled_back != assignment.stored->is_rolled_back()) {
       state_.edit_assignment(*group, assignment).set_is_rolled_back(is_rolled_back);
+      // M5. The target list keeps this for a metadata recovery.
+      ++state_.drive_set_version;
+      state_.request_majority();
+    }
     // Release 1.0.0 did not store the incarnation.
     const uint64_t incarnation = assignment.stored->complete_incarnation();
     if (is_rolled_back || report == reports.end() ||

@@ -1,11 +1,28 @@
 #include "manager/metadata/target_list.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 
 namespace twinblock::manager {
 namespace {
 
 constexpr int kMaxListedGroupCount = 1024;
+
+// The witnesses that exposed a rollback may be lost with the metadata.
+pb::RequiredProof get_required_proof(const Group& group) {
+  const auto stored_proof =
+      group.stored->is_unproven ? group.stored->required_proof : pb::REQUIRED_PROOF_REPLICAS;
+  bool has_rolled_back_replica = false;
+  bool has_eligible_replica = false;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    has_rolled_back_replica |= assignment.stored->is_rolled_back();
+    has_eligible_replica |= group.is_eligible(assignment);
+  }
+  if (!has_rolled_back_replica || !group.has_data()) return stored_proof;
+  return std::max(stored_proof,
+                  has_eligible_replica ? pb::REQUIRED_PROOF_MISSED_DRIVES : pb::REQUIRED_PROOF_OPERATOR);
+}
 
 }  // namespace
 
@@ -22,11 +39,10 @@ pb::TargetList make_target_list(const ClusterState& state) {
     for (const auto& [uuid, drive] : target.drives) entry.add_drive_checksums(compute_drive_checksum(uuid));
   }
   list.set_is_incomplete(state.cluster->has_unknown_drives());
-  if (!list.is_incomplete()) return list;
   bool awaits_missed_drives = false;
   for (const auto& [id, group] : state.groups) {
-    const pb::RequiredProof proof = group.stored->required_proof;
-    if (!group.stored->is_unproven || proof == pb::REQUIRED_PROOF_REPLICAS) continue;
+    const pb::RequiredProof proof = get_required_proof(group);
+    if (proof == pb::REQUIRED_PROOF_REPLICAS) continue;
     awaits_missed_drives |= proof == pb::REQUIRED_PROOF_MISSED_DRIVES;
     if (list.unproven_groups_size() == kMaxListedGroupCount) continue;
     pb::UnprovenGroup& entry = *list.add_unproven_groups();

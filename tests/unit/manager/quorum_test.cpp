@@ -415,6 +415,26 @@ TEST_F(QuorumTest, RebootedReplicaServesOnceTheTargetThatARecoveryMissedReturns)
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(QuorumTest, RecoveryKeepsARollbackThatOnlyTheManagerHadWitnessed) {
+  start(5);
+  const TargetImage first_image(*first);
+  const TargetImage second_image(*second);
+  for (StubTarget* target : {first, second}) target->drives[0].commit_sequence += 100;
+  simulation.run_for(3s);
+  crash_manager(0);
+  for (StubTarget* target : {first, second}) {
+    target->lose_power();
+    (target == first ? first_image : second_image).restore(*target);
+    target->start();
+  }
+  restart_manager(metadata.content, {});
+  ASSERT_EQ(get_status().health(), "unavailable");
+  restart_manager({}, {});
+  expect_admin("recover_metadata {}");
+  EXPECT_FALSE(complete_copies());
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY);
+}
+
 TEST_F(QuorumTest, SalvageAfterForcedRecoveryProvesNoBlockCurrent) {
   start(5);
   restart_manager({}, {second, &evict_first_replica()});
