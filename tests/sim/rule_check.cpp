@@ -38,6 +38,10 @@ std::vector<Rule> list_rules() {
        {"half_write", "half_repair", "target_crash"}},
       {ProtocolRule::kC2KeepVersion, "C2: a retry keeps its version"},
       {ProtocolRule::kC3, "C3: repair stays in its epoch", {"half_repair"}},
+      {ProtocolRule::kC4FencedStatus,
+       "C4: kFenced awaits the complete fence",
+       {"fence", "stall", "client_stall", "client_pause", "partition", "half_write", "late_write"},
+       Search::kSlow},
       {ProtocolRule::kExclusiveLocalLock, "The local lock of an exclusive attachment"},
       {ProtocolRule::kL2ExactVersion, "L2: exact versions", {"half_write", "target_crash"}},
       {ProtocolRule::kL3, "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
@@ -123,8 +127,9 @@ std::vector<Rule> list_rules() {
   };
 }
 
-// These cannot violate a guarantee, and have unit tests instead. docs/testing.md gives the reasons.
-constexpr std::array kRedundantRules = {ProtocolRule::kF1Drain, ProtocolRule::kLateLockRequest};
+// No injected fault needs these, so they have unit tests instead. docs/testing.md gives the reasons.
+constexpr std::array kRedundantRules = {ProtocolRule::kF1Drain, ProtocolRule::kLateLockRequest,
+                                        ProtocolRule::kC5};
 
 bool check_rule_list() {
   const std::vector<Rule> rules = list_rules();

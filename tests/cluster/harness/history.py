@@ -13,9 +13,13 @@ class Recorder:
         self.process, self.node, self.host = process, node, host
 
     def wait_until_fenced(self):
-        wait_until(
-            lambda: "fenced" in self.process.stderr_path.read_text(), f"{self.node} to learn of its fence"
-        )
+        def has_logged_fence():
+            exit_status = self.process.popen.poll()
+            is_logged = "fenced" in self.process.stderr_path.read_text()
+            assert is_logged or exit_status is None, f"{self.node} exited with status {exit_status}"
+            return is_logged
+
+        wait_until(has_logged_fence, f"{self.node} to learn of its fence")
 
     def stop(self):
         """Ends the load, detaches, and returns the JSON summary."""
