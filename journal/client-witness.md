@@ -26,6 +26,10 @@ this kind: the planner often drops a syncing source within 100 ms of the merge. 
 sequence of the last 8 merge sources. One more refusal came from an epoch with a single replica, whose sequences are now
 ignored. Then 4 of 16,852 seeds had a refusal: 3 had lost acknowledged writes, and in 1 every replica had gone back.
 
+In 42,917 more seeds, 7 had a refusal. One had lost a write, one came from an attachment created in a single-replica epoch, and
+one followed an operator's acceptance of torn blocks; the last two are fixed. In 4, every replica had gone back, but the history
+shows no loss. A sequence belongs to the whole drive, so the client cannot tell whose commits were lost, and it refuses.
+
 ## Negotiation
 
 | Option | Result |

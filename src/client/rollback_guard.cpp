@@ -54,6 +54,7 @@ void RollbackGuard::accept_epoch() {
   const auto previous_replicas = std::exchange(known_replicas_, {});
   for (int index = 0; index < members.get_replica_count(); ++index) {
     known_replicas_.push_back({group_.get_replica(index).history, has_replica(members.in_sync, index)});
+    known_replicas_.back().history.commit_sequence = 0;  // on_epoch_end() decides whether this epoch counts.
     for (const KnownReplica& previous : previous_replicas)
       known_replicas_.back().history.merge(previous.history);
   }
@@ -109,7 +110,7 @@ Task<Status> RollbackGuard::verify_replicas(const IoContext& io) {
 
 // Succeeds if it has accepted or refused the epoch.
 Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
-  // A salvage has marked what it could not prove current as lost (R5).
+  // An operator has accepted what the replicas hold (R5, R7).
   if (std::exchange(last_salvage_epoch_, group_.get_last_salvage_epoch()) < group_.get_last_salvage_epoch()) {
     known_replicas_.clear();
     has_served_after_rollback_ = newest_write_.is_missing = newest_read_.is_missing = false;

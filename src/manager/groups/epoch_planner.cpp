@@ -29,6 +29,7 @@ class EpochPlanner {
     record_.set_last_salvage_epoch(group.get_active().last_salvage_epoch());
     *record_.mutable_recent_merge_sources() = group.get_active().recent_merge_sources();
     record_.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
+    if (record_.accepts_torn_blocks()) record_.set_last_salvage_epoch(record_.epoch());
     for (const uint64_t id : group.unrepaired_volume_ids) {
       if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
     }
