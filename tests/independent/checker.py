@@ -147,14 +147,15 @@ def split_request(event, fence_times, margin_seconds):
     """Yields (block, Operation). Yields nothing for a request that must have had no effect."""
     is_observer = event["kind"] == "read" or event["status"] == "miscompare"
     is_failed = event["status"] not in ("ok", "miscompare")
+    is_final = not is_failed or event["status"] == "fenced"
     start, end = event["start"] - margin_seconds, event["end"] + margin_seconds
     fence_time = min(fence_times.values(), default=math.inf)
-    deadline = end if is_observer else min(math.inf if is_failed else end, fence_time + margin_seconds)
+    deadline = end if is_observer else min(end if is_final else math.inf, fence_time + margin_seconds)
     if (is_failed and is_observer) or deadline < start:
         return
     error_time = end if is_failed and event["status"] != "disconnected" else math.inf
     host_deadlines = {} if is_observer else dict(fence_times)
-    if not is_failed:
+    if is_final:
         host_deadlines[event["host"]] = min(event["end"], host_deadlines.get(event["host"], math.inf))
     index = 0
     while index < len(event["tags"]):

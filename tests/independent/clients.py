@@ -3,13 +3,16 @@
 import contextlib
 import ctypes
 import fcntl
+import functools
 import mmap
 import os
 import re
+import signal
 import socket
 import struct
 import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 from queue import SimpleQueue
@@ -216,7 +219,56 @@ class ServedAttachment:
         return False
 
 
+class ResendingAttachment:
+    """Reconnects and resends unanswered requests, as a kernel does. All threads share one connection.
+
+    `endpoint` is "nbd,SOCKET,EXPORT" or "nvme,PORT,NQN". SIGUSR1 drops the connection.
+    """
+
+    RECONNECT_TIMEOUT_SECONDS = 9
+
+    def __init__(self, endpoint):
+        self.protocol, self.address, self.name = endpoint.split(",")
+        self.has_compare_and_write = self.protocol == "nvme"
+        self.pid, self.lock, self.queues = os.getpid(), threading.Lock(), []
+        self.queue = self.connect_to_server()
+        for kind in ("read", "write", "discard", "compare_and_write"):
+            setattr(self, kind, functools.partial(self.execute_request, kind))
+        signal.signal(signal.SIGUSR1, lambda *_: self.queue.close())
+
+    def connect_to_server(self):
+        self.detach()
+        if self.protocol == "nbd":
+            self.queues = [NbdQueue(self.address, self.name)]
+        else:
+            self.queues = [NvmeQueue(int(self.address), self.name, 0, 0xFFFF)]
+            self.queues.append(NvmeQueue(int(self.address), self.name, 1, self.queues[0].controller_id))
+        return self.queues[-1]
+
+    def open_queue(self):
+        return self
+
+    def execute_request(self, kind, *arguments):
+        deadline = time.time() + self.RECONNECT_TIMEOUT_SECONDS
+        while time.time() < deadline:
+            try:
+                return getattr(queue := self.queue, kind)(*arguments)
+            except OSError:
+                time.sleep(0.02)
+                with self.lock, contextlib.suppress(OSError):
+                    if self.queue is queue:
+                        self.queue = self.connect_to_server()
+        raise ConnectionError(f"no connection to {self.name} in {self.RECONNECT_TIMEOUT_SECONDS} s")
+
+    def detach(self):
+        for queue in self.queues:
+            queue.close()
+        return False
+
+
 def attach_volume(interface, volume_name, node_name, mode, preempt):
+    if "," in interface:
+        return ResendingAttachment(interface)
     if interface.startswith("/dev/"):
         return DeviceAttachment(interface)
     if interface == "library":

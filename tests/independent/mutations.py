@@ -56,6 +56,16 @@ def check_mutations(events, volume_name):
             make_event("fence", 7),
             fence,
         ),
+        "effect after the status fenced": (
+            [make_event("read", 5, 1), make_event("read", 6, 2)],
+            failed_write,
+            {**failed_write, "status": "fenced"},
+        ),
+        "resend applied twice": (
+            [make_event("write", 3, 2, duration=5), make_event("read", 4, 2), make_event("write", 5, 3)],
+            make_event("read", 9, 3),
+            make_event("read", 9, 2),
+        ),
         "acknowledgement after a fence": (
             [fence],
             make_event("write", 5, 2, "fenced"),

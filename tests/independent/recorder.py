@@ -122,10 +122,19 @@ class Recorder:
                 return status
         return self.execute_request(queue, kind, sector, count, expected)[0]
 
-    def run_worker(self, attachment, queue):
+    def execute_disjoint_request(self, queue, worker_index):
+        """As in a file system, no two requests in flight overlap."""
+        sector = EXTENT_SECTORS[worker_index] + random.randrange(3) * 8
+        kind = random.choice(["read", "write", "write", "discard"])
+        return self.execute_request(queue, kind, sector, random.choice([1, 8, 16]))[0]
+
+    def run_worker(self, attachment, queue, worker_index):
         error_count = 0
         while not self.is_stopping and error_count < MAX_CONSECUTIVE_ERRORS:
-            status = self.execute_random_request(queue, attachment.has_compare_and_write)
+            if self.options.disjoint:
+                status = self.execute_disjoint_request(queue, worker_index)
+            else:
+                status = self.execute_random_request(queue, attachment.has_compare_and_write)
             error_count = 0 if status in ("ok", "miscompare") else error_count + 1
             if status == "disconnected":
                 return
@@ -134,9 +143,15 @@ class Recorder:
     def read_all_extents(self, queue):
         for sector in EXTENT_SECTORS:
             margin = MARGIN_SECTOR_COUNT if sector in HOT_EXTENT_SECTORS else 0
-            status, _ = self.execute_request(queue, "read", sector - margin, EXTENT_SECTOR_COUNT + 2 * margin)
-            if status != "ok":
+            first, count = sector - margin, EXTENT_SECTOR_COUNT + 2 * margin
+            if self.execute_request(queue, "read", first, count)[0] == "ok":
+                continue
+            if self.options.mode == "read-only":
+                print(f"the read of {count} sectors at sector {first} failed", file=sys.stderr)
                 return False
+            for block_sector in range(first, first + count, 8):
+                if self.execute_request(queue, "read", block_sector, 8)[0] != "ok":
+                    self.execute_request(queue, "write", block_sector, 8)
         return True
 
     def run_attachment(self):
@@ -146,9 +161,12 @@ class Recorder:
             options.interface, options.volume, options.node, options.mode, options.preempt
         )
         self.identity = {"volume": options.volume, "node": options.node, "attachment": next(self.tags)}
-        details = {"interface": options.interface, "mode": options.mode, "pid": attachment.pid}
+        details = {"interface": options.interface.split(",")[0], "mode": options.mode, "pid": attachment.pid}
         self.record.append_event("attach", start, **self.identity, **details)
         try:
+            if options.idle:
+                signal.sigwait([signal.SIGCONT])
+                options.idle = False
             if options.read_back:
                 return self.read_all_extents(attachment.open_queue())
             if options.reserve:
@@ -157,7 +175,7 @@ class Recorder:
                 self.record.append_event("reservation", start, **self.identity)
             queues = [attachment.open_queue() for _ in range(options.threads)]
             with ThreadPoolExecutor(options.threads) as executor:
-                list(executor.map(self.run_worker, [attachment] * options.threads, queues))
+                list(executor.map(self.run_worker, itertools.repeat(attachment), queues, itertools.count()))
             return True
         finally:
             start = time.time()
@@ -173,6 +191,7 @@ class Recorder:
                 self.record.append_event("pause", wake_time, node=self.options.node)
 
     def run_until_stopped(self):
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT] if self.options.idle else [])
         threading.Thread(target=self.record_pauses, daemon=True).start()
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_stopping", True))
         while not self.is_stopping:
@@ -183,7 +202,7 @@ class Recorder:
             except (AttachError, OSError) as error:
                 print(f"{self.options.node}: {error}", file=sys.stderr)
                 time.sleep(0.5)
-            if not self.is_stopping:
+            if not self.is_stopping and "," not in self.options.interface:
                 fence_node(self.record, self.options.volume, self.options.node)
         return 0
 
@@ -192,15 +211,21 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("volume")
     parser.add_argument("node")
-    parser.add_argument("interface", help="library, nbd, nvme, or the path of an attached block device")
+    parser.add_argument(
+        "interface", help="library, nbd, nvme, a block device, or a ResendingAttachment endpoint"
+    )
     parser.add_argument("mode", choices=["exclusive", "shared", "read-only"])
     parser.add_argument("output")
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--interval-seconds", type=float, default=0.008, help="mean delay between requests")
     parser.add_argument("--preempt", action="store_true", help="fence conflicting attachments")
     parser.add_argument("--reserve", action="store_true", help="take a write-exclusive reservation (library)")
+    parser.add_argument("--disjoint", action="store_true", help="give each thread its own blocks")
+    parser.add_argument("--idle", action="store_true", help="attach, and send no request before SIGCONT")
     parser.add_argument("--once", action="store_true", help="exit when the first attachment has failed")
-    parser.add_argument("--read-back", action="store_true", help="read every extent once, and exit")
+    parser.add_argument(
+        "--read-back", action="store_true", help="read every extent once; a writer replaces unreadable blocks"
+    )
     return parser.parse_args()
 
 

@@ -1,0 +1,171 @@
+"""Clients that reconnect and resend, stock QEMU among them, while their daemon crashes and detaches."""
+
+import collections
+import json
+import os
+import signal
+import time
+
+from harness.machine import wait_until
+
+from checker import REQUEST_KINDS
+from queues import HOST_NQN
+from recorded_cluster import RecordedCluster
+from recorder import VOLUME_SIZE
+
+NVME_PORT = 4420
+# "disjoint" volumes have one client whose requests never overlap, like a file system.
+VOLUME_CLIENTS = {
+    "shared": ("nbd", "qemu"),
+    "exclusive": ("nbd", "nvme", "qemu"),
+    "detached": ("nbd", "qemu"),
+    **{f"disjoint-{client}": (client,) for client in ("nbd", "nvme", "qemu")},
+}
+
+
+class ResendScenario(RecordedCluster):
+    volume_names = list(VOLUME_CLIENTS)
+    cluster_options = {"targets": 3}
+
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self.state_directory = cluster.work_directory / "daemon"
+        self.socket_path = cluster.work_directory / "daemon.sock"
+        self.client_names = collections.defaultdict(list)  # By volume.
+        self.failed_export_recorders = {}
+
+    def run_daemon_command(self, *arguments, **options):
+        return self.cluster.run(*arguments, state_directory=self.state_directory, json=True, **options)
+
+    def start_daemon(self):
+        command = [self.cluster.binary_path, "serve", "--node", "daemon", "--nbd", self.socket_path]
+        command += ["--state-directory", self.state_directory]
+        command += ["--nvme-tcp", NVME_PORT, "--nvme-host-nqn", HOST_NQN]
+        self.daemon = self.cluster.spawn("daemon", command)
+        wait_until(
+            lambda: self.daemon.assert_running()
+            or self.run_daemon_command("daemon", "status", check=False).returncode == 0,
+            "the daemon's control socket",
+        )
+
+    def start_qemu(self, node_name, export_name):
+        """qemu-nbd is the reconnecting client, and exports the volume again to the recorder."""
+        path = self.cluster.work_directory / f"{node_name}.sock"
+        image = f"driver=nbd,server.type=unix,server.path={self.socket_path},export={export_name}"
+        command = ["qemu-nbd", "--persistent", "--shared=0", "--discard=unmap", "--socket", path]
+        qemu = self.cluster.spawn("qemu", [*command, "--image-opts", f"{image},reconnect-delay=8"])
+        wait_until(lambda: qemu.assert_running() or path.exists(), "the socket of qemu-nbd")
+        return f"nbd,{path},"
+
+    def start_clients(self, volume_name):
+        mode = "shared" if volume_name == "shared" else "exclusive"
+        export = json.loads(self.run_daemon_command("attach", volume_name, mode=mode).stdout)
+        flags = ["--disjoint", "--interval-seconds=0.002"] if volume_name.startswith("disjoint") else []
+        for client in VOLUME_CLIENTS[volume_name]:
+            node_name = f"{volume_name}-{len(self.hosts)}-{client}"
+            if client == "qemu":
+                endpoint = self.start_qemu(node_name, export["nbd_export"])
+            elif client == "nbd":
+                endpoint = f"nbd,{self.socket_path},{export['nbd_export']}"
+            else:
+                endpoint = f"nvme,{NVME_PORT},{export['subsystem_nqn']}"
+            # For the checker, the clients of one export are nodes that share the volume.
+            self.start_recorder(volume_name, node_name, endpoint, "shared", *flags)
+            self.client_names[volume_name].append(node_name)
+        self.wait_for_progress()
+
+    def replace_export(self, volume_name):
+        """The clients of the fenced export keep reconnecting, and none of their writes may take effect."""
+        start = time.time()
+        self.fence_node(volume_name, "daemon")
+        for node_name in self.client_names.pop(volume_name):
+            self.record.append_event("fence", start, volume=volume_name, node=node_name)
+            self.failed_export_recorders[node_name] = self.recorders.pop(node_name)
+
+        def has_export_failed():
+            exports = json.loads(self.run_daemon_command("daemon", "status").stdout)["exports"]
+            return any((export["volume"], export["state"]) == (volume_name, "failed") for export in exports)
+
+        wait_until(has_export_failed, f"the failure of export {volume_name}")
+        self.start_clients(volume_name)
+
+    def drop_connections(self, generator):
+        """The replies to a paused client stay unread, while other clients overwrite and read its blocks."""
+        node_names = [name for names in self.client_names.values() for name in names if "qemu" not in name]
+        for _ in range(40):
+            pids = [self.recorders[name].pid for name in generator.sample(node_names, 3)]
+            for signal_number in (signal.SIGSTOP, signal.SIGUSR1, signal.SIGCONT):
+                for pid in pids:
+                    os.kill(pid, signal_number)
+                time.sleep(generator.random() * 0.1)
+
+    def crash_daemon(self, generator):
+        """A paused target keeps writes executing, and a paused client leaves replies unread."""
+        target_ids = generator.sample(self.cluster.list_process_ids("target"), generator.randint(0, 1))
+        client = self.recorders[generator.choice(self.client_names["exclusive"])]
+        self.cluster.pause(*target_ids)
+        time.sleep(0.03)
+        client.pause()
+        if generator.random() < 0.5:
+            self.cluster.resume(*target_ids)
+        time.sleep(0.2)
+        self.daemon.kill()
+        self.cluster.resume(*target_ids)
+        client.resume()
+        self.start_daemon()
+
+    def check_disjoint_clients(self):
+        """The daemon cannot tell a repeated discard from a resend, so each earlier one may cause one error."""
+        for node_name in (name for name in self.hosts if name.startswith("disjoint")):
+            balances, error_count = collections.Counter(), 0
+            events = [
+                event for event in self.read_complete_events(node_name) if event["kind"] in REQUEST_KINDS
+            ]
+            for event in events:
+                key = event["kind"], event["sector"], len(event["tags"])
+                balances[key] += 1 if event["status"] == "ok" else -1
+                if event["status"] != "ok":
+                    assert event["kind"] == "discard" and balances[key] >= 0, f"failed: {event}"
+                    error_count += 1
+            print(
+                f"{node_name}: {error_count} repeated discards failed in {len(events)} requests", flush=True
+            )
+
+    def run_steps(self, random_seconds, generator):
+        self.start_daemon()
+        for volume_name in self.volume_names:
+            self.cluster.create_volume(volume_name, VOLUME_SIZE)
+            self.start_clients(volume_name)
+        for volume_name in ("exclusive", "disjoint-qemu"):
+            self.start_recorder(volume_name, f"reader-{volume_name}", "library", "read-only", "--threads=2")
+        self.start_recorder("shared", "other", "library", "shared")
+        with self.record_fault("drop connections with unread replies"):
+            self.drop_connections(generator)
+        with self.record_fault("restart the daemon as planned"):
+            self.run_daemon_command("daemon", "restart")
+        for index in range(3):
+            with self.record_fault("detach, write from another node, and attach again"):
+                clients = {name: self.recorders.pop(name) for name in self.client_names["detached"]}
+                self.run_daemon_command("detach", "detached")
+                self.start_recorder("detached", f"interim-{index}", "library", "shared")
+                self.wait_for_progress()
+                self.stop_recorders([f"interim-{index}"])
+                self.run_daemon_command("attach", "detached")
+                self.recorders.update(clients)
+        with self.record_fault("fence an export and replace it"):
+            self.replace_export("exclusive")
+        with self.record_fault("kill the daemon, and replace its shared export"):
+            self.crash_daemon(generator)
+            self.replace_export("shared")
+        self.stop_recorders(self.client_names.pop("shared"))
+        with self.record_fault("kill the daemon repeatedly"):
+            deadline = time.time() + 2 * random_seconds
+            while time.time() < deadline:
+                for _ in range(generator.randint(1, 2)):
+                    self.crash_daemon(generator)
+                self.wait_for_progress()
+        self.recorders.update(self.failed_export_recorders)
+        self.stop_recorders(self.recorders)
+        self.check_disjoint_clients()
+        self.verify_volumes()
+        self.read_volumes("final")
