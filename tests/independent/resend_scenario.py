@@ -115,7 +115,7 @@ class ResendScenario(RecordedCluster):
         self.start_daemon()
 
     def check_disjoint_clients(self):
-        """The daemon cannot tell a repeated discard from a resend, so each earlier one may cause one error."""
+        """The daemon cannot tell a repeated discard from a resend, so each original may cause one error."""
         for node_name in (name for name in self.hosts if name.startswith("disjoint")):
             balances, error_count = collections.Counter(), 0
             events = [

@@ -105,7 +105,7 @@ class RestartScenario(RecordedCluster):
         wait_until(lambda: count_targets() == target_count, f"{target_count} running targets")
 
     def replace_destroyed_drives(self, target_id, is_reboot):
-        """Only a drive that no longer opens may need an operator, because its mirrors cannot merge with it."""
+        """Only a drive that no longer opens may need an operator, because no mirror can merge with it."""
         self.wait_for_targets(len(self.target_ids))
         time.sleep(1)  # A drive is also down until its shard has registered.
         for drive in self.cluster.get_target_status(target_id)["drives"]:
@@ -133,6 +133,16 @@ class RestartScenario(RecordedCluster):
 
 
 class DamageScenario(RestartScenario):
+    cluster_options = {**RestartScenario.cluster_options, "scrub_period": 5}
+
+    def wait_for_repair(self):
+        """Reads use one copy, so only the scrub and `volume verify` find damage on the others."""
+        for name in self.volume_names:
+            wait_until(
+                lambda: self.cluster.run("volume", "verify", name, check=False).returncode == 0,
+                f"the repair of every copy of {name}",
+            )
+
     def damage_replica_with_late_mirror(self, damage_drive, generator):
         """No manager learns of the commits that are damaged, and no operator is needed."""
         damaged_id, late_id = self.cluster.get_replica_targets("shared", generator.randrange(8))
@@ -152,6 +162,8 @@ class DamageScenario(RestartScenario):
             time.sleep(MIRROR_DELAY_SECONDS)
             self.cluster.start()
             self.replace_destroyed_drives(damaged_id, is_reboot)
+            self.cluster.wait_until_healthy()
+            self.wait_for_repair()
 
     def corrupt_last_writes_on_all_copies(self):
         """Reads of those blocks may fail until they are overwritten."""
