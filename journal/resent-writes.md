@@ -56,8 +56,9 @@ down would save about half of that. Throughput was not compared.
 | A new name whenever a client was connected or had left writes unanswered | An interrupted `fio` would rename the export at the next start. |
 | A new name after a failure; after an ordinary end, answer all requests and keep the records (chosen) | A client that reconnects after an ordinary end joins the next export, and its resends are still checked. |
 
-What remains: a client that is idle at SIGTERM reaches a new volume of the same name, and a write that never reached the old
-export is a new write for the next one. The server cannot tell either from a new client.
+What remains: a write that never reached the old
+export is a new write for the next one. The server cannot tell it from that of a new client. After SIGTERM, the name stays bound to its volume in the
+state alone: a socket file that stayed would look to scripts like a daemon that is ready.
 
 ## Failures
 
@@ -70,12 +71,12 @@ export is a new write for the next one. The server cannot tell either from a new
     (seed 5531 at 4bd595c). A contained record now stays.
   - A daemon took over a socket that another process had since created at the same path (8614). The state now identifies the file.
   - A stop kept the name of a fenced export that had no open connection, or had not heard of the fence (8645 and 3284 at 8d388df).
-    A fence that arrives after the detach has stopped the IO still counts as following it.
+    The daemon now asks the manager after it has closed the connections.
   - With the targets down, each resend ran alone for a full timeout, and requests took up to 52 s (211 at b050f73). A timeout now ends
     the waiting requests too.
-  - Any later discard that contained an abandoned one failed. On an exclusive export the range must now be equal.
+  - Any later discard that contained an abandoned one failed. Requiring an equal range on exclusive exports missed merged resends, and was withdrawn.
 
-## Open: new writes that fail
+## New writes that fail
 
 A new write that equals an unconfirmed one can still fail once, although it overlapped nothing. The simulator discards the same few
 blocks again and again, and shows it in 36 of 10,000 seeds with all front-end faults, and 46 of 4,000 with only daemon crashes
@@ -89,3 +90,16 @@ blocks again and again, and shows it in 36 of 10,000 seeds with all front-end fa
 
 Expiring records after some time or progress would remove most of these. It was rejected, because no client promises to resend
 before its new requests, and the price of a wrong guess is wrong data.
+
+No server can avoid all of them. Take a write A, a read, a write B to the same range, a read, a lost connection, and A again, with no
+evidence that the reply to the first A arrived.
+
+- If the reply was lost, the second A is a resend. Applying it shows A, B, A.
+- If it arrived, the second A is new. Acknowledging it without applying it loses a write.
+
+The server receives the same bytes in both histories, so an error is the only answer that is wrong in neither.
+
+Local sockets give more evidence than was used at first. A reply is now confirmed by its position in the stream and not only when the socket
+is empty, and the socket is polled before a write overwrites a record that was read. For a Unix socket the kernel's count includes buffer
+overhead, so this is conservative. In 15,000 seeds with all front-end faults, 9,258 writes fail as possible resends, 95 of them on an exclusive export and
+without an overlapping write. The change was measured together with the matching of merged discards, which raises that number.

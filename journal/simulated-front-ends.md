@@ -29,9 +29,8 @@ in the checker's search among the failed writes of disconnected hosts.
 
 At first every request of a host counted for its first export for ever. After the fixes, 5 of 3,000 seeds then failed because an idle
 QEMU reconnected after an ordinary detach and attach. That is required: a name works until its export fails. Such a host is now recorded under
-the next export, unless the history, not the daemon, shows a fence that was reported before the operator's command. That condition found two
-more faults. A version that also counted fences reported during the detach failed 4 of 15,000 seeds. It was wrong: the two commands are
-concurrent, and the outcome equals that of a detach followed by a fence.
+the next export, unless the history, not the daemon, shows a fence that was reported while it was still connected. That condition found three
+more faults. For one commit it ignored a fence during the detach, as concurrent with it; the daemon was fixed instead.
 
 ## Results on the code of release 1.0.0
 
@@ -60,8 +59,10 @@ These counts predate the rule for an ordinary detach, so they overstate `export_
 | Cancelled requests kept their share of an IOPS limit, so a host that timed out and resent never completed any. | 1 in 10,000 |
 | The reply to a write that Preempt and Abort had failed was lost, and its resend succeeded after the release. | 2 in 15,000 |
 | Each range of a deallocation had its own IO timeout: 15 s for three. | 1 in 9,000 |
+| A write that waited behind a resend had no record, so after a lost connection it outlived a reservation. | 1 in 8,000 |
+| `detach` of an export that could not resume succeeded before its fence was complete. | 1 in 8,000 |
 
-The first row is only partly fixed, and still fails 50 of 15,000 seeds; see [resent-writes.md](resent-writes.md).
+The first row cannot be fixed completely; see [resent-writes.md](resent-writes.md).
 
 ## Wrong guesses
 

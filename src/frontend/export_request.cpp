@@ -147,9 +147,13 @@ Status ExportRequest::admit_write(const Write& write) {
   Status status = check_write(write.range);
   if (status.get_code() != ErrorCode::kReservationConflict) return status;
   TWINBLOCK_RETURN_IF_ERROR(export_.check_range(write.range.offset_bytes, write.range.size_bytes));
-  const Result<Entry*> entry = add_record(write, WriteRecord::kAborted);
-  if (entry.is_ok()) (*entry)->end_sequence = export_.gate_.advance_sequence();
+  record_unstarted_write(write, WriteRecord::kAborted);
   return status;
+}
+
+void ExportRequest::record_unstarted_write(const Write& write, WriteRecord::Flag flag) {
+  const Result<Entry*> entry = add_record(write, flag);
+  if (entry.is_ok()) (*entry)->end_sequence = export_.gate_.advance_sequence();
 }
 
 Task<Status> ExportRequest::execute_write(Write write) {
@@ -173,7 +177,15 @@ Task<Status> ExportRequest::execute_delayed_write(Write write, Operation& operat
   const Buffer stable_expected(write.expected);
   write.data = stable_data;
   write.expected = stable_expected;
+  struct CancellationGuard {
+    ExportRequest& request;
+    const Write* write;
+    ~CancellationGuard() {
+      if (write != nullptr) request.record_unstarted_write(*write, WriteRecord::kNotStarted);
+    }
+  } guard{*this, is_resend ? nullptr : &write};
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
+  guard.write = nullptr;
   if (is_resend) co_return co_await execute_resend(write, operation);
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
   co_return co_await execute_new_write(write, operation);
@@ -206,7 +218,8 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
   const WriteTable::Entries originals = find_originals(write);
   for (const Entry* original : originals) flags |= get_flags(*original);
   const bool was_aborted = std::ranges::any_of(originals, [&](const Entry* original) {
-    return (export_.writes_.get_record(*original).flags & WriteRecord::kAborted) != 0;
+    const WriteRecord& record = export_.writes_.get_record(*original);
+    return (record.flags & WriteRecord::kAborted) != 0 || record.access_generation < access_generation_;
   });
   const Result<Entry*> entry = record_write_start(write, flags);
   if (!entry.is_ok()) co_return entry.get_status();
@@ -322,6 +335,7 @@ uint8_t ExportRequest::get_foreign_flags(uint32_t attach_count) const {
 // Returns those of kConflictFlags that apply.
 uint8_t ExportRequest::get_flags(const Entry& original) const {
   const WriteRecord& record = export_.writes_.get_record(original);
+  if ((record.flags & WriteRecord::kNotStarted) != 0) return 0;
   return (record.flags & kConflictFlags) | get_foreign_flags(record.attach_count);
 }
 
@@ -357,7 +371,8 @@ Result<Entry*> ExportRequest::add_record(const Write& write, uint8_t flags) {
                                                     .attach_count = volume.attach_count(),
                                                     .kind = write.kind,
                                                     .flags = flags,
-                                                    .protocol = session_.protocol_});
+                                                    .protocol = session_.protocol_,
+                                                    .access_generation = access_generation_.value_or(0)});
   if (entry.is_ok()) {
     (*entry)->session = &session_;
     (*entry)->client_id = session_.client_id_;

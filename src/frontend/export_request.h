@@ -50,6 +50,7 @@ class ExportRequest {
   };
 
   Status check_write(const ByteRange& range) const;
+  void record_unstarted_write(const Write& write, WriteRecord::Flag flag);
   Status admit_write(const Write& write);
   Task<Status> execute_write(Write write);
   Task<Status> execute_delayed_write(Write write, OperationGate::Operation& operation, bool is_resend);

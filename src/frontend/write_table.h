@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/container/small_vector.hpp>
 #include <deque>
 #include <memory>
@@ -37,6 +36,7 @@ struct WriteRecord {
     kReplaced = 4,       // A later write has changed all of it.
     kMatchedInside = 8,  // A larger write was taken for its resend, so only an equal range matches now.
     kAborted = 16,       // A reservation failed it, so its resend fails even if the access has returned.
+    kNotStarted = 32,    // It was cancelled while it waited, so only an abort fails its resend.
   };
 
   ByteRange range;
@@ -45,7 +45,8 @@ struct WriteRecord {
   Kind kind = Kind::kUnused;
   uint8_t flags = 0;
   Protocol protocol = Protocol::kNbd;
-  std::array<uint8_t, 5> reserved{};
+  uint8_t reserved = 0;
+  uint32_t access_generation = 0;
 };
 static_assert(sizeof(WriteRecord) == 32);
 

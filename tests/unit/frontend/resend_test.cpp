@@ -110,6 +110,21 @@ TEST_F(ResendTest, ResendOfAnAbortedWriteFails) {
   expect_applied_write();
 }
 
+TEST_F(ResendTest, AbortAlsoCoversAWriteThatWasCancelledWhileItWaited) {
+  write_bytes(*first, old_block);
+  reconnect();
+  {
+    std::optional<ErrorCode> result;
+    TaskScope requests(process);
+    requests.spawn(store_value(start_write(*first, old_block), result));
+    requests.spawn(store_value(start_write(*first, new_block), result));
+  }
+  ++volume->access_generation;
+  reconnect();
+  EXPECT_EQ(write_bytes(*first, new_block), ErrorCode::kReservationConflict);
+  EXPECT_TRUE(contains_bytes(0, old_block));
+}
+
 TEST_F(ResendTest, ReadAndOverwriteAfterTheCrashCountToo) {
   write_bytes(*first, old_block);
   crash_daemon();
