@@ -61,6 +61,8 @@ These counts predate the rule for an ordinary detach, so they overstate `export_
 | Each range of a deallocation had its own IO timeout: 15 s for three. | 1 in 9,000 |
 | A write that waited behind a resend had no record, so after a lost connection it outlived a reservation. | 1 in 8,000 |
 | `detach` of an export that could not resume succeeded before its fence was complete. | 1 in 8,000 |
+| After a planned restart, a resend that was read before the close of its first connection was taken for a new write: A, B, A. | 1 in 15,000 |
+| The client library acknowledged an aborted write as superseded. | 1 in 15,000 |
 
 The first row cannot be fixed completely; see [resent-writes.md](resent-writes.md).
 

@@ -85,6 +85,9 @@ Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, B
   while (status.get_code() == ErrorCode::kLockNotHeld) {
     const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, range);
     if (!grant.is_ok()) co_return grant.get_status();
+    // A superseded write is never sent, so no target would tell that a reservation has aborted it.
+    if (io.get_access_generation() != io.get_requester().access_generation)
+      co_return ErrorCode::kReservationConflict;
     if ((grant->reply_flags & kReplySuperseded) != 0) co_return Status();  // T7
     write.set_version({grant->token, 0});
     status =

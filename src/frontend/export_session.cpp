@@ -26,10 +26,7 @@ bool ExportSession::update_access() {
 }
 
 // An NVMe host resends only on a new controller, and that closes the old one first.
-bool ExportSession::may_resend_on_other_session() const {
-  return protocol_ == WriteRecord::Protocol::kNbd &&
-         &export_->sessions_.front() != &export_->sessions_.back();
-}
+bool ExportSession::may_resend_on_other_session() const { return protocol_ == WriteRecord::Protocol::kNbd; }
 
 ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
   constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
@@ -114,6 +111,7 @@ void ExportSession::restore_state(const pb::SessionState& state) {
     entry->client_id = client_id_;
     entry->reply_number = reply_count_;
     answered_writes_.push_back(*entry);
+    if (may_resend_on_other_session()) export_->writes_.index_content(*entry);
   }
   schedule_poll();
 }

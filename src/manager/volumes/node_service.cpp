@@ -200,6 +200,11 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
       (request.timeout_ms() == 0 ? kRequestTimeout : std::chrono::milliseconds(request.timeout_ms()));
   const auto result = co_await decide_attach(session_id, request,
                                              std::min(deadline, environment.get_time() + kConflictTimeout));
+  // The node takes a refused resume as the report of its fence, and has no attachment left to detach.
+  if (result.get_code() == ErrorCode::kFenced) {
+    const auto volume = state_.find_volume_by_name(request.volume_name());
+    if (volume.is_ok()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_fence(*volume, deadline));
+  }
   if (!result.is_ok()) co_return result.get_status();
   if (result->attachment == nullptr) {
     pb::ControlMessage reply;

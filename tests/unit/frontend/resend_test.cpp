@@ -204,6 +204,17 @@ TEST_F(ResendTest, ResendOnAnotherConnectionCanPrecedeTheEndOfTheFirst) {
   expect_refused_write();
 }
 
+TEST_F(ResendTest, ResendCanPrecedeTheEndOfAConnectionThatARestartHasKept) {
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  pb::SessionState state;
+  first->session.save_state(state);
+  crash_daemon();
+  second->session.restore_state(state);
+  second->has_closed = true;
+  expect_refused_write();
+}
+
 TEST_F(ResendTest, ResendIsRecognizedInsideAMergedDiscard) {
   const auto discard_blocks = [&](size_t block_count) {
     return run(execute_request(

@@ -193,6 +193,16 @@ TEST_F(AttachmentTest, ResumeFailsAfterAnotherFence) {
   EXPECT_EQ(resume(*id).get_code(), ErrorCode::kFenced);
 }
 
+TEST_F(AttachmentTest, ResumeIsRefusedOnlyOnceTheFenceIsComplete) {
+  const std::string options =
+      fmt::format("timeout_ms: 300 resume_kind: RESUME_KIND_REPLACE resumed_attachment_id: {}",
+                  *attach(*node_a, "EXCLUSIVE"));
+  get_replica_target(0).is_holding_updates = true;
+  const auto fence = start_task(call_admin(kFenceRequest));
+  EXPECT_FALSE(wait_for_success(fence, 100ms));
+  EXPECT_EQ(attach(*node_a, "EXCLUSIVE", options).get_code(), ErrorCode::kTimeout);
+}
+
 TEST_F(AttachmentTest, TimedOutRequestLeavesNoAttachment) {
   get_replica_target(0).is_holding_updates = true;
   EXPECT_EQ(attach(*node_a, "EXCLUSIVE", "timeout_ms: 500").get_code(), ErrorCode::kTimeout);
