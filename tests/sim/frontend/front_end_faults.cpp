@@ -41,11 +41,20 @@ class FrontEndFaults final : public Extension {
     injector_.spawn_admin_task(run_faults());
   }
 
+  void stop_workload() override {
+    if (is_throttled_) limit_removal_.spawn(remove_iops_limit());
+  }
+
  private:
+  // Under the limit, a large request may never complete within its host's timeout.
+  Task<> remove_iops_limit() {
+    while (!co_await set_iops_limit(0)) co_await sleep_for(process_, 5s);
+  }
+
   Task<> run_faults() {
     // The wait for a limit is no part of the IO timeout, so G5 does not apply under one.
-    const bool is_throttled = machines_.size() == components_.clients.size() && draw_boolean(random_);
-    if (is_throttled) {
+    is_throttled_ = machines_.size() == components_.clients.size() && draw_boolean(random_);
+    if (is_throttled_) {
       for (ClientMachine& client : components_.clients) client.add_excluded_time({}, Duration::max());
       co_await set_iops_limit(choose_value(random_, {10, 40}));
     }
@@ -62,17 +71,19 @@ class FrontEndFaults final : public Extension {
       co_await (this->*kind.inject)(victim);
       co_await run_bursts();
     }
-    if (is_throttled) co_await set_iops_limit(0);
   }
 
-  Task<> set_iops_limit(uint64_t iops_limit) {
+  Task<bool> set_iops_limit(uint64_t iops_limit) {
+    bool has_succeeded = true;
     for (const VolumeScenario& volume : context_.scenario.volumes) {
       pb::AdminRequest request;
       request.mutable_update_volume()->set_name(volume.name);
       request.mutable_update_volume()->set_iops_limit(iops_limit);
       const Status status = (co_await components_.cluster.call_admin(request)).get_status();
       spdlog::info("ADMIN {}: {}", request.ShortDebugString(), status);
+      has_succeeded &= status.is_ok();
     }
+    co_return has_succeeded;
   }
 
   // Later writes that a late one could replace, and reads that would show it.
@@ -232,6 +243,8 @@ class FrontEndFaults final : public Extension {
   Process* preemptor_ = nullptr;
   std::vector<FaultKind> selected_kinds_;
   std::deque<FrontEndMachine> machines_;
+  bool is_throttled_ = false;
+  TaskScope limit_removal_{process_};
 };
 
 std::span<const FrontEndFaults::FaultKind> FrontEndFaults::get_fault_kinds() {

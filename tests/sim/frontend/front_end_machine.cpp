@@ -271,6 +271,8 @@ const pb::ExportRecord* FrontEndMachine::find_record(const std::string& volume_n
 }
 
 bool FrontEndMachine::is_export_working(uint64_t instance_id) const {
+  // A starting daemon also lists the exports that it will fail to resume.
+  if (daemon_.get_state() == State::kStarting) return false;
   const pb::DaemonReply status = daemon_.describe_exports();
   return std::ranges::any_of(status.exports(), [&](const pb::ExportDescription& description) {
     const pb::ExportRecord* record = find_record(description.volume_name());
