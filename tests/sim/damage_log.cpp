@@ -281,7 +281,7 @@ bool DamageLog::has_caught_up(const Event& event, GroupId group_id) const {
       return std::ranges::count_if(record.replicas(), is_in_sync) >= record.copy_count();
     const TargetNode& target = get_target(*replica);
     return is_in_sync(*replica) &&
-           target.has_started_since(event.start_counts.at(&target), replica->incarnation());
+           target.has_started_since(event.get_start_count(target), replica->incarnation());
   });
 }
 
@@ -393,7 +393,7 @@ bool DamageLog::has_kept_counter(const Event& event) const {
   return std::ranges::any_of(cluster_.targets, [&](const TargetNode& target) {
     const auto power_loss = power_loss_start_counts_.find(&target);
     return has_disk(target, event.disk) && (power_loss == power_loss_start_counts_.end() ||
-                                            power_loss->second < event.start_counts.at(&target));
+                                            power_loss->second < event.get_start_count(target));
   });
 }
 

@@ -99,6 +99,10 @@ class DamageLog {
     bool has_lost_commits = false;
     // The incarnation whose commit sequence in the metadata exposes the loss.
     std::optional<uint64_t> witnessed_incarnation;
+
+    uint64_t get_start_count(const TargetNode& target) const {
+      return start_counts.contains(&target) ? start_counts.at(&target) : 0;
+    }
   };
   struct CachedImage {
     uint64_t change_count = UINT64_MAX;

@@ -168,15 +168,28 @@ bool LossOracle::may_need_salvage(GroupId group_id) {
 
 // A tail that a power loss has torn holds no acknowledged write.
 bool LossOracle::can_merge(GroupId group_id, const pb::Replica& replica) {
-  return damage_.has_damage(replica.drive_uuid()) ? is_complete(group_id, replica)
-                                                  : !is_missing(group_id, replica);
+  if (!damage_.has_damage(replica.drive_uuid())) return !is_missing(group_id, replica);
+  // No image shows the damage of a map page whose checkpoint was still being written.
+  const pb::StoredGroup stored = damage_.get_stored_group(group_id);
+  return is_complete(group_id, replica) &&
+         std::ranges::none_of(stored.assignments(), [&](const pb::StoredAssignment& assignment) {
+           return assignment.drive_uuid() == replica.drive_uuid() && assignment.is_damaged();
+         });
 }
 
 bool LossOracle::may_wait(GroupId group_id) {
   if (may_need_salvage(group_id)) return true;
   const pb::GroupRecord record = get_record(group_id);
   const auto& replicas = record.replicas();
+  // Targets at new addresses may be clones, while the machine at an old address does not answer.
+  const auto has_moved = [this](const pb::Replica& replica) {
+    return !replica.address().starts_with(
+        std::ranges::find(cluster_.targets, replica.target_name(), &Node::get_name)->host_name + ':');
+  };
+  const bool may_be_clones =
+      std::ranges::all_of(replicas, has_moved) && std::ranges::any_of(cluster_.targets, &Node::is_destroyed);
   const bool can_all_merge =
+      !may_be_clones &&
       std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id));
   return !replicas.empty() && std::ranges::none_of(replicas, [&](const pb::Replica& replica) {
     return is_in_sync(replica) && is_complete(group_id, replica) &&

@@ -105,7 +105,8 @@ class SeedExecution {
   void replace_destroyed_targets() {
     if (std::ranges::none_of(cluster_.targets, &Node::is_destroyed)) return;
     if (!expect_ok("healing", "the cluster is unavailable", operator_.wait_for_availability())) return;
-    count_burst_errors();
+    for (ClientMachine& client : clients_) client.start_burst();
+    simulation_.run_for(1s);
     operator_.replace_destroyed_targets();
   }
 
@@ -141,6 +142,10 @@ class SeedExecution {
 
   // G4, before any read of the final checks can repair a block.
   void check_convergence() {
+    // The clients would wait for that volume for ever.
+    if (std::ranges::any_of(scenario_.volumes, std::bind_front(&SeedExecution::is_forgotten, this))) {
+      for (ClientMachine& client : clients_) client.crash();
+    }
     if (!wait_for_idle_clients()) return;
     const bool has_damage = scenario_.damage_scope != DamageScope::kNone;
     Duration end_time = context_.get_elapsed_time() + (has_damage ? kScrubTimeout : kConvergenceTimeout);
@@ -219,7 +224,6 @@ class SeedExecution {
 
   // The attachments that survived the faults must work again.
   void check_service() {
-    if (std::ranges::any_of(scenario_.volumes, std::bind_front(&SeedExecution::is_forgotten, this))) return;
     if (count_burst_errors() > 0) {
       wait_for_healing();
       expect_no_burst_errors("healing", "in a healthy cluster");

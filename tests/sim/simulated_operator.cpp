@@ -145,17 +145,16 @@ bool SimulatedOperator::is_any_group_recovering() const {
 }
 
 // A salvage, or a merge that replaces damaged data, needs free space, and its group admits no discard.
-bool SimulatedOperator::add_drives() {
+bool SimulatedOperator::add_target() {
   if (!context_.scenario.has_small_drives || !oracle_.has_missing_drive() || !is_any_group_recovering() ||
-      cluster_.targets.front().disks.size() > context_.scenario.drives_per_target) {
+      cluster_.targets.size() > context_.scenario.target_count) {
     return false;
   }
-  context_.count_operator_action("add_drives");
-  for (TargetNode& target : cluster_.targets) {
-    target.disks.push_back(context_.simulation.create_disk(target.get_name() + "/added-drive", 8 << 20,
-                                                           context_.scenario.alignment_bytes));
-    restart_target(target);
-  }
+  context_.count_operator_action("add_target");
+  TargetNode& target = cluster_.targets.emplace_back(context_, "target-added");
+  for (std::shared_ptr<Disk>& disk : target.disks)
+    disk = context_.simulation.create_disk(disk->get_path(), 16 << 20, context_.scenario.alignment_bytes);
+  restart_target(target);
   return true;
 }
 
@@ -305,7 +304,7 @@ bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
     if (const pb::Problem* problem = find_problem(status, cause))
       return is_explained(*problem) && resolve_wait(status, *problem);
   }
-  if (add_drives()) return true;
+  if (add_target()) return true;
   // One command ends the waits of all groups, so it would also end one that is a defect.
   if (!std::ranges::all_of(status.problems(), std::bind_front(&SimulatedOperator::is_explained, this)))
     return false;

@@ -29,7 +29,7 @@ class SimulatedOperator {
   bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
   bool accept_torn_blocks(const pb::ClusterStatus& status);
   bool accept_unproven_groups(const pb::Problem& problem);
-  bool add_drives();
+  bool add_target();
   bool salvage_volumes(const pb::Problem& problem);
 
   bool is_any_group_recovering() const;
