@@ -305,6 +305,11 @@ bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
       return is_explained(*problem) && resolve_wait(status, *problem);
   }
   if (add_target()) return true;
+  // A salvage moves to the added target only when it is requested again.
+  const pb::Problem* salvage_problem = find_problem(status, pb::WAIT_CAUSE_NO_CURRENT_COPY);
+  if (salvage_problem != nullptr && cluster_.targets.size() > context_.scenario.target_count &&
+      is_any_group_recovering())
+    return salvage_volumes(*salvage_problem);
   // One command ends the waits of all groups, so it would also end one that is a defect.
   if (!std::ranges::all_of(status.problems(), std::bind_front(&SimulatedOperator::is_explained, this)))
     return false;
