@@ -28,6 +28,7 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | Empty metadata meets a target with a revision. | Blank targets registered first, and volume 1 was issued twice. | Simulator | A history id; recovery refuses to mix two. |
 | A replica that reports its record rules out a later epoch. | It was restored after a power loss, and its partner was missing or restored too: 28 of 10,530 seeds with metadata faults | Simulator | A rebooted target is doubted if commits are known to be missing, or if it lacks the last vote. |
 | Each recovery stands alone. | A second one forgot the drives that the first had missed. | Simulator | The list carries the doubts. |
+| A rollback stays visible. | Only the manager had witnessed it, and the metadata was lost. | Simulator | The list names the groups with a rolled-back replica. |
 | That doubt can be permanent. | Targets that were only late left groups waiting: 36 of 2,968 seeds did not heal. | Simulator | It ends when the missed drives register, unless two reporting drives are in doubt. |
 | Every fence needs a majority. | With one of two targets dead, no detach completed. | Cluster test | Every later leader hears from both, so one vote is enough. |
 | Two targets need an operator only after a failure. | A detach failed during a planned stop. | Cluster test | The stopping target gives up its vote first. |

@@ -29,10 +29,14 @@ std::set<std::string> list_targets_without_last_vote(const ShardInventories& sha
   return names;
 }
 
-pb::RequiredProof get_listed_proof(const pb::TargetList& list, const pb::GroupRecord& record) {
+pb::RequiredProof get_listed_proof(const pb::TargetList& list, const pb::GroupRecord& record,
+                                   bool has_missed_drives) {
   for (const pb::UnprovenGroup& entry : list.unproven_groups()) {
-    if (entry.group_id() == record.group_id() && entry.epoch() >= record.epoch())
-      return entry.required_proof();
+    if (entry.group_id() != record.group_id() || entry.epoch() < record.epoch()) continue;
+    if (has_missed_drives) return entry.required_proof();
+    // If the listed epoch is the later one, every drive has lost its record.
+    if (entry.required_proof() == pb::REQUIRED_PROOF_OPERATOR || entry.epoch() > record.epoch())
+      return pb::REQUIRED_PROOF_OPERATOR;
   }
   return pb::REQUIRED_PROOF_REPLICAS;
 }
@@ -130,13 +134,12 @@ void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredPro
     if (!is_readable(drive)) continue;
     auto proof = shard.registration.has_followed_leader() ? pb::REQUIRED_PROOF_REPLICAS : proof_after_reboot;
     if (has_lost_commits(drive)) proof = pb::REQUIRED_PROOF_OPERATOR;
-    const bool is_doubtful = proof != pb::REQUIRED_PROOF_REPLICAS;
-    if (is_doubtful) {
+    if (proof != pb::REQUIRED_PROOF_REPLICAS) {
       unreliable_targets_.insert(shard.peer.name);
       doubtful_drives_[drive.report().drive_uuid()] = proof;
     }
     for (const pb::ReplicaReport& replica : drive.replicas()) {
-      if (is_doubtful && !replica.is_serving()) continue;
+      if (replica.is_serving()) serving_replicas_.emplace(replica.group_id(), drive.report().drive_uuid());
       uint32_t& epoch = installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}];
       epoch = std::max(epoch, replica.installed_epoch());
     }
@@ -147,19 +150,18 @@ void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredPro
 bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
   const auto has_reported = [&](const pb::Replica& replica) {
     const auto entry = installed_epochs_.find({record.group_id(), replica.drive_uuid()});
-    return entry != installed_epochs_.end() && entry->second >= record.epoch();
+    // The report of a clone does not replace that of its doubtful original.
+    return entry != installed_epochs_.end() && entry->second >= record.epoch() &&
+           (!doubtful_drives_.contains(replica.drive_uuid()) || serving_replicas_.contains(entry->first));
   };
   if (!is_rule_enabled(ProtocolRule::kM5)) return true;
-  const pb::RequiredProof listed_proof = get_listed_proof(target_list_, record);
-  if (listed_proof == pb::REQUIRED_PROOF_OPERATOR ||
-      (listed_proof == pb::REQUIRED_PROOF_MISSED_DRIVES && !missed_targets_.empty())) {
+  if (get_listed_proof(target_list_, record, !missed_targets_.empty()) != pb::REQUIRED_PROOF_REPLICAS)
     return false;
-  }
   return are_all_writes_reported() || std::ranges::all_of(record.replicas(), has_reported);
 }
 
 pb::RequiredProof RecoveryEvidence::get_required_proof(const pb::GroupRecord& record) const {
-  pb::RequiredProof proof = get_listed_proof(target_list_, record);
+  pb::RequiredProof proof = get_listed_proof(target_list_, record, !missed_targets_.empty());
   for (const pb::Replica& replica : record.replicas()) {
     if (const auto entry = doubtful_drives_.find(replica.drive_uuid()); entry != doubtful_drives_.end())
       proof = std::max(proof, entry->second);

@@ -48,6 +48,7 @@ class RecoveryEvidence {
   std::set<uint32_t> drive_checksums_;
   std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
   google::protobuf::RepeatedPtrField<pb::ListedTarget> missed_targets_;
+  std::set<std::pair<uint32_t, std::string>> serving_replicas_;
   std::set<std::string> unreliable_targets_;                   // With a missed or a doubtful drive.
   std::map<std::string, pb::RequiredProof> doubtful_drives_;   // By UUID.
   std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.
