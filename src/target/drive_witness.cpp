@@ -24,7 +24,8 @@ void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_
   start.set_opened_commit_sequence(opened_commit_sequence);
 }
 
-Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::string drive_path) {
+Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::string drive_path,
+                                 std::function<void(const Status&)> on_no_space) {
   const auto record = store.get_records().find(kHistoryKey);
   if (record != store.get_records().end() && !history_.ParseFromString(record->second))
     co_return Status(ErrorCode::kDataLoss, "the drive's incarnation history is malformed");
@@ -35,6 +36,7 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
     const Status status = co_await store.put_record(kHistoryKey, history_.SerializeAsString());
     if (status.is_ok()) break;
     if (status.get_code() != ErrorCode::kNoSpace) co_return status;
+    if (on_no_space) std::exchange(on_no_space, nullptr)(status);
     co_await sleep_for(shard.environment, kNoSpaceRetryDelay);
   }
 

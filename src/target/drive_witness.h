@@ -4,6 +4,7 @@
 // at which the next incarnation found it. The manager compares the two.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "io/commit_counters.h"
@@ -18,9 +19,10 @@ void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_
 class DriveWitness {
  public:
   // Stores the history, rolls back the torn blocks that a counter proves unacknowledged, and then counts the
-  // commits of `store`, which must not outlive this object.
+  // commits of `store`, which must not outlive this object. `on_no_space` runs once if the history must wait.
   // Precondition: this incarnation has not changed `store`.
-  Task<Status> start(ShardContext& shard, BlockStore& store, std::string drive_path);
+  Task<Status> start(ShardContext& shard, BlockStore& store, std::string drive_path,
+                     std::function<void(const Status&)> on_no_space);
 
   void add_to_inventory(pb::DriveInventory& inventory) const;
 

@@ -28,8 +28,8 @@ TargetDrive::TargetDrive(ShardContext& shard, std::unique_ptr<Drive> drive, size
 
 TargetDrive::~TargetDrive() = default;
 
-Task<> TargetDrive::open() {
-  const Status status = co_await open_store();
+Task<> TargetDrive::open(std::function<void()> on_no_space) {
+  const Status status = co_await open_store(std::move(on_no_space));
   if (status.is_ok()) {
     health_ = pb::DRIVE_HEALTH_OK;
     error_ = {};
@@ -39,7 +39,7 @@ Task<> TargetDrive::open() {
   spdlog::error("drive {} is not usable: {}", get_path(), status);
 }
 
-Task<Status> TargetDrive::open_store() {
+Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   const TargetShardOptions& options = shard_.options;
   auto identity = co_await read_drive_identity(*drive_);
   if (identity.get_code() == ErrorCode::kNotFound) {
@@ -63,7 +63,13 @@ Task<Status> TargetDrive::open_store() {
   if (!records.is_ok()) co_return records.get_status();
 
   opened_commit_sequence_ = (*store)->get_statistics().commit_sequence;
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await witness_.start(shard_, **store, get_path()));
+  const std::function<void(const Status&)> report_no_space = [&](const Status& status) {
+    error_ =
+        make_error(ErrorCode::kNoSpace, "{}; free some space, and the drive opens", status.get_message());
+    spdlog::warn("{}", error_);
+    on_no_space();
+  };
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await witness_.start(shard_, **store, get_path(), report_no_space));
   store_ = std::move(*store);
   stored_revision_ = records->highest_metadata_revision.number;
   shard_.metadata_revision = std::max(shard_.metadata_revision, records->highest_metadata_revision);

@@ -20,7 +20,8 @@ class TargetDrive {
   ~TargetDrive();
 
   // Recovers the store and its records. A drive that cannot be used ends up failed or foreign.
-  Task<> open();
+  // On a full file system it calls `on_no_space` once, and completes only when there is space.
+  Task<> open(std::function<void()> on_no_space);
   // Closes the store of a drive that has not been registered, and hides its identity.
   void refuse(const Status& reason);
   // Makes the replicas known to the shard, and starts the scrub.
@@ -72,7 +73,7 @@ class TargetDrive {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  Task<Status> open_store();
+  Task<Status> open_store(std::function<void()> on_no_space);
   Task<> write_descriptor(VolumeId volume_id);
   Task<> write_metadata_revision();
   Task<bool> erase_descriptor(VolumeId volume_id);

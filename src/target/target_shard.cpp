@@ -92,9 +92,14 @@ class Shard final : public TargetShard {
 
  private:
   Task<> open_drive(TargetDrive& drive) {
-    co_await drive.open();
-    --opening_drive_count_;
-    open_completions_.notify_all();
+    bool is_awaited = true;
+    const std::function<void()> end_wait = [&] {
+      if (std::exchange(is_awaited, false)) --opening_drive_count_;
+      open_completions_.notify_all();
+    };
+    // A drive without space could install no epoch, so the other drives do not wait for it.
+    co_await drive.open(end_wait);
+    end_wait();
     if (!is_started_ || !drive.is_open()) co_return;
     mark_coverage("drive_opened_late");
     refuse_cloned_drives(&drive);

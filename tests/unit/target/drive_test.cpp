@@ -125,6 +125,33 @@ TEST(FullFileSystemTest, InstallCompletesOnceThereIsSpace) {
   EXPECT_TRUE(cluster.simulation.run_until([&] { return cluster.is_install_confirmed(0); }, 1s));
 }
 
+TEST(FullFileSystemTest, DriveWithoutSpaceDoesNotDelayTheRegistration) {
+  ScriptedCluster cluster(1);
+  ScriptedTarget& target = *cluster.targets[0];
+  target.disks.push_back(cluster.simulation.create_disk("full", 64 << 20));
+  cluster.start_target(0);
+  // A sparse copy of the drive file lacks the space that the store had reserved.
+  const auto original = std::exchange(target.disks[1], cluster.simulation.create_disk("full", 64 << 20));
+  for (const uint64_t offset_bytes : original->list_written_pages()) {
+    std::array<std::byte, kBlockSize> page{};
+    original->read_bytes(offset_bytes, page);
+    target.disks[1]->write_bytes(offset_bytes, page);
+  }
+  const std::unique_ptr<Drive> drive = target.disks[1]->open(*target.process);
+  const uint64_t allocated_bytes = original->list_written_pages().back() + 4 * kBlockSize;
+  ASSERT_TRUE(cluster.simulation.run_task(drive->allocate(0, allocated_bytes)).is_ok());
+  target.disks[1]->faults.is_full = true;
+  const Duration start_time = cluster.simulation.get_elapsed_time();
+  cluster.start_target(0);
+  EXPECT_LT(cluster.simulation.get_elapsed_time() - start_time, 1s);
+  const auto get_report = [&](int index) { return target.registration.drives(index).report(); };
+  EXPECT_EQ(get_report(0).health(), pb::DRIVE_HEALTH_OK);
+  EXPECT_THAT(get_report(1).error_message(), HasSubstr("is full"));
+  target.disks[1]->faults.is_full = false;
+  EXPECT_TRUE(
+      cluster.simulation.run_until([&] { return get_report(1).health() == pb::DRIVE_HEALTH_OK; }, 2s));
+}
+
 TEST_F(DriveTest, IdentifiesClonedBlankMissingAndForeignDrives) {
   ScriptedTarget& target = *targets[0];
   target.disks.insert(target.disks.begin(), target.disks[0]->clone());
