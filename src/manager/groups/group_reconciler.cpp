@@ -260,6 +260,7 @@ void GroupReconciler::reconcile(Group& group) {
                             std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
                               return assignment.replica != nullptr && !assignment.drive->has_been_reachable;
                             });
+  group.may_serve_elsewhere = may_originals_serve(state_, group);
   rule_out_unrecorded_epochs(state_, group);
   check_confirmation_timeouts(group);
   if (is_pending_epoch_valid(group) && install_pending_epoch(group) && state_.poll_majority(group))

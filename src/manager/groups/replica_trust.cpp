@@ -22,7 +22,7 @@ pb::WaitCause get_missing_proof(const ReplicaAssignment& assignment, uint64_t in
 
 pb::WaitCause get_missing_member_proof(const Group& group, const ReplicaAssignment& member) {
   // An epoch with one replica acknowledges no write, so its install record is the witness.
-  if (group.is_served_alone()) return pb::WAIT_CAUSE_NONE;
+  if (group.is_served_alone() && !group.may_serve_elsewhere) return pb::WAIT_CAUSE_NONE;
   return get_missing_proof(member, get_serving_incarnation(group, member));
 }
 
@@ -34,6 +34,7 @@ bool agrees_with_witness(const Drive& drive, uint64_t incarnation) {
 // Whether the reachable members supply every write of the last serving epoch to an unproven replica. A proven
 // in_sync member does not count: it serves by itself, as one that stayed up does, and the others rejoin.
 bool are_merge_sources_complete(const Group& group) {
+  if (group.may_serve_elsewhere) return false;
   boost::container::flat_set<const Target*> targets;
   int source_count = 0;
   bool has_known_tail = false;
@@ -84,6 +85,29 @@ bool is_proven(const Group& group, const ReplicaAssignment& assignment) {
 bool has_unknown_tail(const Group& group, const ReplicaAssignment& assignment) {
   return assignment.replica != nullptr &&
          get_missing_member_proof(group, assignment) == pb::WAIT_CAUSE_UNKNOWN_TAIL;
+}
+
+bool may_originals_serve(const ClusterState& state, const Group& group) {
+  const auto is_registered_member = [](const ReplicaAssignment& assignment) {
+    return assignment.replica != nullptr && assignment.drive->shard != nullptr;
+  };
+  const auto is_original = [&](const ReplicaAssignment& member) {
+    if (!is_registered_member(member)) return false;
+    const Drive& drive = *member.drive;
+    const uint64_t incarnation = member.replica->incarnation();
+    return drive.stored->incarnation() == incarnation || drive.shard->address == member.replica->address() ||
+           has_final_witness(drive, incarnation) || is_confirmed(drive, incarnation);
+  };
+  // Clients reach a replica only at the address in its record.
+  const auto has_lost_address = [&](const pb::Replica& replica) {
+    return std::ranges::any_of(state.shards, [&](const auto& entry) {
+      return entry.second.address == replica.address() && entry.second.incarnation != replica.incarnation();
+    });
+  };
+  return group.get_active().phase() == pb::GROUP_PHASE_SERVING &&
+         std::ranges::none_of(group.assignments, is_original) &&
+         std::ranges::any_of(group.assignments, is_registered_member) &&
+         std::ranges::none_of(group.get_active().replicas(), has_lost_address);
 }
 
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment) {

@@ -12,7 +12,7 @@
 
 #include <span>
 
-#include "manager/state/group.h"
+#include "manager/state/cluster_state.h"
 
 namespace twinblock::manager {
 
@@ -22,6 +22,10 @@ enum class Trust : uint8_t {
   kInMerge,   // It can be in_sync in a merge with all reachable members.
   kComplete,  // It holds every acknowledged write.
 };
+
+// A clone of a whole target looks like its reboot. Whether nothing shows that any process which the active
+// record names has stopped or can install an epoch, so that together they may still answer reads.
+bool may_originals_serve(const ClusterState& state, const Group& group);
 
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment);
 // It has lost no commit of the last serving epoch: it stayed up, or a witness or an operator says so.

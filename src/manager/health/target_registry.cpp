@@ -57,6 +57,35 @@ bool matches_seal(ClusterState& state, const pb::DriveInventory& inventory) {
          });
 }
 
+// Whether `incarnation` of the drive is in_sync, and no other in_sync replica of the group is running.
+bool is_last_running_copy(const Group& group, const Drive& drive, uint64_t incarnation) {
+  const pb::Replica* replica = group.find_assignment(drive.get_uuid())->replica;
+  return replica != nullptr && is_in_sync(*replica) && replica->incarnation() == incarnation &&
+         std::ranges::none_of(group.assignments, [&](const ReplicaAssignment& other) {
+           return other.drive != &drive && other.is_running() && is_in_sync(*other.replica);
+         });
+}
+
+// A clone can take the name of a silent original. The original takes it back if a group depends on it and
+// none depends on the clone, so the two never displace each other in turn.
+bool may_displace(ClusterState& state, const pb::RegisterShard& registration, const Shard& shard) {
+  const auto holds_last_copy = [](const Drive& drive, uint64_t incarnation) {
+    return std::ranges::any_of(drive.groups, [&](const auto& entry) {
+      return is_last_running_copy(*entry.second, drive, incarnation);
+    });
+  };
+  const auto is_needed = [&](const pb::DriveInventory& inventory) {
+    const Drive* drive = state.find_drive(inventory.report().drive_uuid());
+    return drive != nullptr && !has_final_witness(*drive, registration.incarnation()) &&
+           holds_last_copy(*drive, registration.incarnation());
+  };
+  // With a final witness or the same address, it is the delayed registration of a process that has exited.
+  return registration.address() != shard.address && std::ranges::any_of(registration.drives(), is_needed) &&
+         std::ranges::none_of(shard.target->drives, [&](const auto& entry) {
+           return holds_last_copy(*entry.second, shard.incarnation);
+         });
+}
+
 void update_rates(Shard& shard, TimePoint now) {
   const std::chrono::duration<double> interval = now - shard.rate_sample_time;
   if (interval < kRateInterval) return;
@@ -159,7 +188,7 @@ Status TargetRegistry::replace_earlier_sessions(Target& target, const pb::Regist
   std::vector<Shard*> replaced_shards;
   for (const auto& [index, shard] : target.shards) {
     const bool is_other_process = shard->incarnation != registration.incarnation();
-    if (is_other_process && !shard->is_silent) {
+    if (is_other_process && !shard->is_silent && !may_displace(state_, registration, *shard)) {
       return make_error(ErrorCode::kAlreadyExists, "another process is running as target {} at {:?}",
                         target.get_name(), shard->address);
     }

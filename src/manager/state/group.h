@@ -87,6 +87,7 @@ struct Group {
   Health health = Health::kOk;
   // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.
   bool is_epoch_disputed = false;
+  bool may_serve_elsewhere = false;        // See may_originals_serve.
   std::vector<pb::LostRange> lost_ranges;  // Of the last salvage in this term. The targets have them too.
   boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
 

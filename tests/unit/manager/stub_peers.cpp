@@ -75,7 +75,7 @@ void StubTarget::on_leader_connected() {
   pb::ControlMessage message;
   pb::RegisterShard& registration = *message.mutable_register_shard();
   registration.set_incarnation(incarnation_);
-  registration.set_address(name + ":1");
+  registration.set_address(address);
   registration.set_rack(rack);
   registration.set_highest_metadata_revision(metadata_revision);
   registration.set_metadata_term_id(metadata_term_id);

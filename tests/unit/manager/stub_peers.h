@@ -48,6 +48,7 @@ class StubTarget final : private ManagerConnection::Handler {
 
   Environment& environment;
   std::string name;
+  std::string address = name + ":1";
   std::string rack;
   std::vector<StubDrive> drives;
   std::map<uint64_t, pb::VolumeState> volumes;

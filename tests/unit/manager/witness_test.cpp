@@ -45,6 +45,16 @@ class WitnessTest : public MirrorFixture {
       target.crash();
     }
   }
+  // It has the name, credential and drives of `original`, on another host.
+  StubTarget& clone_target(const StubTarget& original) {
+    sim::Process& process = simulation.add_process(original.name, Role::kTarget);
+    StubTarget& clone = targets.emplace_back(process, process.get_network(), original.name, addresses);
+    clone.address = "clone-of-" + original.address;
+    clone.drives = original.drives;
+    clone.metadata_revision = original.metadata_revision;
+    clone.metadata_term_id = original.metadata_term_id;
+    return clone;
+  }
   StubTarget& add_target_with(const StubDrive& drive) {
     StubTarget& target = add_target();
     target.drives.push_back(drive);
@@ -62,6 +72,46 @@ TEST_F(WitnessTest, ReplicaWithoutWitnessWaitsUntilItsMirrorReturns) {
   EXPECT_OK(change_target(second->name, "DRAIN").get_status());
   EXPECT_EQ(run_admin("salvage_volume { name: 'v' }").get_code(), ErrorCode::kBusy);
   EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  second->start();
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, ClonesOfAllSilentMirrorsWaitUntilTheOriginalsDisplaceThem) {
+  start_copies();
+  const uint32_t epoch = get_group().epoch();
+  for (StubTarget* original : {first, second}) get_process(*original).pause();
+  simulation.run_for(20s);
+  for (const StubTarget* original : {first, second}) clone_target(*original).start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  EXPECT_EQ(get_group().epoch(), epoch);
+  for (StubTarget* original : {first, second}) get_process(*original).resume();
+  EXPECT_TRUE(complete_copies());
+  const uint32_t healthy_epoch = get_group().epoch();
+  simulation.run_for(60s);
+  EXPECT_EQ(get_group().epoch(), healthy_epoch);
+}
+
+TEST_F(WitnessTest, OnlyReplicaAtANewAddressWithoutAWitnessNeedsAConfirmation) {
+  start_copies(2, 2);
+  second->crash();
+  simulation.run_for(5s);
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(first->name));
+  const uint32_t epoch = get_group().epoch();
+  get_process(*first).pause();
+  simulation.run_for(20s);
+  clone_target(*first).start();
+  second->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  EXPECT_EQ(get_group().epoch(), epoch);
+  expect_admin("confirm_drives {}");
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, RebootedMirrorsThatExchangedTheirAddressesMerge) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  std::swap(first->address, second->address);
+  first->start();
   second->start();
   EXPECT_TRUE(complete_copies());
 }
