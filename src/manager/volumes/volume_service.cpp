@@ -86,13 +86,19 @@ void add_unlisted_volumes(const Volume& volume, const std::vector<Group*>& liste
                   fmt::join(names, ", "));
 }
 
-Status make_unknown_node_error(const Volume& volume, const std::string& node_name) {
+// For a node without an attachment. Release 1.0.0 and a metadata recovery keep no former nodes, so an unknown
+// name is an error only while another node may write.
+Status check_mistyped_node(const Volume& volume, const std::string& node_name) {
   std::set<std::string_view> holders;
-  for (const pb::AttachmentRecord& record : volume.get_state().attachments())
+  bool has_writer = false;
+  for (const pb::AttachmentRecord& record : volume.get_state().attachments()) {
     holders.insert(record.node_name());
-  return make_error(
-      ErrorCode::kNotFound, "nothing was fenced: volume {} has no record of node {}; it is attached by {}",
-      volume.get_name(), node_name, holders.empty() ? "no node" : fmt::to_string(fmt::join(holders, ", ")));
+    has_writer |= record.mode() != pb::ATTACHMENT_MODE_READ_ONLY;
+  }
+  if (!has_writer || is_former_node(volume, node_name)) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "nothing was fenced: volume {} has no record of node {}; it is attached by {}",
+                    volume.get_name(), node_name, fmt::join(holders, ", "));
 }
 
 bool is_being_salvaged(const Group* group) {
@@ -273,8 +279,7 @@ Status VolumeService::revoke_node(Volume& volume, const std::string& node_name, 
   std::erase_if(attachments, [&](const Attachment* attachment) {
     return volume.get_attachment_record(*attachment).node_name() != node_name;
   });
-  if (attachments.empty())
-    return is_former_node(volume, node_name) ? Status() : make_unknown_node_error(volume, node_name);
+  if (attachments.empty()) return check_mistyped_node(volume, node_name);
   for (const Attachment* attachment : attachments) {
     if (to_integer(attachment->id) > execution.record.object_version())
       return make_unknown_outcome_error(fmt::format("node {} has attached the volume since", node_name));
@@ -290,11 +295,13 @@ Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, Co
   const auto volume = find_volume(request.volume_name(), request.volume_id());
   if (!volume.is_ok()) co_return volume.get_status();
   TWINBLOCK_CO_RETURN_IF_ERROR(revoke_node(**volume, request.node_name(), execution));
+  const bool is_known_node = is_former_node(**volume, request.node_name());
   TWINBLOCK_CO_RETURN_IF_ERROR(
       co_await reconciler_.wait_for_fence(*volume, state_.environment.get_time() + kFenceTimeout));
   pb::AdminReply reply;
-  reply.set_message(
-      fmt::format("node {} is fenced from volume {}", request.node_name(), request.volume_name()));
+  reply.set_message(fmt::format("node {} {} volume {}", request.node_name(),
+                                is_known_node ? "is fenced from" : "has no attachment of",
+                                request.volume_name()));
   co_return reply;
 }
 

@@ -225,6 +225,21 @@ TEST_F(CommandLogTest, LogIsBoundedAndRefusesAResendThatItHasForgotten) {
   EXPECT_EQ(get_status().volume_count(), 1);
 }
 
+TEST_F(CommandLogTest, RepeatedFenceSucceedsAfterAMetadataRecovery) {
+  start_with_one_group();
+  EXPECT_OK(attach(add_node("a"), "EXCLUSIVE").get_status());
+  expect_admin(kFence);
+  crash_manager(0);
+  metadata.content.clear();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  expect_admin("recover_metadata {}");
+  expect_admin(kFence);
+  EXPECT_OK(attach(add_node("b"), "READ_ONLY").get_status());
+  EXPECT_EQ(expect_admin(kFence).message(), "node a has no attachment of volume v");
+  EXPECT_EQ(get_status().attachment_count(), 1);
+}
+
 TEST_F(CommandLogTest, FenceOfAMistypedNodeFailsAndNamesTheHolders) {
   start_with_one_group();
   for (const char* name : {"a", "b"}) EXPECT_OK(attach(add_node(name), "SHARED").get_status());
