@@ -1,5 +1,6 @@
 """The Debian packages, installed with dpkg into a private overlay of this machine's directories."""
 
+import configparser
 import os
 import subprocess
 from pathlib import Path
@@ -10,6 +11,20 @@ from harness.network import enter_network_namespace
 
 # It runs in new mount and pid namespaces, so its mounts and processes end with it.
 SCRIPT_PATH = Path(__file__).with_name("check_packages.sh")
+
+
+def test_target_unit_keeps_its_commit_counters_until_a_reboot():
+    services = {}
+    for path in (REPOSITORY_DIRECTORY / "packaging/systemd").glob("*.service"):
+        unit = configparser.ConfigParser(interpolation=None, strict=False)
+        unit.read(path)
+        services[path.stem] = unit["Service"]
+    target = services.pop("twinblock-target")
+    # With "restart", `systemctl stop` would remove the directory. So could another unit that shared it.
+    assert target["RuntimeDirectoryPreserve"] == "yes"
+    assert target["RuntimeDirectory"] not in [
+        service.get("RuntimeDirectory") for service in services.values()
+    ]
 
 
 def test_main_job_and_library_work_from_the_installed_packages(work_directory):
