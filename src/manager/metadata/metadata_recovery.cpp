@@ -5,6 +5,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/metadata/recovery_evidence.h"
+#include "manager/volumes/volume_deletions.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
 #include "protocol/volume_id_set.h"
@@ -53,12 +54,8 @@ class MetadataBuilder {
     add_deletions(shards);
     // Some drives may have missed a deletion.
     std::erase_if(undescribed_volume_ids_, [&](uint64_t id) { return deleted_ids_.contains(VolumeId{id}); });
-    std::erase_if(volumes_, [&](const auto& entry) {
-      const bool was_unknown = entry.first <= cluster_.last_volume_id() &&
-                               !old_keys.contains(fmt::format("{}{}", kVolumePrefix, entry.first));
-      return deleted_ids_.contains(VolumeId{entry.first}) ||
-             (was_unknown && has_replica_without(entry.second));
-    });
+    std::erase_if(volumes_, [&](const auto& entry) { return deleted_ids_.contains(VolumeId{entry.first}); });
+    erase_skipped_volumes(shards, old_keys);
     const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
     const uint32_t epoch_margin = kMinEpochMargin + random.draw_below(kMaxExtraEpochMargin);
     std::set<std::string> names;
@@ -152,14 +149,30 @@ class MetadataBuilder {
     highest_number_ = std::max(highest_number_, to_integer(deleted_ids_.get_highest_id()));
   }
 
+  // Leaves those volumes unknown that a copy has skipped, and keeps their ids for the next recovery.
+  void erase_skipped_volumes(const ShardInventories& shards, const std::set<std::string>& old_keys) {
+    for (const auto& [id, shard] : shards) {
+      for (const uint64_t volume_id : shard.volumes->target_list().unknown_volume_ids())
+        record_unknown_volume(cluster_, VolumeId{volume_id});
+    }
+    std::erase_if(volumes_, [&](const auto& entry) {
+      const bool was_unknown = may_have_been_unknown(cluster_, VolumeId{entry.first}) ||
+                               (entry.first <= cluster_.last_volume_id() &&
+                                !old_keys.contains(fmt::format("{}{}", kVolumePrefix, entry.first)));
+      return was_unknown && has_replica_without(entry.second);
+    });
+  }
+
   // A replica that was filled while the volume was unknown would return zeros for it.
   bool has_replica_without(const RecoveredVolume& volume) const {
     for (const pb::VolumeExtent& extent : volume.stored.state().volume().extents()) {
       for (const uint32_t group_id : extent.group_ids()) {
         if (!groups_.contains(group_id)) continue;
         for (const pb::Replica& replica : groups_.at(group_id).active().replicas()) {
-          if (is_in_sync(replica) && drive_uuids_.contains(replica.drive_uuid()) &&
-              !volume.drive_uuids.contains(replica.drive_uuid()))
+          // A drive that was restored to before its join lacks the replica too, and will not serve.
+          const auto installed = installed_epochs_.find({group_id, replica.drive_uuid()});
+          if (is_in_sync(replica) && installed != installed_epochs_.end() &&
+              installed->second >= replica.join_epoch() && !volume.drive_uuids.contains(replica.drive_uuid()))
             return true;
         }
       }
@@ -174,7 +187,10 @@ class MetadataBuilder {
       drive_uuids_.insert(drive.report().drive_uuid());
       for (const pb::ReplicaReport& replica : drive.replicas()) {
         pb::StoredGroup& group = add_group(replica.group_id());
-        group.set_last_epoch(std::max(group.last_epoch(), replica.installed_epoch()));
+        // A former replica knows a record that it has not installed.
+        group.set_last_epoch(
+            std::max({group.last_epoch(), replica.installed_epoch(), replica.active_record().epoch()}));
+        installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}] = replica.installed_epoch();
         installed_drive_uuids_[replica.group_id()].insert(replica.installed_drive_uuids().begin(),
                                                           replica.installed_drive_uuids().end());
         if (replica.active_record().epoch() > group.active().epoch())
@@ -260,7 +276,8 @@ class MetadataBuilder {
   std::set<uint64_t> undescribed_volume_ids_;  // Known only to nodes and to former assignments.
   VolumeIdSet deleted_ids_;
   std::set<std::string> drive_uuids_;
-  std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;  // By group.
+  std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;        // By group.
+  std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
   std::set<uint32_t> referenced_group_ids_;
   std::map<uint32_t, pb::StoredGroup> groups_;
   std::map<uint64_t, RecoveredVolume> volumes_;

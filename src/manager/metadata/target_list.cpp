@@ -38,6 +38,7 @@ pb::TargetList make_target_list(const ClusterState& state) {
     entry.set_name(name);
     for (const auto& [uuid, drive] : target.drives) entry.add_drive_checksums(compute_drive_checksum(uuid));
   }
+  *list.mutable_unknown_volume_ids() = state.cluster->unknown_volume_ids();
   list.set_is_incomplete(state.cluster->has_unknown_drives());
   bool awaits_missed_drives = false;
   for (const auto& [id, group] : state.groups) {

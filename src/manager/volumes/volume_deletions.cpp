@@ -8,6 +8,8 @@ namespace twinblock::manager {
 namespace {
 
 constexpr size_t kMaxListedCount = 20;
+// A list of this length stands for every volume.
+constexpr int kMaxRecordedUnknownCount = 1024;
 
 template <typename Value>
 std::string format_first_values(const std::set<Value>& values, std::string_view separator) {
@@ -23,12 +25,24 @@ void record_volume_deletion(ClusterState& state, Outbox& outbox, VolumeId id) {
     outbox.get_update(shard).add_recorded_deletion_ids(to_integer(id));
 }
 
-void register_absent_volume(const ClusterState& state, Outbox& outbox, Shard& shard, VolumeId id) {
+void register_absent_volume(ClusterState& state, Outbox& outbox, Shard& shard, VolumeId id) {
   if (state.deleted_volume_ids->contains(id))
     return outbox.get_update(shard).add_deleted_volume_ids(to_integer(id));
   spdlog::warn("target {} holds volume {}, which the metadata neither lists nor records as deleted",
                shard.target->get_name(), to_integer(id));
   shard.unknown_volume_ids.insert(to_integer(id));
+  if (may_have_been_unknown(*state.cluster, id)) return;
+  record_unknown_volume(state.edit_cluster(), id);
+  ++state.drive_set_version;
+}
+
+bool may_have_been_unknown(const pb::StoredCluster& cluster, VolumeId id) {
+  return cluster.unknown_volume_ids_size() >= kMaxRecordedUnknownCount ||
+         std::ranges::count(cluster.unknown_volume_ids(), to_integer(id)) > 0;
+}
+
+void record_unknown_volume(pb::StoredCluster& cluster, VolumeId id) {
+  if (!may_have_been_unknown(cluster, id)) cluster.add_unknown_volume_ids(to_integer(id));
 }
 
 bool has_unknown_volumes(const ClusterState& state) {

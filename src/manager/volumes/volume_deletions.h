@@ -9,7 +9,10 @@ namespace twinblock::manager {
 
 void record_volume_deletion(ClusterState& state, Outbox& outbox, VolumeId id);
 // For a volume that a shard's registration lists and the metadata lacks.
-void register_absent_volume(const ClusterState& state, Outbox& outbox, Shard& shard, VolumeId id);
+void register_absent_volume(ClusterState& state, Outbox& outbox, Shard& shard, VolumeId id);
+// Whether a copy may have skipped the volume. A majority stores the list before that copy's epoch begins.
+bool may_have_been_unknown(const pb::StoredCluster& cluster, VolumeId id);
+void record_unknown_volume(pb::StoredCluster& cluster, VolumeId id);
 
 bool has_unknown_volumes(const ClusterState& state);
 void add_unknown_volume_problem(const ClusterState& state, pb::ClusterStatus& status);

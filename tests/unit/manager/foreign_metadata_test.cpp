@@ -85,6 +85,19 @@ TEST_F(ForeignMetadataTest, RecoveryRestoresAnUnknownVolume) {
   EXPECT_TRUE(wait_for_health("ok"));
 }
 
+TEST_F(ForeignMetadataTest, RecoveryRestoresAnUnknownVolumeBesideADriveWithoutItsReplica) {
+  erase_volume_record();
+  restart_manager([this] {
+    metadata.content.clear();
+    second->crash();
+    second->drives[0].replicas.clear();
+    second->volumes.clear();
+    second->start();
+  });
+  expect_admin("recover_metadata {}");
+  EXPECT_EQ(show_volume("v").volume().volume().volume_id(), 1);
+}
+
 TEST_F(ForeignMetadataTest, RecoveryLeavesAVolumeUnknownIfACurrentReplicaLacksIt) {
   erase_volume_record();
   EXPECT_OK(change_target(first->name, "DRAIN").get_status());
@@ -93,6 +106,19 @@ TEST_F(ForeignMetadataTest, RecoveryLeavesAVolumeUnknownIfACurrentReplicaLacksIt
   simulation.run_for(5s);
   EXPECT_EQ(get_status().volume_count(), 0);
   EXPECT_THAT(get_status().DebugString(), HasSubstr("delete-unknown-volumes 1`"));
+}
+
+TEST_F(ForeignMetadataTest, VolumeThatACopySkippedStaysUnknownAfterTheLossOfAllMetadata) {
+  erase_volume_record();
+  EXPECT_OK(change_target(first->name, "DRAIN").get_status());
+  simulation.run_for(10s);
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    restart_manager([this] { metadata.content.clear(); });
+    expect_admin("recover_metadata {}");
+    simulation.run_for(5s);
+    EXPECT_EQ(get_status().volume_count(), 0);
+    EXPECT_THAT(get_status().DebugString(), HasSubstr("delete-unknown-volumes 1`"));
+  }
 }
 
 TEST_F(ForeignMetadataTest, RecoveryKeepsADeletionThatBothReplicasMissed) {

@@ -219,6 +219,34 @@ TEST_F(LeadershipTest, NodeThatClaimsANewerEpochDoesNotBlockFailover) {
   EXPECT_EQ(get_group().epoch(), 2);
 }
 
+TEST_F(LeadershipTest, StatusNamesAnEpochThatOnlyANodeKnows) {
+  start_with_one_group();
+  add_node("a").epochs[get_group().group_id()] = 99;
+  StubTarget& absent_target = get_replica_target(0);
+  crash_manager(0);
+  absent_target.crash();
+  start_manager_process(0);
+  simulation.run_for(90s);
+  EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("a node has seen a later epoch"));
+}
+
+TEST_F(LeadershipTest, RecoveryContinuesAboveAnEpochThatOnlyAFormerReplicaKnows) {
+  constexpr uint32_t kLastEpoch = 100000;
+  start_with_one_group();
+  StubTarget& former_target = get_replica_target(1);
+  StubTarget& lost_target = get_replica_target(0);
+  crash_manager(0);
+  lost_target.crash();
+  pb::GroupRecord& record = *former_target.drives[0].replicas.begin()->second.mutable_active_record();
+  record.set_epoch(kLastEpoch);
+  record.mutable_replicas()->RemoveLast();
+  replace_metadata({});
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  simulation.run_for(90s);
+  expect_admin("salvage_volume { name: 'v' }");
+  EXPECT_GT(get_group().epoch(), kLastEpoch);
+}
+
 TEST_F(LeadershipTest, DetachOfVolumeThatRecoveryMissedIsNotConfirmed) {
   start_with_one_group();
   StubNode& node = add_node("a");
