@@ -24,8 +24,8 @@ RunOptions get_search_options(const std::string& mark) {
   static const std::map<std::string, RunOptions> kOptions = {
       {"copy_of_deleted_volume", {.allowed_faults = {"drain", "target_pause", "volume_change"}}},
       {"drive_opened_late", {.allowed_faults = {"clock", "slow_drive", "target_crash"}}},
-      {"l4_rewrite", {.allowed_faults = {"total_power_loss"}}},
-      {"manager_command_joined", {.allowed_faults = {"resent_command"}}},
+      {"l4_rewrite", {.allowed_faults = {"last_commit_rot"}, .destroys_data = true}},
+      {"manager_command_joined", {.allowed_faults = {"fence", "manager_pause", "target_pause"}}},
       {"manager_unrecovered_volume", {.destroys_data = true}},
       {"retained_block_restored", {.allowed_faults = {"outage_rot"}, .destroys_data = true}},
       {"torn_block_accepted", {.allowed_faults = {"site_target_loss"}, .destroys_data = true}},

@@ -86,7 +86,7 @@ int run_main(int argument_count, char** arguments) {
       ->delimiter(',')
       ->check(CLI::IsMember(list_rule_names()));
   app.add_option("--check-rules", checked_rules,
-                 "Disable each rule in turn; fail unless some seed then fails")
+                 "Disable each rule, or each of --disable-rule, in turn; fail unless some seed then fails")
       ->check(CLI::IsMember({"core", "all"}));
   app.add_flag("--coverage", prints_coverage, "Print how often each coverage mark, fault and check ran");
   std::string source_directory;
@@ -106,7 +106,7 @@ int run_main(int argument_count, char** arguments) {
   }
   run.trace_level = spdlog::level::from_str(trace_level);
   if (seed) return replay_seed(*seed, run, prints_coverage);
-  if (!checked_rules.empty()) return check_rules(runner, checked_rules == "all") ? 0 : 1;
+  if (!checked_rules.empty()) return check_rules(runner, checked_rules == "all", run.disabled_rules) ? 0 : 1;
   if (seeds_per_job) runner.seed_count = *seeds_per_job * runner.job_count;
   if (runner.seed_count == UINT64_MAX && runner.duration_seconds == 0) runner.duration_seconds = 60;
   const RunnerReport report = run_seeds(runner, run);

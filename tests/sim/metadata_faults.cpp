@@ -2,6 +2,16 @@
 #include "sim/fault_injector.h"
 
 namespace twinblock::sim {
+namespace {
+
+bool holds_replica(const TargetNode& target, const ActiveRecords& records) {
+  return std::ranges::any_of(records, [&](const auto& entry) {
+    return std::ranges::count(entry.second.rbegin()->second.replicas(), target.get_name(),
+                              &pb::Replica::target_name) > 0;
+  });
+}
+
+}  // namespace
 
 // If this attempt to recover is refused, the operator repeats it after the faults. Giving up
 // targets that are only late must not return old data either.
@@ -34,17 +44,25 @@ void FaultInjector::restore_failover_backup() {
   const uint64_t expected_count = count + random_.draw_below(4);
   context_.simulation.run_until([&] { return count >= expected_count; }, 1s);
   MetadataContent backup = cluster_.metadata.content;
-  run_bursts(1500ms);
+  // In the shorter time, only the new replicas learn of the activation.
+  run_bursts(draw_boolean(random_)
+                 ? 1500ms
+                 : 3 * context_.scenario.metadata_latency + 12 * context_.scenario.get_request_time());
   if (!replace_metadata(std::move(backup), 1500ms)) return;
   for (ClientMachine& client : clients_) {
     if (draw_boolean(random_, 0.8)) stop_node(client, true, {}, 2s);
   }
+  const bool stops_only_replicas = draw_boolean(random_);
+  const Duration outage = choose_value<Duration>(random_, {10s, 10s, 10s, 70s});  // R6 waits for 60 s.
   for (TargetNode& target : cluster_.targets) {
-    if (&target == &former_target || draw_boolean(random_, 0.2)) continue;
+    if (&target == &former_target ||
+        (stops_only_replicas ? !holds_replica(target, damage_.get_active_records())
+                             : draw_boolean(random_, 0.2)))
+      continue;
     // Two majorities of the targets may then share only a restored one.
     const bool is_restored =
         context_.scenario.damage_scope == DamageScope::kAnyTarget && draw_boolean(random_, 0.4);
-    stop_node(target, draw_boolean(random_), {}, is_restored ? 1500ms : 10s);
+    stop_node(target, draw_boolean(random_), {}, is_restored ? 1500ms : outage);
     if (is_restored) restore_disks(target, snapshots);
   }
   // With enough changes, the revision of the backup would pass the real one.

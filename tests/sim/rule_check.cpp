@@ -171,10 +171,12 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
 
 }  // namespace
 
-bool check_rules(RunnerOptions options, bool includes_slow_rules) {
+bool check_rules(RunnerOptions options, bool includes_slow_rules,
+                 const std::set<ProtocolRule>& selected_rules) {
   options.prints_failures = false;
   bool are_all_caught = check_rule_list();
   for (const Rule& rule : list_rules()) {
+    if (!selected_rules.empty() && !selected_rules.contains(rule.id)) continue;
     if (includes_slow_rules || rule.search != Search::kSlow) are_all_caught &= check_rule(rule, options);
   }
   return are_all_caught;

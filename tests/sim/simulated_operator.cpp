@@ -266,7 +266,12 @@ bool SimulatedOperator::is_explained(const pb::Problem& problem) {
     case pb::WAIT_CAUSE_PROPOSED_EPOCH:
       return oracle_.may_doubt_proposal();
     case pb::WAIT_CAUSE_NO_CURRENT_COPY:
-      return holds_for_groups(&LossOracle::may_need_salvage);
+      // A salvage moves to an added target only when it is requested again.
+      return std::ranges::all_of(problem.group_ids(), [this](uint32_t id) {
+        return oracle_.may_need_salvage(GroupId{id}) ||
+               (cluster_.targets.size() > context_.scenario.target_count &&
+                damage_.get_stored_group(GroupId{id}).active().phase() == pb::GROUP_PHASE_SALVAGING);
+      });
     case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
       return holds_for_groups(&LossOracle::may_hide_epoch);
     case pb::WAIT_CAUSE_UNPROVEN_REPLICA:
@@ -305,11 +310,6 @@ bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
       return is_explained(*problem) && resolve_wait(status, *problem);
   }
   if (add_target()) return true;
-  // A salvage moves to the added target only when it is requested again.
-  const pb::Problem* salvage_problem = find_problem(status, pb::WAIT_CAUSE_NO_CURRENT_COPY);
-  if (salvage_problem != nullptr && cluster_.targets.size() > context_.scenario.target_count &&
-      is_any_group_recovering())
-    return salvage_volumes(*salvage_problem);
   // One command ends the waits of all groups, so it would also end one that is a defect.
   if (!std::ranges::all_of(status.problems(), std::bind_front(&SimulatedOperator::is_explained, this)))
     return false;
