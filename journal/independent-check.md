@@ -2,12 +2,12 @@
 
 The product's history recorder and checker share authors, and so assumptions, with the product. `tests/independent`
 shares no code with them. A model that had not read `src/` wrote it, with its own NBD and NVMe/TCP initiators and the C
-API through ctypes. Two more models, which had read parts of `src/` but written none of it, extended it.
+API through ctypes. Three more models, which had read parts of `src/` but written none of it, extended it.
 
 ```sh
 tests/independent/run                                  # as root; about 3 minutes
 tests/independent/run --seed 4 --random-seconds 170    # the seed fixes the choice of faults, not the workload
-tests/independent/run --drive-size 192M --encrypt      # more reclaim, and TLS for block data
+tests/independent/run --drive-size 192M --no-encrypt   # more reclaim, and block data in plain text
 scripts/test-guest -k independent                      # ublk, nbd-device and the kernel's NVMe host
 ```
 
@@ -34,23 +34,31 @@ scripts/test-guest -k independent                      # ublk, nbd-device and th
 | A large read may use either replica | 1.5% of reads are long, and are part of the history | Host, guest |
 | A preallocated drive keeps the same promises | Two of the four drives are preallocated, and small enough for their zones to be reused | Host |
 | IO continues without managers | Every node completes a request while all are dead | Host |
+| A write that returned `TWINBLOCK_FENCED` takes no later effect | Its reply is its deadline | C API |
+| A resend never lands over newer data, or after a fence | A request lasts from its first transmission to its last reply, and a reconnect is no new attachment | NBD, NVMe/TCP, QEMU |
+| Requests that never overlap outlast daemon crashes | No read or write fails; a repeated discard may, see the findings | NBD, NVMe/TCP, QEMU |
+| A restarted replica or an etcd backup never serves old data | Readers that attached earlier, and have seen no write, read while the mirror is absent | C API |
+| Service and every copy return with the mirror | `volume verify` and a read of every block, with no command unless a drive no longer opens | Host |
+| One command ends the wait after a site power loss | The one that the status names; then every block is read without the absent target | Host |
 
 Not checked here; `tests/cluster`, `tests/guest` and the simulator cover them with the product's own checker:
 
-- The daemon's resumption after a crash. The kernel then resends writes, which the checker would rightly report.
+- The resends of the kernel's own drivers.
 - Reservation types other than write-exclusive, rate limits, access control, revocation, and whether encryption hides data.
-- Full, hung or rolled-back drives; scrub, salvage and `recover-metadata`; wrong clocks.
+- Full or hung drives, wrong clocks, and whether a salvage or a corruption of all copies loses more blocks than it must.
 - Scale, reconnect storms and latency during a rebuild. Each volume holds 10 MiB, so few faults hit a rebuild.
 - That a write is on every copy at the instant of its acknowledgement, and copies byte for byte without `volume verify`.
 
 ## Method
 
-The local cluster has 3 managers and 4 targets. 15 nodes with 2 to 4 threads use two shared volumes (2 and 3 copies)
+In the scenario `failover`, the cluster has 3 managers and 4 targets. 15 nodes with 2 to 4 threads use two shared volumes (2 and 3 copies)
 and three exclusive volumes with read-only readers. 60% of requests go to 32 blocks per volume, and the rest to 2,044.
 0.3% of writes and 1.5% of reads are up to 336 KiB long. 2% of writes start a burst of 24, which obtains a range lock. Two threads share each NBD
 or NVMe connection, and every second library thread uses `twinblock_submit`. `scenario.py` prints its faults.
+`damage` and `outage` use 5 targets with two drives and two shards each. In `resend`, stock `qemu-nbd` is a reconnecting client that
+exports the volume again to the recorder.
 
-Every run also tests the checker. It appends 15 falsified endings to a recorded block history, such as a stale read, a
+Every run also tests the checker. It appends 17 falsified endings to a recorded block history, such as a stale read, a
 torn block, a write that takes effect after a fence and two compare-and-write winners. Each must be rejected, and a
 valid twin of each accepted.
 
@@ -59,6 +67,7 @@ valid twin of each accepted.
 | Build | Result |
 |---|---|
 | Targets accept a range-locked write without its lock (L7) | 94 violations |
+| Release 1.0.0, with two command lines adapted | 554 violations in `resend`, and 3 in `damage` |
 | Targets ignore fences (T1) | **Passed** at first; 77 violations with the step below |
 | An NBD handshake does not wait for closed connections | 13 to 15 violations in each of 4 runs of `reconnects.py` |
 | A new NVMe controller does not close its predecessor | 15 violations in each of 4 runs of `reconnects.py` |
@@ -87,6 +96,8 @@ writes of rarely used blocks, and the other writers overwrote those before anybo
 | One machine, tmpfs, 10 or 40 s of random faults | 013db2c | 3 | 1,205,103 | 9.789 s | 0 |
 | QEMU guest | 013db2c | 1 | 7,325 | 1.475 s | 0 |
 | 10 machines | 013db2c | 1 | 329,122 | 9.751 s | 0, with the clock offset subtracted |
+| One machine, all four scenarios | cb3766a, c38a011 | 2 | 1,174,439 | 9.765 s | 0 |
+| One machine, single new scenarios, 10 to 60 s of random faults | 910af56, cb3766a | 9 | 1,049,113 | 9.754 s | 0 |
 
 The first two rows are from before the check was extended, and tolerated 0.25 s. [testing.md](../docs/testing.md) lists the
 faults on 10 machines. There, `history check` also passed 1,082,136 operations at 5cbe4c1 and 1,029,064 at 175a275. The hot
@@ -117,3 +128,16 @@ These ran at 9a54483, and are not in CI.
 - The recorder now measures its own pauses above 0.25 s, such as those that the host of a virtual machine causes, because
   the promise excludes them.
 - After a power loss on all targets, a few shared partial writes failed with the documented "outcome unknown" error of L4.
+- Clients whose requests never overlap got IO errors after daemon crashes: 101 in 103,231 requests, 2 of them through QEMU. All
+  were discards of a range that the client had discarded before. The daemon cannot tell those from a resend, so the check
+  permits and counts them. At c38a011 there were still 64 in 36,365. The workload repeats 9 ranges per thread.
+- After `cluster stop` and a reboot, three of four targets wait for `confirm-drives`, although every drive is sealed: a metadata
+  backup and images from one earlier stop would match each other. The manual said otherwise, and the command answered that
+  nothing had waited. One of two targets also needs `confirm-metadata`.
+- Wrong guess: faults on one target's drives never need an operator. After a reboot of its mirror they do, and an old image can
+  replace the last complete copy during a rebuild. The scenarios then follow the status.
+- Wrong guess: reading every block repairs every copy. In one run of `damage` a read failed after the next step had destroyed
+  the mirror of a damaged drive. Its files were not kept, so the cause is inferred: 2 of about 40 later `volume verify` runs found damage
+  that the reads had missed. Each step now waits until the scrub has repaired every copy.
+- One search exceeded its limit. The recorder counted each reconnect to a fenced QEMU as a new attachment, so thousands of failed
+  writes had no deadline, which is the likely cause. They now keep the fence as their deadline.

@@ -48,7 +48,10 @@ class Recorder:
     def __init__(self, options):
         self.options, self.record = options, Record(options.output)
         self.tags = itertools.count(random.getrandbits(36) << 26 | 1)
-        self.is_stopping = False
+        self.is_stopping, self.identity = False, None
+
+    def is_resending(self):
+        return "," in self.options.interface
 
     def encode_sectors(self, first_sector, tags):
         return b"".join(
@@ -160,9 +163,15 @@ class Recorder:
         attachment = attach_volume(
             options.interface, options.volume, options.node, options.mode, options.preempt
         )
-        self.identity = {"volume": options.volume, "node": options.node, "attachment": next(self.tags)}
-        details = {"interface": options.interface.split(",")[0], "mode": options.mode, "pid": attachment.pid}
-        self.record.append_event("attach", start, **self.identity, **details)
+        # The reconnect of a resending client is no new attachment, so a fence still applies to it.
+        if self.identity is None or not self.is_resending():
+            self.identity = {"volume": options.volume, "node": options.node, "attachment": next(self.tags)}
+            details = {
+                "interface": options.interface.split(",")[0],
+                "mode": options.mode,
+                "pid": attachment.pid,
+            }
+            self.record.append_event("attach", start, **self.identity, **details)
         try:
             if options.idle:
                 signal.sigwait([signal.SIGCONT])
@@ -202,7 +211,7 @@ class Recorder:
             except (AttachError, OSError) as error:
                 print(f"{self.options.node}: {error}", file=sys.stderr)
                 time.sleep(0.5)
-            if not self.is_stopping and "," not in self.options.interface:
+            if not self.is_stopping and not self.is_resending():
                 fence_node(self.record, self.options.volume, self.options.node)
         return 0
 
