@@ -65,6 +65,9 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   // The two ends of the message that fired a trigger last, which later faults prefer.
   std::array<std::pair<const Process*, const Process*>, kTriggerCount> trigger_links{};
   bool are_faults_active = false;
+  // Linux resends an NBD request after each timeout without limit. While IO can only time out, it therefore
+  // sees a reply only if its own timeout exceeds that of the daemon.
+  Duration min_nbd_request_timeout{};
   std::function<void(const history::FenceEvent&)> fence_observer;
   // Sees each data request other than a probe or settle, just before it is sent.
   std::function<void(const Process& source, const Process& destination)> request_observer;

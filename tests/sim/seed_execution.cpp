@@ -107,7 +107,7 @@ class SeedExecution {
     if (!expect_ok("healing", "the cluster is unavailable", operator_.wait_for_availability())) return;
     for (ClientMachine& client : clients_) client.start_burst();
     simulation_.run_for(1s);
-    operator_.replace_destroyed_targets();
+    if (wait_for_io_timeouts()) operator_.replace_destroyed_targets();
   }
 
   void wait_for_healing() {
@@ -121,6 +121,14 @@ class SeedExecution {
       return true;
     context_.report_violation("healing", "a request, attach or detach of a client does not return");
     return false;
+  }
+
+  // Every call must also return while a volume cannot be served.
+  bool wait_for_io_timeouts() {
+    context_.min_nbd_request_timeout = 30s;  // The default of Linux.
+    const bool are_idle = wait_for_idle_clients();
+    context_.min_nbd_request_timeout = {};
+    return are_idle;
   }
 
   bool is_forgotten(const VolumeScenario& volume) {
@@ -142,8 +150,9 @@ class SeedExecution {
 
   // G4, before any read of the final checks can repair a block.
   void check_convergence() {
-    // The clients would wait for that volume for ever.
+    // IO to a forgotten volume can only fail.
     if (std::ranges::any_of(scenario_.volumes, std::bind_front(&SeedExecution::is_forgotten, this))) {
+      if (!wait_for_io_timeouts()) return;
       for (ClientMachine& client : clients_) client.crash();
     }
     if (!wait_for_idle_clients()) return;

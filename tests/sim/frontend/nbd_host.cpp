@@ -146,7 +146,10 @@ class NbdHost final : public Host {
       link.initiator->close();
     });
     Timer timer(expiry);
-    if (request_timeout_) process_.arm_timer(timer, process_.get_time() + *request_timeout_);
+    if (request_timeout_) {
+      process_.arm_timer(timer,
+                         process_.get_time() + std::max(*request_timeout_, context_.min_nbd_request_timeout));
+    }
     link.initiator->observe_next_request({[&] { observe_command(request, link.connection); },
                                           [&] { observe_data(request, *link.connection); }});
     const uint32_t error =
