@@ -88,6 +88,12 @@ Result<DriveList> MaintenanceService::select_drives(const pb::ChangeTarget& requ
   if (target == state_.targets.end()) {
     return make_error(ErrorCode::kNotFound, "target {} does not exist", request.target_name());
   }
+  // The delayed request of a process that has exited would exclude its successor for kMaxStopTime.
+  for (const auto& [index, shard] : target->second.shards) {
+    if (request.incarnation() == 0 || request.incarnation() == shard->incarnation) continue;
+    return make_error(ErrorCode::kNotFound, "target {} runs as incarnation {}, not {}", request.target_name(),
+                      shard->incarnation, request.incarnation());
+  }
   DriveList drives;
   for (const auto& [uuid, drive] : target->second.drives) {
     if (request.drive().empty() || request.drive() == uuid || request.drive() == drive->stored->path()) {

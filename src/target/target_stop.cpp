@@ -27,6 +27,7 @@ Task<Status> request_planned_stop(Environment& environment, Network& control_net
   pb::AdminRequest request;
   request.mutable_change_target()->set_target_name(options.target_name);
   request.mutable_change_target()->set_action(pb::TARGET_ACTION_PREPARE_STOP);
+  request.mutable_change_target()->set_incarnation(options.incarnation);
   const TimePoint deadline = environment.get_time() + kPlannedStopTimeout;
   Status status = (co_await manager.call_admin(request, deadline)).get_status();
   if (status.get_code() == ErrorCode::kBusy)

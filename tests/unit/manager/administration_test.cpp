@@ -84,6 +84,23 @@ TEST_F(AdministrationTest, PreparedStopStartsNoCopyAndProtectsLastCopy) {
   EXPECT_EQ(replacement.permission_count, 0);
 }
 
+TEST_F(AdministrationTest, DelayedStopRequestDoesNotExcludeTheNextIncarnation) {
+  start_with_one_group();
+  const auto prepare_stop = [&](uint64_t incarnation) {
+    return run_admin(fmt::format(
+        "change_target {{ target_name: 'target-1' action: TARGET_ACTION_PREPARE_STOP incarnation: {} }}",
+        incarnation));
+  };
+  const uint64_t previous_incarnation = get_status().targets(0).incarnation();
+  targets[0].crash();
+  targets[0].start();
+  simulation.run_for(5s);
+  EXPECT_EQ(prepare_stop(previous_incarnation).get_code(), ErrorCode::kNotFound);
+  EXPECT_EQ(get_target_state("target-1"), "up");
+  EXPECT_OK(prepare_stop(get_status().targets(0).incarnation()).get_status());
+  EXPECT_EQ(get_target_state("target-1"), "stopping");
+}
+
 TEST_F(AdministrationTest, PreparedStopExpires) {
   start_with_one_group();
   StubTarget& stopped = get_replica_target(0);
