@@ -254,10 +254,12 @@ class StatusBuilder {
       status_.set_capacity_bytes(status_.capacity_bytes() + status.capacity_bytes());
       status_.set_used_bytes(status_.used_bytes() + status.used_bytes());
     }
-    // A drive that the target reports as unusable is listed once, with the reason.
+    // A drive that the target reports as unusable is listed once, with the reason. A moved one is
+    // another drive, which the operator must identify by its UUID.
     for (const auto& [index, shard] : drive.target->shards) {
       for (const pb::DriveStatus& rejected : shard->rejected_drives) {
-        if (drive.shard != nullptr || rejected.path() != status.path()) continue;
+        if (drive.shard != nullptr || rejected.path() != status.path() || rejected.state() == "moved")
+          continue;
         status.set_state(rejected.state());
         status.set_error_message(rejected.error_message());
       }
@@ -274,7 +276,9 @@ class StatusBuilder {
                                        heartbeat.recovery_bytes_received());
     status.set_repaired_block_count(status.repaired_block_count() + heartbeat.repaired_block_count());
     for (const pb::DriveStatus& drive : shard.rejected_drives) {
-      if (std::ranges::count(status.drives(), drive.path(), &pb::DriveStatus::path) > 0) continue;
+      if (drive.state() != "moved" &&
+          std::ranges::count(status.drives(), drive.path(), &pb::DriveStatus::path) > 0)
+        continue;
       *status.add_drives() = drive;
       add_drive_problem(drive, *shard.target, {});
     }

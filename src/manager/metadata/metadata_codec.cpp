@@ -185,6 +185,10 @@ Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& clust
   return store.commit({encode_cluster(cluster)});
 }
 
+Mutation encode_drive(const pb::StoredDrive& drive) {
+  return {std::string(kDrivePrefix) + drive.uuid(), drive.SerializeAsString()};
+}
+
 Mutation encode_voters(const pb::StoredVoters& voters) {
   return {std::string(kVotersKey), voters.SerializeAsString()};
 }

@@ -33,6 +33,7 @@ constexpr std::string_view kVolumePrefix = "volume/";
 Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster);
 Mutation encode_voters(const pb::StoredVoters& voters);
 Mutation encode_revoked_serials(const pb::StoredNumbers& serials);
+Mutation encode_drive(const pb::StoredDrive& drive);
 Mutation encode_group(const pb::StoredGroup& group);
 Mutation encode_volume(const pb::StoredVolume& volume);
 

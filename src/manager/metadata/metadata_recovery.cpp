@@ -286,7 +286,10 @@ class MetadataBuilder {
 class MetadataRecovery final : public TermHandler {
  public:
   MetadataRecovery(const TermContext& context, const MetadataSnapshot& snapshot, pb::StoredCluster cluster)
-      : context_(context), cluster_(std::move(cluster)), revoked_serials_(decode_revoked_serials(snapshot)) {
+      : context_(context),
+        cluster_(std::move(cluster)),
+        revoked_serials_(decode_revoked_serials(snapshot)),
+        old_drive_uuids_(decode_drive_uuids(snapshot)) {
     cluster_.set_is_stale(true);
     for (const auto& [key, value] : snapshot) {
       if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix) ||
@@ -425,6 +428,10 @@ class MetadataRecovery final : public TermHandler {
     pb::StoredNumbers revocations;
     revocations.mutable_values()->Add(serials.begin(), serials.end());
     std::vector<Mutation> mutations = builder.encode_records(old_keys_);
+    for (const pb::StoredDrive& drive : evidence.list_original_drives(shards_)) {
+      // An existing record has witnesses.
+      if (!old_drive_uuids_.contains(drive.uuid())) mutations.push_back(encode_drive(drive));
+    }
     mutations.push_back(encode_revoked_serials(revocations));
     mutations.push_back(encode_voters(evidence.make_voters()));
     return mutations;
@@ -491,6 +498,7 @@ class MetadataRecovery final : public TermHandler {
   TermContext context_;
   pb::StoredCluster cluster_;
   std::set<uint64_t> revoked_serials_;
+  std::set<std::string> old_drive_uuids_;
   std::set<std::string> old_keys_;
   bool has_unsaved_targets_ = false;
   ShardInventories shards_;

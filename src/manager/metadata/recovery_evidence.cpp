@@ -175,6 +175,30 @@ bool RecoveryEvidence::are_all_writes_reported() const {
          2 * std::ssize(unreliable_targets_) < target_list_.targets_size();
 }
 
+std::vector<pb::StoredDrive> RecoveryEvidence::list_original_drives(const ShardInventories& shards) const {
+  std::map<uint32_t, std::string_view> listed_targets;  // By drive checksum.
+  for (const pb::ListedTarget& target : target_list_.targets()) {
+    for (const uint32_t checksum : target.drive_checksums()) listed_targets.emplace(checksum, target.name());
+  }
+  std::map<std::string, std::map<std::string_view, std::string>> paths;  // By drive UUID and target name.
+  for (const auto& [id, shard] : shards) {
+    for (const pb::DriveInventory& drive : shard.registration.drives()) {
+      if (is_readable(drive)) paths[drive.report().drive_uuid()][shard.peer.name] = drive.report().path();
+    }
+  }
+  std::vector<pb::StoredDrive> drives;
+  for (auto& [uuid, target_paths] : paths) {
+    const auto listed = listed_targets.find(compute_drive_checksum(uuid));
+    if (listed == listed_targets.end() || (target_paths.size() == 1 && target_paths.contains(listed->second)))
+      continue;
+    pb::StoredDrive& drive = drives.emplace_back();
+    drive.set_uuid(uuid);
+    drive.set_target_name(std::string(listed->second));
+    drive.set_path(target_paths[listed->second]);
+  }
+  return drives;
+}
+
 pb::StoredVoters RecoveryEvidence::make_voters() const {
   pb::StoredVoters voters;
   if (feature_level_ >= FeatureLevel::kLevel2)

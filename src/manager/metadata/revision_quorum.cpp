@@ -254,7 +254,9 @@ void RevisionQuorum::confirm_drives() {
 }
 
 Result<std::set<std::string>> RevisionQuorum::confirm_metadata() {
-  if (std::ranges::none_of(state_.targets, [](const auto& entry) { return can_vote(&entry.second); }))
+  // A moved drive can vote only after `confirm-drives`, which needs verified metadata.
+  if (std::ranges::none_of(state_.targets, [](const auto& entry) { return can_vote(&entry.second); }) &&
+      std::ranges::none_of(state_.drives, [](const auto& entry) { return entry.second.is_move_unconfirmed; }))
     return Status(ErrorCode::kUnavailable,
                   "no target with a working drive is connected; start the targets first");
   state_.quorum.is_metadata_verified = true;

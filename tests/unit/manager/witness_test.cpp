@@ -116,6 +116,50 @@ TEST_F(WitnessTest, RebootedMirrorsThatExchangedTheirAddressesMerge) {
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(WitnessTest, CloneOfAnEmptyDriveDoesNotRegisterFirstAfterAMetadataRecovery) {
+  start_cluster(4);
+  StubTarget& original = targets[0];
+  crash_manager(0);
+  metadata.content.clear();
+  targets[1].crash();
+  targets[1].drives.push_back(original.drives[0]);
+  targets[1].start();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  expect_admin("recover_metadata {}");
+  get_process(original).pause();
+  simulation.run_for(5s);
+  get_process(original).resume();
+  simulation.run_for(5s);
+  EXPECT_EQ(get_status().targets(0).drives(0).state(), "up");
+  EXPECT_THAT(get_status().targets(1).DebugString(), HasSubstr("duplicate"));
+}
+
+TEST_F(WitnessTest, OperatorCanContinueWithOnlyAMovedDrive) {
+  start_copies(2, 2);
+  stop_replicas(&StubTarget::lose_power);
+  StubTarget& new_target = add_target_with(first->drives[0]);
+  new_target.start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+  expect_admin("confirm_metadata {}");
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_MOVED_DRIVE);
+  expect_admin("confirm_drives {}");
+  expect_serving(new_target);
+}
+
+TEST_F(WitnessTest, StatusGivesTheUuidOfAMovedDriveAtThePathOfAnother) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  second->drives[0] = first->drives[0];
+  second->start();
+  simulation.run_for(90s);
+  const pb::ClusterStatus status = get_status();
+  const auto& drives = std::ranges::find(status.targets(), second->name, &pb::TargetStatus::id)->drives();
+  const auto moved_drive = std::ranges::find(drives, "moved", &pb::DriveStatus::state);
+  ASSERT_NE(moved_drive, drives.end());
+  EXPECT_EQ(moved_drive->uuid(), first->drives[0].uuid);
+}
+
 TEST_F(WitnessTest, CounterProvesAReplicaAcrossFurtherRestarts) {
   start_copies();
   stop_replicas(&StubTarget::crash, 5);

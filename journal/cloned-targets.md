@@ -1,0 +1,43 @@
+# Clones of a whole target, and what a metadata loss forgot
+
+## A clone looks like a reboot
+
+A clone has the name, credential and drive UUIDs of its original, and no counter. It cannot supply old data beside a mirror
+that stayed up. Two cases remained, both found by reading the code. Clones of all members of an epoch, or of its only member,
+could start another epoch while the partitioned originals still answered reads. And a clone that had taken the name of a silent
+original kept it, even if the original had the last current copy.
+
+| Option | Result |
+|---|---|
+| Treat every new address without a witness as a moved drive | Two rebooted targets that exchange addresses would need an operator. |
+| A machine id | A clone copies it. |
+| Wait only if nothing shows that any member of the epoch has stopped | Chosen. The evidence is a witness, a confirmation, or another process at the address in the record, which is where clients read. |
+| The older process keeps the name | Needs a clock, and discards a clone that has become the only copy. |
+| A process takes its name back if a group depends on it and none on the other | Chosen. The condition cannot hold in both directions. |
+
+A clone with the original's address, on the other side of a partition, cannot be told from a reboot.
+
+## Unknown volumes
+
+A rebuild skips a volume that the metadata lacks. After the loss of all metadata, nothing said that it had been unknown, and a
+recovery restored it with a replica of zeros. Leaving every volume unknown that a replica lacks was rejected: a crash just after
+a creation gives the same state. The ids are now in the target list, which a majority stores before the rebuild's epoch begins.
+They are never removed, and a list of 1,024 stands for every volume. Feature level 1 has no target list.
+
+## Other decisions
+
+| Problem | Choice |
+|---|---|
+| The record of a start needs space, and delayed its shard by 60 s | The shard registers without that drive. Opening it without the record would gain nothing, because an install needs the same space. The store keeps a reserve, so the test needs a sparse copy of the drive file. |
+| A repeated fence failed once the list of former nodes was lost | It succeeds unless another node may write. Accepting every name after a recovery would bring back the mistyped fence. |
+
+## Failures
+
+| Commit, seed | Cause | Fix |
+|---|---|---|
+| 86550fd, 1018604, `--destroy-data` | A former replica knew epoch 16148 and had installed 1. The recovery continued at 6972, which the target took as older. The first guess, a node that disputed the epoch, was wrong. | The recovery continues above every reported record. |
+| 2dfe9f3, 118004275 | After a recovery, the clone of an empty drive registered before its original. | The recovery takes the drive's location from the target list. |
+| 2dfe9f3, 117002097 | The only surviving drive had moved. `confirm-metadata` needed a working drive, and `confirm-drives` can need confirmed metadata. | A moved drive suffices for `confirm-metadata`. |
+| 2dfe9f3, 113003513; 109007616, `--destroy-data` | The status gave a moved drive the UUID of an earlier drive at its path. | It lists both. |
+| 86550fd, 7009420, `--destroy-data` | The oracle counted a `syncing` replica with a damaged map as a merge source. | In the oracle. |
+| 6ba24bd, 40008824, `--destroy-data` with 11 drive and power faults | The injector erased the last witness of two restored mirrors. | In the injector. |
