@@ -90,6 +90,7 @@ std::vector<Rule> list_rules() {
        "M2: restarted voters need others",
        {"failover_backup"},
        Search::kDestructive},
+      {ProtocolRule::kM4, "M4: a proposed epoch may have served", {"failover_backup"}},
       {ProtocolRule::kM5,
        "M5: a recovery doubts unreported replicas",
        {"failover_backup", "metadata_loss", "target_loss"},

@@ -85,8 +85,8 @@ void WriteAudit::observe_lock(const RequestHeader& header) {
   const auto entry = locked_write_ids_.find({header.attachment_id, header.range});
   if (entry == locked_write_ids_.end()) return;
   SentWrite& write = sent_writes_.at(entry->second);
-  write.last_epoch = header.epoch;
-  write.last_request_time = context_.get_elapsed_time();
+  // Without a resend in this epoch, the request belongs to a later write.
+  if (write.last_epoch == header.epoch) write.last_request_time = context_.get_elapsed_time();
 }
 
 // T7: the second version of a refused range-locked write may be superseded before it is sent.
