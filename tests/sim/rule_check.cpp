@@ -81,6 +81,7 @@ std::vector<Rule> list_rules() {
        {"last_commit_rollback", "target_crash"},
        Search::kDestructive},
       {ProtocolRule::kM1, "M1: changes wait for a majority", {"failover_backup"}, Search::kDestructive},
+      {ProtocolRule::kM1RevisionLast, "M1: the revision is written last", {"failover_backup"}, Search::kSlow},
       {ProtocolRule::kM2, "M2: a leader waits for a majority", {"failover_backup"}, Search::kDestructive},
       {ProtocolRule::kM2Counter,
        "M2: the host keeps the revision",
