@@ -103,3 +103,10 @@ Local sockets give more evidence than was used at first. A reply is now confirme
 is empty, and the socket is polled before a write overwrites a record that was read. For a Unix socket the kernel's count includes buffer
 overhead, so this is conservative. In 15,000 seeds with all front-end faults, 9,258 writes fail as possible resends, 95 of them on an exclusive export and
 without an overlapping write. The change was measured together with the matching of merged discards, which raises that number.
+
+That gained nothing on real sockets: in `tests/independent/run --scenarios resend`, 105 of 58,753 requests of clients without overlapping writes
+failed. The likely cause was records that nothing had touched, and so nothing had polled, before a kill. Polling at the first command after the
+reply to a discard, and 50 ms after it, gave 11 of 72,957. It costs a few system calls per discard, and none per write.
+
+A new write that equals an original also uses up its record. If the real resend comes later still, it is applied. Keeping the record would
+fail every such write for ever.

@@ -36,6 +36,7 @@ ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
 // A client reuses a tag only after it has received the reply with that tag.
 void ExportSession::record_command(uint64_t tag) {
   if (const Reply& reply = get_last_reply(tag); reply.tag == tag) confirm_replies(reply.number);
+  if (std::exchange(has_unpolled_discard_, false)) poll_delivery();
 }
 
 void ExportSession::record_reply(uint64_t tag, WriteTable::EntryList& writes) {
@@ -45,7 +46,11 @@ void ExportSession::record_reply(uint64_t tag, WriteTable::EntryList& writes) {
     entry.reply_number = reply_count_;
     // Its task was cancelled at the deadline.
     if (entry.end_sequence == WriteTable::kNever) entry.end_sequence = export_->gate_.advance_sequence();
-    if ((export_->writes_.get_record(entry).flags & WriteRecord::kOverwritten) != 0) schedule_poll();
+    // All discards of a range are equal, so a record of one that outlived a crash would fail a later one.
+    const WriteRecord& record = export_->writes_.get_record(entry);
+    const bool is_discard = record.kind == WriteRecord::Kind::kZeroes;
+    has_unpolled_discard_ |= is_discard;
+    if (is_discard || (record.flags & WriteRecord::kOverwritten) != 0) schedule_poll();
   }
   answered_writes_.splice(answered_writes_.end(), writes);
   if (reply_count_ > queue_depth_) confirm_replies(reply_count_ - queue_depth_);

@@ -79,6 +79,7 @@ class ExportSession : public AutoUnlinkHook {
   WriteTable::EntryList answered_writes_;  // In the order of their replies.
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
+  bool has_unpolled_discard_ = false;
   Duration poll_interval_{};
   Callback poll_callback_{[this] { run_scheduled_poll(); }};
   Timer poll_timer_{poll_callback_};

@@ -14,7 +14,7 @@ constexpr uint32_t kConnectionLost = UINT32_MAX;
 
 // Called right after the command of a request has been sent, and right after the last of its data.
 struct RequestObserver {
-  std::function<void()> on_command_sent;
+  std::function<void(uint64_t tag)> on_command_sent;
   std::function<void()> on_data_sent;
 };
 
@@ -35,6 +35,7 @@ class Initiator : public StreamHandler {
   void observe_next_request(RequestObserver observer) { next_observer_ = std::move(observer); }
   // As in Linux, the high bits of each tag then hold a counter, so that a tag is rarely reused.
   void enable_tag_generations() { generation_step_ = kMaxRequestCount; }
+  bool has_pending_requests() const { return std::ranges::any_of(requests_, std::identity()); }
   bool is_closed() const { return is_closed_; }
   // Closes the stream. Unanswered requests complete with kConnectionLost.
   void close() {

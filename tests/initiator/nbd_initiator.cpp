@@ -27,7 +27,7 @@ Task<uint32_t> NbdInitiator::execute_request(nbd::Request request, ByteSpan outp
   send_bytes(get_object_bytes(request));
   send_bytes(output);
   if (pending.observer) {
-    pending.observer->on_command_sent();
+    pending.observer->on_command_sent(pending.tag);
     pending.observer->on_data_sent();
   }
   if (!is_closed()) co_await pending.completion.wait();

@@ -68,7 +68,7 @@ Task<NvmeResponse> NvmeInitiator::execute_command(nvme::Command command, ByteSpa
   send_pdu({nvme::CommandPdu{{.type = nvme::kCommandCapsule}, command}, capsule_data, framing_},
            capsule_data);
   if (pending.observer) {
-    pending.observer->on_command_sent();
+    pending.observer->on_command_sent(pending.tag);
     if (capsule_data.size() == output.size()) pending.observer->on_data_sent();
   }
   if (!is_closed()) co_await pending.completion.wait();

@@ -23,7 +23,13 @@ bool AmbiguousWrites::is_repeated_by(const Original& original, const HostRequest
 }
 
 void AmbiguousWrites::add_transmission(const HostRequest& request,
-                                       const std::shared_ptr<HostConnection>& connection) {
+                                       const std::shared_ptr<HostConnection>& connection, uint64_t tag) {
+  const size_t restart_count = connection->get_restart_count();
+  std::erase_if(originals_, [&](const Original& original) {
+    return original.connection == connection && original.tag == tag &&
+           original.restart_count == restart_count;
+  });
+  if (request.kind == history::OperationKind::kRead) return;
   const history::Operation& operation = *request.operations.front();
   for (const ByteRange& range : request.ranges) {
     int64_t start_ns = operation.invoke_ns;
@@ -31,11 +37,17 @@ void AmbiguousWrites::add_transmission(const HostRequest& request,
       if (!original.has_equal_failure && is_repeated_by(original, request, range))
         start_ns = std::min(start_ns, original.start_ns);
     }
-    originals_.push_back({operation.volume_id, operation.write_id, range, start_ns, connection});
+    originals_.push_back(
+        {operation.volume_id, operation.write_id, range, start_ns, connection, tag, restart_count});
   }
 }
 
-// The daemon cannot see what another attachment does.
+void AmbiguousWrites::remove_originals(const HostConnection& connection) {
+  std::erase_if(originals_,
+                [&](const Original& original) { return original.connection.get() == &connection; });
+}
+
+// The daemon cannot see what another attachment does, and the manager does not tell it when one ends.
 bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const Host& host) const {
   bool was_read = std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
     return attach.volume_id == original.volume_id && attach.attachment_id != to_integer(host.get_id());

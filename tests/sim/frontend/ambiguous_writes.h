@@ -10,8 +10,11 @@ class AmbiguousWrites {
  public:
   explicit AmbiguousWrites(RunContext& context) : context_(context) {}
 
-  // Call it when the daemon has read the command.
-  void add_transmission(const HostRequest& request, const std::shared_ptr<HostConnection>& connection);
+  // Call it when the daemon has read the command. A reused `tag` proves that an earlier reply arrived.
+  void add_transmission(const HostRequest& request, const std::shared_ptr<HostConnection>& connection,
+                        uint64_t tag);
+  // The daemon has read the host's statement that it will resend nothing of `connection`.
+  void remove_originals(const HostConnection& connection);
   // Whether `request` repeats a write of a lost connection whose range was read and overwritten. One such
   // write explains the failure of one equal write, and of one larger write that a kernel could have merged.
   bool consume_original(const HostRequest& request, const Host& host);
@@ -23,6 +26,8 @@ class AmbiguousWrites {
     ByteRange range;
     int64_t start_ns = 0;  // Of the earliest write that this one may itself have repeated.
     std::shared_ptr<HostConnection> connection;
+    uint64_t tag = 0;
+    size_t restart_count = 0;  // The next process does not know the tags of this one.
     bool has_equal_failure = false;
     bool has_larger_failure = false;
   };

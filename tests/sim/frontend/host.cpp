@@ -77,18 +77,18 @@ Task<Result<pb::Reservation>> Host::change_reservation(pb::ReservationRequest /*
   co_return Status(ErrorCode::kInvalidArgument, "the protocol has no reservations");
 }
 
-void Host::observe_command(const RequestPointer& request, const std::shared_ptr<HostConnection>& connection) {
+void Host::observe_command(const RequestPointer& request, const std::shared_ptr<HostConnection>& connection,
+                           uint64_t tag) {
   if (!request->connections.empty() && request->kind != OperationKind::kRead)
     context_.count_event("front_end.resent_write");
   request->connections.push_back(connection);
   connection->observe_consumption(
-      [&context = context_, &ambiguous_writes = target_.observer.get_ambiguous_writes(),
+      [&context = context_, tag, &ambiguous_writes = target_.observer.get_ambiguous_writes(),
        link = connection.get(), attachment_id = get_id(), weak_request = std::weak_ptr(request)] {
         const RequestPointer current = weak_request.lock();
         if (!current || current->result) return;
         const int64_t time_ns = context.get_time_ns();
-        if (current->kind != OperationKind::kRead)
-          ambiguous_writes.add_transmission(*current, link->shared_from_this());
+        ambiguous_writes.add_transmission(*current, link->shared_from_this(), tag);
         for (history::Operation* operation : current->operations) {
           if (!current->was_read) operation->invoke_ns = time_ns;
           operation->attachment_id = to_integer(attachment_id);
@@ -149,6 +149,8 @@ void Host::check_continuity(const HostRequest& request, Status& status, Duration
     status = make_error(ErrorCode::kBusy, "the write may be a resend: {}", status);
     return;
   }
+  // A late error can be from a detach that a crash has interrupted, after which the export works again.
+  if (!request.connections.back()->is_open(HostConnection::Side::kDaemon)) return;
   if (request.overlaps_write || get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE ||
       context_.scenario.damage_scope != DamageScope::kNone || context_.counters.contains("fault.clock")) {
     return;

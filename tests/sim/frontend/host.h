@@ -99,7 +99,8 @@ class Host : public Attachment {
   virtual void close_connections() = 0;
 
   // Call these right after the command, or the last of its data, has been sent on `connection`.
-  void observe_command(const RequestPointer& request, const std::shared_ptr<HostConnection>& connection);
+  void observe_command(const RequestPointer& request, const std::shared_ptr<HostConnection>& connection,
+                       uint64_t tag);
   static void observe_data(const RequestPointer& request, HostConnection& connection);
   // Call this after is_connected() may have changed.
   void handle_connection_change();

@@ -52,6 +52,7 @@ std::string HostConnection::Endpoint::release_input() {
 }
 
 void HostConnection::Endpoint::restore_input(ByteSpan input) {
+  ++connection_->restart_count_;
   unconsumed_ = to_text(input);
   is_receiving_ = true;
 }

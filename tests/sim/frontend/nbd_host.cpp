@@ -7,6 +7,7 @@
 // another.
 // - The Linux device of an `nbd-device` export has one connection, which only the daemon replaces.
 #include "initiator/nbd_initiator.h"
+#include "sim/frontend/ambiguous_writes.h"
 #include "sim/frontend/host.h"
 
 namespace twinblock::sim {
@@ -64,8 +65,14 @@ class NbdHost final : public Host {
   // The client sends NBD_CMD_DISC only when it will resend nothing.
   Task<Status> detach() override {
     for (const Link& link : links_) {
-      if (link.is_usable())
-        link.initiator->send_bytes(get_object_bytes(nbd::Request{.command = nbd::kDisconnect}));
+      if (!link.is_usable()) continue;
+      link.initiator->send_bytes(get_object_bytes(nbd::Request{.command = nbd::kDisconnect}));
+      // With requests in progress, the daemon acts on it only later.
+      if (link.initiator->has_pending_requests()) continue;
+      link.connection->observe_consumption(
+          [&writes = target_.observer.get_ambiguous_writes(), &connection = *link.connection] {
+            writes.remove_originals(connection);
+          });
     }
     abort_io();
     co_return Status();
@@ -150,8 +157,9 @@ class NbdHost final : public Host {
       process_.arm_timer(timer,
                          process_.get_time() + std::max(*request_timeout_, context_.min_nbd_request_timeout));
     }
-    link.initiator->observe_next_request({[&] { observe_command(request, link.connection); },
-                                          [&] { observe_data(request, *link.connection); }});
+    link.initiator->observe_next_request(
+        {[&](uint64_t tag) { observe_command(request, link.connection, tag); },
+         [&] { observe_data(request, *link.connection); }});
     const uint32_t error =
         co_await link.initiator->execute_request(encode_request(*request), request->data, request->output);
     if (error == kConnectionLost) co_return std::nullopt;

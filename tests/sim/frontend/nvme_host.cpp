@@ -5,6 +5,7 @@
 //
 // Linux sends no fused commands. This host sends them as passthrough commands, as a userspace host would.
 #include "initiator/nvme_initiator.h"
+#include "sim/frontend/ambiguous_writes.h"
 #include "sim/frontend/host.h"
 
 namespace twinblock::sim {
@@ -170,7 +171,14 @@ class NvmeHost final : public Host {
     close_queues(1);
     handle_connection_change();
     const Queue admin_queue = queues_.front();
-    co_await execute_command(admin_queue, property_command, kAdminTimeout);
+    const auto connections = list_connections();
+    const size_t restart_count = admin_queue.connection->get_restart_count();
+    const uint32_t status = co_await execute_command(admin_queue, property_command, kAdminTimeout);
+    if (status == nvme::kSuccess && property_command.dword12 == make_shutdown_command().dword12 &&
+        admin_queue.connection->get_restart_count() == restart_count) {
+      for (const auto& connection : connections)
+        target_.observer.get_ambiguous_writes().remove_originals(*connection);
+    }
     admin_queue.initiator->close();
   }
 
@@ -279,7 +287,7 @@ class NvmeHost final : public Host {
 
   Task<std::optional<Status>> transmit_request(RequestPointer request) override {
     const Queue queue = choose_io_queue();
-    const RequestObserver observer{[&] { observe_command(request, queue.connection); },
+    const RequestObserver observer{[&](uint64_t tag) { observe_command(request, queue.connection, tag); },
                                    [&] { observe_data(request, *queue.connection); }};
     const uint32_t status = co_await start_request(queue, *request, observer);
     if (status == kConnectionLost) co_return std::nullopt;

@@ -296,6 +296,16 @@ TEST_F(ResendTest, OnlyTheRepliesThatTheClientHasReadAreConfirmed) {
   EXPECT_EQ(write_bytes(*first, old_block, kBlockSize), ErrorCode::kIoError);
 }
 
+TEST_F(ResendTest, NextCommandConfirmsADeliveredDiscard) {
+  const auto discard_block = [](ExportRequest& request) { return request.write_zeroes(0, kBlockSize); };
+  run(execute_request(*first, discard_block));
+  first->has_read_replies = true;
+  read_block(*first, kBlockSize);
+  crash_daemon();
+  read_and_overwrite();
+  EXPECT_EQ(run(execute_request(*first, discard_block)), ErrorCode::kOk);
+}
+
 TEST_F(ResendTest, OneDeadlineCoversTheWaitBehindAResend) {
   write_bytes(*first, old_block);
   reconnect();
