@@ -97,7 +97,7 @@ std::vector<Rule> list_rules() {
        {"failover_backup", "metadata_loss", "target_loss"},
        Search::kDestructive},
       {ProtocolRule::kF1Repair, "F1: repair before the report"},
-      {ProtocolRule::kF1WaitBeforeAttach, "F1: fence before a conflicting attach", {}, Search::kSlow},
+      {ProtocolRule::kF1WaitBeforeAttach, "F1: fence before a conflicting attach", {"minority"}},
       {ProtocolRule::kF3ExportName, "F3: a failed export keeps its NBD name", {"export_fence"}},
       {ProtocolRule::kF3SavedMode, "F3: saved state widens no mode", {"socket_reuse"}},
       {ProtocolRule::kF3SocketOwner, "F3: a socket keeps its daemon", {"socket_reuse"}},
