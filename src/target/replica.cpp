@@ -379,12 +379,17 @@ Task<> Replica::run_merge() {
 }
 
 Task<> Replica::run_salvage() {
+  start_reporting();
   std::vector<pb::LostRange> lost_ranges = co_await salvage_group(service_->context);
   co_await report_completion(std::move(lost_ranges));
 }
 
 Task<> Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
-  if (damage_state_ == DamageState::kResynchronizing) transition_to(DamageState::kMerged);
+  // R7: a mirror with an unknown tail can replace the suspect blocks only after the merge, in a rejoin.
+  const bool awaits_mirror = std::ranges::any_of(
+      list_other_in_sync_replicas(service_->context),
+      [&](int index) { return !can_replace_suspect_blocks(service_->context.group.replicas(index)); });
+  if (damage_state_ == DamageState::kResynchronizing && !awaits_mirror) transition_to(DamageState::kMerged);
   // R7: no copied block may be in the last commit, because the content before it can be stale.
   if (!co_await store_record()) co_return;
   spdlog::debug("group {} epoch {}: copy complete", to_integer(group_id_), to_integer(installed_epoch_));
@@ -430,7 +435,7 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
     report.set_drive_uuid(drive_.get_store().get_identity().drive_uuid);
   }
   if (!is_member() ||
-      (is_serving() && copy_ == nullptr && !service_->completion && !service_->is_rejoin_requested &&
+      (admits_clients() && copy_ == nullptr && !service_->completion && !service_->is_rejoin_requested &&
        locks_.get_lock_count() == 0 && !locks_.is_token_counter_low())) {
     if (unreadable_blocks_.is_empty()) unlink();
     return;
@@ -449,9 +454,11 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
   }
   if (!is_serving()) return;
   locks_.collect_grant_times(grant_times);
-  if (copy_ != nullptr) {
-    *heartbeat.add_copies() = copy_->get_progress();
-    heartbeat.mutable_copies()->rbegin()->set_group_id(to_integer(group_id_));
+  if (copy_ != nullptr || !admits_clients()) {
+    pb::CopyProgress& progress = *heartbeat.add_copies();
+    if (copy_ != nullptr) progress = copy_->get_progress();
+    progress.set_group_id(to_integer(group_id_));
+    if (service_->context.is_out_of_space) progress.set_out_of_space_epoch(to_integer(installed_epoch_));
   }
   if (service_->completion) *heartbeat.add_completed_copies() = *service_->completion;
 }

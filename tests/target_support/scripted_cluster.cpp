@@ -130,6 +130,8 @@ void ScriptedCluster::plan_epoch(const std::vector<Member>& members, pb::GroupPh
     replica.set_state(member.join_epoch == 0 ? pb::REPLICA_STATE_IN_SYNC : pb::REPLICA_STATE_SYNCING);
     replica.set_join_epoch(member.join_epoch);
     replica.set_has_unknown_tail(member.has_unknown_tail);
+    replica.set_has_damaged_map(member.has_damaged_map);
+    replica.set_is_unproven(member.is_unproven || member.has_unknown_tail);
     replica.set_complete_through_epoch(member.complete_through_epoch);
     replica.mutable_salvage_source()->set_complete_through_epoch(member.complete_through_epoch);
     replica.mutable_salvage_source()->set_continuous_since_epoch(member.continuous_since_epoch);

@@ -42,6 +42,8 @@ struct Member {
   uint32_t complete_through_epoch = 0;
   uint32_t continuous_since_epoch = 0;
   bool has_unknown_tail = false;
+  bool has_damaged_map = false;
+  bool is_unproven = false;
 };
 
 class ScriptedCluster {

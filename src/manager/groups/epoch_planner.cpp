@@ -106,20 +106,25 @@ class EpochPlanner {
     std::vector<const ReplicaAssignment*> assignments = current_assignments_;
     std::erase_if(assignments, [&](const ReplicaAssignment* assignment) {
       return get_trust(group_, *assignment) == Trust::kNone ||
-             get_availability(*assignment->drive) < minimum || (must_be_running && !assignment->is_running());
+             get_availability(*assignment->drive) < minimum ||
+             (must_be_running && (!assignment->is_running() || group_.is_out_of_space(*assignment)));
     });
     return assignments;
   }
 
+  // A replica without space for the merge does not delay the others. It rejoins as syncing.
+  bool is_merge_incomplete() const {
+    return group_.get_active().phase() == pb::GROUP_PHASE_MERGING &&
+           std::ranges::any_of(current_assignments_, [&](const ReplicaAssignment* assignment) {
+             return is_in_sync(*assignment->replica) && !assignment->stored->is_copy_complete() &&
+                    !group_.is_out_of_space(*assignment);
+           });
+  }
+
   // E2 and E4. Returns false if no eligible replica is reachable.
   bool add_in_sync_replicas() {
-    const bool is_merge_incomplete =
-        group_.get_active().phase() == pb::GROUP_PHASE_MERGING &&
-        std::ranges::any_of(current_assignments_, [](const ReplicaAssignment* assignment) {
-          return is_in_sync(*assignment->replica) && !assignment->stored->is_copy_complete();
-        });
     for (const bool must_be_running : {true, false}) {
-      if (must_be_running && is_merge_incomplete) continue;
+      if (must_be_running && is_merge_incomplete()) continue;
       for (const Availability minimum : {Availability::kQuarantined, Availability::kExcluded}) {
         std::vector<const ReplicaAssignment*> assignments =
             select_eligible_assignments(must_be_running, minimum);
@@ -166,6 +171,7 @@ class EpochPlanner {
       const bool is_member_absent = members_.size() < current_assignments_.size();
       replica.set_has_unknown_tail(is_member_absent ? !is_proven(group_, assignment)
                                                     : has_unknown_tail(group_, assignment));
+      replica.set_is_unproven(!is_proven(group_, assignment));
       replica.set_has_damaged_map(
           assignment.stored->is_damaged() ||
           (assignment.replica->has_damaged_map() && !assignment.stored->is_copy_complete()));

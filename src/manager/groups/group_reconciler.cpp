@@ -194,8 +194,11 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
 void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat) {
   wake_groups_with_unreadable_blocks(state_, shard, heartbeat);
   for (const pb::CopyProgress& copy : heartbeat.copies()) {
-    visit_assignments(shard, copy.group_id(),
-                      [&](Group& /*group*/, ReplicaAssignment& assignment) { assignment.copy = copy; });
+    visit_assignments(shard, copy.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
+      // Each report wakes the group, because a salvage can move to any drive that has gained space.
+      if (copy.out_of_space_epoch() != 0 || group.is_out_of_space(assignment)) state_.wake_group(group);
+      assignment.copy = copy;
+    });
   }
   for (const pb::CopyComplete& completion : heartbeat.completed_copies()) {
     visit_assignments(shard, completion.group_id(), [&](Group& group, ReplicaAssignment& assignment) {

@@ -55,6 +55,13 @@ bool are_merge_sources_complete(const Group& group) {
          (source_count >= required_count && (has_known_tail || !is_any_tail_unknown));
 }
 
+bool is_waiting_for_space(const Group& group) {
+  return group.get_active().phase() != pb::GROUP_PHASE_SERVING && !group.needs_epoch() &&
+         std::ranges::any_of(group.assignments, std::bind_front(&Group::is_out_of_space, &group)) &&
+         std::ranges::count_if(group.assignments, &ReplicaAssignment::is_running) ==
+             group.get_active().replicas_size();
+}
+
 }  // namespace
 
 pb::WaitCause get_missing_confirmation(const Group& group) {
@@ -134,6 +141,7 @@ pb::WaitCause get_missing_proof(const Group& group, const ReplicaAssignment& ass
 pb::WaitCause get_wait_cause(const Group& group) {
   if (group.stored->is_unproven) return pb::WAIT_CAUSE_INCOMPLETE_RECOVERY;
   if (has_inherited_proposal(group)) return pb::WAIT_CAUSE_PROPOSED_EPOCH;
+  if (is_waiting_for_space(group)) return pb::WAIT_CAUSE_NO_SPACE;
   const auto is_available = [&](const ReplicaAssignment& assignment) {
     return get_trust(group, assignment) != Trust::kNone && !group.is_epoch_disputed &&
            (!assignment.stored->is_damaged() || group.pending);

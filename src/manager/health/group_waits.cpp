@@ -34,6 +34,9 @@ WaitText get_wait_text(pb::WaitCause cause) {
     case pb::WAIT_CAUSE_MOVED_DRIVE:
       return {"have a copy on a moved drive, which may be a clone", "if the drive is the original",
               "run `twinblock cluster confirm-drives`"};
+    case pb::WAIT_CAUSE_NO_SPACE:
+      return {"cannot complete a merge or salvage because their drives are full", "",
+              "discard or delete other data on those drives; a salvage can also use an added target"};
     case pb::WAIT_CAUSE_PROPOSED_EPOCH:
       return {"may have served in an epoch that an earlier leader proposed", kIfLost,
               "run `twinblock cluster confirm-metadata`, unless the managers were started on a backup"};
@@ -51,6 +54,7 @@ WaitText get_wait_text(pb::WaitCause cause) {
 }
 
 std::set<std::string> list_awaited_targets(pb::WaitCause cause, const Group& group) {
+  if (cause == pb::WAIT_CAUSE_NO_SPACE) return {};
   if (may_have_unrecorded_epoch(group)) return list_unrecorded_epoch_witnesses(group);
   const bool awaits_merge = cause == pb::WAIT_CAUSE_UNPROVEN_REPLICA || cause == pb::WAIT_CAUSE_UNKNOWN_TAIL;
   std::set<std::string> names;
@@ -86,8 +90,11 @@ pb::Problem describe_wait(pb::WaitCause cause, std::span<const Group* const> gro
 
 Status check_salvage(std::span<Group* const> groups) {
   for (const Group* group : groups) {
-    if (may_salvage(*group)) continue;
-    const pb::Problem problem = describe_wait(get_missing_confirmation(*group), {&group, 1});
+    const bool is_merge_waiting = group->get_active().phase() == pb::GROUP_PHASE_MERGING &&
+                                  get_wait_cause(*group) == pb::WAIT_CAUSE_NO_SPACE;
+    if (may_salvage(*group) && !is_merge_waiting) continue;
+    const pb::Problem problem = describe_wait(
+        is_merge_waiting ? pb::WAIT_CAUSE_NO_SPACE : get_missing_confirmation(*group), {&group, 1});
     return make_error(ErrorCode::kBusy, "a salvage of group {} would discard data that may be current; {}",
                       to_integer(group->get_id()), problem.action());
   }

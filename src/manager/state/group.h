@@ -118,6 +118,11 @@ struct Group {
   bool is_served_alone() const {
     return get_active().phase() == pb::GROUP_PHASE_SERVING && !is_writable(get_active());
   }
+  // Its copy, merge or salvage cannot continue because its drive is full.
+  bool is_out_of_space(const ReplicaAssignment& assignment) const {
+    return assignment.is_running() && !assignment.stored->is_copy_complete() &&
+           assignment.copy.out_of_space_epoch() == get_active().epoch();
+  }
   bool is_fully_replicated() const;
   int count_running_copies() const;
   // A running replica is so slow that its queue can hold a request for seconds.

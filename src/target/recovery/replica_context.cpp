@@ -49,6 +49,7 @@ Task<> ReplicaContext::pace_copy(int64_t cost_bytes) {
 
 Task<> ReplicaContext::wait_before_retry(const Status& error) {
   spdlog::debug("group {} epoch {}: recovery step failed: {}", group.group_id(), group.epoch(), error);
+  is_out_of_space |= error.get_code() == ErrorCode::kNoSpace;
   co_await sleep_for(agent.environment, agent.environment.get_random().add_jitter(kRetryDelay));
 }
 
@@ -99,6 +100,7 @@ Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> r
   const auto outcome = co_await store.write(segment, runs, data, write_class);
   if (!outcome.is_ok()) co_return outcome.get_status();
   if (*outcome == WriteOutcome::kSuperseded) mark_coverage("copy_superseded");
+  if (*outcome == WriteOutcome::kApplied && !data.empty()) is_out_of_space = false;
   agent.counters.copied_bytes += data.size();
   co_return Status();
 }

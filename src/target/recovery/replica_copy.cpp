@@ -75,10 +75,21 @@ ListDifference find_differences(const BlockRange& range, RunSpan local_runs, Run
   return difference;
 }
 
-// A full drive must not keep its group unavailable. Reads and R3 still find a block that is unsettled.
-bool can_merge_omit(const ReplicaContext& context, const Status& error, const RunList& runs) {
-  return error.get_code() == ErrorCode::kNoSpace && context.group.phase() == pb::GROUP_PHASE_MERGING &&
-         std::ranges::all_of(runs, [](const BlockRun& run) { return run.has_flag(kRunUnsettled); });
+// A full drive must not keep its group unavailable, so a merge omits the unsettled blocks that do not fit.
+// Reads and R3 still find those.
+Task<Status> merge_into_full_drive(ReplicaContext& context, int source_index, SegmentId segment, RunSpan runs,
+                                   RunList& damaged_runs) {
+  const pb::Replica& replica = context.get_own_replica();
+  for (BlockRun run : runs) {
+    const Status status = co_await context.copy_data(source_index, segment, {&run, 1}, damaged_runs);
+    if (status.is_ok()) continue;
+    if (status.get_code() != ErrorCode::kNoSpace || !run.has_flag(kRunUnsettled)) co_return status;
+    if (!replica.is_unproven() && !replica.has_damaged_map()) continue;
+    // The write may have been acknowledged, so this replica must not appear to prove otherwise.
+    run.flags |= kRunDamaged;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(segment, {&run, 1}));
+  }
+  co_return Status();
 }
 
 Task<Status> pause_scan(ReplicaContext& context, size_t run_count) {
@@ -221,14 +232,13 @@ Task<Status> ReplicaCopy::compare_lists(ReplicaContext& context, int source_inde
 
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, difference.dataless_runs));
   for (RunList& runs : difference.transfers) {
-    const Status status =
+    Status status =
         co_await context.copy_data(source_index, range.segment, to_span(runs), difference.damaged_runs);
-    if (!status.is_ok() && !can_merge_omit(context, status, runs)) co_return status;
-    if (!status.is_ok() && has_unknown_tail(context.get_own_replica())) {
-      // R7: these writes may have been acknowledged, so this replica must not appear to prove otherwise.
-      for (BlockRun& run : runs) run.flags |= kRunDamaged;
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, runs));
+    if (status.get_code() == ErrorCode::kNoSpace && context.group.phase() == pb::GROUP_PHASE_MERGING) {
+      status = co_await merge_into_full_drive(context, source_index, range.segment, to_span(runs),
+                                              difference.damaged_runs);
     }
+    if (!status.is_ok()) co_return status;
     copied_bytes_ += runs.size() * kBlockSize;
     estimated_bytes -= std::min(estimated_bytes, runs.size() * kBlockSize);
   }

@@ -20,6 +20,11 @@ class RestartTest : public MirrorFixture {
     first->lose_power();
     second->lose_power();
   }
+  void report_out_of_space(StubTarget& target) {
+    target.send_heartbeat(parse_message<pb::ShardHeartbeat>(
+        fmt::format("copies {{ group_id: 1 out_of_space_epoch: {} }}", get_group().epoch())));
+    simulation.run_for(20ms);
+  }
   // Leaves `second` in_sync, and returns the target of the syncing replica.
   StubTarget& replace_first_replica() {
     first->crash();
@@ -102,6 +107,43 @@ TEST_F(RestartTest, RestartedSyncingReplicaRejoinsAfterTheMerge) {
   simulation.run_for(500ms);
   EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
   EXPECT_EQ(get_group().replicas(1).join_epoch(), get_group().epoch());
+}
+
+TEST_F(RestartTest, ReplicaWithoutSpaceForTheMergeRejoinsOnceItsMirrorIsComplete) {
+  start();
+  power_off_both_replicas();
+  first->start();
+  second->start();
+  simulation.run_for(10s);
+  report_out_of_space(*first);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+  EXPECT_EQ(get_status().problems(0).wait_cause(), pb::WAIT_CAUSE_NO_SPACE);
+  EXPECT_EQ(run_admin("salvage_volume { name: 'v' }").get_code(), ErrorCode::kBusy);
+  second->completes_copies = true;
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, first->name + " syncing"));
+  EXPECT_EQ(get_group().replicas(1).join_epoch(), get_group().epoch());
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(RestartTest, SalvageWithoutSpaceNamesTheCauseAndMovesToAnAddedTarget) {
+  start(5);
+  StubTarget& replacement = replace_first_replica();
+  for (StubTarget& target : targets) target.drives[0].used_bytes = drive_bytes;
+  second->crash();
+  simulation.run_for(5s);
+  const auto salvage = start_task(call_admin("salvage_volume { name: 'v' }"));
+  simulation.run_for(1s);
+  report_out_of_space(replacement);
+  EXPECT_EQ(get_status().problems(0).wait_cause(), pb::WAIT_CAUSE_NO_SPACE);
+  EXPECT_THAT(get_status().problems(0).description(), HasSubstr("drives are full"));
+  StubTarget& added_target = add_target();
+  added_target.start();
+  simulation.run_for(1s);
+  report_out_of_space(replacement);
+  EXPECT_TRUE(wait_for_success(salvage));
+  EXPECT_EQ(&get_replica_target(0), &added_target);
 }
 
 TEST_F(RestartTest, RequestedRejoinNeverRemovesTheLastInSyncReplica) {

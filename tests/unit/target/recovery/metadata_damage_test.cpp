@@ -60,6 +60,18 @@ TEST_F(MetadataDamageTest, MirrorWithUnknownTailDoesNotReplaceTheBlocks) {
   EXPECT_EQ(read_block(0, 0), "a");
 }
 
+TEST_F(MetadataDamageTest, MirrorThatTheMergeHasCompletedReplacesTheBlocksInARejoin) {
+  activate_epoch({{0}, {1}, {2, 3}});
+  EXPECT_EQ(read_block(0, 0), "not ready");
+  merge_replicas(
+      {{.target_index = 0, .has_damaged_map = true}, {.target_index = 1, .has_unknown_tail = true}, {2, 3}});
+  EXPECT_EQ(read_block(1, 0), "a");
+  expect_epoch_request();
+  activate_epoch({{1}, {0, record.epoch() + 1}});
+  copy_replica(0);
+  EXPECT_EQ(read_block(0, 0), "a");
+}
+
 // The only entry of the last write on target 0 is in the damaged page.
 TEST_F(RecoveryTest, DamagedMapPageDoesNotProveATornWriteUnacknowledged) {
   fill_blocks({0, 1}, 1024, 'a');
