@@ -42,6 +42,14 @@ bool LossOracle::is_missing(GroupId group_id, const pb::Replica& replica) {
 bool LossOracle::has_witnesses(GroupId group_id, const pb::Replica& replica) const {
   // Only the metadata names the serving incarnation during a merge.
   if (damage_.is_metadata_replaced() && get_record(group_id).phase() == pb::GROUP_PHASE_MERGING) return false;
+  // It may have completed an earlier merge epoch, in an incarnation between those two.
+  const pb::StoredGroup stored = damage_.get_stored_group(group_id);
+  for (const pb::StoredAssignment& assignment : stored.assignments()) {
+    if (assignment.drive_uuid() != replica.drive_uuid() || assignment.serving_incarnation() == 0) continue;
+    pb::Replica merged_replica = replica;
+    merged_replica.set_incarnation(assignment.serving_incarnation());
+    if (!damage_.has_witness(merged_replica)) return false;
+  }
   return damage_.has_witness(group_id, replica.drive_uuid()) && damage_.has_witness(replica);
 }
 
