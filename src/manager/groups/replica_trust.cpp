@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/simulation_hooks.h"
+#include "io/commit_counters.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
@@ -26,9 +27,12 @@ pb::WaitCause get_missing_member_proof(const Group& group, const ReplicaAssignme
   return get_missing_proof(member, get_serving_incarnation(group, member));
 }
 
+// A full history may have dropped the incarnation. The registrations until then have compared its witness.
 bool agrees_with_witness(const Drive& drive, uint64_t incarnation) {
-  return has_final_witness(drive, incarnation) ? is_witnessed(drive, incarnation)
-                                               : count_missing_commits(drive, incarnation) == 0;
+  const bool is_history_full = drive.history.starts_size() >= kMaxWitnessedIncarnationCount;
+  return has_final_witness(drive, incarnation) && !is_history_full
+             ? is_witnessed(drive, incarnation)
+             : count_missing_commits(drive, incarnation) == 0;
 }
 
 // Whether the reachable members supply every write of the last serving epoch to an unproven replica. A proven

@@ -1,4 +1,5 @@
 // E6: the proofs with which a restarted replica may serve, and the waits without one.
+#include "io/commit_counters.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -158,6 +159,23 @@ TEST_F(WitnessTest, StatusGivesTheUuidOfAMovedDriveAtThePathOfAnother) {
   const auto moved_drive = std::ranges::find(drives, "moved", &pb::DriveStatus::state);
   ASSERT_NE(moved_drive, drives.end());
   EXPECT_EQ(moved_drive->uuid(), first->drives[0].uuid);
+}
+
+TEST_F(WitnessTest, MergeResumesAfterTheSealedIncarnationHasLeftTheHistory) {
+  start_copies();
+  expect_admin("stop_cluster {}");
+  for (int count = 0; count < 20; ++count) {
+    stop_replicas(&StubTarget::lose_power);
+    for (StubTarget& target : targets) {
+      target.lose_power();
+      auto& starts = *target.drives[0].history.mutable_starts();
+      if (starts.size() == kMaxWitnessedIncarnationCount) starts.DeleteSubrange(0, 1);
+      target.start();
+    }
+    simulation.run_for(10s);
+    ASSERT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+  }
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(WitnessTest, CounterProvesAReplicaAcrossFurtherRestarts) {
