@@ -33,6 +33,8 @@ class Extension {
   virtual void stop_workload() {}
   // The cluster has healed. The final reads, which preempt attachments, follow.
   virtual void check_healthy_cluster() {}
+  // The final reads are done, so the cluster need not heal from what this does.
+  virtual void finish_run() {}
   virtual void check_history() {}
 };
 

@@ -32,7 +32,8 @@ class SeedExecution {
                                     &SeedExecution::check_convergence,
                                     &SeedExecution::check_service,
                                     &SeedExecution::check_extensions,
-                                    &SeedExecution::read_volumes};
+                                    &SeedExecution::read_volumes,
+                                    &SeedExecution::finish_extensions};
     for (const auto phase : kPhases) {
       if (!context_.violation) (this->*phase)();
     }
@@ -62,6 +63,8 @@ class SeedExecution {
   }
 
   void check_extensions() { call_extensions(&Extension::check_healthy_cluster); }
+
+  void finish_extensions() { call_extensions(&Extension::finish_run); }
 
   void create_volumes() {
     const auto are_drives_up = [this](const pb::ClusterStatus& status) {
