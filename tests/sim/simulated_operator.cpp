@@ -12,10 +12,14 @@ constexpr Duration kActionInterval = 6s;
 constexpr Duration kHealingTimeout = 240s;
 constexpr int kMaxActionCount = 24;
 
-bool requests_torn_block_decision(const pb::ClusterStatus& status) {
-  return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
-    return problem.action().find("--accept-torn-blocks") != std::string::npos;
+bool names_action(const pb::ClusterStatus& status, std::string_view action) {
+  return std::ranges::any_of(status.problems(), [&](const pb::Problem& problem) {
+    return problem.action().find(action) != std::string::npos;
   });
+}
+
+bool requests_torn_block_decision(const pb::ClusterStatus& status) {
+  return names_action(status, "--accept-torn-blocks");
 }
 
 const pb::Problem* find_problem(const pb::ClusterStatus& status, pb::WaitCause cause) {
@@ -330,6 +334,10 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
     bool is_satisfied = false;
     const auto is_satisfied_or_has_acted = [&](const pb::ClusterStatus& status) {
       last_status = status;
+      // A forced recovery has missed all targets of a volume, and they have returned.
+      if (cluster_.has_forced_recovery && names_action(status, "delete-unknown-volumes") &&
+          !std::exchange(has_recovered_unknown_volumes_, true))
+        return recover_metadata(false);
       is_satisfied = condition(status) && (has_refused_torn_blocks_ || !requests_torn_block_decision(status));
       if (is_satisfied) return true;
       // This form of the command states nothing, and time does not replace it.

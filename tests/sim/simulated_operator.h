@@ -45,6 +45,7 @@ class SimulatedOperator {
   LossOracle& oracle_;
   std::set<std::string> restarted_paths_;
   bool has_erased_metadata_ = false;
+  bool has_recovered_unknown_volumes_ = false;
   bool has_refused_torn_blocks_ = false;
 };
 
