@@ -79,8 +79,7 @@ Task<Result<bool>> fetch_intact_copy(ReplicaContext& context, SegmentId segment,
 Task<Status> store_damaged_run(ReplicaContext& context, SegmentId segment, BlockRun run) {
   if (context.is_deleted(segment)) co_return Status();
   if (run.has_flag(kRunTorn)) {
-    context.copy_observer(segment, {&run, 1});
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.add_torn_block(segment, run));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_torn_run(segment, run));
   } else {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(segment, {&run, 1}));
   }

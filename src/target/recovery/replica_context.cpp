@@ -113,6 +113,12 @@ Task<Status> ReplicaContext::store_dataless_runs(SegmentId segment, RunList& run
   co_return Status();
 }
 
+Task<Status> ReplicaContext::store_torn_run(SegmentId segment, BlockRun run) {
+  if (is_deleted(segment)) co_return Status();
+  copy_observer(segment, {&run, 1});
+  co_return co_await store.add_torn_block(segment, run);
+}
+
 Task<Status> ReplicaContext::copy_data(int source_index, SegmentId segment, RunSpan runs,
                                        RunList& damaged_runs) {
   co_await pace_copy(RecoveryThrottle::kRequestCostBytes + static_cast<int64_t>(runs.size()) * kBlockSize);

@@ -90,6 +90,8 @@ struct ReplicaContext {
   Task<Status> store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data = {});
   // The same for any number of runs.
   Task<Status> store_dataless_runs(SegmentId segment, RunList& runs);
+  // Lists one block as torn, which keeps its previous content. Skipped if the volume has been deleted.
+  Task<Status> store_torn_run(SegmentId segment, BlockRun run);
   // Reads the blocks of `runs` from the source and stores them, with any other block in between. Appends the
   // blocks that are damaged on the source to `damaged_runs`.
   Task<Status> copy_data(int source_index, SegmentId segment, RunSpan runs, RunList& damaged_runs);

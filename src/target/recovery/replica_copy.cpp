@@ -85,9 +85,10 @@ Task<Status> merge_into_full_drive(ReplicaContext& context, int source_index, Se
     if (status.is_ok()) continue;
     if (status.get_code() != ErrorCode::kNoSpace || !run.has_flag(kRunUnsettled)) co_return status;
     if (!replica.is_unproven() && !replica.has_damaged_map()) continue;
-    // The write may have been acknowledged, so this replica must not appear to prove otherwise.
-    run.flags |= kRunDamaged;
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(segment, {&run, 1}));
+    // R7: the write may have been acknowledged, so this replica must not appear to prove otherwise.
+    run.flags |= kRunDamaged | kRunTorn;
+    run.applied_epoch = context.group.epoch();
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_torn_run(segment, run));
   }
   co_return Status();
 }

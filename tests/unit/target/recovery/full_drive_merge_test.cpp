@@ -41,7 +41,9 @@ TEST_F(FullDriveMergeTest, UnprovenReplicaDoesNotServeThePreviousContentOfAnOmit
   activate_epoch({{.target_index = 0, .is_unproven = true}, {1}}, pb::GROUP_PHASE_MERGING);
   ASSERT_TRUE(wait_for_copy(0));
   activate_epoch({{0}});
-  EXPECT_THAT(read_blocks(0, {kFirstMissingBlock, kLastMissingBlock}), testing::ElementsAre("n", "damaged"));
+  EXPECT_THAT(read_blocks(0, {kFirstMissingBlock, kLastMissingBlock}), testing::ElementsAre("n", "torn"));
+  accept_torn_blocks({{0}});
+  EXPECT_EQ(read_block(0, kLastMissingBlock), "unwritten");
 }
 
 }  // namespace
