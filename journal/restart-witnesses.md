@@ -3,7 +3,7 @@
 **Problem.** Release 1.0.0 let a restarted replica serve alone 2 s after its mirror failed to return. A drive restored from an
 image, or with a zeroed last header, looks like a crashed one, so real processes returned old data with the health `ok`.
 [undetectable-faults.md](undetectable-faults.md) had rejected waiting, because a crash of both mirrors would always need an
-operator. The task was to wait, and to keep that rare.
+operator. The goal is to wait, and to keep that rare.
 
 ## Evidence
 

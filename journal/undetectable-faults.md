@@ -3,6 +3,9 @@
 **Problem.** The simulator returned stale data after several faults, and had been changed to avoid them. Each is either
 fixed here, or shown to leave the same state as a fault that the design must survive unaided.
 
+The limits that this page accepts were later removed: see [restart-witnesses.md](restart-witnesses.md),
+[torn-blocks.md](torn-blocks.md) and [metadata-quorum.md](metadata-quorum.md).
+
 ## A drive loses its newest commits while its mirror is down
 
 | Option | Result |
