@@ -30,7 +30,9 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | Each recovery stands alone. | A second one forgot the drives that the first had missed. | Simulator | The list carries the doubts. |
 | A rollback stays visible. | Only the manager had witnessed it, and the metadata was lost. | Simulator | The list names the groups with a rolled-back replica. |
 | That doubt can be permanent. | Targets that were only late left groups waiting: 36 of 2,968 seeds did not heal. | Simulator | It ends when the missed drives register, unless two reporting drives are in doubt. |
-| Every fence needs a majority. | With one of two targets dead, no detach completed. | Cluster test | Every later leader hears from both, so one vote is enough. |
+| Every fence needs a majority. | With one of two targets dead, no detach completed. | Cluster test | Every later leader hears from both, so one vote is enough for a detach. |
+| One vote of two is enough for any fence. | A backup and a restore of the survivor undid a reservation. | Simulator | Only for a detach. |
+| Epoch numbers continue after a cold start. | A backup and restored drives erased an epoch, and its number was issued again. | Simulator | A leader that counted rebooted voters skips 64 to 319 epochs. |
 | Two targets need an operator only after a failure. | A detach failed during a planned stop. | Cluster test | The stopping target gives up its vote first. |
 
 ## Cost

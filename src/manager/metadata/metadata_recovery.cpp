@@ -30,6 +30,16 @@ constexpr std::string_view kRemedy = "start all targets and run `twinblock clust
 // The volume ids that each node reports.
 using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
 
+// A merge that was interrupted may not have supplied what these replicas lack.
+void restore_unknown_tails(pb::StoredGroup& group) {
+  for (const pb::Replica& replica : group.active().replicas()) {
+    if (!replica.has_unknown_tail()) continue;
+    pb::StoredAssignment& assignment = *group.add_assignments();
+    assignment.set_drive_uuid(replica.drive_uuid());
+    assignment.set_may_lack_last_commit(true);
+  }
+}
+
 // Derives the group and volume records from the inventories of all shards.
 class MetadataBuilder {
  public:
@@ -72,6 +82,7 @@ class MetadataBuilder {
       group.set_is_unproven(referenced_group_ids_.contains(id) && !evidence.is_proven(group.active()));
       if (group.is_unproven()) group.set_required_proof(evidence.get_required_proof(group.active()));
       awaits_missed_drives |= group.required_proof() == pb::REQUIRED_PROOF_MISSED_DRIVES;
+      restore_unknown_tails(group);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
     cluster_.set_last_group_id(cluster_.last_group_id() + kGroupIdMargin);

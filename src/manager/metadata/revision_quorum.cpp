@@ -16,6 +16,8 @@ using VoterNames = google::protobuf::RepeatedPtrField<std::string>;
 
 // Fewer voters tolerate no failure, so no failure reduces their number further.
 constexpr size_t kMinVoterCount = 3;
+constexpr uint32_t kMinEpochGap = 64;
+constexpr uint32_t kMaxExtraEpochGap = 256;
 
 // What a target's registration says about the metadata, in increasing order of weight.
 enum class Evidence : uint8_t {
@@ -102,6 +104,19 @@ bool has_enough_registrations(const ClusterState& state) {
          (is_sufficient(state.voters->names()) && is_sufficient(state.voters->next_names()));
 }
 
+// Every trace of a later epoch may be gone although a node still has its record, so its number is not reused.
+void skip_epochs_of_restarted_groups(ClusterState& state) {
+  if (has_both_majorities(state, has_continuous_evidence)) return;
+  const auto has_restarted = [](const ReplicaAssignment& assignment) {
+    return assignment.replica != nullptr &&
+           assignment.replica->incarnation() != assignment.drive->stored->incarnation();
+  };
+  const uint32_t gap = kMinEpochGap + state.environment.get_random().draw_below(kMaxExtraEpochGap);
+  for (auto& [id, group] : state.groups) {
+    if (std::ranges::any_of(group.assignments, has_restarted)) state.edit_group(group).last_epoch += gap;
+  }
+}
+
 uint64_t get_majority_revision(const ClusterState& state, const VoterNames& names) {
   if (names.empty()) return std::numeric_limits<uint64_t>::max();
   std::vector<uint64_t> revisions;
@@ -135,6 +150,7 @@ void RevisionQuorum::count_votes() {
   bool can_plan_epochs_again = false;
   if (!quorum.is_metadata_verified) {
     if (state_.cluster->is_stale() || !has_enough_registrations(state_)) return;
+    skip_epochs_of_restarted_groups(state_);
     can_plan_epochs_again = quorum.is_metadata_verified = true;
     changes_.notify_all();
   }
@@ -148,14 +164,14 @@ void RevisionQuorum::count_votes() {
   if (quorum.confirmed_revision >= quorum.required_revision || state_.voters->names().empty()) return;
   const uint64_t revision = std::min(get_majority_revision(state_, state_.voters->names()),
                                      get_majority_revision(state_, state_.voters->next_names()));
-  uint64_t fence_revision = revision;
+  uint64_t detach_revision = revision;
   if (state_.voters->names_size() <= 2) {
     for (const std::string& name : state_.voters->names())
-      fence_revision = std::max(fence_revision, get_stored_revision(find_target(state_, name)));
+      detach_revision = std::max(detach_revision, get_stored_revision(find_target(state_, name)));
   }
-  if (revision <= quorum.confirmed_revision && fence_revision <= quorum.fence_revision) return;
+  if (revision <= quorum.confirmed_revision && detach_revision <= quorum.detach_revision) return;
   quorum.confirmed_revision = std::max(quorum.confirmed_revision, revision);
-  quorum.fence_revision = std::max(quorum.fence_revision, fence_revision);
+  quorum.detach_revision = std::max(quorum.detach_revision, detach_revision);
   for (const GroupId id : std::exchange(quorum.waiting_groups, {})) state_.wake_group(state_.groups.at(id));
   for (const VolumeId id : std::exchange(quorum.waiting_volumes, {})) {
     if (Volume* volume = state_.find_volume(to_integer(id))) state_.wake_volume(*volume);

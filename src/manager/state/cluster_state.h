@@ -108,7 +108,7 @@ struct ClusterState {
   bool is_on_majority(uint64_t revision) const;
   // As is_on_majority(), but a result of false also wakes the volume or group after the next votes.
   bool poll_majority(const Volume& volume, uint64_t revision);
-  // With at most two voters, every later leader hears from both, so one vote is enough for a fence.
+  // With at most two voters, every later leader hears from both, so one vote is enough for a detach.
   bool poll_fence_votes(const Volume& volume);
   // Precondition: the group has a pending epoch.
   bool poll_majority(const Group& group);

@@ -21,7 +21,8 @@ bool ClusterState::poll_majority(const Volume& volume, uint64_t revision) {
 }
 
 bool ClusterState::poll_fence_votes(const Volume& volume) {
-  return volume.running_fence_revision <= quorum.fence_revision ||
+  return (volume.fence_kind <= FenceKind::kDetach &&
+          volume.running_fence_revision <= quorum.detach_revision) ||
          poll_majority(volume, volume.running_fence_revision);
 }
 

@@ -13,7 +13,7 @@ struct QuorumProgress {
   bool has_majority = false;          // A majority of the voters can store a revision now.
   uint64_t required_revision = 0;     // The highest for which anything waits.
   uint64_t confirmed_revision = 0;    // A majority has stored it.
-  uint64_t fence_revision = 0;        // Enough voters for a fence have stored it.
+  uint64_t detach_revision = 0;       // Enough voters for a detach have stored it.
   std::set<GroupId> waiting_groups;
   std::set<VolumeId> waiting_volumes;
 };

@@ -11,6 +11,13 @@
 
 namespace twinblock::manager {
 
+// In increasing order of the votes that the fence needs (M1).
+enum class FenceKind : uint8_t {
+  kReader,      // A read-only attachment ends: none.
+  kDetach,      // A writer gives up its attachment: a majority, or one of two voters.
+  kRevocation,  // A node loses access that it may still use: a majority.
+};
+
 // The progress of one fence (F1) in one group.
 struct GroupFence {
   uint32_t epoch = 0;
@@ -39,7 +46,7 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t distributed_version = 0;  // Confirmed by every running replica.
   uint64_t layout_revision = 0;      // Includes the volume and all its extents.
   uint64_t running_fence_version = 0;
-  bool fences_only_readers = false;  // The incomplete fences then need no vote.
+  FenceKind fence_kind = FenceKind::kRevocation;  // The highest of the incomplete fences.
   uint64_t running_fence_revision = 0;
   std::vector<GroupFence> group_fences;  // Parallel to groups.
   uint64_t completed_fence_version = 0;

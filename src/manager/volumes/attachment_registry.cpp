@@ -168,10 +168,10 @@ void AttachmentRegistry::revoke_attachment(Attachment& attachment, std::string_v
     outbox_.send_delta(*attachment.node);
   }
   ++state_.fenced_attachment_count;
-  remove_attachment(attachment);
+  remove_attachment(attachment, FenceKind::kRevocation);
 }
 
-void AttachmentRegistry::remove_attachment(Attachment& attachment) {
+void AttachmentRegistry::remove_attachment(Attachment& attachment, FenceKind kind) {
   Volume& volume = *attachment.volume;
   const AttachmentId id = attachment.id;
   const bool is_reader = attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY;
@@ -183,11 +183,7 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment) {
   unbind_attachment(attachment);
   unbound_attachments_.erase(id);
   state_.attachments.erase(id);
-  if (is_reader) {
-    reconciler_.start_reader_fence(volume);
-  } else {
-    reconciler_.start_fence(volume);
-  }
+  reconciler_.start_fence(volume, is_reader ? FenceKind::kReader : kind);
   notify_if_limited(volume);
 }
 

@@ -21,7 +21,7 @@ class AttachmentRegistry {
   Attachment& add_attachment(Volume& volume, Node& node, const pb::AttachRequest& request);
   void bind_attachment(Attachment& attachment, Node& node);
   // Removes the attachment and starts its fence.
-  void remove_attachment(Attachment& attachment);
+  void remove_attachment(Attachment& attachment, FenceKind kind = FenceKind::kDetach);
   // Removes it against the will of its node, and tells the node.
   void revoke_attachment(Attachment& attachment, std::string_view reason);
 

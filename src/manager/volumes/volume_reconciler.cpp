@@ -85,7 +85,7 @@ void VolumeReconciler::reconcile(Volume& volume) {
   }
   if (volume.running_fence_version == 0 && volume.stored->fence_version() != 0) {
     volume.running_fence_version = volume.stored->fence_version();
-    volume.running_fence_revision = volume.fences_only_readers ? 0 : state_.request_majority();
+    volume.running_fence_revision = volume.fence_kind == FenceKind::kReader ? 0 : state_.request_majority();
     // Groups that a later resize adds have never admitted the revoked attachments.
     volume.group_fences.resize(volume.groups.size());
   }
@@ -158,14 +158,8 @@ void VolumeReconciler::cancel_fence(Volume& volume) {
   for (GroupFence& fence : volume.group_fences) reset_group_fence(fence);
 }
 
-void VolumeReconciler::start_reader_fence(Volume& volume) {
-  const bool fences_only_readers = volume.stored->fence_version() == 0 || volume.fences_only_readers;
-  start_fence(volume);
-  volume.fences_only_readers = fences_only_readers;
-}
-
-void VolumeReconciler::start_fence(Volume& volume) {
-  volume.fences_only_readers = false;
+void VolumeReconciler::start_fence(Volume& volume, FenceKind kind) {
+  volume.fence_kind = volume.stored->fence_version() == 0 ? kind : std::max(volume.fence_kind, kind);
   state_.publish_volume(volume);
   state_.edit_volume(volume).set_fence_version(volume.get_version());
 }

@@ -26,9 +26,7 @@ class VolumeReconciler {
   void cancel_fence(Volume& volume);
 
   // Publishes the changed state of the volume, and starts a fence for it.
-  void start_fence(Volume& volume);
-  // The same for the removal of a read-only attachment.
-  void start_reader_fence(Volume& volume);
+  void start_fence(Volume& volume, FenceKind kind = FenceKind::kRevocation);
   // Both fail with kTimeout, or with kNotFound if the volume is deleted.
   // Waits for the fences that have been started so far.
   Task<Status> wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline);

@@ -323,7 +323,7 @@ TEST_F(QuorumTest, WithTwoTargetsOnlyAnEpochWithoutWritesNeedsNoOperator) {
   EXPECT_EQ(count_voters(), 3);
 }
 
-TEST_F(QuorumTest, WithTwoTargetsOneVoteCompletesAFence) {
+TEST_F(QuorumTest, WithTwoTargetsOneVoteCompletesADetachButNoFence) {
   start(2);
   first->crash();
   StubNode& node = add_node("a");
@@ -332,6 +332,11 @@ TEST_F(QuorumTest, WithTwoTargetsOneVoteCompletesAFence) {
     ASSERT_TRUE(attachment_id.is_ok());
     EXPECT_OK(simulation.run_task(node.detach(*attachment_id)));
   }
+  ASSERT_TRUE(attach(node, "EXCLUSIVE").is_ok());
+  const auto fence = start_task(call_admin("fence_node { volume_name: 'v' node_name: 'a' }"));
+  EXPECT_FALSE(wait_for_success(fence, 5s));
+  first->start();
+  EXPECT_TRUE(wait_for_success(fence, 5s));
 }
 
 TEST_F(QuorumTest, OnlyAReaderDetachesWithoutAMajority) {
