@@ -215,7 +215,9 @@ bool SimulatedOperator::accept_torn_blocks(const pb::ClusterStatus& status) {
 bool SimulatedOperator::accept_unproven_groups(const pb::Problem& problem) {
   const auto has_last_epoch = [this](uint32_t id) {
     const auto records = damage_.get_active_records().find(GroupId{id});
-    return records != damage_.get_active_records().end() &&
+    // A restored replica has held newer data, even within the last epoch.
+    return oracle_.list_restored_drives(GroupId{id}).empty() &&
+           records != damage_.get_active_records().end() &&
            records->second.rbegin()->first == Epoch{damage_.get_stored_group(GroupId{id}).active().epoch()};
   };
   if (!std::ranges::all_of(problem.group_ids(), has_last_epoch)) return false;
