@@ -191,3 +191,31 @@ def test_sigterm_and_cluster_stop_seal_every_shard(start_cluster):
     assert "6 of 6 drives are sealed" in cluster.run("cluster", "stop").stdout
     assert cluster.get_target_status("target-2")["state"] == "stopped"
     wait_until(lambda: count_unsealed_drives() == 0, "the erasure of the counters")
+
+
+@pytest.mark.parametrize("killed_role", [None, "manager", "target"])
+def test_stopped_cluster_is_reported_and_cluster_up_restarts_it(cluster, killed_role):
+    with open_volume(cluster, cluster.create_volume("v")) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+    cluster.run("cluster", "stop")
+    if killed_role == "target":
+        cluster.kill(*cluster.list_process_ids("target"))
+        wait_until(
+            lambda: {target["state"] for target in cluster.get_status()["targets"]} == {"down"},
+            "the exit of all targets",
+        )
+    status = cluster.get_status()
+    assert status["health"] == "unavailable"
+    assert status["problems"][0]["description"] == "the cluster is stopped"
+    assert "cluster up" in status["problems"][0]["action"]
+    for command in ["confirm-metadata", "confirm-drives", "salvage"]:
+        assert command not in json.dumps(status["problems"])
+    if killed_role == "manager":
+        cluster.kill(*cluster.list_process_ids("manager"))
+    cluster.run("cluster", "up", cluster.directory)
+    cluster.wait_until_healthy()
+    with open_volume(cluster, "v") as handle:
+        assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+    incarnations = [target["incarnation"] for target in cluster.get_status()["targets"]]
+    cluster.run("cluster", "up", cluster.directory)
+    assert [target["incarnation"] for target in cluster.get_status()["targets"]] == incarnations

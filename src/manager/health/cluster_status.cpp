@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <utility>
 
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
+#include "manager/health/drive_witnesses.h"
 #include "manager/health/group_waits.h"
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
@@ -75,6 +77,7 @@ class StatusBuilder {
     if (quorum_problem && (!state_.quorum.is_metadata_verified || state_.voters->names_size() > 2))
       status_.set_health(get_health_name(Health::kUnavailable));
     for (const auto& [name, target] : state_.targets) add_target(target);
+    if (is_cluster_stopped()) report_cluster_stop();
     if (state_.is_suspicious()) {
       add_problem(
           "the manager was paused or lost contact with most peers, and defers copies and automatic fences",
@@ -107,6 +110,30 @@ class StatusBuilder {
     problem.set_volume_count(volume_ids.size());
     std::ranges::sort(*problem.mutable_volumes());
     *status_.add_problems() = std::move(problem);
+  }
+
+  bool is_cluster_stopped() const {
+    const auto stopped_count = std::ranges::count(status_.targets(), "stopped", &pb::TargetStatus::state);
+    const auto down_count = std::ranges::count(status_.targets(), "down", &pb::TargetStatus::state);
+    if (stopped_count + down_count < status_.targets_size())
+      return stopped_count > 0 && status_.health() == get_health_name(Health::kUnavailable);
+    const size_t sealed_drive_count = std::ranges::count_if(state_.drives, [](const auto& entry) {
+      return has_final_witness(entry.second, entry.second.stored->incarnation());
+    });
+    return stopped_count > 0 || 2 * sealed_drive_count > state_.drives.size();
+  }
+
+  // Replaces the waits, whose commands give up targets that only need a restart.
+  void report_cluster_stop() {
+    status_.set_health(get_health_name(Health::kUnavailable));
+    const auto problems = std::exchange(*status_.mutable_problems(), {});
+    add_problem("the cluster is stopped",
+                "restart the sealed targets and start the others: run `systemctl restart twinblock-target` "
+                "on each, or `twinblock cluster up DIR` for a local cluster");
+    for (const pb::Problem& problem : problems) {
+      if (problem.wait_cause() == pb::WAIT_CAUSE_NONE && status_.problems_size() < kMaxProblemCount)
+        *status_.add_problems() = problem;
+    }
   }
 
   // One problem for the groups with torn blocks (R7), and one for the others (R8).

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "base/files.h"
 #include "config/process_config.h"
 #include "tools/cli/admin_session.h"
+#include "tools/cli/cluster_status.h"
 #include "tools/local_cluster/local_etcd.h"
 #include "tools/local_cluster/process_control.h"
 #include "tools/local_cluster/provisioning.h"
@@ -20,6 +22,8 @@ using std::filesystem::path;
 constexpr uint64_t kMinDriveSizeBytes = 32 << 20;
 constexpr uint32_t kMaxDriveCount = 256;
 constexpr Duration kLeaderTimeout = 5s;
+constexpr Duration kRegistrationTimeout = 5s;
+constexpr Duration kStatusPollInterval = 50ms;
 
 struct UpOptions {
   std::string directory;
@@ -75,6 +79,50 @@ Result<bool> provision_cluster(const UpOptions& options) {
   return false;
 }
 
+// Waits up to `registration_timeout` for those of `targets` that the manager lists as down.
+Result<std::vector<LocalProcess>> select_sealed_targets(const std::string& directory,
+                                                        std::vector<LocalProcess> targets,
+                                                        Duration registration_timeout) {
+  const auto session = AdminSession::open(directory);
+  if (!session.is_ok()) return session.get_status();
+  const TimePoint deadline = (*session)->get_environment().get_time() + registration_timeout;
+  while (true) {
+    const auto status = (*session)->fetch_status(kLeaderTimeout);
+    if (!status.is_ok()) return status.get_status();
+    const auto get_state = [&](const LocalProcess& process) {
+      const pb::TargetStatus* target = find_target_status(*status, process.id);
+      return target == nullptr ? std::string() : target->state();
+    };
+    if (std::ranges::count(targets, "down", get_state) == 0 ||
+        (*session)->get_environment().get_time() >= deadline) {
+      std::erase_if(targets, [&](const LocalProcess& process) { return get_state(process) != "stopped"; });
+      return targets;
+    }
+    (*session)->sleep_for(kStatusPollInterval);
+  }
+}
+
+// After `cluster stop`, a target keeps running but serves no IO. `processes` has the states from before this
+// command started any process.
+Status restart_sealed_targets(const std::string& directory, std::vector<LocalProcess> processes) {
+  const bool has_started_manager = std::ranges::any_of(processes, [](const LocalProcess& process) {
+    return process.kind == ProcessKind::kManager && !process.is_running;
+  });
+  std::erase_if(processes, [&](const LocalProcess& process) {
+    return process.kind != ProcessKind::kTarget || !process.is_running ||
+           get_local_process(directory, process.kind, process.number).pid != process.pid;
+  });
+  if (processes.empty()) return {};
+  const auto sealed_targets =
+      select_sealed_targets(directory, std::move(processes), has_started_manager ? kRegistrationTimeout : 0s);
+  if (!sealed_targets.is_ok()) {
+    spdlog::warn("cannot check whether the running targets are sealed: {}", sealed_targets.get_status());
+    return {};
+  }
+  TWINBLOCK_RETURN_IF_ERROR(stop_processes(*sealed_targets, SIGINT));
+  return start_processes(*sealed_targets, false);
+}
+
 Status start_cluster(const UpOptions& options, const GlobalOptions& global) {
   if (options.cluster.drive_size_bytes < kMinDriveSizeBytes)
     throw CLI::ValidationError("--drive-size", "must be at least 32 MiB");
@@ -91,6 +139,7 @@ Status start_cluster(const UpOptions& options, const GlobalOptions& global) {
   if (status.is_ok()) status = start_processes({first_server, processes->end()}, *is_new);
   if (!status.is_ok() && *is_new) (void)stop_processes(*processes, SIGKILL);
   TWINBLOCK_RETURN_IF_ERROR(status);
+  TWINBLOCK_RETURN_IF_ERROR(restart_sealed_targets(options.directory, *processes));
   print_message(global, fmt::format("{} {} running; use the cluster with TWINBLOCK_CLUSTER={}",
                                     processes->size() == 1 ? processes->front().id
                                                            : fmt::format("{} processes", processes->size()),
