@@ -41,5 +41,5 @@ it outlasts its timeout if all managers become unreachable between its two reque
 ## Fence of a mistyped node
 
 A volume keeps the CRC32C of the last 2,048 node names that lost an attachment, which is 8 KiB at most. A fence succeeds
-for those and for current holders. The drives do not store the list, so after a metadata recovery a repeated fence fails,
-and names the holders.
+for those and for current holders. The drives do not store the list, so after a metadata recovery a repeated fence fails
+if another node may write; see [cloned-targets.md](cloned-targets.md).

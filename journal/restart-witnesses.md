@@ -15,7 +15,7 @@ operator. The goal is to wait, and to keep that rare.
 | A counter on tmpfs | Chosen: one store per commit, and either exact or absent. |
 | A seal at the manager | Chosen. It needs closed admission: the model loses a write if the target keeps serving. |
 | The install record | Chosen. It proves everything before the active epoch, so one proven `syncing` replica completes a rebooted `in_sync` one. |
-| A merge with any second replica, as in the first prototype | Rejected: two restored copies of three agree while the intact one is absent. Without a witness all members are needed. |
+| A merge with any second replica | Rejected: two restored copies of three agree while the intact one is absent. Without a witness all members are needed. |
 
 ## What went wrong on the way
 
