@@ -17,7 +17,11 @@ constexpr uint32_t kDefaultCopyCount = 2;
 constexpr uint32_t kMaxCopyCount = 3;
 constexpr int kMaxAllowedNodeCount = 1024;
 constexpr size_t kMaxVolumeGroupCount = 16384;
-constexpr int kMaxExtentCount = 512;
+constexpr int kMaxExtentCount = 1024;
+// Each later extent grows the volume by at least 1 / kGrowthDivisor, which reaches kMaxVolumeBytes within 290
+// extents. A volume of release 1.0.0 has up to 512.
+constexpr int kExactExtentCount = 64;
+constexpr uint64_t kGrowthDivisor = 16;
 constexpr int kMaxDeletionKeyCount = 1024;
 constexpr int kMaxCommandKeyCount = 16;
 constexpr Duration kFenceTimeout = 5min;
@@ -171,7 +175,17 @@ Status VolumeService::extend_volume(Volume& volume, uint64_t size_bytes) {
     return make_error(ErrorCode::kNoSpace, "volume {} has reached the limit of {} extents or {} groups",
                       volume.get_name(), kMaxExtentCount, kMaxVolumeGroupCount);
   }
-  auto extent = placement_.allocate_extent(size_bytes - allocated_bytes, volume.get_record().copy_count());
+  const uint64_t required_bytes = size_bytes - allocated_bytes;
+  uint64_t extent_bytes = required_bytes;
+  if (volume.get_record().extents_size() >= kExactExtentCount)
+    extent_bytes =
+        std::clamp(allocated_bytes / kGrowthDivisor, required_bytes, kMaxVolumeBytes - allocated_bytes);
+  const uint32_t copy_count = volume.get_record().copy_count();
+  auto extent = placement_.allocate_extent(extent_bytes, copy_count);
+  while (extent.get_code() == ErrorCode::kNoSpace && extent_bytes > required_bytes) {
+    extent_bytes = std::max(extent_bytes / 2, required_bytes);
+    extent = placement_.allocate_extent(extent_bytes, copy_count);
+  }
   if (!extent.is_ok()) return extent.get_status();
   *state_.edit_volume(volume).mutable_state()->mutable_volume()->add_extents() = std::move(*extent);
   state_.link_groups(volume);

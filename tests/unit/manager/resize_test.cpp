@@ -1,0 +1,38 @@
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+class ResizeTest : public ManagerFixture {
+ protected:
+  ErrorCode resize_volume(uint64_t size_bytes) {
+    return run_admin(fmt::format("update_volume {{ name: 'v' size_bytes: {} }}", size_bytes)).get_code();
+  }
+};
+
+TEST_F(ResizeTest, ExtentCountGrowsLogarithmically) {
+  start_cluster();
+  uint64_t size_bytes = kMiB;
+  create_volume("v", size_bytes);
+  for (int count = 0; count < 5000; ++count)
+    ASSERT_EQ(resize_volume(size_bytes += kMiB / 2), ErrorCode::kOk) << count;
+  const pb::VolumeRecord record = show_volume("v").volume().volume();
+  EXPECT_EQ(record.size_bytes(), size_bytes);
+  EXPECT_LT(record.extents_size(), 150);
+  uint64_t allocated_bytes = 0;
+  for (const pb::VolumeExtent& extent : record.extents())
+    allocated_bytes += extent.column_block_count() * kBlockSize * extent.group_ids_size();
+  EXPECT_LT(allocated_bytes, size_bytes + size_bytes / 15);
+}
+
+TEST_F(ResizeTest, FailsOnlyIfTheRequestedBytesDoNotFit) {
+  start_cluster();
+  uint64_t size_bytes = 4 * kGiB;
+  create_volume("v", size_bytes);
+  while (resize_volume(size_bytes + kMiB) == ErrorCode::kOk) size_bytes += kMiB;
+  EXPECT_EQ(run_admin(fmt::format("create_volume {{ name: 'w' size_bytes: {} }}", kMiB)).get_code(),
+            ErrorCode::kNoSpace);
+}
+
+}  // namespace
+}  // namespace twinblock::manager
