@@ -1,5 +1,8 @@
 """The node daemon: attach, detach, planned restarts, crashes and fences."""
 
+import contextlib
+import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -170,3 +173,34 @@ def test_export_for_remote_nvme_hosts_fails_after_a_reboot(cluster):
         "nvme-tcp": "failed",
         "nbd": "ok",
     }
+
+
+@pytest.mark.parametrize("fault", ["full", "read-only"])
+def test_planned_restart_is_refused_if_the_state_cannot_be_saved(cluster, fault):
+    state_directory = cluster.work_directory / "node-1"
+    state_directory.mkdir()
+    with contextlib.ExitStack() as mounts, contextlib.ExitStack() as faults:
+        run_program("mount", "-t", "tmpfs", "-o", "size=8M,mode=700", "tmpfs", state_directory)
+        mounts.callback(run_program, "umount", "--lazy", state_directory)
+        daemon = Daemon(cluster)
+        daemon.attach(cluster.create_volume("volume"))
+        handle = connect_nbd(daemon.get_uri("volume"))
+        if fault == "full":
+            filler_path = state_directory / "filler"
+            with pytest.raises(OSError):
+                filler_path.write_bytes(bytes(8 << 20))
+            faults.callback(filler_path.unlink)
+        else:
+            run_program("mount", "--bind", "-o", "ro", state_directory, state_directory)
+            faults.callback(run_program, "umount", state_directory)
+
+        result = daemon.run("daemon", "restart", check=False)
+        assert result.returncode == 1 and f"refused: cannot write {state_directory}" in result.stderr
+        os.kill(daemon.process.pid, signal.SIGUSR1)
+        wait_until(lambda: "restart is refused" in daemon.process.stderr_path.read_text(), "the refusal")
+        handle.pwrite(BLOCK, 0)
+
+        faults.close()
+        daemon.run("daemon", "restart")
+        assert handle.pread(len(BLOCK), 0) == BLOCK
+        assert daemon.process.terminate() == 0

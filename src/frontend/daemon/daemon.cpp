@@ -137,6 +137,15 @@ Task<Status> Daemon::stop() {
   co_return status.is_ok() ? save_status : status;
 }
 
+Status Daemon::approve_restart() {
+  if (is_restart_approved_) return {};
+  Status status = save_state();
+  if (status.is_ok() && options_.check_executable) status = options_.check_executable();
+  if (!status.is_ok()) return make_error(status.get_code(), "the restart is refused: {}", status);
+  is_restart_approved_ = true;
+  return {};
+}
+
 Task<pb::DaemonState> Daemon::suspend() {
   co_await close_listeners();
   close_nbd_listener(true);
@@ -252,7 +261,8 @@ Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::Daemon
       reply = describe_exports();
       co_return {};
     case pb::DaemonRequest::kRestart:
-      TWINBLOCK_CO_RETURN_IF_ERROR(options_.request_restart());
+      TWINBLOCK_CO_RETURN_IF_ERROR(approve_restart());
+      options_.request_restart();
       control_listener_.reset();  // The next reply on this socket comes from the new process.
       co_return {};
     default:

@@ -21,8 +21,9 @@ struct DaemonOptions {
   std::vector<pb::DaemonAttachRequest> initial_exports;
   // For a request that names none. If empty, they follow from the addresses above, or from the kernel.
   google::protobuf::RepeatedField<int> default_frontends;
-  // Called for a restart request. If it succeeds, the caller must then call Daemon::suspend.
-  std::function<Status()> request_restart;
+  std::function<Status()> check_executable;  // That of the next process, before a restart.
+  // Called for an approved restart request. The owner must then call Daemon::suspend.
+  std::function<void()> request_restart;
 };
 
 std::string get_nbd_socket_path(const DaemonOptions& options);
@@ -39,6 +40,8 @@ class Daemon {
   Task<Status> start(pb::DaemonState previous_state);
   // Removes the devices and detaches all volumes. Precondition: start() has completed or was cancelled.
   Task<Status> stop();
+  // Fails if the next process could not save its state, and so would drop the exports. A success is final.
+  Status approve_restart();
   // Completes all started IO and keeps the attachments. Returns the state for the next process.
   Task<pb::DaemonState> suspend();
   pb::DaemonReply describe_exports() const;
@@ -67,6 +70,7 @@ class Daemon {
   ConnectionSet control_connections_;
   std::string owned_socket_path_;  // As pb::DaemonState::nbd_socket_path.
   uint64_t owned_socket_id_ = 0;
+  bool is_restart_approved_ = false;
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> nvme_listener_;
   std::unique_ptr<Listener> control_listener_;

@@ -56,6 +56,8 @@ class DaemonRunner {
       tasks.spawn(start_daemon(previous_state));
       while (!is_stopping_ && !(start_status_ && (is_restarting_ || !start_status_->is_ok()))) {
         co_await events_.wait();
+        if (start_status_ && start_status_->is_ok() && std::exchange(is_restart_requested_, false))
+          decide_restart();
       }
     }
     if (start_status_ && !start_status_->is_ok()) {
@@ -80,10 +82,16 @@ class DaemonRunner {
     events_.notify_all();
   }
 
+  void decide_restart() {
+    const Status status = daemon_.approve_restart();
+    is_restarting_ = status.is_ok();
+    if (!is_restarting_) spdlog::error("{}", status);
+  }
+
   Task<> receive_signals() {
     while (true) {
       const int signal_number = co_await signals_.wait_for_signal(environment_);
-      (signal_number == kRestartSignal ? is_restarting_ : is_stopping_) = true;
+      (signal_number == kRestartSignal ? is_restart_requested_ : is_stopping_) = true;
       events_.notify_all();
     }
   }
@@ -95,6 +103,7 @@ class DaemonRunner {
   WaitQueue events_;
   std::optional<Status> start_status_;
   bool is_stopping_ = false;
+  bool is_restart_requested_ = false;
   bool is_restarting_ = false;
 };
 
@@ -161,12 +170,11 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   }
   // Resolved now: after an upgrade, the link names the deleted file.
   const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe");
-  daemon.request_restart = [&] {
-    if (access(executable.c_str(), X_OK) != 0)
-      return make_system_error(errno, "execute " + executable.string());
-    kill(getpid(), kRestartSignal);
-    return Status();
+  daemon.check_executable = [&] {
+    return access(executable.c_str(), X_OK) == 0 ? Status()
+                                                 : make_system_error(errno, "execute " + executable.string());
   };
+  daemon.request_restart = [] { kill(getpid(), kRestartSignal); };
 
   // NVMe/TCP alone needs no state: each start has a new subsystem NQN, which an old host cannot reach.
   const bool has_socket_state = !daemon.has_control_socket && !daemon.nbd_socket_path.empty();
