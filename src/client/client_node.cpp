@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kSelfFencingPause = 8s;  // F2
 constexpr Duration kManagerSilenceLimit = 1500ms;
-constexpr Duration kDetachTimeout = 30s;
 // Every 1.5 s, against the 8 s of F2. More frequent probes outnumber the IO of a node with many attachments.
 constexpr uint64_t kTicksPerKeepalive = 6;
 constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
@@ -48,7 +47,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   GroupDirectory& get_groups() override { return groups_; }
   IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
   Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) override;
-  Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id) override;
+  Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) override;
   void start_release(AttachmentId attachment_id, VolumeId volume_id) override {
     tasks_.spawn(release_attachment(attachment_id, volume_id));
   }
@@ -131,12 +130,12 @@ void Node::send_to_manager(const pb::ControlMessage& message) {
   manager_.send(message);
 }
 
-Task<Status> Node::detach(AttachmentId attachment_id, VolumeId volume_id) {
+Task<Status> Node::detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) {
   connections_.flush_settles();  // Leaves less for the fence to repair.
   pb::ControlMessage message;
   message.mutable_detach_request()->set_attachment_id(to_integer(attachment_id));
   message.mutable_detach_request()->set_volume_id(to_integer(volume_id));
-  const auto reply = co_await call_manager(std::move(message), kDetachTimeout);
+  const auto reply = co_await call_manager(std::move(message), timeout);
   co_return reply.get_status();
 }
 
@@ -230,7 +229,7 @@ void Node::handle_pause(Duration gap) {
 Task<> Node::release_attachment(AttachmentId attachment_id, VolumeId volume_id) {
   co_await sleep_for(environment_, 0s);  // A pause is noticed in the middle of other work.
   for (;;) {
-    const ErrorCode code = (co_await detach(attachment_id, volume_id)).get_code();
+    const ErrorCode code = (co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout)).get_code();
     if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable) co_return;
   }
 }

@@ -8,6 +8,8 @@ namespace twinblock {
 
 class VolumeAttachment;
 
+constexpr Duration kMaxManagerCallTimeout = 30s;
+
 struct IoMetrics {
   LatencyHistogram latency;
   uint64_t transferred_bytes = 0;
@@ -25,7 +27,7 @@ class NodeServices {
   virtual IoMetrics& get_io_metrics(bool is_write) = 0;
   virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;
   // Returns once the fence of F1 is complete.
-  virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id) = 0;
+  virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) = 0;
   // Repeats detach() in the background until a manager answers.
   virtual void start_release(AttachmentId attachment_id, VolumeId volume_id) = 0;
   virtual void remove_attachment(const VolumeAttachment& attachment) = 0;

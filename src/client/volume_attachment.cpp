@@ -19,7 +19,6 @@ constexpr size_t kMaxSmallIoBytes = 32 << 10;
 constexpr Duration kSmallIoWindow = 10ms;
 constexpr Duration kContactTimeout = 1s;
 constexpr Duration kFenceQueryDelay = 1s;
-constexpr Duration kReservationTimeout = 30s;
 constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 
 bool needs_complete_fence(const IoContext& io, const Status& status) {
@@ -111,6 +110,7 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
     : node_(node),
       environment_(node.get_clock().get_environment()),
       mode_(options.mode),
+      manager_timeout_(std::min(options.attach_timeout, kMaxManagerCallTimeout)),
       chunk_window_(environment_, kChunkWindowSize),
       fence_notification_(environment_),
       idle_notification_(environment_),
@@ -190,7 +190,7 @@ void VolumeAttachment::fence(std::string_view reason) {
 
 // The manager answers the detach of a fenced attachment once that fence is complete.
 Task<> VolumeAttachment::track_fence() {
-  while (!(co_await node_.detach(get_id(), get_volume_id())).is_ok())
+  while (!(co_await node_.detach(get_id(), get_volume_id(), kMaxManagerCallTimeout)).is_ok())
     co_await sleep_for(environment_, kFenceQueryDelay);
   fence_progress_ = FenceProgress::kComplete;
   fence_notification_.notify_all();
@@ -430,7 +430,9 @@ Task<Status> VolumeAttachment::check_attachment() {
 }
 
 Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::ReservationRequest request) {
-  const Semaphore::Permit permit = co_await reservation_permits_.acquire();
+  const TimePoint deadline = environment_.get_time() + manager_timeout_;
+  const Semaphore::Permit permit = co_await reservation_permits_.acquire(1, deadline);
+  if (!permit) co_return Status(ErrorCode::kTimeout, "the reservation command timed out behind earlier ones");
   if (!is_detaching_ || request.action() != pb::RESERVATION_ACTION_REPORT)
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await flush());
   request.set_attachment_id(to_integer(get_id()));
@@ -438,7 +440,7 @@ Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::Reservati
   request.set_idempotency_key(environment_.get_random()());
   pb::ControlMessage message;
   *message.mutable_reservation_request() = std::move(request);
-  const auto reply = co_await node_.call_manager(std::move(message), kReservationTimeout);
+  const auto reply = co_await node_.call_manager(std::move(message), deadline - environment_.get_time());
   if (!reply.is_ok()) co_return reply.get_status();
   if (reply->has_reservation_reply()) update_state(reply->reservation_reply());
   co_return reply->reservation_reply().reservation();
@@ -449,7 +451,11 @@ Task<Status> VolumeAttachment::detach() {
   while (started_io_count_ > 0) co_await idle_notification_.wait();
   // Unlocks that are still in flight are abandoned: the fence drops the locks.
   fence("is detached");
-  co_return co_await node_.detach(get_id(), get_volume_id());
+  Status status = co_await node_.detach(get_id(), get_volume_id(), manager_timeout_);
+  // Otherwise the volume could stay busy for as long as this node lives.
+  if (status.get_code() == ErrorCode::kTimeout || status.get_code() == ErrorCode::kUnavailable)
+    node_.start_release(get_id(), get_volume_id());
+  co_return status;
 }
 
 Task<> VolumeAttachment::contact_group(GroupChannel& channel) {

@@ -75,6 +75,7 @@ class VolumeAttachment final : public Attachment {
   NodeServices& node_;
   Environment& environment_;
   pb::AttachmentMode mode_;
+  Duration manager_timeout_;  // Of a detach or a reservation command.
   uint64_t size_bytes_ = 0;
   bool is_detaching_ = false;
   FenceProgress fence_progress_ = FenceProgress::kUnknown;
