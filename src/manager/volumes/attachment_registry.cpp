@@ -20,6 +20,10 @@ constexpr uint64_t kMaxIdGap = 1 << 24;
 constexpr Duration kLockAgeLimit = 5s;
 constexpr Duration kQueryLeadTime = 3s;
 constexpr Duration kQueryInterval = 400ms;
+constexpr Duration kConflictQueryInterval = 150ms;
+// For a node that asks again for a volume after its previous connection closed: its process has restarted.
+constexpr Duration kRestartSilenceLimit = 600ms;
+constexpr Duration kEvictionRequestLifetime = 1s;
 constexpr uint32_t kMinQueryCount = 3;
 // Fewer silent nodes than this say nothing about the manager.
 constexpr size_t kMinMassSilenceCount = 3;
@@ -29,6 +33,10 @@ constexpr int kMaxFormerNodeCount = 2048;
 TimePoint get_last_session_contact(const Attachment& attachment) {
   return attachment.node != nullptr ? attachment.node->last_contact_time
                                     : attachment.last_session_contact_time;
+}
+
+const std::string& get_node_name(const Attachment& attachment) {
+  return attachment.volume->get_attachment_record(attachment).node_name();
 }
 
 void remember_former_node(pb::StoredVolume& volume, const std::string& node_name) {
@@ -53,7 +61,10 @@ bool is_owner(const Node& node, const Attachment& attachment) {
 AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& detector,
                                        VolumeReconciler& reconciler, Outbox& outbox)
     : state_(state), detector_(detector), reconciler_(reconciler), outbox_(outbox) {
-  for (auto& [id, attachment] : state.attachments) unbind_attachment(attachment);
+  for (auto& [id, attachment] : state.attachments) {
+    unbind_attachment(attachment);
+    attachments_by_node_name_[get_node_name(attachment)].ids.insert(id);
+  }
   if (state.loaded_revision != 0) id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
 }
 
@@ -155,6 +166,7 @@ Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const
   notify_if_limited(volume);
   Attachment& attachment = state_.index_attachment(volume, record);
   bind_attachment(attachment, node);
+  attachments_by_node_name_[node.name].ids.insert(attachment.id);
   return attachment;
 }
 
@@ -176,6 +188,9 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment, FenceKind kin
   const AttachmentId id = attachment.id;
   const bool is_reader = attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY;
   const int index = volume.get_attachment_index(attachment);
+  std::set<AttachmentId>& node_ids = attachments_by_node_name_.at(get_node_name(attachment)).ids;
+  node_ids.erase(id);
+  if (node_ids.empty()) attachments_by_node_name_.erase(get_node_name(attachment));
   remember_former_node(state_.edit_volume(volume), volume.get_attachment_record(attachment).node_name());
   state_.edit_volume(volume).mutable_state()->mutable_attachments()->DeleteSubrange(index, 1);
   state_.edit_volume(volume).mutable_attachment_keys()->DeleteSubrange(index, 1);
@@ -209,16 +224,36 @@ bool AttachmentRegistry::query_targets(Attachment& attachment) {
   return has_live_shard;
 }
 
-bool AttachmentRegistry::poll_silence(Attachment& attachment, Duration limit) {
+bool AttachmentRegistry::poll_silence(Attachment& attachment, Duration limit, Duration query_interval) {
   const TimePoint now = state_.get_time();
   const Duration silence =
       now - std::max(attachment.last_target_contact_time, get_last_session_contact(attachment));
   if (silence < limit - kQueryLeadTime) return false;
-  if (now - attachment.last_query_time > kQueryLeadTime) attachment.query_count = 0;
-  if (now - attachment.last_query_time >= kQueryInterval) {
+  // With answers as old as `limit`, an attachment that is in use would seem silent.
+  if (now - attachment.last_query_time > std::min(kQueryLeadTime, limit * 2 / 3)) attachment.query_count = 0;
+  if (now - attachment.last_query_time >= query_interval) {
     attachment.query_count = query_targets(attachment) ? attachment.query_count + 1 : 0;
   }
   return silence >= limit && attachment.query_count >= kMinQueryCount && !state_.is_suspicious();
+}
+
+// The holder's other volumes will probably be requested next, so their queries run at the same time.
+bool AttachmentRegistry::poll_conflicting_holder(Attachment& holder, const Node& requester) {
+  const auto poll_attachment = [&](Attachment& attachment) {
+    const bool is_restart = attachment.was_disconnected && is_owner(requester, attachment);
+    return poll_silence(attachment, is_restart ? kRestartSilenceLimit : kAttachmentSilenceLimit,
+                        kConflictQueryInterval);
+  };
+  NodeAttachments& attachments = attachments_by_node_name_.at(get_node_name(holder));
+  if (state_.get_time() - attachments.last_poll_time >= kConflictQueryInterval) {
+    attachments.last_poll_time = state_.get_time();
+    for (const AttachmentId id : attachments.ids) poll_attachment(state_.attachments.at(id));
+  }
+  return poll_attachment(holder);
+}
+
+void AttachmentRegistry::request_reader_eviction(const Volume& volume) {
+  eviction_request_times_[volume.get_id()] = state_.get_time();
 }
 
 void AttachmentRegistry::handle_update_result(const pb::TargetUpdateResult& result) {
@@ -284,11 +319,17 @@ void AttachmentRegistry::fence_silent_attachments() {
   if (!std::exchange(are_most_nodes_silent_, are_most_silent) && are_most_silent) {
     detector_.suspect_self("most nodes are silent");
   }
+  std::erase_if(eviction_request_times_, [&](const auto& entry) {
+    return state_.get_time() - entry.second > kEvictionRequestLifetime;
+  });
   for (const AttachmentId id : candidates) {
     Attachment& attachment = state_.attachments.at(id);
     if (attachment.mode == pb::ATTACHMENT_MODE_EXCLUSIVE) continue;
-    const bool is_shared = attachment.mode == pb::ATTACHMENT_MODE_SHARED;
-    if (!poll_silence(attachment, is_shared ? kAttachmentSilenceLimit : kReadOnlySilenceLimit)) continue;
+    const bool blocks_others = attachment.mode == pb::ATTACHMENT_MODE_SHARED ||
+                               eviction_request_times_.contains(attachment.volume->get_id());
+    if (!poll_silence(attachment, blocks_others ? kAttachmentSilenceLimit : kReadOnlySilenceLimit,
+                      kQueryInterval))
+      continue;
     mark_coverage("manager_silence_fence");
     revoke_attachment(attachment, "its node is silent");
   }

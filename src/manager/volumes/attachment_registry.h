@@ -1,6 +1,10 @@
 // The attachments of each volume, the node sessions that hold them, and the automatic fences of F2.
 #pragma once
 
+#include <map>
+#include <set>
+#include <string>
+
 #include "manager/health/failure_detector.h"
 #include "manager/outbox.h"
 #include "manager/state/cluster_state.h"
@@ -25,15 +29,24 @@ class AttachmentRegistry {
   // Removes it against the will of its node, and tells the node.
   void revoke_attachment(Attachment& attachment, std::string_view reason);
 
-  // Whether neither the manager nor any target has heard from the attachment's node for `limit`. It takes
-  // repeated calls, because each may have to query the targets.
-  bool poll_silence(Attachment& attachment, Duration limit);
+  // Whether `holder` has been silent for long enough that `requester` may replace it. It takes repeated
+  // calls, because each may have to query the targets.
+  bool poll_conflicting_holder(Attachment& holder, const Node& requester);
+  // For the next second, the volume's readers are fenced after kAttachmentSilenceLimit.
+  void request_reader_eviction(const Volume& volume);
   void handle_update_result(const pb::TargetUpdateResult& result);
   void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
   // Call about twice a second.
   void fence_silent_attachments();
 
  private:
+  struct NodeAttachments {
+    std::set<AttachmentId> ids;
+    TimePoint last_poll_time;
+  };
+
+  // Whether neither the manager nor any target has heard from the attachment's node for `limit`.
+  bool poll_silence(Attachment& attachment, Duration limit, Duration query_interval);
   void reject_unknown_attachments(Node& node);
   void unbind_attachment(Attachment& attachment);
   void notify_if_limited(Volume& volume);
@@ -45,6 +58,8 @@ class AttachmentRegistry {
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
   std::set<AttachmentId> unbound_attachments_;  // Those that silence can fence.
+  std::map<std::string, NodeAttachments> attachments_by_node_name_;
+  std::map<VolumeId, TimePoint> eviction_request_times_;
   // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas
   // were down, so a leader on an old backup would otherwise issue that id again.
   uint64_t id_gap_ = 0;

@@ -11,8 +11,6 @@ namespace {
 constexpr size_t kMaxAttachmentCount = 1536;
 constexpr Duration kConflictPollInterval = 200ms;
 constexpr Duration kConflictTimeout = kAttachmentSilenceLimit + 2s;
-// For a node that asks again for a volume after its previous connection closed: its process has restarted.
-constexpr Duration kRestartSilenceLimit = 1s;
 constexpr int kMaxPreemptionKeyCount = 16;
 
 bool are_in_conflict(pb::AttachmentMode first, pb::AttachmentMode second) {
@@ -124,17 +122,17 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
     access_generation = volume.get_attachment_record(*resumed_attachment).access_generation();
     revocations.emplace_back(resumed_attachment, "its node resumes with a new attachment");
   }
+  const auto has_live_session = [now = state_.get_time()](const Attachment* attachment) {
+    return attachment->node != nullptr && now - attachment->node->last_contact_time < kNodeSilenceThreshold;
+  };
   bool is_undecided = false;
   for (Attachment* other : volume.attachments) {
     if (other == resumed_attachment || !are_in_conflict(other->mode, request.mode())) continue;
-    const bool is_restart = other->was_disconnected && is_owner(node, *other);
     if (request.preempt()) {
       revocations.emplace_back(other, "another attachment preempts it");
-    } else if (registry_.poll_silence(*other, is_restart ? kRestartSilenceLimit : kAttachmentSilenceLimit)) {
+    } else if (registry_.poll_conflicting_holder(*other, node)) {
       revocations.emplace_back(other, "its node is silent and the volume is requested");
-    } else if (is_last_attempt ||
-               (other->node != nullptr &&
-                state_.get_time() - other->node->last_contact_time < kNodeSilenceThreshold)) {
+    } else if (is_last_attempt || has_live_session(other)) {
       return make_busy_error(*other);
     } else {
       is_undecided = true;
@@ -142,6 +140,9 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
   }
   if (is_undecided) return AttachAttempt();
   if (volume.attachments.size() - revocations.size() >= kMaxAttachmentCount) {
+    registry_.request_reader_eviction(volume);
+    if (!is_last_attempt && !std::ranges::all_of(volume.attachments, has_live_session))
+      return AttachAttempt();
     return make_error(ErrorCode::kBusy, "volume {} has reached the limit of {} attachments",
                       volume.get_name(), kMaxAttachmentCount);
   }
