@@ -96,7 +96,7 @@ void ReplicaFanOut::send_write(Opcode opcode) {
 void ReplicaFanOut::send_deferred_writes() {
   ReplicaMask mask = deferred_mask_;
   TimePoint latest_time = context_.io.get_clock().get_next_tick_time() - kNoSpaceWindow;
-  for (ReplicaMask rest = data_.empty() ? 0 : deferred_mask_; rest != 0; rest &= rest - 1) {
+  for (ReplicaMask rest = deferred_mask_; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
     const TimePoint no_space_time = context_.group.get_replica(index).connection->get_no_space_time();
     if (no_space_time <= latest_time) continue;

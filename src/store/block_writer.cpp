@@ -20,6 +20,12 @@ SpaceRequest make_space_request(uint64_t entry_count, uint64_t data_block_count)
   return {data_block_count > 0 ? SpaceClass::kData : SpaceClass::kWithoutData, entry_count, data_block_count};
 }
 
+// A zero run of the zero version only erases extents.
+bool exceeds_discard_capacity(const SpaceBudget& budget, const BlockRun& run, WriteClass write_class) {
+  return run.has_flag(kRunZero) && run.version != Version{} &&
+         !budget.has_discard_capacity(run.block_count, write_class);
+}
+
 }  // namespace
 
 // A write that has to look at the stored versions, or to wait. It first decides which parts of its runs are
@@ -63,7 +69,7 @@ class BlockWriter::PlannedWrite {
   struct Piece {
     BlockRun run;
     uint32_t data_offset = 0;
-    bool is_overwrite = false;
+    bool is_overwrite = false;  // For a discard: it is known to replace a whole extent, and so adds none.
   };
 
   // Call before each suspension: the caller's buffer is valid only until the first.
@@ -122,6 +128,10 @@ class BlockWriter::PlannedWrite {
     const SpaceRequest request = make_space_request(batch.size(), std::ranges::count_if(batch, has_data));
     bool has_awaited_checkpoint = false;
     bool has_awaited_commit = false;
+    bool are_discards_classified = false;
+    const auto is_refused_discard = [&](const Piece& piece) {
+      return !piece.is_overwrite && exceeds_discard_capacity(state_.budget, piece.run, write_class_);
+    };
     while (state_.drive.get_failure().is_ok()) {
       if (operation_.has_damaged_metadata) {
         co_return make_error(ErrorCode::kDataLoss,
@@ -141,6 +151,20 @@ class BlockWriter::PlannedWrite {
           co_return make_error(ErrorCode::kNoSpace, "drive {} is full", state_.drive.get_path());
         }
         has_awaited_checkpoint = true;
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_checkpoint());
+      } else if (std::ranges::any_of(batch, is_refused_discard)) {
+        retain_data();
+        if (!std::exchange(are_discards_classified, true)) {
+          co_await classify_discards(batch);
+          continue;
+        }
+        // Each write since the last checkpoint counts as two extents.
+        const bool is_extent_count_exact =
+            state_.map.is_block_count_exact() && state_.map.get_active_changes().write_count == 0;
+        if (std::exchange(has_awaited_checkpoint, true) || is_extent_count_exact) {
+          co_return make_error(ErrorCode::kNoSpace, "drive {} is full, and the discard frees no space",
+                               state_.drive.get_path());
+        }
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_checkpoint());
       } else if (write_class_ == WriteClass::kBackground && !has_awaited_commit &&
                  writer_.is_background_share_used()) {
@@ -175,6 +199,28 @@ class BlockWriter::PlannedWrite {
       }
     }
     co_return state_.drive.get_failure();
+  }
+
+  Task<> classify_discards(std::span<Piece> batch) {
+    const AddressPins::Pin pin(state_.pins);
+    const Segment* segment = state_.map.find_segment(segment_id_);
+    for (Piece& piece : batch) {
+      const BlockRun& run = piece.run;
+      if (segment == nullptr || !run.has_flag(kRunZero)) continue;
+      // The scanner clips extents, so one more block on each side shows which of them reach beyond the run.
+      uint32_t block = std::max(run.first_block, 1U) - 1;
+      const uint32_t end_block = std::min(run.get_end_block() + 1, kMaxSegmentBlockCount);
+      while (!piece.is_overwrite && block < end_block && state_.drive.get_failure().is_ok()) {
+        SegmentScanner scanner(*segment, state_.pages);
+        block = scanner.scan(block, end_block, [&](const MapEntry& stored) {
+          piece.is_overwrite =
+              stored.get_first_block() >= run.first_block && stored.get_end_block() <= run.get_end_block();
+          return !piece.is_overwrite;
+        });
+        if (std::vector<Leaf> leaves = scanner.take_missing_leaves(); !leaves.empty())
+          co_await state_.pages.load_pages(segment_id_, std::move(leaves));
+      }
+    }
   }
 
   BlockWriter& writer_;
@@ -225,8 +271,11 @@ bool BlockWriter::try_append_without_lookup(const SegmentId& segment_id, RunSpan
   Segment* segment = state_.map.find_segment(segment_id);
   const uint64_t data_block_count = data.size() / kBlockSize;
   const auto is_newest = [&](const BlockRun& run) { return run.version > segment->max_version; };
+  const auto needs_lookup = [&](const BlockRun& run) {
+    return exceeds_discard_capacity(state_.budget, run, write_class);
+  };
   if (segment == nullptr || !std::ranges::all_of(runs, is_newest) || write_class == WriteClass::kBackground ||
-      !state_.budget.has_capacity(data_block_count, write_class) ||
+      !state_.budget.has_capacity(data_block_count, write_class) || std::ranges::any_of(runs, needs_lookup) ||
       !space_.can_append(make_space_request(runs.size(), data_block_count))) {
     return false;
   }

@@ -66,6 +66,15 @@ bool SpaceBudget::has_capacity(uint64_t added_block_count, WriteClass write_clas
          capacity_block_count_ + (write_class == WriteClass::kRepair ? repair_block_count_ : 0);
 }
 
+bool SpaceBudget::has_discard_capacity(uint64_t block_count, WriteClass write_class) const {
+  if (2 * get_metadata_bound(0) <= metadata_allowance_) return true;
+  // A large range is often part of a discard that frees space in other segments, so small ones leave it a
+  // share. Copies and repairs must fit where the original did.
+  uint64_t reserve_count = repair_block_count_;
+  if (write_class == WriteClass::kForeground) reserve_count /= block_count >= kStripeUnitBlockCount ? 2 : 4;
+  return get_used_block_count() <= capacity_block_count_ + reserve_count;
+}
+
 int64_t SpaceBudget::get_spare_slot_count(const SpaceRequest& request) const {
   uint64_t margin = to_integer(request.space_class) * slots_per_zone_;
   if (request.space_class == SpaceClass::kData) {

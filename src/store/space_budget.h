@@ -32,6 +32,9 @@ class SpaceBudget {
   // Data, and metadata in excess of its allowance. An upper bound.
   uint64_t get_used_block_count() const;
   bool has_capacity(uint64_t added_block_count, WriteClass write_class) const;
+  // Whether a discard of `block_count` blocks may add extents. They are never dropped, so without this limit
+  // they would take the working space of overwrites.
+  bool has_discard_capacity(uint64_t block_count, WriteClass write_class) const;
 
   // Whether the request keeps the invariant, if it makes the log take `log_zone_count` more zones.
   bool has_free_space(const SpaceRequest& request, uint32_t log_zone_count) const;

@@ -188,5 +188,41 @@ TEST(StoreSpace, IdleStoreHasNoTimer) {
   EXPECT_EQ(harness.process.get_next_deadline(), kNoDeadline);
 }
 
+// The parameter says whether the scattered discards split an earlier, large one.
+class ScatteredDiscards : public testing::TestWithParam<bool> {};
+
+TEST_P(ScatteredDiscards, LeaveSpaceForOverwritesAndForDiscardsThatFreeSpace) {
+  StoreHarness harness(16 * kMiB);
+  const uint32_t block_count = harness.store->get_statistics().capacity_bytes / kBlockSize * 88 / 100;
+  for (uint32_t block = 0; block < block_count; ++block) harness.write({block, 1, 1});
+  const SegmentId segment = make_segment(1);
+  uint64_t version = 1;
+  if (GetParam()) harness.write({0, kMaxSegmentBlockCount, version, kRunZero}, segment);
+  uint32_t refused_block = 0;
+  while (harness.try_write({refused_block, 1, ++version, kRunZero}, segment).is_ok()) {
+    refused_block += 2;
+    ASSERT_LT(refused_block, kMaxSegmentBlockCount / 2);
+  }
+  EXPECT_GT(refused_block, 10'000U);
+  for (int count = 0; count < 2000; ++count)
+    std::ignore = harness.try_write({refused_block += 2, 1, ++version, kRunZero}, segment);
+  harness.restart();
+  EXPECT_EQ(harness.try_write({refused_block + 2, 1, ++version, kRunZero}, segment).get_code(),
+            ErrorCode::kNoSpace);
+
+  EXPECT_TRUE(
+      harness.try_write({refused_block + 2, 1, ++version, kRunZero}, segment, WriteClass::kRepair).is_ok());
+  EXPECT_TRUE(harness.try_write({0, 1024, ++version, kRunZero}, make_segment(2)).is_ok());
+  Random random(1);
+  for (uint32_t count = 0; count < 2 * block_count; ++count)
+    ASSERT_TRUE(
+        harness.try_write({static_cast<uint32_t>(random.draw_below(block_count)), 1, ++version}).is_ok());
+  EXPECT_TRUE(harness.try_write({7, 1, ++version, kRunZero}).is_ok());
+  EXPECT_TRUE(harness.try_write({0, kMaxSegmentBlockCount, ++version, kRunZero}, segment).is_ok());
+  EXPECT_TRUE(harness.try_write({block_count, 64, ++version}).is_ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Bases, ScatteredDiscards, testing::Bool());
+
 }  // namespace
 }  // namespace twinblock
