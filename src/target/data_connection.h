@@ -75,6 +75,7 @@ class DataConnection final : private StreamHandler {
   uint8_t reply_protocol_version_ = kOldestDataProtocolVersion;
   size_t total_admitted_bytes_ = 0;
   DataPeer peer_;
+  size_t deferred_lock_count_ = 0;                             // See RetriedWrites.
   boost::container::small_vector<size_t, 10> admitted_bytes_;  // By drive.
   TaskScope tasks_;
   TaskScope lock_tasks_;  // Cancelled when the connection closes: nobody would release such a lock.

@@ -10,6 +10,7 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kRepairingReadTimeout = 5s;
+constexpr size_t kMaxDeferredLockCount = LockTable::kMaxLockCount;  // For each connection.
 
 bool is_background(const RequestHeader& header) { return (header.flags & kRequestBackground) != 0; }
 
@@ -90,6 +91,8 @@ void DataConnection::handle_write(DataRequest& request, Replica& replica) {
     if (header.opcode != Opcode::kRepairWrite) run.flags |= kRunUnsettled;
     if (!run.has_data()) run.checksum = 0;
   }
+  if (header.opcode == Opcode::kWrite)
+    locks.get_retried_writes().remove_write(header.range, request.runs.front().version);
   replica.note_write();
   locks.get_combiner().note_write(header.range);
   replica.record_versions(header.range.segment, to_span(request.runs));
@@ -151,14 +154,17 @@ Task<> DataConnection::answer_write_after_grant(RequestHeader header, Replica& r
   Status status = co_await replica.get_drive().get_store().read(header.range, ReadMode::kMetadata, stored);
   status = check_store_result(header, replica, status);
   if (!status.is_ok()) co_return send_error(header, &replica, status);
+  LockTable& locks = replica.get_locks();
   // A torn version supersedes nothing, because it may be rolled back (R7).
   if (stored.covered_block_count < header.range.block_count ||
       has_newer_run(to_span(runs), header.range, to_span(stored.runs)) ||
       std::ranges::any_of(
           stored.runs, [](const BlockRun& run) { return (run.flags & (kRunLost | kRunTorn)) != 0; })) {
     mark_coverage("t6_retry");
+    locks.get_retried_writes().record_refusal(header.range, runs.front().version, locks.get_grant_count());
     co_return send_error(header, &replica, ErrorCode::kRetry);
   }
+  locks.get_retried_writes().remove_write(header.range, runs.front().version);
   send_reply(header, &replica, {.flags = kReplySuperseded});
 }
 
@@ -211,6 +217,17 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
 // A queued request is not charged, or it could block the unlock that it waits for; the lock table bounds it.
 Task<> DataConnection::run_lock(RequestHeader header, Replica& replica) {
   LockTable& locks = replica.get_locks();
+  const TimePoint arrival_time = peer_.last_request_time;
+  while (const auto deferral_end = locks.get_retried_writes().find_deferral_end(header.range, arrival_time)) {
+    if (deferred_lock_count_ == kMaxDeferredLockCount) break;
+    mark_coverage("t6_lock_deferred");
+    ++deferred_lock_count_;
+    co_await locks.get_retried_writes().wait_for_removal(*deferral_end);
+    --deferred_lock_count_;
+    Replica* current_replica = shard_.find_replica(header.range.segment.group_id);
+    const Status status = admit_request(shard_, peer_, header, current_replica);
+    if (!status.is_ok()) co_return send_error(header, current_replica, status);
+  }
   LockTable::QueueEntry entry(locks, get_holder(header));
   ReplyHeader reply;
   if (locks.request_lock(header.range, entry, replica.is_lock_owner()) == LockTable::Outcome::kQueued) {

@@ -29,6 +29,7 @@ void LockTable::dequeue_requests(BlockLock& lock, Predicate is_selected) {
 
 void LockTable::reject_queued_requests() {
   combiner_.release_all();
+  retried_writes_.remove_all_writes();
   for (auto& [block, lock] : locks_)
     dequeue_requests(lock, [](const LockHolder& /*holder*/) { return true; });
 }
@@ -69,6 +70,7 @@ std::optional<uint64_t> LockTable::issue_tokens(uint64_t token_count) {
 void LockTable::record_grant(const BlockRange& block) {
   auto& grants = recent_grants_.try_emplace(block.segment.volume_id, kRecordedGrantCount).first->second;
   grants.push_front({++grant_count_, block.segment.index, block.first_block});
+  retried_writes_.record_grant(block, grant_count_);
 }
 
 bool LockTable::find_grant_after(const BlockRange& range, uint64_t grant_count) const {
@@ -80,7 +82,7 @@ bool LockTable::find_grant_after(const BlockRange& range, uint64_t grant_count) 
       return true;
     }
   }
-  return entry->second.full();
+  return entry->second.full() && retried_writes_.has_grant_after(range, grant_count).value_or(true);
 }
 
 void LockTable::grant_lock(LockMap::value_type& entry, const LockHolder& holder, bool is_lock_owner) {

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "io/synchronization.h"
 #include "target/range_lock_table.h"
+#include "target/retried_writes.h"
 #include "target/write_combiner.h"
 
 namespace twinblock {
@@ -83,6 +84,7 @@ class LockTable {
   void collect_grant_times(std::map<AttachmentId, TimePoint>& grant_times) const;
   size_t get_lock_count() const { return locks_.size(); }
   RangeLockTable& get_range_locks() { return range_locks_; }
+  RetriedWrites& get_retried_writes() { return retried_writes_; }
   WriteCombiner& get_combiner() { return combiner_; }
 
  private:
@@ -115,6 +117,7 @@ class LockTable {
   Epoch epoch_{};
   uint64_t token_counter_ = 0;
   uint64_t grant_count_ = 0;
+  RetriedWrites retried_writes_{environment_};
   WriteCombiner combiner_;
   LockMap locks_;
   std::map<AttachmentId, AttachmentLocks> attachments_;
