@@ -61,6 +61,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   ~TargetConnection() override;
 
   const std::string& get_target_name() const { return target_name_; }
+  uint8_t get_protocol_version() const { return protocol_version_; }
   std::string describe_state() const;
 
   // Counts the replicas on this shard. A shard without any is dialed only by open_standby().
@@ -124,7 +125,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   std::unique_ptr<Stream> stream_;
   IntrusiveList<Call> sent_calls_;
   IntrusiveList<Call> unsent_calls_;
-  uint32_t last_request_id_ = 0;
+  uint32_t last_request_id_ = UINT32_MAX - 16;  // So that every test covers the wraparound.
   int silent_tick_count_ = 0;
   int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
   uint8_t protocol_version_ = kOldestDataProtocolVersion;  // That of the last reply on stream_.

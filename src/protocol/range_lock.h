@@ -15,29 +15,34 @@ constexpr uint64_t kRangeLockTokenCount = 4096;
 // range-locked writes than that while an earlier one is unresolved.
 constexpr size_t kRememberedVersionCount = 128;
 
-// The minor of a range-locked write is this bit and its attachment id: above every exclusive sequence, and
-// below every lock token (L2).
+// The minor of a range-locked write is this bit and the tag of its attachment: above every exclusive
+// sequence, and below every lock token (L2).
 constexpr uint64_t kRangeLockMinorBit = uint64_t{1} << (kTokenCounterBits - 1);
 
-// An attachment id has the generation of the manager's metadata from bit 40 on. A minor has it from bit 30
-// on.
-constexpr uint64_t kIdGenerationUnit = uint64_t{1} << 40;
-constexpr uint64_t kMinorGenerationUnit = uint64_t{1} << 30;
+// An attachment id, folded into 39 bits. Attachments that share a tag get no range locks (L5).
+enum class HolderTag : uint64_t {};
 
-constexpr bool can_hold_range_locks(AttachmentId attachment_id) {
+// An attachment id has the generation of the manager's metadata from bit 40 on. A tag has it from bit 30 on.
+constexpr uint64_t kIdGenerationUnit = uint64_t{1} << 40;
+constexpr uint64_t kTagGenerationUnit = uint64_t{1} << 30;
+
+constexpr HolderTag get_holder_tag(AttachmentId attachment_id) {
   const uint64_t id = to_integer(attachment_id);
-  return id % kIdGenerationUnit < kMinorGenerationUnit &&
-         id / kIdGenerationUnit < kRangeLockMinorBit / kMinorGenerationUnit;
+  return HolderTag{(id / kIdGenerationUnit * kTagGenerationUnit + id) % kRangeLockMinorBit};
+}
+// Release 1.0.0 computes the id from the tag, which is right only for these ids.
+constexpr bool has_invertible_tag(AttachmentId attachment_id) {
+  const uint64_t id = to_integer(attachment_id);
+  return id % kIdGenerationUnit < kTagGenerationUnit &&
+         id / kIdGenerationUnit < kRangeLockMinorBit / kTagGenerationUnit;
 }
 constexpr Version make_range_locked_version(uint64_t token, AttachmentId attachment_id) {
-  const uint64_t id = to_integer(attachment_id);
-  return {token, kRangeLockMinorBit + id / kIdGenerationUnit * kMinorGenerationUnit + id % kIdGenerationUnit};
+  return {token, kRangeLockMinorBit + to_integer(get_holder_tag(attachment_id))};
 }
 // Empty unless `version` is that of a range-locked write.
-constexpr std::optional<AttachmentId> find_range_lock_holder(const Version& version) {
+constexpr std::optional<HolderTag> find_range_lock_holder(const Version& version) {
   if (version.minor / kRangeLockMinorBit != 1) return std::nullopt;
-  const uint64_t bits = version.minor - kRangeLockMinorBit;
-  return AttachmentId{bits / kMinorGenerationUnit * kIdGenerationUnit + bits % kMinorGenerationUnit};
+  return HolderTag{version.minor - kRangeLockMinorBit};
 }
 
 // Precondition of these three: `range` is not empty.

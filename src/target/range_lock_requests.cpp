@@ -13,6 +13,12 @@ uint8_t to_reply_flags(WriteCombiner::Role role) {
   return role == WriteCombiner::Role::kLeader ? kReplyLeader : 0;
 }
 
+// L8 needs every replica to attribute the versions of a holder, and no other writer to displace them.
+bool can_hold_range_locks(const ShardContext& shard, AttachmentId attachment_id) {
+  return (has_invertible_tag(attachment_id) || shard.feature_level >= FeatureLevel::kLevel2) &&
+         shard.volumes.list_attachments_with_tag(get_holder_tag(attachment_id)).size() <= 1;
+}
+
 }  // namespace
 
 void DataConnection::handle_probe(const RequestHeader& header, Replica& replica) {
@@ -34,7 +40,8 @@ void DataConnection::handle_token_request(const RequestHeader& header, Replica& 
   bool grants_lock = false;
   if (has_block_range(header)) {
     reply.range_lock_token = range_locks.revoke_for_token(header.range, header.attachment_id);
-    grants_lock = (header.flags & kRequestRangeLock) != 0 && range_locks.should_grant_lock(header.range);
+    grants_lock = (header.flags & kRequestRangeLock) != 0 && range_locks.should_grant_lock(header.range) &&
+                  can_hold_range_locks(shard_, header.attachment_id);
   }
   const std::optional<uint64_t> token = locks.issue_tokens(grants_lock ? kRangeLockTokenCount : 1);
   if (locks.is_token_counter_low()) replica.start_reporting();

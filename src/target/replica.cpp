@@ -321,12 +321,13 @@ void Replica::inspect_runs(const SegmentId& segment, RunSpan runs) {
 
 void Replica::record_versions(const SegmentId& segment, RunSpan runs) {
   for (const BlockRun& run : runs) {
-    const std::optional<AttachmentId> holder = find_range_lock_holder(run.version);
+    const std::optional<HolderTag> holder = find_range_lock_holder(run.version);
     // A former replica may have accepted the write under a lock of an epoch that had already ended.
     if (!holder || active_record_.phase() == pb::GROUP_PHASE_SALVAGING) continue;
-    const AttachmentEntry* attachment = shard_.volumes.find_attachment(*holder);
-    if (attachment != nullptr && attachment->volume_id == segment.volume_id)
-      locks_.get_range_locks().record_version(*holder, run.version.major);
+    for (const AttachmentId id : shard_.volumes.list_attachments_with_tag(*holder)) {
+      if (shard_.volumes.find_attachment(id)->volume_id == segment.volume_id)
+        locks_.get_range_locks().record_version(id, run.version.major);
+    }
   }
 }
 

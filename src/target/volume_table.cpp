@@ -33,6 +33,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
   for (const pb::AttachmentRecord& record : state.attachments()) {
     const AttachmentId attachment_id = attachment_ids.emplace_back(AttachmentId{record.attachment_id()});
     const auto [position, is_new] = attachments_.try_emplace(attachment_id);
+    if (is_new) ids_by_tag_[get_holder_tag(attachment_id)].push_back(attachment_id);
     AttachmentEntry& entry = position->second;
     if (!is_new && ((entry.can_read && !record.can_read()) || (entry.can_write && !record.can_write()) ||
                     entry.access_generation != record.access_generation())) {
@@ -49,7 +50,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
   std::ranges::sort(attachment_ids);
   for (const AttachmentId attachment_id : volume.attachment_ids) {
     if (std::ranges::binary_search(attachment_ids, attachment_id)) continue;
-    attachments_.erase(attachment_id);
+    erase_attachment(attachment_id);
     change.restricted_ids.push_back(attachment_id);
   }
   change.is_attachment_list_changed = volume.attachment_ids != attachment_ids;
@@ -73,7 +74,20 @@ void VolumeTable::delete_volume(VolumeId volume_id) {
   for (const BlockRange& range : layout.locate_segment_ranges(0, layout.get_block_count())) {
     segment_block_counts_.erase(range.segment);
   }
-  for (const AttachmentId attachment_id : node.mapped().attachment_ids) attachments_.erase(attachment_id);
+  for (const AttachmentId attachment_id : node.mapped().attachment_ids) erase_attachment(attachment_id);
+}
+
+void VolumeTable::erase_attachment(AttachmentId attachment_id) {
+  if (attachments_.erase(attachment_id) == 0) return;
+  const auto entry = ids_by_tag_.find(get_holder_tag(attachment_id));
+  entry->second.erase(std::ranges::find(entry->second, attachment_id));
+  if (entry->second.empty()) ids_by_tag_.erase(entry);
+}
+
+std::span<const AttachmentId> VolumeTable::list_attachments_with_tag(HolderTag tag) const {
+  const auto entry = ids_by_tag_.find(tag);
+  if (entry == ids_by_tag_.end()) return {};
+  return {entry->second.data(), entry->second.size()};
 }
 
 uint32_t VolumeTable::look_up_block_count(const SegmentId& segment) {

@@ -2,13 +2,16 @@
 #pragma once
 
 #include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "protocol/range_lock.h"
 #include "target/recovery/replica_context.h"
 
 namespace twinblock {
@@ -50,6 +53,7 @@ class VolumeTable final : public VolumeCatalog {
     const auto entry = attachments_.find(attachment_id);
     return entry == attachments_.end() ? nullptr : &entry->second;
   }
+  std::span<const AttachmentId> list_attachments_with_tag(HolderTag tag) const;
   // Returns 0 if the volume is unknown or has no such segment.
   uint32_t get_block_count(const SegmentId& segment) {
     const auto entry = segment_block_counts_.find(segment);
@@ -66,9 +70,11 @@ class VolumeTable final : public VolumeCatalog {
 
  private:
   uint32_t look_up_block_count(const SegmentId& segment);
+  void erase_attachment(AttachmentId attachment_id);
 
   std::map<VolumeId, VolumeEntry> volumes_;
   boost::unordered_flat_map<AttachmentId, AttachmentEntry> attachments_;
+  boost::unordered_flat_map<HolderTag, boost::container::small_vector<AttachmentId, 1>> ids_by_tag_;
   // The segments that requests have used. Their sizes never change, and the layout costs three cache misses.
   boost::unordered_flat_map<SegmentId, uint32_t> segment_block_counts_;
   std::map<GroupId, std::set<VolumeId>> group_volume_ids_;

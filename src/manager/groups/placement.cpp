@@ -236,6 +236,7 @@ class Placement::ExtentBuilder {
       return existing_group;
     }
     if (Group* group = choose_surplus_group()) return group;
+    if (last_group_id_ == UINT32_MAX) return existing_group;
     Group& group = state_.add_group(GroupId{++last_group_id_}, copy_count_);
     std::vector<Group::DriveAllocation> allocations;
     for (Drive* drive : members) {

@@ -14,8 +14,9 @@ namespace twinblock::manager {
 namespace {
 
 // Drives do not store every id and version that was issued. Each recovery therefore moves all 64-bit counters
-// to the next multiple of 2^40, and the 32-bit ones ahead by a margin.
+// to a later multiple of 2^40, and the 32-bit ones ahead by a margin.
 constexpr int kGenerationShift = 40;
+constexpr uint64_t kMinCounterMargin = uint64_t{1} << (kGenerationShift - 1);
 constexpr uint32_t kMinEpochMargin = 1024;
 // Random, so that two recoveries from the same drives are unlikely to issue the same epoch.
 constexpr uint32_t kMaxExtraEpochMargin = 16384;
@@ -66,7 +67,8 @@ class MetadataBuilder {
     std::erase_if(undescribed_volume_ids_, [&](uint64_t id) { return deleted_ids_.contains(VolumeId{id}); });
     std::erase_if(volumes_, [&](const auto& entry) { return deleted_ids_.contains(VolumeId{entry.first}); });
     erase_skipped_volumes(shards, old_keys);
-    const uint64_t base = ((highest_number_ >> kGenerationShift) + 1) << kGenerationShift;
+    const uint64_t base = (((highest_number_ + kMinCounterMargin) >> kGenerationShift) + 1)
+                          << kGenerationShift;
     const uint32_t epoch_margin = kMinEpochMargin + random.draw_below(kMaxExtraEpochMargin);
     std::set<std::string> names;
     // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.

@@ -66,6 +66,7 @@ AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& det
     attachments_by_node_name_[get_node_name(attachment)].ids.insert(id);
   }
   if (state.loaded_revision != 0) id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
+  if (should_inject_fault("manager_large_attachment_ids")) id_gap_ += 128 * kMaxIdGap;
 }
 
 Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,

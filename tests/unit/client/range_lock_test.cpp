@@ -1,4 +1,5 @@
 #include "client/range_lock_cache.h"
+#include "manager/metadata.pb.h"
 #include "target/range_lock_table.h"
 #include "unit/client/client_fixture.h"
 
@@ -103,12 +104,41 @@ TEST(RangeLockCacheTest, LocksEndWithTheAccessGeneration) {
   EXPECT_FALSE(cache.can_write(kFirstUnit, kEpoch, 1));
 }
 
-TEST(RangeLockVersionTest, NamesAnAttachmentOfALaterMetadataGeneration) {
+TEST(RangeLockVersionTest, KeepsTheEncodingOfTheFirstRelease) {
   constexpr AttachmentId kHolder{3 * kIdGenerationUnit + 7};
-  ASSERT_TRUE(can_hold_range_locks(kHolder));
-  EXPECT_EQ(find_range_lock_holder(make_range_locked_version(5, kHolder)), kHolder);
-  EXPECT_FALSE(can_hold_range_locks(AttachmentId{kMinorGenerationUnit}));
+  ASSERT_TRUE(has_invertible_tag(kHolder));
+  EXPECT_EQ(make_range_locked_version(5, kHolder).minor, 0x80'c000'0007);
+  EXPECT_EQ(find_range_lock_holder(make_range_locked_version(5, kHolder)), get_holder_tag(kHolder));
+  EXPECT_FALSE(has_invertible_tag(AttachmentId{kTagGenerationUnit}));
 }
+
+class LargeIdTest : public RangeLockTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(LargeIdTest, HolderNeedsNoTokenAndItsOverwrittenWriteIsNotRepeated) {
+  manager_.reset();
+  pb::StoredCluster cluster;
+  ASSERT_TRUE(cluster.ParseFromString(metadata_.content.at("cluster")));
+  cluster.set_last_attachment_id(GetParam());
+  metadata_.content["cluster"] = cluster.SerializeAsString();
+  restart_manager();
+  wait_until_healthy();
+
+  Target& receiver = get_replica_target(0);
+  Client& other = attach(kShared);
+  Client& holder = attach_holder();
+  ASSERT_GT(to_integer(holder.volume->get_id()), GetParam());
+  const PendingStatus& status = start_partial_write(holder, receiver);
+  ASSERT_EQ(count_requests(Opcode::kToken), 0);
+  ASSERT_TRUE(read_bytes(other, 0) == make_bytes(2));
+  ASSERT_EQ(write_bytes(other, 0, make_bytes(3)), ErrorCode::kOk);
+  resume_holder(holder);
+  EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(other, 0) == make_bytes(3));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ids, LargeIdTest,
+                         testing::Values(kTagGenerationUnit - 1, kRangeLockMinorBit - 1,
+                                         kIdGenerationUnit - 1, UINT64_MAX - kTagGenerationUnit));
 
 class RangeLockFailoverTest : public RangeLockTest, public testing::WithParamInterface<int> {};
 
