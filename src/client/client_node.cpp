@@ -27,7 +27,9 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
         clock_(
             environment, [this] { run_tick(); }, [this](Duration gap) { handle_pause(gap); }),
         manager_(environment, networks.control, options.manager_addresses, this),
-        tasks_(environment) {}
+        tasks_(environment) {
+    connections_.set_dead_connection_callback([this] { manager_.replace_silent_links(); });
+  }
   ~Node() override { TWINBLOCK_CHECK(attachments_.empty()); }
 
   Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) override;

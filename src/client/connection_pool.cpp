@@ -1,3 +1,7 @@
+// A firewall that forgets its state drops all established connections silently. A partition and congestion
+// look the same, and replacing connections makes those worse. So the pool first opens one trial connection.
+// Only if that handshake is fast does it probe all connections, idle ones too, and replace the silent ones
+// together.
 #include "client/connection_pool.h"
 
 namespace twinblock {
@@ -7,6 +11,12 @@ constexpr uint64_t kTicksPerRedial = 2;
 // More silent connections than this point to a congested network, which handshakes would only make worse.
 constexpr int kMaxSilentConnectionCount = 4;
 constexpr uint64_t kMassRedialTickCount = 120;
+constexpr int kTrialSilenceTickCount = 6;
+// A single silent target is more likely frozen, and about to be failed over.
+constexpr int kSingleTargetTrialSilenceTickCount = 16;
+constexpr uint64_t kTicksPerTrial = 16;
+constexpr Duration kTrialTimeout = 500ms;  // Below the 1 s after which TCP resends a lost SYN.
+constexpr uint64_t kLivenessCheckTickCount = 3;
 
 }  // namespace
 
@@ -36,6 +46,37 @@ bool ConnectionPool::claim_redial() {
              kMaxSilentConnectionCount;
 }
 
+const TargetConnection* ConnectionPool::choose_trial_connection() {
+  std::vector<const TargetConnection*> candidates;
+  bool is_due = false;
+  for (const TargetConnection& connection : busy_connections_) {
+    if (connection.get_silent_tick_count() < kTrialSilenceTickCount) continue;
+    candidates.push_back(&connection);
+    is_due |= connection.get_target_name() != candidates.front()->get_target_name() ||
+              connection.get_silent_tick_count() >= kSingleTargetTrialSilenceTickCount;
+  }
+  return is_due ? candidates[trial_count_++ % candidates.size()] : nullptr;
+}
+
+Task<> ConnectionPool::run_trial(std::string target_name, std::string address) {
+  const auto stream = co_await connect(target_name, address, environment_.get_time() + kTrialTimeout);
+  if (!stream.is_ok()) co_return;
+  liveness_check_end_tick_ = tick_count_ + kLivenessCheckTickCount;
+  for (auto& [key, connection] : connections_) connection.start_liveness_check();
+}
+
+void ConnectionPool::check_liveness() {
+  if (tick_count_ == liveness_check_end_tick_) {
+    for (auto& [key, connection] : connections_) connection.finish_liveness_check();
+    if (dead_connection_callback_) dead_connection_callback_();
+  }
+  if (tick_count_ < next_trial_tick_) return;
+  if (const TargetConnection* connection = choose_trial_connection()) {
+    next_trial_tick_ = tick_count_ + kTicksPerTrial;
+    trial_task_.spawn(run_trial(connection->get_target_name(), connection->get_address()));
+  }
+}
+
 void ConnectionPool::run_tick() {
   ++tick_count_;
   if (std::exchange(needs_expiry_checks_, false)) {
@@ -44,6 +85,7 @@ void ConnectionPool::run_tick() {
     }
   }
   for (auto next = busy_connections_.begin(); next != busy_connections_.end();) (next++)->check_progress();
+  check_liveness();
   // After 250 to 500 ms, well before the agents repair (R3).
   for (auto next = settling_connections_.begin(); next != settling_connections_.end();)
     (next++)->flush_old_settles();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -26,6 +27,10 @@ class ConnectionPool {
   void flush_settles();
   // The manager's connection had to be opened again, so the network has probably dropped the others too.
   void allow_mass_redial();
+  // Called when a new connection works while established ones do not.
+  void set_dead_connection_callback(std::function<void()> callback) {
+    dead_connection_callback_ = std::move(callback);
+  }
   // Closes and refuses the connections to targets with these certificates.
   void set_revoked_serials(std::set<uint64_t> certificate_serials);
 
@@ -49,6 +54,10 @@ class ConnectionPool {
   void request_expiry_checks() { needs_expiry_checks_ = true; }
 
  private:
+  void check_liveness();
+  const TargetConnection* choose_trial_connection();
+  Task<> run_trial(std::string target_name, std::string address);
+
   Environment& environment_;
   Network& network_;
   DialPolicy dial_policy_;
@@ -58,9 +67,14 @@ class ConnectionPool {
   uint64_t tick_count_ = 0;
   uint64_t next_redial_tick_ = 0;
   uint64_t mass_redial_end_tick_ = 0;
+  uint64_t next_trial_tick_ = 0;
+  uint64_t trial_count_ = 0;
+  uint64_t liveness_check_end_tick_ = 0;
+  std::function<void()> dead_connection_callback_;
   std::set<uint64_t> revoked_serials_;
   std::map<std::string, uint64_t> attempt_counts_;
   std::map<std::pair<std::string, std::string>, TargetConnection> connections_;
+  TaskScope trial_task_{environment_};
 };
 
 }  // namespace twinblock

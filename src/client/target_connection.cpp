@@ -132,6 +132,7 @@ Task<Status> TargetConnection::try_connect(Duration timeout) {
   protocol_version_ = kOldestDataProtocolVersion;
   connect_time_ = environment.get_time();
   silent_tick_count_ = 0;
+  is_liveness_unconfirmed_ = false;
   stream_->set_handler(*this);
   on_drain();
   co_return Status();
@@ -218,7 +219,7 @@ TargetConnection::Call* TargetConnection::find_sent_call(uint32_t request_id) {
 
 size_t TargetConnection::on_receive(ByteSpan bytes) {
   silent_tick_count_ = 0;
-  is_abandoned_in_silence_ = false;
+  is_abandoned_in_silence_ = is_liveness_unconfirmed_ = false;
   size_t consumed_bytes = 0;
   for (DataReply reply;;) {
     const Result<bool> is_complete = parse_message(bytes.subspan(consumed_bytes), reply);
@@ -270,6 +271,18 @@ void TargetConnection::check_progress() {
                   .attachment_id = waiting.attachment_id,
                   .range = {.segment = waiting.range.segment}});
   }
+}
+
+void TargetConnection::start_liveness_check() {
+  is_liveness_unconfirmed_ = true;
+  // It names no group, so the target refuses it from memory.
+  if (can_send()) send_request({.opcode = Opcode::kProbe});
+}
+
+void TargetConnection::finish_liveness_check() {
+  if (!std::exchange(is_liveness_unconfirmed_, false) || !stream_) return;
+  mark_coverage("client_dead_connection_closed");
+  on_close({ErrorCode::kTimeout, "no reply"});
 }
 
 bool TargetConnection::is_stalled() const { return !stream_ || silent_tick_count_ >= kStalledTickCount; }

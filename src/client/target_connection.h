@@ -61,6 +61,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   ~TargetConnection() override;
 
   const std::string& get_target_name() const { return target_name_; }
+  const std::string& get_address() const { return address_; }
   uint8_t get_protocol_version() const { return protocol_version_; }
   std::string describe_state() const;
 
@@ -92,6 +93,11 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   // Whether it is down, or has left calls unanswered for half a second.
   bool is_stalled() const;
   bool is_unreachable() const;
+  // For how many ticks an open connection has left calls unanswered.
+  int get_silent_tick_count() const { return stream_ ? silent_tick_count_ : 0; }
+  // The second call replaces the connection unless the target has sent anything since the first.
+  void start_liveness_check();
+  void finish_liveness_check();
 
   // When a drive of this shard last answered kNoSpace.
   TimePoint get_no_space_time() const { return no_space_time_; }
@@ -130,6 +136,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   int failure_count_ = 0;  // Closed connections and failed attempts since the last reply.
   uint8_t protocol_version_ = kOldestDataProtocolVersion;  // That of the last reply on stream_.
   bool has_old_settles_ = false;
+  bool is_liveness_unconfirmed_ = false;
   bool is_abandoned_in_silence_ = false;  // It lost its last replica while silent, and has been silent since.
   TimePoint no_space_time_ = TimePoint::min();
   boost::container::small_vector<Settle, 1> settles_;

@@ -46,6 +46,11 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
     }
   }
 
+  void close_if_silent(int max_unanswered_ping_count) {
+    if (channel_ && unanswered_ping_count_ > max_unanswered_ping_count)
+      on_close({ErrorCode::kTimeout, "pings are not answered"});
+  }
+
   void send_hello() {
     reported_term_ = owner_.highest_term_;
     pb::ControlMessage message;
@@ -85,8 +90,8 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
     ping.mutable_ping();
     while (channel_) {
       if (co_await closure_.wait(owner_.environment_.get_time() + kPingInterval)) continue;
-      if (++unanswered_ping_count_ > kMaxUnansweredPingCount)
-        on_close({ErrorCode::kTimeout, "pings are not answered"});
+      ++unanswered_ping_count_;
+      close_if_silent(kMaxUnansweredPingCount);
       send(ping);
       // A leader whose term is below one that this peer has followed must hear of that, or it stays ignored.
       if (!owner_.is_connected() && reported_term_ < owner_.highest_term_) send_hello();
@@ -160,6 +165,10 @@ ManagerConnection::~ManagerConnection() = default;
 
 void ManagerConnection::send(const pb::ControlMessage& message) {
   if (leader_ != nullptr) leader_->send(message);
+}
+
+void ManagerConnection::replace_silent_links() {
+  for (const auto& link : links_) link->close_if_silent(1);
 }
 
 void ManagerConnection::transmit_call(PendingCall& call) {

@@ -47,6 +47,8 @@ class ManagerConnection {
   std::vector<std::string> list_outdated_managers() const;
   // When the leader last sent anything, or the time of construction. Pings are answered every second.
   TimePoint get_last_contact_time() const { return last_contact_time_; }
+  // Reconnects where a ping has been unanswered for a second, for a caller that has lost other connections.
+  void replace_silent_links();
   // Drops the message if there is no leader.
   void send(const pb::ControlMessage& message);
   // Sends `request`, again to each new leader, until a reply or the deadline. An error reply becomes the

@@ -205,21 +205,6 @@ TEST_F(ClientTest, ReportsOfSeveralNodesRemoveAnUnreachableTarget) {
   EXPECT_LT(simulation_.get_elapsed_time() - start_time, 2s);
 }
 
-TEST_F(ClientTest, ReplacesSilentConnectionsOneAtATime) {
-  Client& client = attach(kExclusive);
-  for (const Target& target : targets_) fabric_.stall_connections(client.process, target.process, 1h);
-  const auto count_attempts = [&client] {
-    uint64_t sum = 0;
-    for (const auto& [name, count] : client.node->get_statistics().connection_attempt_counts) sum += count;
-    return sum;
-  };
-  const PendingStatus& status = start_io(client.volume->write(0, make_bytes(1)));
-  ASSERT_TRUE(simulation_.run_until([&] { return count_attempts() > 2; }));
-  simulation_.run_for(400ms);
-  EXPECT_EQ(count_attempts(), 3);
-  EXPECT_EQ(wait_for(status), ErrorCode::kOk);
-}
-
 TEST_F(ClientTest, RefusesAnotherTargetOnTheAddressOfAReplica) {
   Target& fault_target = get_replica_target(0);
   Client& client = attach(kExclusive, 3s);
