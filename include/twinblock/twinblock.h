@@ -102,7 +102,7 @@ typedef struct twinblock_attach_options {
   twinblock_mode mode;
   bool preempt;               /* Fences conflicting attachments, even those of a live node. */
   uint32_t io_timeout_ms;     /* 0 selects 10 s. */
-  uint32_t attach_timeout_ms; /* 0 selects 30 s. */
+  uint32_t attach_timeout_ms; /* 0 selects 30 s. Also limits detach, close and reservation calls. */
 } twinblock_attach_options;
 
 /* `options` may be NULL. */
