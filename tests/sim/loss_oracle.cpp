@@ -91,6 +91,26 @@ std::set<std::string> LossOracle::find_settled_copies(const BlockRange& block, V
   return drive_uuids;
 }
 
+// A full replica that merges without a witness lists the writes that do not fit as torn (R7).
+bool LossOracle::may_have_omitted_blocks(const pb::Replica& replica) const {
+  const TargetNode& target = *std::ranges::find(cluster_.targets, replica.target_name(), &Node::get_name);
+  return scenario_.has_small_drives && (damage_.has_lost_power(target) || damage_.is_metadata_replaced());
+}
+
+bool LossOracle::lacks_mirrored_data(const BlockRange& block) {
+  const pb::GroupRecord record = get_record(block.segment.group_id);
+  std::set<std::optional<Version>> intact_versions;
+  bool has_damaged_member = false;
+  for (const pb::Replica& replica : record.replicas()) {
+    const Disk* disk = find_disk(replica);
+    if (disk == nullptr) continue;
+    const DriveImage& image = damage_.get_image(*disk);
+    intact_versions.insert(image.is_intact(block) ? image.find_version(block) : std::nullopt);
+    has_damaged_member |= damage_.has_damage(replica.drive_uuid());
+  }
+  return has_damaged_member && intact_versions.size() > 1;
+}
+
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
   const GroupId group_id{record.group_id()};
   std::vector<const Disk*> disks;
@@ -99,7 +119,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     if (!is_in_sync(replica) || is_missing(group_id, replica)) continue;
     const Disk* disk = find_disk(replica);
     const bool is_damaged = damage_.has_damage(replica.drive_uuid());
-    if (!is_damaged && disk->statistics.torn_write_count == 0) return;
+    if (!is_damaged && disk->statistics.torn_write_count == 0 && !may_have_omitted_blocks(replica)) return;
     if (has_unknown_tail(group_id, replica) && is_damaged) continue;
     are_all_damaged &= is_damaged;
     disks.push_back(disk);

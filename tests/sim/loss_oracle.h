@@ -8,7 +8,8 @@ namespace twinblock::sim {
 // operator. It never excuses wrong data.
 class LossOracle {
  public:
-  LossOracle(Cluster& cluster, DamageLog& damage) : cluster_(cluster), damage_(damage) {}
+  LossOracle(Cluster& cluster, DamageLog& damage, const Scenario& scenario)
+      : cluster_(cluster), damage_(damage), scenario_(scenario) {}
 
   // Notes the blocks that no in_sync replica holds intact. Call it after each damage and each new epoch.
   void inspect_groups();
@@ -16,6 +17,8 @@ class LossOracle {
   bool may_be_unreadable(const BlockRange& block) const;
   // Only a former replica may have it intact.
   bool may_await_repair(const BlockRange& block) const { return damaged_blocks_.contains(block); }
+  // The members hold different data, and one of them is damaged or restored.
+  bool lacks_mirrored_data(const BlockRange& block);
   bool may_have_torn_blocks() const {
     return !torn_blocks_.empty() || !damaged_blocks_.empty() || !lost_groups_.empty();
   }
@@ -58,6 +61,7 @@ class LossOracle {
   bool is_missing(GroupId group_id, const pb::Replica& replica);
   bool has_witnesses(GroupId group_id, const pb::Replica& replica) const;
   bool has_unknown_tail(GroupId group_id, const pb::Replica& replica);
+  bool may_have_omitted_blocks(const pb::Replica& replica) const;
   bool is_complete(GroupId group_id, const pb::Replica& replica);
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
@@ -65,6 +69,7 @@ class LossOracle {
 
   Cluster& cluster_;
   DamageLog& damage_;
+  const Scenario& scenario_;
   std::set<GroupId> lost_groups_;
   // For each damaged version, the other drives that held it intact and settled, and can therefore repair it.
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;

@@ -288,7 +288,8 @@ class SeedExecution {
           (oracle_.may_be_unreadable(block) || (may_be_full && oracle_.may_await_repair(block)))) {
         context_.count_event("total.lost_blocks");
       } else if (status.get_code() == ErrorCode::kNoSpace && may_be_full &&
-                 may_need_repair(cluster_.volumes.at(volume.name), index)) {
+                 (may_need_repair(cluster_.volumes.at(volume.name), index) ||
+                  oracle_.lacks_mirrored_data(block))) {
         context_.count_event("total.blocks_awaiting_repair_space");
       } else if (!status.is_ok()) {
         co_return status;
@@ -396,7 +397,7 @@ class SeedExecution {
   Cluster cluster_{context_};
   ActiveRecords active_records_;
   DamageLog damage_{context_, cluster_, active_records_};
-  LossOracle oracle_{cluster_, damage_};
+  LossOracle oracle_{cluster_, damage_, scenario_};
   SimulatedOperator operator_{context_, cluster_, damage_, oracle_};
   WriteAudit audit_{context_, cluster_, active_records_, damage_};
   WireMonitor monitor_{context_, audit_};

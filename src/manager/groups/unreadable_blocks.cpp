@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
+
 namespace twinblock::manager {
 namespace {
 
@@ -58,7 +60,7 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
   return !(group.is_eligible(assignment) && assignment.is_running()) && !assignment.is_superfluous &&
-         !list_member_reports(group).empty();
+         !list_member_reports(group).empty() && is_rule_enabled(ProtocolRule::kR8FormerReplicas);
 }
 
 bool needs_former_replica(const Group& group) {

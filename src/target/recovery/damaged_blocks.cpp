@@ -101,6 +101,7 @@ Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_ind
 // For a block of which this replica has a lower version, and no replica an intact copy.
 Task<Status> record_damaged_version(ReplicaContext& context, int source_index, BlockRange block,
                                     const BlockStates& states) {
+  if (!is_rule_enabled(ProtocolRule::kR8CopyVersion)) co_return Status();
   BlockRun damaged = states[source_index];
   const pb::Replica& replica = context.get_own_replica();
   const bool is_proof = proves_unacknowledged(replica, states[context.replica_index], damaged);
