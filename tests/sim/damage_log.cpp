@@ -307,7 +307,10 @@ bool DamageLog::is_restored(GroupId group_id, const std::string& drive_uuid) con
 bool DamageLog::has_lost_version(const Disk& disk, const BlockRange& block) {
   return std::ranges::any_of(
       list_open_events(block.segment.group_id, get_drive_uuid(disk)),
-      [&](const Event* event) { return shows_older_version(get_image(disk), event->previous_image, block); });
+      [&](const Event* event) {  // A running target may have cached a map page that was damaged later.
+        const bool is_known = get_image(disk).find_version(block).has_value();
+        return shows_older_version(is_known ? get_image(disk) : event->image, event->previous_image, block);
+      });
 }
 
 bool DamageLog::was_corrupted(const BlockRange& block) const {
