@@ -1,0 +1,102 @@
+# A simulator oracle without exemptions
+
+**Problem.** The simulator of release 1.0.0 could pass with wrong data. It removed blocks from the history check when a
+drive had lost them "undetectably": in 3 of 10,000 default runs and 29 of 10,000 destructive ones. Once a destructive fault
+had been drawn it accepted any number of lost blocks, and salvaged every volume. The injector avoided zeroed sectors,
+metadata faults beside drive damage, manager faults beside a damaged drive, and full drives beside damage.
+
+## Decisions
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Open a copy of the drive before and after each fault with the production store, in a nested simulation | Parse the drive format in the simulator | It takes no virtual time and does not depend on the format. The price: a store that reports too much damage is believed. The history check does not depend on it. |
+| Apply a fault, evaluate the excluded case, and undo the fault | Forbid combinations of fault kinds | A kind says nothing about which copies it hits. About 1 fault in 200 of a destructive run is withdrawn (689 of 143,944). |
+| Also gate power losses and metadata replacements | Gate only drive damage | Either can destroy the last witness. A withdrawn power loss becomes a crash. |
+| The operator acts only on a typed wait that the damage log explains | Salvage after a fixed time | A needless wait then ends in a timeout, and fails the seed. |
+| The operator blanks a restored drive, and then confirms | Salvage instead | The confirmation covers the whole cluster, so it must be true for every group. |
+| Search further seeds for each coverage mark that the fixed seeds missed | A fixed count | 2 cores run 2,000 seeds, and some marks occur once in 30,000. With named faults for seven marks, 2,000 seeds and the search took 90 s of CPU. |
+
+Only the first column was built; the alternatives were rejected by argument.
+
+## Runs that need an operator
+
+Seeds 1 to 10,000. A run counts once for each cause. "Before" is commit dedb15b, which behaves as release 1.0.0; "after" is
+c2ed2ef. The new injector is harsher, so the last column repeats the destructive runs with only the fault kinds that had an
+effect in them before. Some of those kinds have become harsher too.
+
+| Cause | Default, before | Default, after | Destructive, before | Destructive, after | The same, old kinds |
+|---|---|---|---|---|---|
+| Any | 15.7% | 26.8% | 15.6% | 49.0% | 28.3% |
+| Metadata recovery | 13.1% | 20.5% | not injected | 17.0% | not injected |
+| Failed drive | 0.7% | 2.7% | 2.5% | 12.2% | 7.0% |
+| Salvage | 2.2% | 3.2% | 14.3% | 18.3% | 17.0% |
+| Unproven replica | | 3.5% | | 20.2% | 13.6% |
+| No majority of targets | | 1.8% | | 8.3% | 3.5% |
+| Restarted voters | | 1.2% | | 6.9% | 2.6% |
+| Incomplete recovery | | 2.0% | | 8.1% | |
+| Torn blocks | | 0.09% | | 0.40% | 0.62% |
+| Unknown log tail | | 0.05% | | 0.26% | 0.27% |
+| Proposed epoch | | 0.01% | | 0.05% | 0.11% |
+| Wrong data that passed | 0.03% | 0 | 0.29% | 0 | 0 |
+
+A run has about 14 faults. With `--faults total_power_loss`, after which every target returns, 34 of 10,000 runs need
+`--accept-torn-blocks`. Those runs had 121,155 power losses, but many of them hit a cluster that was idle or already down.
+
+## Product failures that were traced
+
+"D" is `--destroy-data`. A seed replays only on its commit.
+
+| Commit | Seed | Effect | Cause |
+|---|---|---|---|
+| 646e2d0 | 382 D, `--faults map_page_rot` | A rejoin never fitted | A damaged map page leaked the space of its blocks. |
+| 36f280e | 2662, 5159 | Recovery refused for ever | A target with more drives than recorded counted as missing. |
+| 36f280e | 1004, 4047 | Ids and epochs reused | Managers without metadata met a blank target first, and began a new cluster. |
+| 8279c16 | 2158, 3866, 4140, 4523 D | **Old data** | A backup, and restored voters whose counters were ahead. The host now keeps the revision. |
+| 8279c16 | 1142 D | A client refused a healthy group | It did not know that a merge had covered the restored replica. |
+| 81791d6 | 7678 D | **Old data** | A drive that went back in a later incarnation still proved a write unacknowledged. |
+| 81791d6 | 8394 D | **Old data** | So did an unproven, restored replica. |
+| 81791d6 | 2451, 4766, 5466 D | A copy or salvage never ended; a block stayed damaged | A replaced drive after a planned stop; a full destination; a former replica on the target's other drive. |
+| 3dc1854 | 106513, 128061 | **Old data** | A recovery counted a drive that was known to be restored as having reported. |
+| 1d7151e with the injector of 231029f | 303 D, `--faults metadata_loss,blank_drive` | **Old data** | A forced recovery served a former replica after both later members were blanked. |
+| The same | 859, 951 D, `--faults outage_rot` | A block stayed damaged | A former replica did not rejoin in a group's second outage. |
+| 231029f with the injector of 8c0aadf | 2236, 4596, 6702, 11276 D | **Old data** | One restored member with a witness and one without hid an epoch from a recovery. |
+| The same | 3055, 5432 D | An epoch reused | Two recoveries added the same margin. |
+| 8815e6a | 4263 D | **A write acknowledged with no intact copy** | L4 took its own version for "done", although it was damaged on all replicas. Found once the G1 audit ran beside damage. |
+| 8815e6a | 4537 D, 17 fault kinds | **Old data** | A merge completed while its source still hid an acknowledged version under a torn one. |
+| 440cdf0 | 1004411, 1016872 D | **Old data** | A forced recovery trusted a rebooted replica while the target with the later epoch was late. |
+| 440cdf0 | 1018604 D | A salvage never ended | A recovery ignored an epoch that only a former replica knew. |
+| 86550fd | 7016098 D | **Old data** | A recovery forgot that a member was rolled back. |
+| bc960a5 | 20008031 D | **A read was undone** | With two targets, a recovery served the former replica beside a restored one. |
+| bc960a5 | 20015461 D | A merge never ended | A full replica had to refill a damaged map page. |
+| 2dfe9f3 | 113003513 | The operator could not find a drive | The status gave a moved drive the UUID of an earlier one. |
+
+Most old data came from metadata recovery beside restored drives, which the old injector never combined.
+
+## Mistakes in the ground truth
+
+| Commit | Seed | Mistake |
+|---|---|---|
+| 676fff1 | 736 | A clone of an unformatted drive became a drive of its own. |
+| 8279c16 | 248, 3929 D; 5040 | The last epoch may be committed and never sent. A merge needs a witness for the merging incarnation too. |
+| 81791d6 | 7119 D | A drive that no longer opens may still be running, so the operator's statement was false. |
+| 81791d6 | 7202 D | A proposed epoch named a drive that seemed to have left the group. |
+| 8815e6a | 4577 D | A running drive keeps its identity without superblocks. |
+| 440cdf0 | 1005337 D | The working set grows with a resize. |
+| 440cdf0 | 1021543 D | The state "stopped" does not mean that the seal is stored. |
+| 86550fd | 7009964 D | The stored sequence of a later incarnation is no witness for an earlier one. |
+| 86550fd | 7010556 D | A backup of a split commit has its revision in the cluster record, but not its changes. |
+| 2dfe9f3 | 117013597 | A host's late reply was audited against the next epoch. |
+| bdfaf03 | 10226 D, six fault kinds | A running target had cached a map page that the image showed as damaged. |
+
+Wrong guesses:
+
+- The excluded case concerns only blocks. A metadata change is a write too, and its copies are the store and the revisions on the drives.
+- A lagging clone is a restored drive. It is one only once its original is damaged or displaced; the first rule withdrew too much.
+- M4 could not be exposed. The 60 s wait of R6 hid it, because the late targets returned after 10 s. With 70 s, 2 of 1,500 seeds fail without it.
+
+## What the oracle still accepts
+
+- Any lost block of a group whose `in_sync` replicas had all lost commits at one time, or that was salvaged.
+- The explanations of a manager's waits count the targets that ever failed or lost power in the run, not those at one moment.
+- Whether a map is damaged, a seal is stored or a target votes is partly read from the manager's metadata.
+- A client that stayed attached is not counted as a witness, because other clients would still read old data. Unit tests cover it.
