@@ -1,5 +1,7 @@
 # Cluster simulator
 
+[simulator-oracle.md](simulator-oracle.md) replaces the exemptions and the oracle that this entry describes.
+
 **Problem.** The protocol's faults need three or four coincident events. Process tests reach a few hundred
 interleavings per minute, so the production code has to run on virtual time, at millions of seeds.
 
