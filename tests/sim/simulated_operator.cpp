@@ -142,6 +142,8 @@ std::set<std::string> SimulatedOperator::list_drives_of_second_history() {
 }
 
 bool SimulatedOperator::is_any_group_recovering() const {
+  // Only a lack of space keeps a merge from ending while the status shows the group as available.
+  if (!context_.scenario.has_small_drives) return false;
   return std::ranges::any_of(damage_.get_active_records(), [this](const auto& entry) {
     return damage_.get_stored_group(entry.first).active().phase() != pb::GROUP_PHASE_SERVING &&
            !damage_.list_blocks(entry.first).empty();
@@ -150,7 +152,7 @@ bool SimulatedOperator::is_any_group_recovering() const {
 
 // A salvage, or a merge that replaces damaged data, needs free space, and its group admits no discard.
 bool SimulatedOperator::add_target() {
-  if (!context_.scenario.has_small_drives || !oracle_.has_missing_drive() || !is_any_group_recovering() ||
+  if (!oracle_.has_missing_drive() || !is_any_group_recovering() ||
       cluster_.targets.size() > context_.scenario.target_count) {
     return false;
   }
