@@ -51,3 +51,10 @@ Runs that needed an operator, from seed 200000 on. "Without" is `--disable-rule 
 | All faults: `confirm-drives` | 3,000 | 26 | 91 |
 
 Two of those 3,000 seeds (200018 and 200461) return old data only without the rule.
+
+## Evidence that a seal erased
+
+Seeds 209001102 (`--destroy-data`) and 216016561 returned old data at a24dcda. A counter exposed a rollback, a seal or a reboot
+then erased the counter, and a loss of the metadata removed the manager's knowledge of it. The drive's history now records that a
+start followed lost commits, and a metadata recovery doubts such a drive. That alone only made the groups wait: the simulated
+operator then accepted them.

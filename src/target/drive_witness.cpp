@@ -16,7 +16,10 @@ void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_
   auto& starts = *history.mutable_starts();
   if (!starts.empty() && opened_commit_sequence == starts.rbegin()->opened_commit_sequence() + 1) {
     starts.rbegin()->clear_incarnation();
-    if (starts.size() > 1 && starts[starts.size() - 2].incarnation() == 0) starts.RemoveLast();
+    if (starts.size() > 1 && starts[starts.size() - 2].incarnation() == 0) {
+      if (starts.rbegin()->follows_lost_commits()) starts[starts.size() - 2].set_follows_lost_commits(true);
+      starts.RemoveLast();
+    }
   }
   if (starts.size() >= kMaxWitnessedIncarnationCount) starts.DeleteSubrange(0, 1);
   pb::IncarnationStart& start = *starts.Add();
@@ -31,7 +34,14 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
     co_return Status(ErrorCode::kDataLoss, "the drive's incarnation history is malformed");
   const uint64_t previous_incarnation =
       history_.starts().empty() ? 0 : history_.starts().rbegin()->incarnation();
-  append_start(history_, shard.options.incarnation, store.get_statistics().commit_sequence);
+  CommitCounters* counters = shard.options.commit_counters;
+  const std::string& drive_uuid = store.get_identity().drive_uuid;
+  if (counters != nullptr) final_sequences_ = counters->read_counters(drive_uuid);
+  final_sequences_.erase(shard.options.incarnation);  // That of a clone which another shard has refused.
+  const uint64_t opened_sequence = store.get_statistics().commit_sequence;
+  append_start(history_, shard.options.incarnation, opened_sequence);
+  history_.mutable_starts()->rbegin()->set_follows_lost_commits(std::ranges::any_of(
+      final_sequences_, [&](const auto& entry) { return entry.second > opened_sequence; }));
   for (;;) {
     const Status status = co_await store.put_record(kHistoryKey, history_.SerializeAsString());
     if (status.is_ok()) break;
@@ -40,11 +50,7 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
     co_await sleep_for(shard.environment, kNoSpaceRetryDelay);
   }
 
-  CommitCounters* counters = shard.options.commit_counters;
   if (counters == nullptr) co_return Status();
-  const std::string& drive_uuid = store.get_identity().drive_uuid;
-  final_sequences_ = counters->read_counters(drive_uuid);
-  final_sequences_.erase(shard.options.incarnation);  // That of a clone which another shard has refused.
   if (const auto previous = final_sequences_.find(previous_incarnation); previous != final_sequences_.end()) {
     // Without space the blocks stay listed, and a mirror decides.
     const Status status = co_await store.roll_back_commits_after(previous->second);

@@ -44,6 +44,7 @@ pb::RequiredProof get_listed_proof(const pb::TargetList& list, const pb::GroupRe
 }  // namespace
 
 bool has_lost_commits(const pb::DriveInventory& drive) {
+  if (std::ranges::any_of(drive.history().starts(), &pb::IncarnationStart::follows_lost_commits)) return true;
   return std::ranges::any_of(drive.witnesses(), [&](const pb::CommitWitness& witness) {
     return get_retained_sequence(drive.history(), witness.incarnation()) < witness.commit_sequence();
   });

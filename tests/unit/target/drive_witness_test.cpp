@@ -15,6 +15,15 @@ TEST(IncarnationHistoryTest, CrashLoopKeepsTheServingIncarnationAndItsLastCommit
   EXPECT_EQ(history.starts(2).incarnation(), 199);
 }
 
+TEST(IncarnationHistoryTest, CrashLoopKeepsTheEvidenceOfLostCommits) {
+  pb::IncarnationHistory history;
+  for (uint64_t count = 0; count < 100; ++count) {
+    append_start(history, 100 + count, 50 + count);
+    history.mutable_starts()->rbegin()->set_follows_lost_commits(count == 10);
+  }
+  EXPECT_TRUE(std::ranges::any_of(history.starts(), &pb::IncarnationStart::follows_lost_commits));
+}
+
 TEST(IncarnationHistoryTest, OldestIncarnationsAreDropped) {
   pb::IncarnationHistory history;
   for (uint64_t incarnation = 1; incarnation <= 100; ++incarnation)
