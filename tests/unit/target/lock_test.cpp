@@ -126,6 +126,22 @@ TEST_F(LockTest, WriteSentBeforeAGrantMustRetryUnlessSuperseded) {
   EXPECT_EQ(get_code(0, make_write(0, {7, 0}, 'c')), ErrorCode::kRetry);
 }
 
+TEST_F(LockTest, ResendIsRefusedOnlyForAGrantInItsRange) {
+  const auto record_grants = [this](uint32_t block, size_t grant_count) {
+    RawRequest grant_read = make_request(Opcode::kRead, kSecondWriter, block);
+    grant_read.header.flags = kRequestCountsAsGrant;
+    for (size_t count = 0; count < grant_count; ++count) call(0, grant_read);
+  };
+  RawRequest request = make_write(0, {6, 0}, 'a');
+  for (const bool has_grant_in_range : {true, true, false}) {
+    if (has_grant_in_range) record_grants(0, 1);
+    record_grants(1, LockTable::kRecordedGrantCount);
+    const ReplyHeader reply = call(0, request).header;
+    EXPECT_EQ(reply.code, has_grant_in_range ? ErrorCode::kRetry : ErrorCode::kOk);
+    request.header.grant_count = reply.grant_count;
+  }
+}
+
 // The record is visible only through its effect, so the volume is restored with the same id.
 TEST_F(LockTest, ErasesTheGrantsOfADeletedVolume) {
   RawRequest grant_read = make_request(Opcode::kRead, kSecondWriter);
