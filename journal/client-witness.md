@@ -30,6 +30,15 @@ In 42,917 more seeds, 7 had a refusal. One had lost a write, one came from an at
 one followed an operator's acceptance of torn blocks; the last two are fixed. In 4, every replica had gone back, but the history
 shows no loss. A sequence belongs to the whole drive, so the client cannot tell whose commits were lost, and it refuses.
 
+## A bounded list is not evidence
+
+The simulator at first withdrew every fault that left a client as the only witness. Once it produced that case, 10 of 15,000 seeds
+without other faults read old data. In the traced case (900631 with `--destroy-data`), the client was paused, another
+node wrote, and further restarts pushed the decisive merge out of the 8 listed sources. Two restarts do that with three copies.
+
+A longer list only moves the limit. The record now also holds the epoch of the last dropped source, and a client that accepted no epoch
+since then refuses. To keep needless refusals rare, the list has 32 entries and a repeated merge replaces its own. Then none of the 15,000 fail.
+
 ## Negotiation
 
 | Option | Result |

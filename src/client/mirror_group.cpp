@@ -35,6 +35,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
   membership_.is_writable = membership_.is_serving && is_writable(record);
   for (const Replica& replica : previous_replicas) replica.connection->remove_replica();
   last_salvage_epoch_ = Epoch{record.last_salvage_epoch()};
+  last_unlisted_merge_epoch_ = Epoch{record.last_unlisted_merge_epoch()};
   recent_merge_sources_.assign(record.recent_merge_sources().begin(), record.recent_merge_sources().end());
   for (EpochListener& listener : epoch_listeners_) listener.on_epoch_start();
 }

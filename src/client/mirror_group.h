@@ -85,6 +85,7 @@ class MirrorGroup {
   Replica& get_replica(int index) { return replicas_[index]; }
   Epoch get_last_salvage_epoch() const { return last_salvage_epoch_; }
   const std::vector<pb::MergeSource>& get_recent_merge_sources() const { return recent_merge_sources_; }
+  Epoch get_last_unlisted_merge_epoch() const { return last_unlisted_merge_epoch_; }
   // Whether it serves, and no replica is known to leave requests unanswered.
   bool is_responsive() const;
 
@@ -114,6 +115,7 @@ class MirrorGroup {
   TaggedList<Observer, GroupObserverTag> observers_;
   IntrusiveList<EpochListener> epoch_listeners_;
   Epoch last_salvage_epoch_{};
+  Epoch last_unlisted_merge_epoch_{};
   std::vector<pb::MergeSource> recent_merge_sources_;
 };
 

@@ -4,6 +4,9 @@
 // - A target must have opened its drive at or above the commit sequence that this node last saw there. After
 //   a second restart, the commits of the first recovery can hide the difference.
 // - The attachment's newest write and read must still be there. Another node may have overwritten them.
+//
+// The sources of recent merges cover the case in which both miss. An attachment that has missed more merges
+// than the record lists has no evidence, and refuses.
 #include "client/rollback_guard.h"
 
 #include <spdlog/spdlog.h>
@@ -58,6 +61,7 @@ void RollbackGuard::accept_epoch() {
     for (const KnownReplica& previous : previous_replicas)
       known_replicas_.back().history.merge(previous.history);
   }
+  accepted_epoch_ = members.epoch;
   last_salvage_epoch_ = group_.get_last_salvage_epoch();
   has_served_after_rollback_ = false;
   admits_io_ = true;
@@ -92,11 +96,12 @@ Task<> RollbackGuard::verify_in_background() {
 Task<Status> RollbackGuard::verify_replicas(const IoContext& io) {
   while (!admits_io_) {
     if (refused_epoch_ == group_.get_membership().epoch) {
-      co_return make_error(ErrorCode::kDataLoss,
-                           "the replicas of group {} lack commits that this node has seen there: their "
-                           "drives were restored or "
-                           "have lost writes; to accept their content, detach the volume and attach it again",
-                           to_integer(group_.get_id()));
+      co_return make_error(
+          ErrorCode::kDataLoss,
+          "the replicas of group {} cannot show the commits that this node has seen there: their drives were "
+          "restored or have lost writes, or they restarted too often while it was out of contact; to accept "
+          "their content, detach the volume and attach it again",
+          to_integer(group_.get_id()));
     }
     if (io.has_expired()) co_return group_.make_timeout_error("its restarted replicas are not yet checked");
     const Semaphore::Permit permit = co_await verification_lock_.acquire(1, io.get_deadline());
@@ -113,6 +118,7 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
   // An operator has accepted what the replicas hold (R5, R7).
   if (std::exchange(last_salvage_epoch_, group_.get_last_salvage_epoch()) < group_.get_last_salvage_epoch()) {
     known_replicas_.clear();
+    accepted_epoch_ = last_salvage_epoch_;
     has_served_after_rollback_ = newest_write_.is_missing = newest_read_.is_missing = false;
   }
   check_merge_sources();
@@ -125,9 +131,10 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
   }
   if (!context.is_current()) co_return ErrorCode::kStaleEpoch;
   if (newest_write_.is_missing || newest_read_.is_missing ||
+      accepted_epoch_ < group_.get_last_unlisted_merge_epoch() ||
       (has_served_after_rollback_ && !is_resynchronized(are_known_blocks_unchanged))) {
     mark_coverage("c5_refused");
-    spdlog::error("attachment {} refuses epoch {} of group {}: its replicas have gone backwards",
+    spdlog::error("attachment {} refuses epoch {} of group {}: its replicas may have gone backwards",
                   to_integer(io_state_.requester.attachment_id), to_integer(context.members.epoch),
                   to_integer(group_.get_id()));
     refused_epoch_ = context.members.epoch;
@@ -140,7 +147,6 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
 
 void RollbackGuard::check_merge_sources() {
   for (KnownReplica& known : known_replicas_) {
-    // An interrupted merge is repeated, so the last entry counts.
     for (const pb::MergeSource& source : group_.get_recent_merge_sources()) {
       if (source.incarnation() != known.history.incarnation) continue;
       known.has_merged_intact = source.retained_commit_sequence() >= known.history.commit_sequence;

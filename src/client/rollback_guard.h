@@ -66,6 +66,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   VolumeId volume_id_;
   boost::container::small_vector<KnownReplica, 2> known_replicas_;
   Epoch last_salvage_epoch_{};
+  Epoch accepted_epoch_{};
   Epoch refused_epoch_{};
   bool has_served_after_rollback_ = false;  // A replica that has gone back was found in_sync.
   Semaphore verification_lock_;

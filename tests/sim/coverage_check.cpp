@@ -10,8 +10,7 @@ constexpr uint64_t kBatchSeedCount = 256;
 constexpr uint64_t kMaxSeedCount = 100'000;
 
 constexpr auto kUnreachableMarks = std::to_array<std::string_view>({
-    // Only the excluded case reaches these two.
-    "c5_refused",
+    // Only the excluded case reaches it.
     "copy_found_settled_excess",
     // It needs a constant load for many seconds, and the workload runs in bursts.
     "manager_slow_drive",

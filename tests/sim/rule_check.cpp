@@ -42,6 +42,7 @@ std::vector<Rule> list_rules() {
        "C4: kFenced awaits the complete fence",
        {"fence", "stall", "client_stall", "client_pause", "partition", "half_write", "late_write"},
        Search::kSlow},
+      {ProtocolRule::kC5, "C5: an attachment refuses a rollback", {"none"}, Search::kDestructive},
       {ProtocolRule::kExclusiveLocalLock, "The local lock of an exclusive attachment"},
       {ProtocolRule::kL2ExactVersion, "L2: exact versions", {"half_write", "target_crash"}},
       {ProtocolRule::kL3, "L3: a locked write needs its lock", {"locked_rejoin", "late_write"}},
@@ -106,6 +107,7 @@ std::vector<Rule> list_rules() {
       {ProtocolRule::kF4CancelOnClose, "F4: a close cancels the requests", {"host_cut"}},
       {ProtocolRule::kF5ReplyEvidence, "F5: a sent reply may be lost", {"host_cut", "host_stall"}},
       {ProtocolRule::kF5ResendCheck, "F5: a resend is checked", {"host_cut", "daemon_crash"}},
+      {ProtocolRule::kF6, "F6: a takeover fences the old process", {"none"}},
       {ProtocolRule::kCommandResult, "A resent command acts once", {"resent_command"}},
       {ProtocolRule::kCommandObject, "A resent command keeps its object", {"resent_command"}},
       {ProtocolRule::kCancelAttach, "A failed attach is cancelled", {"late_attach"}},
@@ -138,8 +140,7 @@ std::vector<Rule> list_rules() {
 }
 
 // No injected fault needs these, so they have unit tests instead. docs/testing.md gives the reasons.
-constexpr std::array kRedundantRules = {ProtocolRule::kF1Drain, ProtocolRule::kLateLockRequest,
-                                        ProtocolRule::kC5};
+constexpr std::array kRedundantRules = {ProtocolRule::kF1Drain, ProtocolRule::kLateLockRequest};
 
 bool check_rule_list() {
   const std::vector<Rule> rules = list_rules();

@@ -12,7 +12,7 @@ namespace {
 
 // A replacement that has come this far is faster to finish than a returned original.
 constexpr double kNearlyCompleteFraction = 0.9;
-constexpr int kMaxRecentMergeSourceCount = 8;
+constexpr int kMaxRecentMergeSourceCount = 32;
 
 bool is_nearly_complete(const pb::CopyProgress& copy) {
   return copy.total_bytes() > 0 && static_cast<double>(copy.compared_bytes()) >=
@@ -28,6 +28,7 @@ class EpochPlanner {
     record_.set_copy_count(group.get_active().copy_count());
     record_.set_last_salvage_epoch(group.get_active().last_salvage_epoch());
     *record_.mutable_recent_merge_sources() = group.get_active().recent_merge_sources();
+    record_.set_last_unlisted_merge_epoch(group.get_active().last_unlisted_merge_epoch());
     record_.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
     if (record_.accepts_torn_blocks()) record_.set_last_salvage_epoch(record_.epoch());
     for (const uint64_t id : group.unrepaired_volume_ids) {
@@ -181,11 +182,18 @@ class EpochPlanner {
   // C5: a source may leave the group before a client has asked it for its commit sequence.
   void add_merge_source(const ReplicaAssignment& assignment) {
     auto& sources = *record_.mutable_recent_merge_sources();
-    if (sources.size() >= kMaxRecentMergeSourceCount) sources.erase(sources.begin());
+    const uint64_t incarnation = get_serving_incarnation(group_, assignment);
+    // An interrupted merge is repeated.
+    const auto repeated = std::ranges::find(sources, incarnation, &pb::MergeSource::incarnation);
+    if (repeated != sources.end()) sources.erase(repeated);
+    if (sources.size() >= kMaxRecentMergeSourceCount) {
+      record_.set_last_unlisted_merge_epoch(sources.begin()->merge_epoch());
+      sources.erase(sources.begin());
+    }
     pb::MergeSource& source = *sources.Add();
-    source.set_incarnation(get_serving_incarnation(group_, assignment));
-    source.set_retained_commit_sequence(
-        get_retained_sequence(assignment.drive->history, source.incarnation()));
+    source.set_incarnation(incarnation);
+    source.set_merge_epoch(record_.epoch());
+    source.set_retained_commit_sequence(get_retained_sequence(assignment.drive->history, incarnation));
   }
 
   static void remove_rejoining_assignments(std::vector<const ReplicaAssignment*>& assignments) {

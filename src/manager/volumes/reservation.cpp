@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/simulation_hooks.h"
+
 namespace twinblock::manager {
 namespace {
 
@@ -215,7 +217,7 @@ std::vector<AttachmentId> list_displaced_attachments(const pb::AttachmentRecord&
                                                      const pb::ReservationRequest& request,
                                                      const pb::VolumeState& state) {
   const auto registrant = find_registrant(state.reservation().registrants(), sender.node_name());
-  if (registrant == state.reservation().registrants().end()) return {};
+  if (registrant == state.reservation().registrants().end() || !is_rule_enabled(ProtocolRule::kF6)) return {};
   const uint64_t key = request.other_key();
   const bool is_replacement = request.action() == pb::RESERVATION_ACTION_REPLACE && key != registrant->key();
   const bool is_preemption = request.action() == pb::RESERVATION_ACTION_PREEMPT ||

@@ -94,6 +94,27 @@ TEST_F(RollbackTest, VersionsRevealARollbackThatRecoveryCommitsHaveHidden) {
   }
 }
 
+TEST_F(RollbackTest, RefusesARollbackThatNewWritesAndManyRestartsHaveHidden) {
+  Client& reader = attach(kReadOnly);
+  Client& writer = attach(kExclusive);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(writer, kBlockSize, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_TRUE(read_bytes(reader, 0, 2 * kBlockSize) == make_bytes(1, 2 * kBlockSize));
+  reader.process.pause();
+  restart_mirrors({0, 1});
+  wait_until_healthy();
+  ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
+  Client& successor = attach(kExclusive);
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    restart_mirrors({});
+    wait_until_healthy();
+    ASSERT_EQ(write_bytes(successor, 0, make_bytes(2)), ErrorCode::kOk);
+  }
+  reader.process.resume();
+  EXPECT_EQ(get_read_result(reader, kBlockSize), ErrorCode::kDataLoss);
+}
+
 TEST_F(RollbackTest, AcceptsARestoredMirrorThatHasMerged) {
   Client& client = attach(kExclusive);
   stop_manager_and_take_images();
