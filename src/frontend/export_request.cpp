@@ -164,7 +164,8 @@ Task<Status> ExportRequest::execute_write(Write write) {
   const bool is_resend = !find_originals(write).empty();
   Operation operation(export_.gate_,
                       is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent);
-  if (!is_resend && operation.has_started()) co_return co_await execute_new_write(write, operation);
+  if (!is_resend && !write.allocates_zeroes && operation.has_started())
+    co_return co_await execute_new_write(write, operation);
   Task<Status> task = execute_delayed_write(write, operation, is_resend);
   // Gigabytes of zeros take longer without any stall.
   if (!write.allocates_zeroes || write.range.size_bytes <= kMaxIoSizeBytes)
@@ -217,17 +218,14 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
   // The reply to the resend can be lost too, so its record inherits the flags.
   const WriteTable::Entries originals = find_originals(write);
   for (const Entry* original : originals) flags |= get_flags(*original);
-  const bool was_aborted = std::ranges::any_of(originals, [&](const Entry* original) {
-    const WriteRecord& record = export_.writes_.get_record(*original);
-    return (record.flags & WriteRecord::kAborted) != 0 || record.access_generation < access_generation_;
-  });
+  const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ExportRequest::was_aborted, this));
   const Result<Entry*> entry = record_write_start(write, flags);
   if (!entry.is_ok()) co_return entry.get_status();
   consume_originals(originals, write.range);
 
   mark_coverage(flags == kConflictFlags ? "f5_resend_compared" : "f5_resend_applied");
   Status status = ErrorCode::kMiscompare;
-  if (was_aborted) {
+  if (is_aborted) {
     status = ErrorCode::kReservationConflict;
   } else if (flags != kConflictFlags) {
     status = co_await apply_write(write);
@@ -311,12 +309,14 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
 }
 
 void ExportRequest::consume_originals(const WriteTable::Entries& originals, const ByteRange& range) const {
-  // Each of several equal originals may be resent, so only one is removed: that with the fewest flags.
+  // Each of several equal originals may be resent, so only one is removed: the least restrictive.
+  const auto get_rank = [this](const Entry* entry) {
+    return std::pair(was_aborted(entry), std::popcount(get_flags(*entry)));
+  };
   Entry* equal = nullptr;
   for (Entry* original : originals) {
     if (original->range != range) continue;
-    if (equal == nullptr || std::popcount(get_flags(*original)) < std::popcount(get_flags(*equal)))
-      equal = original;
+    if (equal == nullptr || get_rank(original) < get_rank(equal)) equal = original;
   }
   if (equal != nullptr) return export_.writes_.remove_entry(*equal);
   for (const Entry* original : originals)
@@ -330,6 +330,11 @@ uint8_t ExportRequest::get_foreign_flags(uint32_t attach_count) const {
   if (!export_.is_shared()) return was_alone ? 0 : WriteRecord::kObserved;
   // The count stays 0 under a manager of release 1.0.0.
   return was_alone && attach_count != 0 ? 0 : kConflictFlags;
+}
+
+bool ExportRequest::was_aborted(const Entry* original) const {
+  const WriteRecord& record = export_.writes_.get_record(*original);
+  return (record.flags & WriteRecord::kAborted) != 0 || record.access_generation < access_generation_;
 }
 
 // Returns those of kConflictFlags that apply.

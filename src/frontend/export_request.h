@@ -66,6 +66,7 @@ class ExportRequest {
   WriteTable::Entries find_originals(const Write& write) const;
   void consume_originals(const WriteTable::Entries& originals, const ByteRange& range) const;
   uint8_t get_foreign_flags(uint32_t attach_count) const;
+  bool was_aborted(const WriteTable::Entry* original) const;
   uint8_t get_flags(const WriteTable::Entry& original) const;
   Result<WriteTable::Entry*> add_record(const Write& write, uint8_t flags);
   Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags);

@@ -178,6 +178,11 @@ void FrontEndMachine::restart_daemon() {
   daemon_.restart();
 }
 
+// The drain begins when the listeners close.
+bool FrontEndMachine::is_draining() const {
+  return daemon_.get_state() == State::kRestarting && !sockets_.has_socket_file(kNvmeAddress);
+}
+
 void FrontEndMachine::stop_daemon() {
   if (daemon_.get_state() != State::kReady) return;
   for (const pb::ExportRecord& record : daemon_.get_saved_state().exports())

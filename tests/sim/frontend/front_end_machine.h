@@ -24,6 +24,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   void exclude_time_since(Duration start_time) override {
     client_.add_excluded_time(start_time, context_.get_elapsed_time());
   }
+  bool is_draining() const override;
   AmbiguousWrites& get_ambiguous_writes() override { return ambiguous_writes_; }
   std::vector<RequestPointer>& get_writes(const std::string& volume_name) override {
     return writes_[volume_name];

@@ -83,10 +83,13 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
     context_.count_event("front_end.resent_write");
   request->connections.push_back(connection);
   connection->observe_consumption(
-      [&context = context_, tag, &ambiguous_writes = target_.observer.get_ambiguous_writes(),
-       link = connection.get(), attachment_id = get_id(), weak_request = std::weak_ptr(request)] {
+      [&context = context_, &observer = target_.observer, is_nvme = has_nvme_commands(), tag,
+       &ambiguous_writes = target_.observer.get_ambiguous_writes(), link = connection.get(),
+       attachment_id = get_id(), weak_request = std::weak_ptr(request)] {
         const RequestPointer current = weak_request.lock();
         if (!current || current->result) return;
+        current->resolve_deferral();
+        current->is_command_deferred = is_nvme && observer.is_draining();
         const int64_t time_ns = context.get_time_ns();
         ambiguous_writes.add_transmission(*current, link->shared_from_this(), tag);
         for (history::Operation* operation : current->operations) {
@@ -97,9 +100,17 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
 }
 
 void Host::observe_data(const RequestPointer& request, HostConnection& connection) {
-  connection.observe_consumption([weak_request = std::weak_ptr(request)] {
-    if (const RequestPointer current = weak_request.lock()) current->was_read = true;
-  });
+  connection.observe_consumption(
+      [&connection, &observer = target_.observer, weak_request = std::weak_ptr(request)] {
+        const RequestPointer current = weak_request.lock();
+        if (!current) return;
+        if (current->is_command_deferred && observer.is_draining()) {
+          current->deferring_connection = &connection;
+          current->deferring_restart_count = connection.get_restart_count();
+        } else {
+          current->was_read = true;
+        }
+      });
 }
 
 void Host::handle_connection_change() {
@@ -170,6 +181,7 @@ Task<> Host::wait_for_daemon_close(RequestPointer request) {
       co_await sleep_for(process_, delay);
     }
   }
+  request->resolve_deferral();
   if (request->was_read) co_return context_.count_event("front_end.request_failed_by_host");
   // The checker allows a failed read no effect.
   for (history::Operation* operation : request->operations) {

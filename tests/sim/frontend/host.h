@@ -23,10 +23,20 @@ struct HostRequest {
   // Whether a discard is sent as write-zeroes, and not as trim or Dataset Management.
   bool uses_write_zeroes = false;
   std::vector<history::Operation*> operations;
+  // The daemon has only saved this transmission for its next process, which reads it if it gets the
+  // connection.
+  const HostConnection* deferring_connection = nullptr;
+  size_t deferring_restart_count = 0;
   bool was_read = false;                                     // The daemon has read a whole transmission.
   std::vector<std::shared_ptr<HostConnection>> connections;  // One for each transmission.
+  bool is_command_deferred = false;
   bool overlaps_write = false;  // Another write to one of its sectors was in flight at the same time.
   std::optional<Status> result;
+
+  void resolve_deferral() {
+    if (const HostConnection* connection = std::exchange(deferring_connection, nullptr))
+      was_read |= connection->get_restart_count_at_last_read() > deferring_restart_count;
+  }
 };
 using RequestPointer = std::shared_ptr<HostRequest>;
 
@@ -46,6 +56,8 @@ class ExportObserver {
   virtual ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) = 0;
   // G5 does not count the time from `start_time` until now.
   virtual void exclude_time_since(Duration start_time) = 0;
+  // Whether a planned restart defers NVMe commands to the next process.
+  virtual bool is_draining() const = 0;
   virtual AmbiguousWrites& get_ambiguous_writes() = 0;
   // Includes the writes in flight of all hosts of the machine.
   virtual std::vector<RequestPointer>& get_writes(const std::string& volume_name) = 0;
@@ -101,7 +113,7 @@ class Host : public Attachment {
   // Call these right after the command, or the last of its data, has been sent on `connection`.
   void observe_command(const RequestPointer& request, const std::shared_ptr<HostConnection>& connection,
                        uint64_t tag);
-  static void observe_data(const RequestPointer& request, HostConnection& connection);
+  void observe_data(const RequestPointer& request, HostConnection& connection);
   // Call this after is_connected() may have changed.
   void handle_connection_change();
   bool is_stopped() const { return is_stopped_; }

@@ -93,6 +93,8 @@ void HostConnection::Endpoint::read_bytes() {
   }
   const size_t consumed_bytes = bytes.empty() ? 0 : handler_->on_receive(to_bytes(bytes));
   if (side == Side::kDaemon) connection->report_consumption(end.read_bytes - bytes.size() + consumed_bytes);
+  if (side == Side::kDaemon && consumed_bytes > 0)
+    connection->restart_count_at_last_read_ = connection->restart_count_;
   if (end.endpoint == nullptr) return;
   unconsumed_ = bytes.substr(consumed_bytes);
   if (end.has_close_arrived && is_receiving_ && !read_callback_.is_linked())

@@ -62,6 +62,8 @@ class HostConnection : public std::enable_shared_from_this<HostConnection> {
   bool is_open(Side side) const { return ends_.at(to_integer(side)).endpoint != nullptr; }
   // How many planned restarts the connection has passed through.
   size_t get_restart_count() const { return restart_count_; }
+  // The same at the time at which the daemon last consumed input.
+  size_t get_restart_count_at_last_read() const { return restart_count_at_last_read_; }
   // Nothing reaches `receiver` for `duration`.
   void stall_delivery(Side receiver, Duration duration);
   // The daemon's next read fails, and the bytes in flight to it are lost.
@@ -95,6 +97,7 @@ class HostConnection : public std::enable_shared_from_this<HostConnection> {
   Transport transport_;
   size_t window_bytes_;
   size_t restart_count_ = 0;
+  size_t restart_count_at_last_read_ = 0;
   std::array<End, 2> ends_;
   std::multimap<uint64_t, std::function<void()>> consumption_callbacks_;  // By offset in the host's output.
 };

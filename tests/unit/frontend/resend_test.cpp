@@ -110,6 +110,16 @@ TEST_F(ResendTest, ResendOfAnAbortedWriteFails) {
   expect_applied_write();
 }
 
+TEST_F(ResendTest, EqualWriteDoesNotTakeTheRecordOfAnAbortedOne) {
+  write_bytes(*first, old_block);
+  ++volume->access_generation;
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  reconnect();
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kReservationConflict);
+}
+
 TEST_F(ResendTest, AbortAlsoCoversAWriteThatWasCancelledWhileItWaited) {
   write_bytes(*first, old_block);
   reconnect();
