@@ -51,6 +51,13 @@ bool is_pending_epoch_valid(const Group& group) {
          });
 }
 
+// Such a replica serves only in a new epoch. Unlike its epoch request, the mark outlasts a leader.
+bool names_damaged_replica(const Group& group, const pb::GroupRecord& record) {
+  return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
+    return assignment.stored->is_damaged() && find_replica(record, assignment.drive->get_uuid()) != nullptr;
+  });
+}
+
 bool has_lost_replica(const Group& group) {
   return std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
     return assignment.replica != nullptr && !assignment.is_running();
@@ -348,7 +355,8 @@ void GroupReconciler::update_plan(Group& group) {
     state_.edit_group(group).cancel_move();
     state_.update_allocations(group);
   }
-  if (group.needs_epoch() || !have_same_replicas(*record, group.get_active())) {
+  if (group.needs_epoch() || !have_same_replicas(*record, group.get_active()) ||
+      names_damaged_replica(group, *record)) {
     propose_epoch(group, std::move(*record));
   } else {
     group.is_salvage_requested = false;

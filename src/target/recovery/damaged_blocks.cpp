@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
@@ -136,6 +137,11 @@ Task<Status> adopt_proven_state(ReplicaContext& context, int source_index, Segme
   co_return co_await store_damaged_run(context, segment, damaged_runs.front());
 }
 
+bool is_pending_overwrite(const BlockRun& torn, const BlockRun& state) {
+  return state.version > torn.version &&
+         (state.flags & (kRunUnsettled | kRunDamaged | kRunSuspect)) == kRunUnsettled;
+}
+
 // Returns whether the block has left the list.
 Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
   const auto states = co_await read_block_states(context, torn.get_range());
@@ -143,6 +149,7 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
   const BlockRun& local = (*states)[context.replica_index];
   if (!local.has_flag(kRunTorn) || local.version != torn.run.version) co_return false;
   const Result<bool> is_repaired = co_await fetch_intact_copy(context, torn.segment, *states, torn.run);
+  context.unreadable_blocks.set_awaits_space(torn.get_range(), is_repaired.get_code() == ErrorCode::kNoSpace);
   if (!is_repaired.is_ok() || *is_repaired) co_return is_repaired;
 
   const auto settled = std::ranges::find_if(*states, [&](const BlockRun& state) {
@@ -167,6 +174,10 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
     mark_coverage("torn_block_accepted");
     spdlog::warn("{} is torn and returns to its previous content, as an operator has accepted",
                  describe_block(torn.get_range()));
+  } else if (std::ranges::any_of(*states, std::bind_front(is_pending_overwrite, torn.run))) {
+    // R3 replaces the block, unless this drive is full.
+    context.unreadable_blocks.set_awaits_space(torn.get_range(), true);
+    co_return false;
   } else {
     mark_coverage("torn_block_undecided");
     context.report_unreadable_block(torn.segment, torn.run);
@@ -178,6 +189,24 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
 
 }  // namespace
 
+bool may_omit_data(const ReplicaContext& context, const BlockRun& run) {
+  const auto can_serve_instead = [&](const pb::Replica& replica) {
+    return &replica != &context.get_own_replica() && is_in_sync(replica) && !replica.has_damaged_map();
+  };
+  return context.group.phase() == pb::GROUP_PHASE_MERGING &&
+         (run.has_flag(kRunUnsettled) || std::ranges::none_of(context.group.replicas(), can_serve_instead));
+}
+
+Task<Status> record_omitted_block(ReplicaContext& context, SegmentId segment, BlockRun run) {
+  run.flags |= kRunDamaged;
+  if (!run.has_flag(kRunUnsettled)) co_return co_await context.store_runs(segment, {&run, 1});
+  const pb::Replica& replica = context.get_own_replica();
+  if (!replica.is_unproven() && !replica.has_damaged_map()) co_return Status();
+  // R7: the write may have been acknowledged, so this replica must not appear to prove otherwise.
+  run.applied_epoch = context.group.epoch();
+  co_return co_await context.store_torn_run(segment, run);
+}
+
 Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, BlockRange block) {
   mark_coverage("copy_source_damaged");
   const auto states = co_await read_block_states(context, block);
@@ -187,6 +216,10 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
   if (!damaged.has_flag(kRunDamaged)) co_return Status(ErrorCode::kRetry, "a damaged block has changed");
   if (!is_newer(local, damaged)) {
     const Result<bool> is_repaired = co_await fetch_intact_copy(context, block.segment, *states, damaged);
+    if (is_repaired.get_code() == ErrorCode::kNoSpace && may_omit_data(context, damaged)) {
+      if (!is_newer(damaged, local)) co_return Status();
+      co_return co_await record_omitted_block(context, block.segment, damaged);
+    }
     if (!is_repaired.is_ok()) co_return is_repaired.get_status();
     if (!*is_repaired) {
       if (is_newer(damaged, local))
@@ -199,6 +232,8 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
   // R8: this replica may have the only intact copy, and leave the group when its copy is complete.
   const Status status = co_await context.agent.repair_client->repair_range(block, context.get_epoch(), true,
                                                                            context.get_deadline());
+  const bool may_leave = std::cmp_greater(context.group.replicas_size(), context.group.copy_count());
+  if (status.get_code() == ErrorCode::kNoSpace && !may_leave) co_return Status();
   co_return status.get_code() == ErrorCode::kDataLoss ? Status() : status;
 }
 

@@ -8,6 +8,12 @@
 
 namespace twinblock {
 
+// Whether a merge may continue without the data of `run`, which does not fit. A full drive must not keep its
+// group unavailable, so this holds for an unsettled block, and for any if no other replica can serve instead.
+bool may_omit_data(const ReplicaContext& context, const BlockRun& run);
+// Stores the version of such a block, unless this replica proves that it was never acknowledged.
+Task<Status> record_omitted_block(ReplicaContext& context, SegmentId segment, BlockRun run);
+
 // For a copy or merge that finds one block damaged on its source. Stores an intact copy from elsewhere, or
 // else the version without data. An error asks for a retry.
 Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, BlockRange block);

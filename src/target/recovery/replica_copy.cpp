@@ -75,22 +75,30 @@ ListDifference find_differences(const BlockRange& range, RunSpan local_runs, Run
   return difference;
 }
 
-// A full drive must not keep its group unavailable, so a merge omits the unsettled blocks that do not fit.
-// Reads and R3 still find those.
+// One block at a time, because an overwrite needs no free space.
 Task<Status> merge_into_full_drive(ReplicaContext& context, int source_index, SegmentId segment, RunSpan runs,
                                    RunList& damaged_runs) {
-  const pb::Replica& replica = context.get_own_replica();
-  for (BlockRun run : runs) {
+  for (const BlockRun& run : runs) {
     const Status status = co_await context.copy_data(source_index, segment, {&run, 1}, damaged_runs);
     if (status.is_ok()) continue;
-    if (status.get_code() != ErrorCode::kNoSpace || !run.has_flag(kRunUnsettled)) co_return status;
-    if (!replica.is_unproven() && !replica.has_damaged_map()) continue;
-    // R7: the write may have been acknowledged, so this replica must not appear to prove otherwise.
-    run.flags |= kRunDamaged | kRunTorn;
-    run.applied_epoch = context.group.epoch();
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_torn_run(segment, run));
+    if (status.get_code() != ErrorCode::kNoSpace || !may_omit_data(context, run)) co_return status;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await record_omitted_block(context, segment, run));
   }
   co_return Status();
+}
+
+// Continues after kNoSpace, because the intact data of the later blocks may be only in memory.
+Task<Status> copy_damaged_runs(ReplicaContext& context, int source_index, SegmentId segment, RunSpan runs) {
+  Status space_error;
+  for (const BlockRun& run : runs) {
+    for (uint32_t block = run.first_block; block < run.get_end_block(); ++block) {
+      const Status status = co_await copy_damaged_block(context, source_index, {segment, block, 1});
+      if (status.is_ok()) continue;
+      if (status.get_code() != ErrorCode::kNoSpace) co_return status;
+      space_error = status;
+    }
+  }
+  co_return space_error;
 }
 
 Task<Status> pause_scan(ReplicaContext& context, size_t run_count) {
@@ -243,12 +251,8 @@ Task<Status> ReplicaCopy::compare_lists(ReplicaContext& context, int source_inde
     copied_bytes_ += runs.size() * kBlockSize;
     estimated_bytes -= std::min(estimated_bytes, runs.size() * kBlockSize);
   }
-  for (const BlockRun& run : difference.damaged_runs) {
-    for (uint32_t block = run.first_block; block < run.get_end_block(); ++block) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(
-          co_await copy_damaged_block(context, source_index, {range.segment, block, 1}));
-    }
-  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await copy_damaged_runs(context, source_index, range.segment, to_span(difference.damaged_runs)));
   // Only a source that was rolled back unnoticed lacks a settled version. In a merge it fetches that itself.
   for (const BlockRun& run : difference.settled_excess_runs) {
     if (context.group.phase() != pb::GROUP_PHASE_SERVING) break;

@@ -13,7 +13,7 @@ constexpr uint32_t kMaxReportedBlockCount = 16;
 
 bool UnreadableBlockList::contains(const SegmentId& segment, const BlockRun& run) const {
   const auto entry = blocks_.find(get_run_range(segment, run));
-  return entry != blocks_.end() && entry->second.version == run.version;
+  return entry != blocks_.end() && entry->second.run.version == run.version;
 }
 
 bool UnreadableBlockList::insert(const SegmentId& segment, const BlockRun& run) {
@@ -23,9 +23,14 @@ bool UnreadableBlockList::insert(const SegmentId& segment, const BlockRun& run) 
     is_complete_ = false;
     return false;
   }
-  blocks_[get_run_range(segment, run)] = run;
+  blocks_[get_run_range(segment, run)] = {run};
   on_insertion_();
   return true;
+}
+
+void UnreadableBlockList::set_awaits_space(const BlockRange& block, bool awaits_space) {
+  if (const auto entry = blocks_.find(block); entry != blocks_.end())
+    entry->second.awaits_space = awaits_space;
 }
 
 void UnreadableBlockList::clear() {
@@ -35,8 +40,8 @@ void UnreadableBlockList::clear() {
 
 std::vector<BlockRange> UnreadableBlockList::list_blocks(uint32_t flags) const {
   std::vector<BlockRange> ranges;
-  for (const auto& [range, run] : blocks_) {
-    if ((run.flags & flags) == flags) ranges.push_back(range);
+  for (const auto& [range, entry] : blocks_) {
+    if ((entry.run.flags & flags) == flags) ranges.push_back(range);
   }
   return ranges;
 }
@@ -46,7 +51,7 @@ Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store) {
     RunBuffer content;
     if (!(co_await store.read(block, ReadMode::kMetadata, content)).is_ok()) co_return;
     if (const BlockRun run = get_block_state(content, block.first_block); run.has_flag(kRunDamaged)) {
-      blocks_[block] = run;
+      blocks_[block].run = run;
     } else {
       blocks_.erase(block);
     }
@@ -56,14 +61,14 @@ Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store) {
 pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volumes) const {
   pb::UnreadableBlocks report;
   LostRangeList ranges;
-  for (const auto& [block, run] : blocks_) {
+  for (const auto& [block, entry] : blocks_) {
     const VolumeId volume_id = block.segment.volume_id;
     const VolumeLayout* layout = volumes.find_layout(volume_id);
-    if (layout == nullptr) continue;
+    if (layout == nullptr || entry.awaits_space) continue;
     if (report.block_count() < kMaxReportedBlockCount)
       ranges.add_blocks(block, *layout, volumes.get_size_bytes(volume_id) / kBlockSize);
     report.set_block_count(report.block_count() + 1);
-    if (run.has_flag(kRunTorn)) report.set_torn_block_count(report.torn_block_count() + 1);
+    if (entry.run.has_flag(kRunTorn)) report.set_torn_block_count(report.torn_block_count() + 1);
   }
   for (pb::LostRange& range : ranges.take_ranges()) *report.add_ranges() = std::move(range);
   return report;

@@ -24,6 +24,8 @@ class UnreadableBlockList {
   bool contains(const SegmentId& segment, const BlockRun& run) const;
   // Returns whether the run is new. Precondition: it is one damaged block.
   bool insert(const SegmentId& segment, const BlockRun& run);
+  // A block that has an intact copy, and lacks only the space for it, stays listed but is not counted.
+  void set_awaits_space(const BlockRange& block, bool awaits_space);
   void clear();
   // Those whose runs have all of `flags`.
   std::vector<BlockRange> list_blocks(uint32_t flags = 0) const;
@@ -34,8 +36,13 @@ class UnreadableBlockList {
  private:
   static constexpr size_t kMaxBlockCount = 4096;
 
+  struct Entry {
+    BlockRun run;
+    bool awaits_space = false;
+  };
+
   std::function<void()> on_insertion_;
-  std::map<BlockRange, BlockRun> blocks_;
+  std::map<BlockRange, Entry> blocks_;
   bool is_complete_ = true;
 };
 

@@ -146,6 +146,31 @@ TEST_F(RestartTest, SalvageWithoutSpaceNamesTheCauseAndMovesToAnAddedTarget) {
   EXPECT_EQ(&get_replica_target(0), &added_target);
 }
 
+TEST_F(RestartTest, NewLeaderRestartsAMergeWithADamagedReplica) {
+  start(5);
+  power_off_both_replicas();
+  first->start();
+  second->start();
+  simulation.run_for(10s);
+  const uint32_t merge_epoch = get_group().epoch();
+  // Without a majority, the leader stores the damage but proposes no epoch.
+  std::vector<StubTarget*> other_targets;
+  for (StubTarget& target : targets) {
+    if (&target != first && &target != second) other_targets.push_back(&target);
+  }
+  for (StubTarget* target : other_targets) target->crash();
+  simulation.run_for(1s);
+  first->send_heartbeat(parse_message<pb::ShardHeartbeat>(
+      fmt::format("epoch_requests {{ group_id: 1 epoch: {} is_damaged: true }}", merge_epoch)));
+  simulation.run_for(1s);
+  crash_manager(0);
+  for (StubTarget* target : other_targets) target->start();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_GT(get_group().epoch(), merge_epoch);
+  EXPECT_TRUE(get_group().replicas(0).has_damaged_map());
+}
+
 TEST_F(RestartTest, RequestedRejoinNeverRemovesTheLastInSyncReplica) {
   start();
   const auto request_rejoin = [&](StubTarget& target) {

@@ -10,9 +10,16 @@ constexpr uint32_t kLastMissingBlock = kFirstMissingBlock + kMissingBlockCount -
 // The drive of target 0 is full.
 class FullDriveMergeTest : public RecoveryTest {
  protected:
-  FullDriveMergeTest() : RecoveryTest(4 << 20) {
-    uint32_t block = 0;
-    while (call(0, make_write(block, take_version(), 'a')).header.code == ErrorCode::kOk) ++block;
+  FullDriveMergeTest() {
+    crash_target(0);
+    targets[0]->disks[0] = simulation.create_disk("small-drive", 4 << 20);
+    start_target(0);
+    activate_epoch({{0}, {1}});
+    for (uint32_t block = 0;; ++block) {
+      const RawRequest request = make_write(block, take_version(), 'a');
+      if (call(0, request).header.code == ErrorCode::kNoSpace) break;
+      write({0, 1}, request);
+    }
   }
   void write_to_mirror(bool is_settled) {
     write({1}, make_write(kFirstMissingBlock, take_version(), 'n', kMissingBlockCount), is_settled);
@@ -25,6 +32,21 @@ TEST_F(FullDriveMergeTest, ReportsThatSettledBlocksDoNotFit) {
   EXPECT_FALSE(wait_for_copy(0, 3s));
   ASSERT_EQ(targets[0]->heartbeat.copies_size(), 1);
   EXPECT_EQ(targets[0]->heartbeat.copies(0).out_of_space_epoch(), record.epoch());
+}
+
+TEST_F(FullDriveMergeTest, OnlyInSyncReplicaStoresTheVersionsOfSettledBlocks) {
+  write_to_mirror(true);
+  merge_replicas({{0}, {1, record.epoch()}});
+  EXPECT_THAT(read_blocks(0, {0, kLastMissingBlock}), testing::ElementsAre("a", "damaged"));
+}
+
+TEST_F(FullDriveMergeTest, OmittedBlockNeedsNoOperatorIfItsMirrorHasANewerWrite) {
+  write_to_mirror(false);
+  merge_replicas({{.target_index = 0, .is_unproven = true}, {1}});
+  write_to_mirror(false);
+  simulation.run_for(3s);
+  EXPECT_EQ(read_block(0, kLastMissingBlock), "torn");
+  EXPECT_EQ(targets[0]->heartbeat.unreadable_blocks_size(), 0);
 }
 
 TEST_F(FullDriveMergeTest, ProvenReplicaOmitsUnsettledBlocks) {
@@ -44,6 +66,24 @@ TEST_F(FullDriveMergeTest, UnprovenReplicaDoesNotServeThePreviousContentOfAnOmit
   EXPECT_THAT(read_blocks(0, {kFirstMissingBlock, kLastMissingBlock}), testing::ElementsAre("n", "torn"));
   accept_torn_blocks({{0}});
   EXPECT_EQ(read_block(0, kLastMissingBlock), "unwritten");
+}
+
+TEST_F(FullDriveMergeTest, OmittedBlockNeedsNoOperatorOnceItsMirrorReturns) {
+  write_to_mirror(false);
+  activate_epoch({{.target_index = 0, .is_unproven = true}, {1}}, pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  const auto get_torn_block_count = [&] {
+    simulation.run_for(3s);
+    const auto& reports = targets[0]->heartbeat.unreadable_blocks();
+    return reports.empty() ? 0 : reports[0].torn_block_count();
+  };
+  activate_epoch({{0}});
+  EXPECT_GT(get_torn_block_count(), 0);
+  record.set_copy_count(2);
+  activate_epoch({{0}, {1, record.epoch() + 1}});
+  copy_replica(1);
+  EXPECT_EQ(get_torn_block_count(), 0);
+  EXPECT_EQ(read_block(1, kLastMissingBlock), "n");
 }
 
 }  // namespace
