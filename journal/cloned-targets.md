@@ -43,3 +43,4 @@ They are never removed, and a list of 1,024 stands for every volume. Feature lev
 | 6ba24bd, 40008824, `--destroy-data` with 11 drive and power faults | The injector erased the last witness of two restored mirrors. | In the injector. |
 | 73fd530, 40206951, 40217604 and 40221515, with 10 clone, stop and power faults | After 16 restarts during one merge, the sealed incarnation had left the history, and its seal then prevented the merge of all members. | With a full history the seal is only a lower bound. |
 | 2dfe9f3 with other commits, 14566, `--destroy-data` | The oracle missed the incarnation that had completed an earlier merge epoch. | In the oracle. |
+| a24dcda, 203010446, 206001767, 208001506 and 213010014, `--destroy-data` | The counter that had exposed a rollback was gone when the metadata was lost. `--accept-unproven-groups` then merged the restored replicas, and gave old data. | The drive history keeps that counter as a lower bound. |

@@ -39,6 +39,9 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
   if (counters != nullptr) final_sequences_ = counters->read_counters(drive_uuid);
   final_sequences_.erase(shard.options.incarnation);  // That of a clone which another shard has refused.
   const uint64_t opened_sequence = store.get_statistics().commit_sequence;
+  const auto previous = final_sequences_.find(previous_incarnation);
+  if (previous_incarnation != 0 && previous != final_sequences_.end() && previous->second > opened_sequence)
+    history_.mutable_starts()->rbegin()->set_lost_commit_sequence(previous->second);
   append_start(history_, shard.options.incarnation, opened_sequence);
   history_.mutable_starts()->rbegin()->set_follows_lost_commits(std::ranges::any_of(
       final_sequences_, [&](const auto& entry) { return entry.second > opened_sequence; }));
@@ -51,7 +54,7 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
   }
 
   if (counters == nullptr) co_return Status();
-  if (const auto previous = final_sequences_.find(previous_incarnation); previous != final_sequences_.end()) {
+  if (previous != final_sequences_.end()) {
     // Without space the blocks stay listed, and a mirror decides.
     const Status status = co_await store.roll_back_commits_after(previous->second);
     if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) co_return status;

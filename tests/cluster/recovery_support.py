@@ -100,3 +100,15 @@ def hold_copy_after(cluster, source_id, destination_id, size_bytes):
 def wait_for_held_copy(cluster, destination_id, size_bytes):
     wait_until(lambda: get_received_bytes(cluster, destination_id) >= size_bytes * 0.8, "the copy position")
     assert cluster.get_status()["health"] == "degraded"
+
+
+def erase_metadata(cluster):
+    for path in cluster.directory.glob("manager-1/metadata.db*"):
+        path.unlink()
+
+
+def recover_with_all_targets(cluster):
+    """The command is refused until the last shard has registered."""
+    wait_until(
+        lambda: cluster.run("cluster", "recover-metadata", check=False).returncode == 0, "the recovery"
+    )

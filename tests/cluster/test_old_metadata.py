@@ -8,7 +8,7 @@ import pytest
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from operations_support import assert_refused, issue_credential, write_client_config
-from recovery_support import BLOCK_SIZE, make_block, open_volume
+from recovery_support import BLOCK_SIZE, erase_metadata, make_block, open_volume, recover_with_all_targets
 
 
 def write_block(cluster, label):
@@ -28,18 +28,6 @@ def wait_for_status_text(cluster, text, /, **options):
 def attempt_attach(cluster, /, **options):
     socket_path = cluster.work_directory / "refused.sock"
     return cluster.run("serve", "data", nbd=socket_path, mode="read-only", check=False, **options)
-
-
-def erase_metadata(cluster):
-    for path in cluster.directory.glob("manager-1/metadata.db*"):
-        path.unlink()
-
-
-def recover_with_all_targets(cluster):
-    """The command is refused until the last shard has registered."""
-    wait_until(
-        lambda: cluster.run("cluster", "recover-metadata", check=False).returncode == 0, "the recovery"
-    )
 
 
 def back_up_manager(cluster):

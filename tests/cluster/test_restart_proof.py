@@ -10,7 +10,15 @@ import pytest
 
 from frontend_support import connect_nbd
 from harness.machine import wait_until
-from recovery_support import BLOCK_SIZE, MIB, copy_sparse_file, make_block, open_volume
+from recovery_support import (
+    BLOCK_SIZE,
+    MIB,
+    copy_sparse_file,
+    erase_metadata,
+    make_block,
+    open_volume,
+    recover_with_all_targets,
+)
 
 OLD_BLOCK = make_block("old", 0)
 NEW_BLOCK = make_block("new", 0)
@@ -117,6 +125,28 @@ def test_counters_expose_the_restored_images_of_all_mirrors(block):
     block.cluster.start()
     block.cluster.wait_until_healthy()
     assert reader.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
+def test_rollback_stays_known_after_a_reboot_and_the_loss_of_the_metadata(block):
+    cluster = block.cluster
+    block.crash_after_unseen_write()
+    for target_id in block.targets:
+        block.swap_drive_and_image(target_id)
+    cluster.start()
+    block.wait_for_problem("no reachable in_sync copy")
+    cluster.kill("manager-1", *block.targets)
+    cluster.erase_commit_counters()
+    erase_metadata(cluster)
+    cluster.run("cluster", "up", cluster.directory, check=False)
+    recover_with_all_targets(cluster)
+    cluster.run("cluster", "confirm-metadata", "--accept-unproven-groups")
+    block.wait_for_problem("no reachable in_sync copy")
+    cluster.kill(block.first)
+    block.swap_drive_and_image(block.first)
+    cluster.start()
+    block.wait_for_problem("without a proof")
+    cluster.run("cluster", "confirm-drives")
+    block.assert_current()
 
 
 def test_counter_lets_a_crashed_replica_serve_without_its_mirror(block):

@@ -223,8 +223,10 @@ void DriveRegistry::begin_incarnation(Drive& drive, const pb::DriveInventory& in
   store_lower_bound(drive.stored->incarnation(), drive.stored->commit_sequence());
   // These expose a later return to an image that is older than the present one.
   const auto& starts = drive.history.starts();
-  for (int index = 1; index < starts.size(); ++index)
-    store_lower_bound(starts[index - 1].incarnation(), starts[index].opened_commit_sequence());
+  for (int index = 1; index < starts.size(); ++index) {
+    store_lower_bound(starts[index - 1].incarnation(), std::max(starts[index - 1].lost_commit_sequence(),
+                                                                starts[index].opened_commit_sequence()));
+  }
   for (const pb::CommitWitness& witness : inventory.witnesses()) store_witness(state_, drive, witness);
 
   pb::StoredDrive& stored = state_.edit_drive(drive);

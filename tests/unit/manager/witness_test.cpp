@@ -140,6 +140,7 @@ TEST_F(WitnessTest, OperatorCanContinueWithOnlyAMovedDrive) {
   start_copies(2, 2);
   stop_replicas(&StubTarget::lose_power);
   StubTarget& new_target = add_target_with(first->drives[0]);
+  new_target.drives.erase(new_target.drives.begin());
   new_target.start();
   EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
   expect_admin("confirm_metadata {}");
