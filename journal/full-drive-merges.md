@@ -1,0 +1,49 @@
+# Merges into a full drive, and other recoveries that never ended
+
+## Problem
+
+A merging group admits no client, so it admits no discard either. If one replica lacked the space for a settled block, the
+group stayed unavailable for ever, while the status said "degraded". The usual cause was a damaged map page: the checkpoint
+frees its slots, and other groups take them before the merge refills the page.
+
+The merge already omitted unsettled blocks that did not fit. That was unsound for a replica without a witness. It may be a
+restored image, the omitted write may have been acknowledged, and the replica would later serve the previous content alone.
+
+## Options
+
+| Case | Option | Result |
+|---|---|---|
+| Settled block | Reserve the freed slots for the page | Not built. The reservation would have to survive restarts, and does not help a restored drive. |
+| | The full replica requests a rejoin | Not built. Each request starts a new merge, so a slower mirror might never complete. |
+| | It reports that it is out of space, and rejoins once the others are complete | Chosen. It equals the loss of that replica at the end of the merge, so it needs no new proof. |
+| | It stores the version without data | Chosen where no other `in_sync` replica has an intact map. Elsewhere it would hide lost redundancy. |
+| Unsettled block, no witness | Store the version without data | Built in ee5916d, and wrong. Most such blocks are writes that this drive refused, and their previous content was destroyed in 3 of 10,000 default seeds. |
+| | List the block as torn | Chosen. It needs an operator only if the intact copy disappears too. |
+
+The cost: after a power loss of a full `in_sync` replica and a full `syncing` one, refused writes can become torn blocks that
+need an operator, because the rejoin of the `syncing` replica frees its copy. Letting a read succeed without the repair was
+rejected: a former replica could then prove a write unacknowledged that a read had returned.
+
+## Failures
+
+`D` marks a run with `--destroy-data`.
+
+| Commit, seeds | Cause | Fix |
+|---|---|---|
+| 2dfe9f3: 114008597, 112018760, 115003783, 102004488D | A target's request for a planned stop ran after its restart, and deferred the rebuild for 5 minutes. | The request names its incarnation. |
+| 2dfe9f3: 106004884D, 102016210D, 108000428D; 208e237: 20015461D | A full replica could not complete its merge. | It rejoins. |
+| 2dfe9f3: 110015263D | The run discarded data while one of two targets had a failed drive. | Not traced further. It passes at 41dd9b9, whose simulated operator repairs the drive first. |
+| a24dcda: 205011289D, 202012065D | The only `in_sync` replica could not complete its merge. | It stores versions without data. |
+| a24dcda: 208008001D | A leader stored a damage report and ended before it proposed an epoch. The next plan equalled the active record. | A damaged member always gets a new epoch. |
+| a24dcda: 217010243, 203015529D and three others | The mirror of an omitted block had a newer refused write, so neither a copy nor a proof existed. | Such a block waits for space and asks for no operator. |
+| 9e15560: 3228D with selected faults | The status asked to accept a torn block that had an intact copy, and accepting did nothing. | The same. |
+| a24dcda: about 70 others | The oracle expected torn blocks only after a torn disk write, and repairs only after an unacknowledged write. They were not traced singly. | It knows both new causes. |
+
+Two defects were found by reading. A replica with a damaged map marked its blocks as lost after a merge with a mirror that had
+an unknown tail, although the merge had made that mirror complete; it now rejoins. A rejoin stopped at the first block whose
+repair did not fit on the source, and left the intact data of the others in memory.
+
+## Not solved
+
+If two `in_sync` replicas with intact maps both lack the space for settled blocks, the group waits with `WAIT_CAUSE_NO_SPACE`
+until other data on one of the drives is deleted. A `syncing` replica on a full drive does not move to a drive with space.
