@@ -141,6 +141,27 @@ def restart_targets(cluster, target_ids):
         wait_for_state(cluster, target_id, "up")
 
 
+def test_drive_removal_keeps_a_drive_that_has_registered_again(cluster):
+    target_id = find_empty_target(cluster)
+    drive_uuid = cluster.get_target_status(target_id)["drives"][0]["uuid"]
+    drive_path = cluster.get_drive_path(target_id)
+
+    def restart_without_drive():
+        drive_path.rename(drive_path.with_suffix(".absent"))
+        cluster.run("drive", "format", drive_path, size="64M", config=drive_path.with_name("config.toml"))
+        restart_targets(cluster, [target_id])
+
+    restart_without_drive()
+    config_path = drive_path.with_name("config.toml")
+    with lose_reply(
+        cluster, "change_target", "drive", "remove", target_id, drive_uuid, "--config", config_path
+    ):
+        drive_path.with_suffix(".absent").rename(drive_path)
+        restart_targets(cluster, [target_id])
+        restart_without_drive()
+    assert drive_uuid in [drive["uuid"] for drive in cluster.get_target_status(target_id)["drives"]]
+
+
 def test_target_stop_does_not_move_io_off_the_next_incarnation(cluster):
     with lose_reply(cluster, "change_target", "target", "stop", "target-1", "--exec", "true"):
         restart_targets(cluster, ["target-1"])
@@ -164,3 +185,13 @@ def test_drive_confirmation_does_not_cover_a_later_reboot(cluster):
         cluster.start(only=first_id)
         wait_for_problem(cluster, "without a proof")
     assert "without a proof" in str(cluster.get_status()["problems"])
+
+
+def test_metadata_confirmation_does_not_cover_a_later_outage(cluster):
+    with lose_reply(cluster, "confirm_metadata", "cluster", "confirm-metadata"):
+        cluster.wait_until_healthy()
+        target_ids = cluster.list_process_ids("target")[1:]
+        cluster.pause(*target_ids)
+        cluster.kill(*target_ids)
+        wait_for_problem(cluster, "majority of the targets")
+    assert "majority of the targets" in str(cluster.get_status()["problems"])
