@@ -293,8 +293,9 @@ bool MaintenanceService::move_groups(
     metadata.move_destination = destination;
     state_.add_assignment(*group, *destination);
     // Charged now, so that the next choice sees it.
+    state_.update_allocations(*group);
     std::vector<Group::DriveAllocation> allocations = group->allocations;
-    *std::ranges::find(allocations, &source, &Group::DriveAllocation::drive) = {destination, true};
+    allocations.push_back({destination, true});
     state_.set_allocations(*group, std::move(allocations), group->provisioned_bytes);
     state_.wake_group(*group);
     ++move_count;

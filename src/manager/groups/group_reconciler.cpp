@@ -342,6 +342,7 @@ void GroupReconciler::update_plan(Group& group) {
     ++state_.abandoned_epoch_count;
     group.pending.reset();
     store_proposal(state_, group);
+    if (group.has_data()) state_.update_allocations(group);
   }
   if (!state_.quorum.is_metadata_verified || may_have_unrecorded_epoch(group)) return;
   if (group.is_epoch_disputed || should_wait_for_replicas(group)) return;

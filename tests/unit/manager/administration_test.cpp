@@ -157,6 +157,22 @@ TEST_F(AdministrationTest, RebalanceFillsAddedTargets) {
   }
 }
 
+TEST_F(AdministrationTest, AbandonedEpochLeavesTheGroupChargedToItsActiveReplicas) {
+  start_with_one_group(5);
+  const std::vector<std::string> members = describe_replicas();
+  for (StubTarget& target : targets) target.is_holding_updates = true;
+  get_target(members[0]).crash();
+  simulation.run_for(100ms);
+  for (StubTarget& target : targets) {
+    if (std::ranges::count(members, target.name) == 0) target.crash();
+  }
+  simulation.run_for(100ms);
+  for (const pb::ClusterStatus status = get_status(); const pb::TargetStatus& target : status.targets()) {
+    EXPECT_EQ(target.drives(0).provisioned_bytes(), std::ranges::count(members, target.id()) * 64 * kMiB)
+        << target.id();
+  }
+}
+
 TEST_F(AdministrationTest, RolesAreEnforcedAndAudited) {
   start_with_one_group();
   const PeerIdentity client{Role::kClient, "a"};
