@@ -50,6 +50,8 @@ bool GroupChannel::has_exclusive_token() const {
   const Membership& members = group_->get_membership();
   if (members.all != members.in_sync && get_token_epoch(last_exclusive_version_.major) < members.epoch)
     return false;
+  // A salvage marks blocks as lost above all earlier tokens.
+  if (get_token_epoch(last_exclusive_version_.major) < group_->get_last_salvage_epoch()) return false;
   return last_exclusive_version_.major != 0 && last_exclusive_version_.minor < kMaxSequence;
 }
 

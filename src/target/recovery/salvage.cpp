@@ -152,7 +152,8 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
       if (!is_newer(current, runs[context.replica_index])) continue;
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
     } else {
-      Version version;
+      // Above all earlier versions, which a replica outside this epoch or a resent write can bring back.
+      Version version{make_token(context.get_epoch(), 0), 0};
       for (const BlockRun& run : runs)
         version = run.has_flag(kRunSuspect) ? version : std::max(version, run.version);
       plan.lost_runs.push_back(make_lost_run(runs.front(), version));

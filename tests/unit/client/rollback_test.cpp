@@ -157,8 +157,6 @@ TEST_F(RollbackTest, AcceptsRestoredMirrorsAfterASalvage) {
   wait_until_healthy();
   client.process.resume();
   EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
-  // The first write may only find that its token is older than the loss (R5).
-  write_bytes(client, 0, make_bytes(2));
   EXPECT_EQ(write_bytes(client, 0, make_bytes(3)), ErrorCode::kOk);
   EXPECT_TRUE(read_bytes(client, 0) == make_bytes(3));
 }

@@ -44,7 +44,7 @@ TEST_F(SalvageTest, SyncingReplicaAloneProvesOnlyDegradedWrites) {
   // A replica that missed the salvage cannot prove its block 0 current either.
   start_target(0);
   activate_epoch({{2}, {0, 4}});
-  write({0, 2}, make_write(3, take_version(), 'n'));
+  write({0, 2}, make_write(3, {make_token(Epoch{4}, 1), 1}, 'n'));
   copy_replica(0);
   simulation.run_for(10s);
   EXPECT_THAT(read_blocks(0, {0, 1, 3}), ElementsAre("lost", "d", "n"));
@@ -115,6 +115,18 @@ TEST_F(RecoveryTest, SalvageDoesNotUndoAWriteThatOneReplicaServedAlone) {
   activate_epoch({{.target_index = 0, .complete_through_epoch = 2}}, pb::GROUP_PHASE_SALVAGING);
   ASSERT_TRUE(wait_for_copy(0));
   EXPECT_THAT(read_blocks(0, {0, 1, 2}), ElementsAre("a", "b", "lost"));
+}
+
+TEST_F(SalvageTest, EarlierVersionDoesNotReplaceALostBlock) {
+  activate_epoch({kSyncingSource}, pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(2));
+  start_target(0);
+  activate_epoch({{2}, {0, 4}});
+  // As from a fence that repairs the block before the copy has reached target 0.
+  RawRequest repair = make_write(0, {make_token(Epoch{1}, 1), 1}, 'a');
+  repair.header.opcode = Opcode::kRepairWrite;
+  EXPECT_EQ(call(2, repair).header.code, ErrorCode::kOk);
+  EXPECT_EQ(read_block(2, 0), "lost");
 }
 
 TEST_F(SalvageTest, GapBetweenSourcesLosesTheOldBlocks) {
