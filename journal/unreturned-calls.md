@@ -19,3 +19,12 @@ resends, once a second and without limit.
 | Do not wait for the clients until the target is replaced | Used in 208e237. It also stopped checking that every other call returns while a volume is unavailable. |
 | End the short timeout with the other faults | Rejected: it would hide a resend loop in a healthy cluster, like the one that an IOPS limit once caused. |
 | Raise the hosts' timeout to Linux's default of 30 s only for that wait | Chosen. Every request must be answered by the daemon, and the 11 seeds pass. |
+
+## Four failures at commit a24dcda
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 200001824 with `--destroy-data` | An attach did not return in 600 s. | This time it was the preemption. A new leader without a majority refused each cancellation until an operator came. | A leader's refusal ends the call, since that leader has executed nothing. The cancellation continues in the background. |
+| 229013670 | Heap corruption, reported in a target. | Valgrind pointed to the manager instead. An abandoned epoch left a group charged to the proposed drives, and a rebalance wrote through the end iterator of its search for the source. | Abandoning an epoch recomputes the charges, and a move no longer searches them. |
+| 209011531 with `--destroy-data` | Old data after a salvage. | A lost block took the highest version of the sources, here 0. A second drive of one target was no source, rejoined, and a fence repaired the block from its old version. | A lost block orders above all earlier tokens. An exclusive attachment renews its token after a salvage. |
+| 218023379 | `detach` succeeded before the fence. | A manager without metadata refused the resume of an export. The daemon then had no attachment to detach. | A resume waits for a leader that can decide, as it does while none is reachable. |

@@ -9,15 +9,23 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kCancellationRetryDelay = 1s;
+constexpr Duration kRetryDelay = 1s;
 
-// A leader without current metadata refuses it, and a metadata recovery can restore the attachment.
-Task<> repeat_cancellation(Environment& environment, ManagerConnection& manager, pb::ControlMessage message) {
+// Returns false if the leader refuses it because its metadata may be stale. Such a leader has executed no
+// request.
+Task<bool> deliver_cancellation(Environment& environment, ManagerConnection& manager,
+                                pb::ControlMessage message) {
   for (;;) {
     const ErrorCode code = (co_await manager.call(message, kNoDeadline)).get_code();
-    if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout && code != ErrorCode::kBusy) co_return;
-    co_await sleep_for(environment, kCancellationRetryDelay);
+    if (code != ErrorCode::kTimeout && code != ErrorCode::kBusy) co_return code != ErrorCode::kUnavailable;
+    co_await sleep_for(environment, kRetryDelay);
   }
+}
+
+// After a refusal, an earlier leader's attachment may still exist, or a metadata recovery may restore it.
+Task<> repeat_cancellation(Environment& environment, ManagerConnection& manager, pb::ControlMessage message) {
+  while (!co_await deliver_cancellation(environment, manager, message))
+    co_await sleep_for(environment, kRetryDelay);
 }
 
 }  // namespace
@@ -25,14 +33,14 @@ Task<> repeat_cancellation(Environment& environment, ManagerConnection& manager,
 // Attempts during an outage send nothing, so cancellations do not accumulate.
 AttachCall::~AttachCall() {
   if (needs_cancellation_ && manager_.get_transmission_count() != first_transmission_count_)
-    tasks_.spawn(create_cancellation());
+    tasks_.spawn(repeat_cancellation(environment_, manager_, create_cancellation()));
 }
 
-Task<> AttachCall::create_cancellation() {
+pb::ControlMessage AttachCall::create_cancellation() {
   message_count_ += 2;
   pb::ControlMessage message;
   *message.mutable_detach_request()->mutable_cancelled_request() = request_;
-  return repeat_cancellation(environment_, manager_, std::move(message));
+  return message;
 }
 
 Task<Result<pb::ControlMessage>> AttachCall::send_request(TimePoint deadline) {
@@ -52,6 +60,17 @@ Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest r
   if (is_rule_enabled(ProtocolRule::kConfirmPreemption)) request_.set_last_preemptible_attachment_id(0);
   needs_cancellation_ = is_rule_enabled(ProtocolRule::kCancelAttach);
   auto reply = co_await send_request(deadline);
+  // The caller takes a refused resume as the end of its old attachment, so it waits for a leader that can
+  // decide.
+  for (bool is_first_refusal = true;
+       request_.resume_kind() != pb::RESUME_KIND_NONE && reply.get_code() == ErrorCode::kUnavailable &&
+       environment_.get_time() + kRetryDelay < deadline;
+       is_first_refusal = false) {
+    if (is_first_refusal)
+      spdlog::warn("cannot resume volume {} yet: {}", request_.volume_name(), reply.get_status());
+    co_await sleep_for(environment_, kRetryDelay);
+    reply = co_await send_request(deadline);
+  }
   while (reply.is_ok() && reply->attach_reply().last_preemptible_attachment_id() != 0) {
     if (environment_.get_time() >= deadline) {
       reply = Status(ErrorCode::kTimeout, "the manager did not complete the request in time");
@@ -68,8 +87,7 @@ Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest r
   if (needs_cancellation_ && request_.last_preemptible_attachment_id() != 0) {
     spdlog::warn("the preemption of volume {} has failed; waiting until a manager has cancelled it",
                  request_.volume_name());
-    co_await create_cancellation();
-    needs_cancellation_ = false;
+    needs_cancellation_ = !co_await deliver_cancellation(environment_, manager_, create_cancellation());
   }
   co_return reply.is_ok() ? Status(ErrorCode::kIoError, "the manager's reply has no attachment")
                           : reply.get_status();

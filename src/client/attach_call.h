@@ -2,13 +2,11 @@
 // be delayed for any time, so no timeout could do that.
 //
 // - A request that fails or is abandoned is cancelled, which removes an attachment that was granted
-// meanwhile. A
-//   leader executes a node's requests in order, and ignores those of older connections and terms, so the
-//   cancellation follows every copy of the request and precedes the node's next attach.
+//   meanwhile. A leader executes a node's requests in order, and ignores those of older connections and
+//   terms, so the cancellation follows every copy of the request and precedes the node's next attach.
 // - A preemption cannot be undone, so it takes two requests. The first changes nothing, and learns the
-// attachments
-//   to fence. The second names them. From then on the call fails only when a leader has answered the
-//   cancellation, even if that takes longer than the timeout.
+//   attachments to fence. The second names them. From then on the call fails only when a leader has answered
+//   the cancellation, even if that takes longer than the timeout.
 #pragma once
 
 #include "io/task_scope.h"
@@ -30,7 +28,7 @@ class AttachCall {
 
  private:
   Task<Result<pb::ControlMessage>> send_request(TimePoint deadline);
-  Task<> create_cancellation();
+  pb::ControlMessage create_cancellation();
 
   Environment& environment_;
   ManagerConnection& manager_;

@@ -27,5 +27,47 @@ TEST_F(ClientTest, ReservationCommandsAndDetachUseTheAttachTimeout) {
   EXPECT_EQ(show_volume().volume().attachments_size(), 1);
 }
 
+class UnverifiedLeaderTest : public ClientTest {
+ protected:
+  const PendingStatus& start_attach(Client& client, AttachOptions options) {
+    return start_io([](ClientNode& node, AttachOptions request) -> Task<Status> {
+      co_return (co_await node.attach(request)).get_status();
+    }(*client.node, std::move(options)));
+  }
+  void stop_targets() {
+    for (Target& target : targets_) target.shard.reset();
+  }
+  void start_targets() {
+    for (Target& target : targets_) start_target(target);
+  }
+};
+
+TEST_F(UnverifiedLeaderTest, ConfirmedPreemptionFailsAndIsCancelledLater) {
+  attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  Client& contender = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+  stop_targets();
+  const PendingStatus& status = start_attach(contender, {.volume_name = "data", .preempt = true});
+  simulation_.run_for(1s);
+  restart_manager();
+  ASSERT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 60s));
+  EXPECT_EQ(status->get_code(), ErrorCode::kUnavailable);
+  start_targets();
+  wait_until_healthy();
+  simulation_.run_for(2s);
+  EXPECT_EQ(show_volume().volume().attachments_size(), 1);
+}
+
+TEST_F(UnverifiedLeaderTest, ResumeWaitsForTheVerification) {
+  Client& client = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  stop_targets();
+  restart_manager();
+  const PendingStatus& status = start_attach(
+      client,
+      {.volume_name = "data", .attach_timeout = 1h, .resumed_attachment_id = client.volume->get_id()});
+  simulation_.run_for(60s);
+  start_targets();
+  EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace twinblock
