@@ -143,7 +143,10 @@ pb::WaitCause get_missing_proof(const Group& group, const ReplicaAssignment& ass
 }
 
 pb::WaitCause get_wait_cause(const Group& group) {
-  if (group.stored->is_unproven) return pb::WAIT_CAUSE_INCOMPLETE_RECOVERY;
+  if (group.stored->is_unproven) {
+    return group.stored->required_proof == pb::REQUIRED_PROOF_SALVAGE ? pb::WAIT_CAUSE_NO_CURRENT_COPY
+                                                                      : pb::WAIT_CAUSE_INCOMPLETE_RECOVERY;
+  }
   if (has_inherited_proposal(group)) return pb::WAIT_CAUSE_PROPOSED_EPOCH;
   if (is_waiting_for_space(group)) return pb::WAIT_CAUSE_NO_SPACE;
   const auto is_available = [&](const ReplicaAssignment& assignment) {

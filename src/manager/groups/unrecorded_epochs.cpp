@@ -68,7 +68,7 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
   }
   if (!group.stored->is_unproven) return;
   const pb::RequiredProof proof = group.stored->required_proof;
-  if (proof == pb::REQUIRED_PROOF_OPERATOR ||
+  if (proof >= pb::REQUIRED_PROOF_OPERATOR ||
       (proof == pb::REQUIRED_PROOF_MISSED_DRIVES && !state.cluster->missed_targets().empty()) ||
       std::ranges::any_of(group.assignments, is_unreported_replica)) {
     if (!group.is_salvage_requested) return;
@@ -83,7 +83,8 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
   state.edit_group(group).is_unproven = false;
 }
 
-void register_missed_drives(ClusterState& state, const pb::RegisterShard& registration) {
+void register_missed_drives(ClusterState& state, const std::string& target_name,
+                            const pb::RegisterShard& registration) {
   if (state.cluster->missed_targets().empty()) return;
   std::set<uint32_t> checksums;
   for (const pb::DriveInventory& drive : registration.drives()) {
@@ -93,7 +94,7 @@ void register_missed_drives(ClusterState& state, const pb::RegisterShard& regist
   auto& targets = *state.edit_cluster().mutable_missed_targets();
   for (pb::ListedTarget& target : std::exchange(targets, {})) {
     for (const uint32_t checksum : std::exchange(*target.mutable_drive_checksums(), {})) {
-      if (!checksums.contains(checksum)) target.add_drive_checksums(checksum);
+      if (target.name() != target_name || !checksums.contains(checksum)) target.add_drive_checksums(checksum);
     }
     if (!target.drive_checksums().empty()) targets.Add(std::move(target));
   }
@@ -121,7 +122,9 @@ void confirm_proposal_members(ClusterState& state) {
 int confirm_recorded_epochs(ClusterState& state, bool accepts_unproven_groups) {
   int group_count = 0;
   for (auto& [id, group] : state.groups) {
-    if (!has_inherited_proposal(group) && !(accepts_unproven_groups && group.stored->is_unproven)) continue;
+    const bool is_accepted = accepts_unproven_groups && group.stored->is_unproven &&
+                             group.stored->required_proof != pb::REQUIRED_PROOF_SALVAGE;
+    if (!has_inherited_proposal(group) && !is_accepted) continue;
     store_proposal(state, group);
     state.edit_group(group).is_unproven = false;
     state.wake_group(group);

@@ -20,7 +20,8 @@ bool may_have_unrecorded_epoch(const Group& group);
 // Applies the registrations so far, and a request for a salvage.
 void rule_out_unrecorded_epochs(ClusterState& state, Group& group);
 // Call for each registration that has not proved the metadata stale.
-void register_missed_drives(ClusterState& state, const pb::RegisterShard& registration);
+void register_missed_drives(ClusterState& state, const std::string& target_name,
+                            const pb::RegisterShard& registration);
 // The targets whose registration would end the wait.
 std::set<std::string> list_unrecorded_epoch_witnesses(const Group& group);
 

@@ -222,7 +222,7 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
                shard.address, registration.drives_size());
   drives_.register_drives(shard, registration);
   drives_.resolve_moved_drives();
-  register_missed_drives(state_, registration);
+  register_missed_drives(state_, target.get_name(), registration);
   register_volumes(shard, registration);
   // Even an empty update acknowledges the registration.
   outbox_.get_update(shard);

@@ -203,7 +203,11 @@ class MetadataBuilder {
         // A former replica knows a record that it has not installed.
         group.set_last_epoch(
             std::max({group.last_epoch(), replica.installed_epoch(), replica.active_record().epoch()}));
-        installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}] = replica.installed_epoch();
+        // The volumes arrive with the activation.
+        if (!has_lost_commits(drive)) {
+          installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}] =
+              std::min(replica.installed_epoch(), replica.active_record().epoch());
+        }
         installed_drive_uuids_[replica.group_id()].insert(replica.installed_drive_uuids().begin(),
                                                           replica.installed_drive_uuids().end());
         if (replica.active_record().epoch() > group.active().epoch())

@@ -33,10 +33,10 @@ pb::RequiredProof get_listed_proof(const pb::TargetList& list, const pb::GroupRe
                                    bool has_missed_drives) {
   for (const pb::UnprovenGroup& entry : list.unproven_groups()) {
     if (entry.group_id() != record.group_id() || entry.epoch() < record.epoch()) continue;
-    if (has_missed_drives) return entry.required_proof();
-    // If the listed epoch is the later one, every drive has lost its record.
-    if (entry.required_proof() == pb::REQUIRED_PROOF_OPERATOR || entry.epoch() > record.epoch())
-      return pb::REQUIRED_PROOF_OPERATOR;
+    if (has_missed_drives || entry.required_proof() >= pb::REQUIRED_PROOF_OPERATOR)
+      return entry.required_proof();
+    // Every drive has lost the record of the listed epoch.
+    if (entry.epoch() > record.epoch()) return pb::REQUIRED_PROOF_OPERATOR;
   }
   return pb::REQUIRED_PROOF_REPLICAS;
 }
@@ -61,7 +61,8 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
   bool has_outdated_target = false;
   for (const auto& [id, shard] : shards) {
     for (const pb::DriveInventory& drive : shard.registration.drives()) {
-      if (is_readable(drive)) drive_checksums_.insert(compute_drive_checksum(drive.report().drive_uuid()));
+      if (is_readable(drive))
+        drive_checksums_[shard.peer.name].insert(compute_drive_checksum(drive.report().drive_uuid()));
     }
     if (manager::get_history_id(shard.registration.metadata_term_id()) == history_id_ &&
         shard.volumes->target_list().revision() > target_list_.revision())
@@ -77,7 +78,9 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
     pb::ListedTarget missed;
     missed.set_name(target.name());
     for (const uint32_t checksum : target.drive_checksums()) {
-      if (!drive_checksums_.contains(checksum)) missed.add_drive_checksums(checksum);
+      if (drive_checksums_[target.name()].contains(checksum)) continue;
+      missed.add_drive_checksums(checksum);
+      missed_drive_checksums_.insert(checksum);
     }
     if (missed.drive_checksums().empty()) continue;
     unreliable_targets_.insert(target.name());
@@ -134,6 +137,8 @@ void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredPro
   for (const pb::DriveInventory& drive : shard.registration.drives()) {
     if (!is_readable(drive)) continue;
     auto proof = shard.registration.has_followed_leader() ? pb::REQUIRED_PROOF_REPLICAS : proof_after_reboot;
+    if (missed_drive_checksums_.contains(compute_drive_checksum(drive.report().drive_uuid())))
+      proof = std::max(proof, pb::REQUIRED_PROOF_MISSED_DRIVES);
     if (has_lost_commits(drive)) proof = pb::REQUIRED_PROOF_OPERATOR;
     if (proof != pb::REQUIRED_PROOF_REPLICAS) {
       unreliable_targets_.insert(shard.peer.name);

@@ -47,7 +47,9 @@ class RecoveryEvidence {
   void add_replicas(const ShardInventory& shard, pb::RequiredProof proof_after_reboot);
 
   pb::TargetList target_list_;
-  std::set<uint32_t> drive_checksums_;
+  // By target. A drive on another target may be an old clone, which says nothing about its original.
+  std::map<std::string, std::set<uint32_t>> drive_checksums_;
+  std::set<uint32_t> missed_drive_checksums_;
   std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
   google::protobuf::RepeatedPtrField<pb::ListedTarget> missed_targets_;
   std::set<std::pair<uint32_t, std::string>> serving_replicas_;

@@ -21,7 +21,7 @@ pb::RequiredProof get_required_proof(const Group& group) {
   }
   if (!has_rolled_back_replica || !group.has_data()) return stored_proof;
   return std::max(stored_proof,
-                  has_eligible_replica ? pb::REQUIRED_PROOF_MISSED_DRIVES : pb::REQUIRED_PROOF_OPERATOR);
+                  has_eligible_replica ? pb::REQUIRED_PROOF_MISSED_DRIVES : pb::REQUIRED_PROOF_SALVAGE);
 }
 
 }  // namespace

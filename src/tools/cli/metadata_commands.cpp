@@ -104,7 +104,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
                       return confirm_metadata(*options, session, global);
                     })
       .add_flag("--accept-unproven-groups", options->accepts_unproven_groups,
-                "Also state that the targets which a metadata recovery missed hold no newer data");
+                "Also state that the targets which a metadata recovery missed hold no newer data, and that "
+                "no drive was restored from an image");
 
   CLI::App& replace = command_line.add_command(
       "cluster replace-etcd-member",

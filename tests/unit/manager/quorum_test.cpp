@@ -437,7 +437,23 @@ TEST_F(QuorumTest, RecoveryKeepsARollbackThatOnlyTheManagerHadWitnessed) {
   restart_manager({}, {});
   expect_admin("recover_metadata {}");
   EXPECT_FALSE(complete_copies());
-  expect_former_replica_to_wait(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY);
+  expect_admin("confirm_metadata { accept_unproven_groups: true }");
+  EXPECT_FALSE(complete_copies());
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_NO_CURRENT_COPY);
+  expect_admin("salvage_volume { name: 'v' }");
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(QuorumTest, CloneOnAnotherTargetDoesNotCompleteARecovery) {
+  start(3);
+  StubTarget& absent_target = *list_targets_without_replicas()[0];
+  crash_manager(0);
+  first->crash();
+  first->drives.push_back(absent_target.drives[0]);
+  first->start();
+  restart_manager({}, {&absent_target});
+  EXPECT_THAT(std::string(run_admin("recover_metadata {}").get_status().get_message()),
+              HasSubstr(absent_target.name));
 }
 
 TEST_F(QuorumTest, SalvageAfterForcedRecoveryProvesNoBlockCurrent) {
