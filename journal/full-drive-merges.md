@@ -38,6 +38,7 @@ rejected: a former replica could then prove a write unacknowledged that a read h
 | a24dcda: 217010243, 203015529D and three others | The mirror of an omitted block had a newer refused write, so neither a copy nor a proof existed. | Such a block waits for space and asks for no operator. |
 | 9e15560: 3228D with selected faults | The status asked to accept a torn block that had an intact copy, and accepting did nothing. | The same. |
 | a24dcda: about 70 others | The oracle expected torn blocks only after a torn disk write, and repairs only after an unacknowledged write. They were not traced singly. | It knows both new causes. |
+| 1b19193: 101282D, 109197D with only small drives and selected faults | A salvage ignored an added target: the placement chose a nearly full drive, or the record had no room. | The placement gets the required size, and the least complete source leaves. |
 
 Two defects were found by reading. A replica with a damaged map marked its blocks as lost after a merge with a mirror that had
 an unknown tail, although the merge had made that mirror complete; it now rejoins. A rejoin stopped at the first block whose

@@ -12,6 +12,7 @@ namespace {
 
 // A replacement that has come this far is faster to finish than a returned original.
 constexpr double kNearlyCompleteFraction = 0.9;
+constexpr uint64_t kMinSalvageSpaceBytes = uint64_t{kMaxDataBlockCount} * kBlockSize;
 constexpr int kMaxRecentMergeSourceCount = 32;
 
 bool is_nearly_complete(const pb::CopyProgress& copy) {
@@ -333,15 +334,27 @@ class EpochPlanner {
     // The first replica stores the result. If nothing is left, a blank one marks every block as lost, which
     // makes the volume writable again.
     const auto has_space = [](const Drive* drive) {
-      return has_physical_space(*drive, uint64_t{kMaxDataBlockCount} * kBlockSize);
+      return has_physical_space(*drive, kMinSalvageSpaceBytes);
     };
     if (std::ranges::none_of(members_, has_space)) {
-      Drive* drive = placement_.choose_replacement(group_, members_);
-      if (drive != nullptr && (members_.empty() || has_space(drive)))
+      Drive* drive = placement_.choose_replacement(group_, members_, kMinSalvageSpaceBytes);
+      if (drive != nullptr && (members_.empty() || has_space(drive))) {
+        if (std::ssize(members_) == kMaxReplicaCount) remove_least_complete_source();
         add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
+      }
     }
     if (const auto destination = std::ranges::find_if(members_, has_space); destination != members_.end())
       record_.mutable_replicas()->SwapElements(0, static_cast<int>(destination - members_.begin()));
+  }
+
+  void remove_least_complete_source() {
+    auto& replicas = *record_.mutable_replicas();
+    const auto replica = std::ranges::min_element(replicas, {}, [](const pb::Replica& candidate) {
+      const pb::SalvageSource& source = candidate.salvage_source();
+      return std::pair(source.continuous_since_epoch() != 0, source.complete_through_epoch());
+    });
+    members_.erase(members_.begin() + (replica - replicas.begin()));
+    replicas.erase(replica);
   }
 
   void add_salvage_source(const ReplicaAssignment& assignment) {

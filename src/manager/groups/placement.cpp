@@ -338,8 +338,9 @@ Result<pb::VolumeExtent> Placement::allocate_extent(uint64_t size_bytes, uint32_
                     state_.options.overcommit_ratio);
 }
 
-Drive* Placement::choose_replacement(const Group& group, const DriveList& members) {
-  const uint64_t used_bytes = members.empty() ? 0 : estimate_used_bytes(group, *members.front());
+Drive* Placement::choose_replacement(const Group& group, const DriveList& members, uint64_t min_used_bytes) {
+  const uint64_t used_bytes =
+      std::max(min_used_bytes, members.empty() ? 0 : estimate_used_bytes(group, *members.front()));
   const auto has_free_space = [&](const Drive& drive) {
     return drive.provisioned_bytes + group.provisioned_bytes <= get_provisionable_bytes(drive);
   };

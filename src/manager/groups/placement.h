@@ -25,8 +25,9 @@ class Placement {
   Result<pb::VolumeExtent> allocate_extent(uint64_t size_bytes, uint32_t copy_count);
 
   // E3: needs only physical space. Prefers a rack that `members` do not use, and spreads concurrent copies
-  // over the targets. Returns null if no target is left.
-  Drive* choose_replacement(const Group& group, const DriveList& members);
+  // over the targets. Returns null if no target is left. The replica is assumed to take at least
+  // `min_used_bytes`.
+  Drive* choose_replacement(const Group& group, const DriveList& members, uint64_t min_used_bytes = 0);
   // Returns a drive to take over the replica on `source` within its capacity, or null.
   Drive* choose_move_destination(const Group& group, const Drive& source);
 

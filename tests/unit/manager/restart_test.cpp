@@ -1,4 +1,5 @@
 // E4 and R5: which replicas may serve after restarts that may have cost a drive its newest commits.
+#include "protocol/group_record.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -144,6 +145,25 @@ TEST_F(RestartTest, SalvageWithoutSpaceNamesTheCauseAndMovesToAnAddedTarget) {
   report_out_of_space(replacement);
   EXPECT_TRUE(wait_for_success(salvage));
   EXPECT_EQ(&get_replica_target(0), &added_target);
+}
+
+TEST_F(RestartTest, SalvageWithTheMostSourcesMovesToTheOnlyDriveWithSpace) {
+  start(kMaxReplicaCount + 1);
+  // Each of the other targets becomes a replica once.
+  for (int index = 1; index < kMaxReplicaCount; ++index)
+    EXPECT_OK(change_target(get_replica_target(1).name, "PREPARE_STOP").get_status());
+  for (StubTarget& target : targets) target.drives[0].used_bytes = drive_bytes;
+  first->crash();
+  simulation.run_for(5s);
+  StubTarget& nearly_full_target = add_target();
+  nearly_full_target.drives[0].used_bytes = drive_bytes / 100 * 95 - 4096;
+  nearly_full_target.start();
+  simulation.run_for(1s);
+  StubTarget& empty_target = add_target();
+  empty_target.start();
+  simulation.run_for(1s);
+  EXPECT_TRUE(wait_for_success(start_task(call_admin("salvage_volume { name: 'v' }"))));
+  EXPECT_EQ(&get_replica_target(0), &empty_target);
 }
 
 TEST_F(RestartTest, NewLeaderRestartsAMergeWithADamagedReplica) {
