@@ -3,13 +3,14 @@
 import errno
 import json
 import os
+import re
 import signal
 
 import nbd
 import pytest
 
-from frontend_support import connect_nbd
-from harness.machine import wait_until
+from frontend_support import connect_nbd, run_program
+from harness.machine import TWINBLOCK, wait_until
 from recovery_support import (
     BLOCK_SIZE,
     MIB,
@@ -170,6 +171,23 @@ def test_one_command_ends_the_wait_after_a_site_power_loss(block):
     assert "no drive waits" in cluster.run("cluster", "confirm-drives").stdout
     audit_lines = (cluster.directory / "manager-1" / "audit.log").read_text().splitlines()
     assert "confirm_drives" in [json.loads(line)["command"] for line in audit_lines]
+
+
+def test_outdated_clone_of_a_running_target_names_the_original(block):
+    cluster = block.cluster
+    clone_directory = cluster.directory.with_name("clone")
+    cluster.kill(block.first)
+    run_program("cp", "-a", "--sparse=always", cluster.directory / block.first, clone_directory)
+    cluster.start()
+    cluster.wait_until_healthy()
+    block.handle.pwrite(NEW_BLOCK, 0)
+    addresses = cluster.get_target_status(block.first)["addresses"]
+    config_path = clone_directory / "config.toml"
+    config_path.write_text(re.sub(r"127\.3\.0\.\d+", "127.3.0.99", config_path.read_text()))
+    clone = cluster.spawn("clone", [TWINBLOCK, "target", "run", "--config", config_path])
+    wait_until(lambda: "closed the connection" in clone.stderr_path.read_text(), "the refusal")
+    assert "another process is running" in clone.stderr_path.read_text()
+    assert cluster.get_target_status(block.first)["addresses"] == addresses
 
 
 def start_all_except(cluster, absent_id):

@@ -86,6 +86,20 @@ bool may_displace(ClusterState& state, const pb::RegisterShard& registration, co
          });
 }
 
+Status check_other_process(ClusterState& state, SessionId id, const std::string& target_name,
+                           const pb::RegisterShard& registration) {
+  const auto target = state.targets.find(target_name);
+  if (target == state.targets.end()) return {};
+  for (const auto& [index, shard] : target->second.shards) {
+    if (shard->id == id || shard->incarnation == registration.incarnation() || shard->is_silent ||
+        may_displace(state, registration, *shard))
+      continue;
+    return make_error(ErrorCode::kAlreadyExists, "another process is running as target {} at {:?}",
+                      target_name, shard->address);
+  }
+  return {};
+}
+
 void update_rates(Shard& shard, TimePoint now) {
   const std::chrono::duration<double> interval = now - shard.rate_sample_time;
   if (interval < kRateInterval) return;
@@ -156,6 +170,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
                       "the cluster is at feature level {}, which the release of target {} lacks; upgrade it",
                       to_integer(state_.get_feature_level()), target_name);
   }
+  TWINBLOCK_RETURN_IF_ERROR(check_other_process(state_, id, target_name, registration));
   TWINBLOCK_RETURN_IF_ERROR(drives_.confirm_rollbacks(registration));
   const bool is_new_cluster = state_.targets.empty() && state_.groups.empty();
   const bool is_new_target = !state_.targets.contains(target_name);
@@ -169,29 +184,23 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
     unsent_volumes = std::move(previous->second.encoded_volumes);
     previous_drives = remove_shard(previous->second);
   }
-  const Status status = replace_earlier_sessions(target, registration, previous_drives);
-  if (status.is_ok()) {
-    if (is_new_target || target.stored->rack() != registration.rack()) {
-      state_.edit_target(target).set_rack(registration.rack());
-    }
-    state_.shards[id].update = std::move(unsent_update);
-    state_.shards[id].encoded_volumes = std::move(unsent_volumes);
-    add_shard(id, target, registration);
-    if (is_new_cluster) initialize_feature_level(state_, state_.shards.at(id));
+  replace_earlier_sessions(target, registration, previous_drives);
+  if (is_new_target || target.stored->rack() != registration.rack()) {
+    state_.edit_target(target).set_rack(registration.rack());
   }
+  state_.shards[id].update = std::move(unsent_update);
+  state_.shards[id].encoded_volumes = std::move(unsent_volumes);
+  add_shard(id, target, registration);
+  if (is_new_cluster) initialize_feature_level(state_, state_.shards.at(id));
   for (Drive* drive : previous_drives) detector_.update_availability(*drive);
-  return status;
+  return {};
 }
 
-Status TargetRegistry::replace_earlier_sessions(Target& target, const pb::RegisterShard& registration,
-                                                std::vector<Drive*>& previous_drives) {
+void TargetRegistry::replace_earlier_sessions(Target& target, const pb::RegisterShard& registration,
+                                              std::vector<Drive*>& previous_drives) {
   std::vector<Shard*> replaced_shards;
   for (const auto& [index, shard] : target.shards) {
     const bool is_other_process = shard->incarnation != registration.incarnation();
-    if (is_other_process && !shard->is_silent && !may_displace(state_, registration, *shard)) {
-      return make_error(ErrorCode::kAlreadyExists, "another process is running as target {} at {:?}",
-                        target.get_name(), shard->address);
-    }
     if (is_other_process || index == registration.shard_index()) replaced_shards.push_back(shard);
   }
   for (Shard* shard : replaced_shards) {
@@ -199,7 +208,6 @@ Status TargetRegistry::replace_earlier_sessions(Target& target, const pb::Regist
     std::ranges::copy(remove_shard(*shard), std::back_inserter(previous_drives));
     sessions_.close(id, {ErrorCode::kAlreadyExists, "a newer session of this target has registered"});
   }
-  return {};
 }
 
 void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterShard& registration) {

@@ -26,8 +26,8 @@ class TargetRegistry {
  private:
   // Returns what the shard knows and the metadata lacks, or an empty string.
   std::string find_staleness(const std::string& target_name, const pb::RegisterShard& registration) const;
-  Status replace_earlier_sessions(Target& target, const pb::RegisterShard& registration,
-                                  std::vector<Drive*>& previous_drives);
+  void replace_earlier_sessions(Target& target, const pb::RegisterShard& registration,
+                                std::vector<Drive*>& previous_drives);
   void add_shard(SessionId id, Target& target, const pb::RegisterShard& registration);
   // Returns its drives, whose availability the caller has to update.
   std::vector<Drive*> remove_shard(Shard& shard);
