@@ -89,12 +89,17 @@ Task<Status> store_damaged_run(ReplicaContext& context, SegmentId segment, Block
 }
 
 // Returns false if the source does not know that content.
-Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block) {
+Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block,
+                                         const BlockRun& local) {
   const auto content =
       co_await context.read_source(source_index, block, ReadMode::kData, kRequestPreviousContent);
   if (!content.is_ok()) co_return content.get_status();
   BlockRun run = get_block_state(*content, block.first_block);
   if (run.has_flag(kRunSuspect) || may_be_stale(context.group.replicas(source_index), run)) co_return false;
+  const pb::Replica& replica = context.get_own_replica();
+  // R4: the source drops a damaged write that this replica proves unacknowledged.
+  if (run.has_flag(kRunDamaged) && is_in_sync(replica) && proves_unacknowledged(replica, local, run))
+    co_return true;
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(block.segment, {&run, 1}, content->data));
   co_return true;
 }
@@ -113,10 +118,12 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
     if (!damaged.has_flag(kRunTorn) ||
         (is_suspect && !can_replace_suspect_blocks(context.group.replicas(source_index))))
       co_return Status();
-    co_return (co_await copy_previous_content(context, source_index, block)).get_status();
+    co_return (co_await copy_previous_content(context, source_index, block, states[context.replica_index]))
+        .get_status();
   }
   if (damaged.has_flag(kRunTorn)) {
-    const Result<bool> is_copied = co_await copy_previous_content(context, source_index, block);
+    const Result<bool> is_copied =
+        co_await copy_previous_content(context, source_index, block, states[context.replica_index]);
     if (!is_copied.is_ok() || is_proof) co_return is_copied.get_status();
     if (!*is_copied) damaged.flags &= ~kRunTorn;
   } else if (find_proving_replica(context, states, damaged)) {

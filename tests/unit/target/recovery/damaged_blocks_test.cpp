@@ -70,6 +70,16 @@ TEST_F(DamagedBlocksTest, MergeCopiesTheContentUnderATornBlockToARestoredMirror)
   expect_state(1, "b", {1});
 }
 
+TEST_F(DamagedBlocksTest, MergeDoesNotCopyADamagedHalfWriteFromUnderATornBlock) {
+  write_unsettled({0}, 1, 'h');
+  write_unsettled({0}, 1, 't');
+  corrupt_blocks(0, 'h');
+  tear_last_commit(0, 't');
+  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(1));
+  expect_state(1, "a", {1});
+}
+
 TEST_F(DamagedBlocksTest, HigherTornVersionProvesNothingAboutALowerOne) {
   const RawRequest superseded_write = make_write(1, take_version(), 's');
   write_unsettled({0}, 1, 't');
