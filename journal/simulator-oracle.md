@@ -69,6 +69,9 @@ A run has about 14 faults. With `--faults total_power_loss`, after which every t
 | bc960a5 | 20008031 D | **A read was undone** | With two targets, a recovery served the former replica beside a restored one. |
 | bc960a5 | 20015461 D | A merge never ended | A full replica had to refill a damaged map page. |
 | 2dfe9f3 | 113003513 | The operator could not find a drive | The status gave a moved drive the UUID of an earlier one. |
+| a24dcda | 210011131 D | **Old data** | A recovery served a former replica beside two restored members. Probably a crash made the rebooted one count as continuous; not confirmed here. |
+| 194a995 | 327012953 | A detach reported a fence that had not run | A restarted daemon did not hold the attachment of its failed export. |
+| 194a995 | 309004192 D | An intact block became unreadable | A merge copied a damaged half-write from under a torn block, although it proved both unacknowledged. |
 
 Most old data came from metadata recovery beside restored drives, which the old injector never combined.
 
@@ -87,6 +90,7 @@ Most old data came from metadata recovery beside restored drives, which the old 
 | 86550fd | 7010556 D | A backup of a split commit has its revision in the cluster record, but not its changes. |
 | 2dfe9f3 | 117013597 | A host's late reply was audited against the next epoch. |
 | bdfaf03 | 10226 D, six fault kinds | A running target had cached a map page that the image showed as damaged. |
+| 194a995 | 301002835 D | The G3 audit compared the previous contents of a block that was torn on all replicas. |
 
 Wrong guesses:
 

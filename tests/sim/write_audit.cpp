@@ -175,10 +175,14 @@ Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
     if (replica == nullptr || sample.damaged_targets.contains(replica->target_name())) continue;
     const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
     // A later write to the block may have been torn. That of the sample then has to be its previous content.
-    if (store.is_ok()) std::ignore = co_await (*store)->roll_back_commits_after(0);
+    if (!store.is_ok()) continue;
     RunBuffer content;
-    if (store.is_ok() && (co_await (*store)->read(sample.write.range, ReadMode::kData, content)).is_ok()) {
+    std::ignore = co_await (*store)->read(sample.write.range, ReadMode::kMetadata, content);
+    const bool is_torn = !content.runs.empty() && content.runs.front().has_flag(kRunTorn);
+    std::ignore = co_await (*store)->roll_back_commits_after(0);
+    if ((co_await (*store)->read(sample.write.range, ReadMode::kData, content)).is_ok()) {
       runs.emplace_back(replica, content.runs.empty() ? BlockRun{} : content.runs.front());
+      if (is_torn) runs.back().second.flags |= kRunTorn;
     }
   }
   co_return runs;
@@ -212,12 +216,15 @@ void WriteAudit::check_fenced_write(const Sample& sample) {
   context_.count_event("check.G3_on_disk");
   const pb::Replica* holder = nullptr;
   const pb::Replica* lacking_replica = nullptr;
+  bool is_torn_everywhere = true;
   for (const auto& [replica, run] : context_.simulation.run_task(recover_block(sample))) {
     if (!is_in_sync(*replica)) continue;
+    is_torn_everywhere &= run.has_flag(kRunTorn);
     if (run.version == sample.write.version) holder = replica;
     if (run.version < sample.write.version) lacking_replica = replica;
   }
-  if (holder == nullptr || lacking_replica == nullptr) return;
+  // All replicas then agree that the block is unreadable, whatever its previous content.
+  if (holder == nullptr || lacking_replica == nullptr || is_torn_everywhere) return;
   context_.report_violation(
       "G3", fmt::format("at the report of its fence, at {} ns, write {:x} was on {} but not on {}",
                         sample.time.count(), sample.write.write_id, holder->target_name(),
