@@ -39,6 +39,10 @@ rejected: a former replica could then prove a write unacknowledged that a read h
 | 9e15560: 3228D with selected faults | The status asked to accept a torn block that had an intact copy, and accepting did nothing. | The same. |
 | a24dcda: about 70 others | The oracle expected torn blocks only after a torn disk write, and repairs only after an unacknowledged write. They were not traced singly. | It knows both new causes. |
 | 1b19193: 101282D, 109197D with only small drives and selected faults | A salvage ignored an added target: the placement chose a nearly full drive, or the record had no room. | The placement gets the required size, and the least complete source leaves. |
+| cdfd3e2: 205356D, likewise | A salvage took the blocks under a damaged map page of a `syncing` replica for blocks that it had never received, and kept a former replica's content. Wrong data. | A suspect block proves no history. |
+| 194a995: 304003457D | An evacuation reads across log headers in 4 KiB steps, so an unreadable sector also zeroed part of the intact block before it. | After a read error it reads each block singly. |
+| 194a995: 312003541D | A torn write was proven unacknowledged, but the mirror's lower version did not fit. | That version is stored without data. |
+| 194a995: 307002620D | A group that a metadata recovery doubted had all its replicas running, so the status named no wait. | Such a group is unavailable. |
 
 Two defects were found by reading. A replica with a damaged map marked its blocks as lost after a merge with a mirror that had
 an unknown tail, although the merge had made that mirror complete; it now rejoins. A rejoin stopped at the first block whose

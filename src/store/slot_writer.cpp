@@ -90,7 +90,15 @@ Task<> SlotWriter::copy_blocks(std::span<const Copy> copies) {
     }
     offsets.push_back(sectors.size() * kBlockSize - (read_end - start));
   }
-  const Buffer blocks = co_await state_.drive.read_blocks(std::move(sectors));
+  const uint64_t read_error_count = state_.drive.get_read_error_count();
+  Buffer blocks = co_await state_.drive.read_blocks(std::move(sectors));
+  // An extended read is not aligned to the stored blocks, so one bad sector has zeroed parts of two.
+  if (state_.drive.get_read_error_count() != read_error_count) {
+    for (size_t index = 0; index < copies.size(); ++index) {
+      const Buffer block = co_await state_.drive.read_blocks(SectorList(1, copies[index].source));
+      std::ranges::copy(ByteSpan(block), MutableByteSpan(blocks).subspan(offsets[index]).begin());
+    }
+  }
   for (size_t index = 0; index < copies.size(); ++index) {
     add_write(copies[index].destination, ByteSpan(blocks).subspan(offsets[index], kBlockSize));
   }

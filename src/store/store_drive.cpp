@@ -49,6 +49,7 @@ Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sect
       spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
                    status);
       std::ranges::fill(block, std::byte{});
+      ++read_error_count_;
       if (failure_.is_ok()) unreadable_offsets_.insert(get_offset_bytes(sector) + offset);
       if (unreadable_offsets_.size() >= kMaxUnreadableCount) std::ignore = record_result(status);
     }

@@ -39,6 +39,7 @@ class StoreDrive {
   // Reads 4 KiB at each sector, in parallel. A block that stays unreadable is returned as zeros, for the
   // caller's checksum to reject. Cancellation does not wait for the drive.
   Task<Buffer> read_blocks(SectorList sectors);
+  uint64_t get_read_error_count() const { return read_error_count_; }
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data);
   Task<Status> write(std::span<const DriveWrite> writes);
   Task<Status> sync();
@@ -66,6 +67,7 @@ class StoreDrive {
   Counters counters_;
   Status failure_;
   std::set<uint64_t> unreadable_offsets_;  // Since the last successful read.
+  uint64_t read_error_count_ = 0;
   IntrusiveList<OutstandingIo> outstanding_;
   TaskScope reads_;
 };

@@ -515,7 +515,8 @@ void GroupReconciler::delete_former_replicas(Group& group) {
 }
 
 void GroupReconciler::update_health(Group& group) {
-  if (group.volumes.empty() || group.count_running_copies() >= group.get_copy_count()) {
+  if (group.volumes.empty() ||
+      (group.count_running_copies() >= group.get_copy_count() && !group.stored->is_unproven)) {
     group.health = Health::kOk;
   } else if (get_wait_cause(group) == pb::WAIT_CAUSE_NONE) {
     group.health = Health::kDegraded;

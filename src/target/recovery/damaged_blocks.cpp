@@ -88,6 +88,15 @@ Task<Status> store_damaged_run(ReplicaContext& context, SegmentId segment, Block
   co_return Status();
 }
 
+// R7: a write that does not fit may have been acknowledged, so this replica must not appear to prove
+// otherwise.
+Task<Status> store_without_data(ReplicaContext& context, SegmentId segment, BlockRun run) {
+  run.flags |= kRunDamaged;
+  if (!run.has_flag(kRunUnsettled)) co_return co_await context.store_runs(segment, {&run, 1});
+  run.applied_epoch = context.group.epoch();
+  co_return co_await context.store_torn_run(segment, run);
+}
+
 // Returns false if the source does not know that content.
 Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block,
                                          const BlockRun& local) {
@@ -139,8 +148,10 @@ Task<Status> adopt_proven_state(ReplicaContext& context, int source_index, Segme
   if (state.has_flag(kRunDamaged)) co_return co_await store_damaged_run(context, segment, state);
   if (!state.has_data()) co_return co_await context.store_runs(segment, {&state, 1});
   RunList damaged_runs;
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.copy_data(source_index, segment, {&state, 1}, damaged_runs));
-  if (damaged_runs.empty()) co_return Status();
+  const Status status = co_await context.copy_data(source_index, segment, {&state, 1}, damaged_runs);
+  if (status.get_code() == ErrorCode::kNoSpace)
+    co_return co_await store_without_data(context, segment, state);
+  if (!status.is_ok() || damaged_runs.empty()) co_return status;
   co_return co_await store_damaged_run(context, segment, damaged_runs.front());
 }
 
@@ -205,13 +216,9 @@ bool may_omit_data(const ReplicaContext& context, const BlockRun& run) {
 }
 
 Task<Status> record_omitted_block(ReplicaContext& context, SegmentId segment, BlockRun run) {
-  run.flags |= kRunDamaged;
-  if (!run.has_flag(kRunUnsettled)) co_return co_await context.store_runs(segment, {&run, 1});
   const pb::Replica& replica = context.get_own_replica();
-  if (!replica.is_unproven() && !replica.has_damaged_map()) co_return Status();
-  // R7: the write may have been acknowledged, so this replica must not appear to prove otherwise.
-  run.applied_epoch = context.group.epoch();
-  co_return co_await context.store_torn_run(segment, run);
+  if (run.has_flag(kRunUnsettled) && !replica.is_unproven() && !replica.has_damaged_map()) co_return Status();
+  co_return co_await store_without_data(context, segment, run);
 }
 
 Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, BlockRange block) {

@@ -41,11 +41,13 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
   uint32_t complete_through_epoch = 0;
   uint32_t continuous_since_epoch = group.epoch();
   for (int index = 0; index < group.replicas_size(); ++index) {
+    // A damaged map page hides the writes that the replica has received.
+    if (runs[index].has_flag(kRunSuspect)) continue;
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
     // A resent write may have replaced a suspect block that had a higher, acknowledged version.
     const bool may_hide_version = runs[index].applied_epoch > source.complete_through_epoch() &&
                                   may_be_superseded(runs[index], source.complete_through_epoch() + 1);
-    if (!runs[index].has_flag(kRunSuspect) && !may_hide_version) {
+    if (!may_hide_version) {
       complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
     }
     if (source.continuous_since_epoch() != 0) {

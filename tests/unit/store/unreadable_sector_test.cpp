@@ -35,6 +35,16 @@ TEST_F(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
   EXPECT_TRUE(has_block(1, 2));
 }
 
+TEST_F(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
+  ASSERT_TRUE(open().is_ok());
+  write({2, 1, 3});
+  write({3, 1, 4});
+  disk->make_unreadable(get_log_offset() + 2 * kRecordSize + kSectorSize);
+  for (uint64_t version = 5; version < 150; ++version) write({100, 64, version});
+  EXPECT_TRUE(has_block(0, 1) && has_block(1, 2) && has_block(3, 4));
+  EXPECT_EQ(read(2).runs.at(0).flags, kRunDamaged);
+}
+
 TEST_F(UnreadableSectorTest, DataSectorOfTheLastCommitMakesItsBlockTorn) {
   disk->make_unreadable(get_log_offset() + kRecordSize + 2 * kSectorSize);
   ASSERT_TRUE(open().is_ok());

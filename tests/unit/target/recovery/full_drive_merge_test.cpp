@@ -49,6 +49,18 @@ TEST_F(FullDriveMergeTest, OmittedBlockNeedsNoOperatorIfItsMirrorHasANewerWrite)
   EXPECT_EQ(targets[0]->heartbeat.unreadable_blocks_size(), 0);
 }
 
+TEST_F(FullDriveMergeTest, UnacknowledgedTornWriteIsRolledBackWithoutSpace) {
+  write_to_mirror(true);
+  activate_epoch({{0}, {1}, {2}});
+  write({2}, make_write(kFirstMissingBlock, take_version(), 'x', kMissingBlockCount), false);
+  merge_replicas({{.target_index = 0, .is_unproven = true}, {2}});
+  EXPECT_EQ(read_block(0, kLastMissingBlock), "torn");
+  activate_epoch({{0}, {1}});
+  simulation.run_for(1s);
+  EXPECT_EQ(read_block(0, kLastMissingBlock), "damaged");
+  EXPECT_EQ(read_block(1, kLastMissingBlock), "n");
+}
+
 TEST_F(FullDriveMergeTest, ProvenReplicaOmitsUnsettledBlocks) {
   write_to_mirror(false);
   activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);

@@ -72,6 +72,16 @@ TEST_F(MetadataDamageTest, MirrorThatTheMergeHasCompletedReplacesTheBlocksInARej
   EXPECT_EQ(read_block(0, 0), "a");
 }
 
+// The manager does not know of the damage.
+TEST_F(MetadataDamageTest, SalvageDoesNotTakeSuspectBlocksForUnwrittenOnes) {
+  EXPECT_EQ(read_block(0, 0), "not ready");
+  activate_epoch(
+      {{.target_index = 2, .complete_through_epoch = 1}, {.target_index = 0, .continuous_since_epoch = 1}},
+      pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(2));
+  EXPECT_THAT(read_blocks(2, {0, 1000}), testing::ElementsAre("lost", "a"));
+}
+
 // The only entry of the last write on target 0 is in the damaged page.
 TEST_F(RecoveryTest, DamagedMapPageDoesNotProveATornWriteUnacknowledged) {
   fill_blocks({0, 1}, 1024, 'a');
