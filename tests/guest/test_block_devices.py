@@ -10,21 +10,25 @@ from harness.machine import wait_until
 
 FRONTENDS = ["nvme-tcp", "ublk", "nbd-device"]
 
-FIO_OPTIONS = (
-    "--directory=/media --ioengine=libaio --direct=1 --iodepth=32 --rw=randwrite --size=8M "
-    "--bssplit=4k/80:16k/15:128k/5 --verify=crc32c --verify_fatal=1 --verify_state_save=0"
+# A job has one block size and a file of its own, and a loop writes each block once, so no requests in flight
+# overlap. The offset makes large requests cross aligned boundaries.
+FIO_JOBS = (
+    "--directory=/media --ioengine=libaio --direct=1 --rw=randwrite --offset=4k --size=3M --group_reporting "
+    "--verify=crc32c --verify_fatal=1 --verify_state_save=0 "
+    "--name={prefix}-4k --bs=4k --iodepth=24 "
+    "--name={prefix}-16k --bs=16k --iodepth=6 "
+    "--name={prefix}-128k --bs=128k --iodepth=2"
 )
 
 
 @pytest.mark.parametrize("frontend", FRONTENDS)
 def test_ext4_survives_a_target_kill_and_daemon_restarts(cluster, node, frontend):
     device = node.attach_device(cluster.create_volume("volume"), frontend)
-    node.run_script(
-        f"mkfs.ext4 -q {device}; mount {device} /media; fio --name=before {FIO_OPTIONS} --do_verify=0"
-    )
-    load_options = "--verify_backlog=128 --fsync=64 --time_based --runtime=1h"
-    load_options += " --output-format=json --output=fio.json"
-    node.start_job("fio", f"sh -c 'echo $$ >fio.pid; exec fio --name=during {FIO_OPTIONS} {load_options}'")
+    initial_jobs, load_jobs = FIO_JOBS.format(prefix="initial"), FIO_JOBS.format(prefix="load")
+    node.run_script(f"mkfs.ext4 -q {device}; mount {device} /media; fio --do_verify=0 {initial_jobs}")
+    # With --time_based instead of --loops, fio would accept a block of an earlier loop.
+    load_options = "--verify_backlog=128 --fsync=64 --loops=1000000 --output-format=json --output=fio.json"
+    node.start_job("fio", f"sh -c 'echo $$ >fio.pid; exec fio {load_options} {load_jobs}'")
     node.wait_for_writes(device)
 
     target_id = cluster.get_replica_targets("volume")[0]
@@ -46,7 +50,7 @@ def test_ext4_survives_a_target_kill_and_daemon_restarts(cluster, node, frontend
     job = json.loads(report[report.index("{") :])["jobs"][0]
     assert job["error"] == 0 and job["read"]["total_ios"] > 0, log
     assert "in use" in node.run_script("if twinblock detach volume; then exit 1; fi")
-    node.run_script(f"fio --name=before {FIO_OPTIONS} --verify_only")
+    node.run_script(f"fio --verify_only {initial_jobs}")
     node.run_script(f"fstrim /media; umount /media; fsck.ext4 -fn {device}")
     assert not re.search(r"I/O error|EXT4-fs error|WARNING:", node.run_script("dmesg"))
     if frontend == "nbd-device":
