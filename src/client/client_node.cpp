@@ -34,6 +34,9 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
 
   Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) override;
 
+  Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) override {
+    return detach(attachment_id, volume_id, kMaxManagerCallTimeout);
+  }
   ClientStatistics get_statistics() const override {
     return {manager_message_count_, connections_.get_attempt_counts()};
   }

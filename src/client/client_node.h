@@ -40,6 +40,8 @@ class ClientNode {
   virtual ~ClientNode() = default;
 
   virtual Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) = 0;
+  // As Attachment::detach(), for an attachment of this node that has no object. It may have ended already.
+  virtual Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) = 0;
   virtual ClientStatistics get_statistics() const = 0;
   virtual void collect_metrics(MetricsSink& sink) const = 0;
 };

@@ -204,3 +204,16 @@ def test_planned_restart_is_refused_if_the_state_cannot_be_saved(cluster, fault)
         daemon.run("daemon", "restart")
         assert handle.pread(len(BLOCK), 0) == BLOCK
         assert daemon.process.terminate() == 0
+
+
+def test_detach_of_an_export_that_did_not_resume_waits_for_the_manager(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"), mode="shared", frontend="nbd")
+    daemon.process.kill()
+    daemon.start()
+    managers = cluster.list_process_ids("manager")
+    cluster.pause(*managers)
+    with pytest.raises(subprocess.TimeoutExpired):
+        daemon.run("detach", "volume", timeout_seconds=1)
+    cluster.resume(*managers)
+    wait_until(lambda: not daemon.get_exports(), "the detach")

@@ -106,6 +106,7 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
   if (!attachment.is_ok()) co_return attachment.get_status();
   entry.record.set_attachment_id(to_integer((*attachment)->get_id()));
   const pb::VolumeState& volume = (*attachment)->get_volume_state();
+  entry.record.set_volume_id(volume.volume().volume_id());
   entry.record.set_volume_uuid(volume.volume().uuid());
   Result<std::unique_ptr<WriteRecordStorage>> storage = platform_.open_write_records(entry.record);
   entry.record.clear_write_records();
@@ -257,7 +258,14 @@ Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
     co_return make_error(ErrorCode::kBusy, "{} is in use: unmount it, or pass --force",
                          entry.device->get_path());
   }
-  const Status status = co_await close_export(entry);
+  const bool has_attachment = entry.exported != nullptr;
+  Status status = co_await close_export(entry);
+  // F1: the fence of an export that did not resume may still be incomplete. A stop does not wait for it,
+  // because it must also end a start that is waiting for a manager.
+  if (status.is_ok() && !has_attachment && !is_stopping_) {
+    status = co_await node_.detach_by_id(AttachmentId{entry.record.attachment_id()},
+                                         VolumeId{entry.record.volume_id()});
+  }
   entries_.erase(position);
   TWINBLOCK_CO_RETURN_IF_ERROR(save_state_());
   if (status.is_ok()) spdlog::info("detached volume {}", volume_name);

@@ -37,8 +37,8 @@ void AmbiguousWrites::add_transmission(const HostRequest& request,
       if (!original.has_equal_failure && is_repeated_by(original, request, range))
         start_ns = std::min(start_ns, original.start_ns);
     }
-    originals_.push_back(
-        {operation.volume_id, operation.write_id, range, start_ns, connection, tag, restart_count});
+    originals_.push_back({operation.volume_id, operation.attachment_id, operation.write_id, range, start_ns,
+                          connection, tag, restart_count});
   }
 }
 
@@ -53,6 +53,13 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
     return attach.volume_id == original.volume_id && attach.attachment_id != to_integer(host.get_id());
   });
   bool was_overwritten = was_read && host.get_mode() == pb::ATTACHMENT_MODE_SHARED;
+  // An exclusive export excludes other writers, but not in the time between two exports.
+  was_overwritten |= original.attachment_id != to_integer(host.get_id()) &&
+                     std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
+                       return attach.volume_id == original.volume_id &&
+                              attach.response_ns > original.start_ns &&
+                              attach.attachment_id != to_integer(host.get_id());
+                     });
   for (const history::Operation& operation : context_.get_operations()) {
     if (operation.volume_id != original.volume_id || operation.response_ns < original.start_ns ||
         !overlaps_range(operation, original.range)) {

@@ -22,6 +22,7 @@ class AmbiguousWrites {
  private:
   struct Original {
     uint64_t volume_id = 0;
+    uint64_t attachment_id = 0;
     uint64_t write_id = 0;
     ByteRange range;
     int64_t start_ns = 0;  // Of the earliest write that this one may itself have repeated.
