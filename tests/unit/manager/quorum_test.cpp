@@ -391,6 +391,19 @@ TEST_F(QuorumTest, ForcedRecoveryDoesNotServeAFormerReplica) {
   expect_recovery_with({second, &replacement});
 }
 
+TEST_F(QuorumTest, DoubtedGroupNamesItsWaitAlthoughAllReplicasRun) {
+  start();
+  crash_manager(0);
+  auto& [key, value] = *metadata.content.lower_bound("group/");
+  auto group = load_record<pb::StoredGroup>(key);
+  group.set_is_unproven(true);
+  group.set_required_proof(pb::REQUIRED_PROOF_OPERATOR);
+  value = group.SerializeAsString();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(list_wait_causes(), ElementsAre(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY));
+}
+
 TEST_F(QuorumTest, RecoveriesDoubtARebootedReplicaWhileATargetIsMissing) {
   start(5);
   const TargetImage image(*second);

@@ -40,7 +40,10 @@ TEST_F(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
   write({2, 1, 3});
   write({3, 1, 4});
   disk->make_unreadable(get_log_offset() + 2 * kRecordSize + kSectorSize);
-  for (uint64_t version = 5; version < 150; ++version) write({100, 64, version});
+  for (uint64_t version = 5; version < 10; ++version) write({100, 64, version});
+  // Only a full drive evacuates every zone with garbage.
+  for (uint32_t block = 200; try_write({block, 16, 10}).is_ok();) block += 16;
+  ASSERT_GT(get_metric("evacuated_bytes_total"), 0);
   EXPECT_TRUE(has_block(0, 1) && has_block(1, 2) && has_block(3, 4));
   EXPECT_EQ(read(2).runs.at(0).flags, kRunDamaged);
 }
