@@ -216,8 +216,12 @@ bool may_omit_data(const ReplicaContext& context, const BlockRun& run) {
 }
 
 Task<Status> record_omitted_block(ReplicaContext& context, SegmentId segment, BlockRun run) {
+  RunBuffer local;
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await context.store.read(get_run_range(segment, run), ReadMode::kMetadata, local));
   const pb::Replica& replica = context.get_own_replica();
-  if (run.has_flag(kRunUnsettled) && !replica.is_unproven() && !replica.has_damaged_map()) co_return Status();
+  if (!replica.is_unproven() && proves_unacknowledged(replica, get_block_state(local, run.first_block), run))
+    co_return Status();
   co_return co_await store_without_data(context, segment, run);
 }
 

@@ -61,6 +61,24 @@ TEST_F(FullDriveMergeTest, UnacknowledgedTornWriteIsRolledBackWithoutSpace) {
   EXPECT_EQ(read_block(1, kLastMissingBlock), "n");
 }
 
+// Blocks that stayed suspect would be marked as lost. The manager does not know of the damage.
+TEST_F(FullDriveMergeTest, ProvenReplicaStoresTheVersionsOfOmittedSuspectBlocks) {
+  damage_first_map_page(0);
+  activate_epoch({{0}, {1}});
+  for (uint32_t block = 0; block < store::kEntriesPerPage; block += kMissingBlockCount)
+    write({1}, make_write(block, take_version(), 'u', kMissingBlockCount), false);
+  EXPECT_EQ(read_block(0, 0), "not ready");
+  // Other writes take the space of the suspect blocks.
+  activate_epoch({{1}, {0, record.epoch() + 1}});
+  simulation.run_for(100ms);
+  for (uint32_t block = kFirstMissingBlock;
+       call(0, make_write(block, take_version(), 'b')).header.code == ErrorCode::kOk;)
+    ++block;
+  merge_replicas({{0}, {1}});
+  EXPECT_EQ(read_block(0, kMissingBlockCount - 1), "torn");
+  EXPECT_EQ(read_block(1, kMissingBlockCount - 1), "u");
+}
+
 TEST_F(FullDriveMergeTest, ProvenReplicaOmitsUnsettledBlocks) {
   write_to_mirror(false);
   activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
