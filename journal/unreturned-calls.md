@@ -28,3 +28,14 @@ resends, once a second and without limit.
 | 229013670 | Heap corruption, reported in a target. | Valgrind pointed to the manager instead. An abandoned epoch left a group charged to the proposed drives, and a rebalance wrote through the end iterator of its search for the source. | Abandoning an epoch recomputes the charges, and a move no longer searches them. |
 | 209011531 with `--destroy-data` | Old data after a salvage. | A lost block took the highest version of the sources, here 0. A second drive of one target was no source, rejoined, and a fence repaired the block from its old version. | A lost block orders above all earlier tokens. An exclusive attachment renews its token after a salvage. |
 | 218023379 | `detach` succeeded before the fence. | A manager without metadata refused the resume of an export. The daemon then had no attachment to detach. | A resume waits for a leader that can decide, as it does while none is reachable. |
+
+## A busy loop
+
+At commit 194a995, seed 118 took 4.7 s of CPU against a mean of 0.04 s. A node repeated the release of an attachment without a delay,
+and a manager with stale metadata refuses at once: a request every 30 µs. It now waits 1 s. No check saw this; only the run time did.
+
+## A recorder that stayed silent
+
+`test_stale_writes_are_refused_by_restarted_targets_without_a_manager[shared]` timed out once at commit 015f361: the resumed recorder
+logged no fence. The cause is unknown. Reading the pause clock, the event loop and the fence path found nothing, and 120 recorders that were
+paused under load in the same situation all logged their fence. The test now reports a recorder that has exited.

@@ -11,7 +11,8 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kSelfFencingPause = 8s;  // F2
+constexpr Duration kSelfFencingPause = 8s;   // F2
+constexpr Duration kReleaseRetryDelay = 1s;  // A manager with stale metadata refuses at once.
 constexpr Duration kManagerSilenceLimit = 1500ms;
 // Every 1.5 s, against the 8 s of F2. More frequent probes outnumber the IO of a node with many attachments.
 constexpr uint64_t kTicksPerKeepalive = 6;
@@ -236,6 +237,7 @@ Task<> Node::release_attachment(AttachmentId attachment_id, VolumeId volume_id) 
   for (;;) {
     const ErrorCode code = (co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout)).get_code();
     if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable) co_return;
+    co_await sleep_for(environment_, kReleaseRetryDelay);
   }
 }
 

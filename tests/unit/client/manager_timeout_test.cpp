@@ -69,5 +69,18 @@ TEST_F(UnverifiedLeaderTest, ResumeWaitsForTheVerification) {
   EXPECT_EQ(wait_for(status), ErrorCode::kOk);
 }
 
+TEST_F(UnverifiedLeaderTest, RefusedReleaseIsRepeatedOnceASecond) {
+  Client& client = attach(pb::ATTACHMENT_MODE_SHARED);
+  manager_.reset();
+  simulation_.run_for(1s);
+  metadata_.content.clear();
+  restart_manager();
+  simulation_.run_for(10s);
+  const uint64_t previous_count = client.node->get_statistics().manager_message_count;
+  client.volume->abort_io();
+  simulation_.run_for(10s);
+  EXPECT_NEAR(client.node->get_statistics().manager_message_count - previous_count, 20, 4);
+}
+
 }  // namespace
 }  // namespace twinblock
