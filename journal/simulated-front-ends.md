@@ -63,6 +63,8 @@ These counts predate the rule for an ordinary detach, so they overstate `export_
 | `detach` of an export that could not resume succeeded before its fence was complete. | 1 in 8,000 |
 | After a planned restart, a resend that was read before the close of its first connection was taken for a new write: A, B, A. | 1 in 15,000 |
 | The client library acknowledged an aborted write as superseded. | 1 in 15,000 |
+| An equal discard used up the record of an aborted one, which was then applied. | One seed |
+| Each chunk of a write-zeroes had its own IO timeout. | One seed |
 
 The first row cannot be fixed completely; see [resent-writes.md](resent-writes.md).
 
@@ -72,6 +74,7 @@ The first row cannot be fixed completely; see [resent-writes.md](resent-writes.m
   tags, so the first hosts gave more evidence than real ones.
 - `f4_abort_on_failure` and `f3_socket_owner` changed none of 1,200 seeds when disabled. Other rules cover them, except for a kernel
   device and for a second state directory. With those simulated, 10 and 29 of 1,500 seeds fail.
+- A draining daemon consumes NVMe commands but only saves their bytes. Counting those as read gave three false reservation violations.
 - G5 first seemed inapplicable to hosts, whose requests wait for reconnects. Subtracting only that time found the 52 s stall.
 
 ## Sources and limits
