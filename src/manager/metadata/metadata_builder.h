@@ -1,0 +1,31 @@
+// Derives the manager's records from the inventories of all shards.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "io/metadata_store.h"
+#include "manager/metadata/recovery_evidence.h"
+
+namespace twinblock::manager {
+
+// The volume ids that each node reports.
+using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
+
+struct RecoveredMetadata {
+  pb::StoredCluster cluster;
+  std::vector<Mutation> mutations;  // Without the cluster record.
+  std::set<std::string>
+      missing_parts;  // Describes the drives that the records need and that have not reported.
+  size_t volume_count = 0;
+};
+
+// The mutations erase the records with `old_keys` that they do not write again.
+RecoveredMetadata build_metadata(const ShardInventories& shards, const AttachedVolumes& attached_volumes,
+                                 const RecoveryEvidence& evidence, const pb::StoredCluster& cluster,
+                                 const std::set<std::string>& old_keys, Random& random);
+
+}  // namespace twinblock::manager
