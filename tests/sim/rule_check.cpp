@@ -11,6 +11,7 @@ enum class Search : uint8_t {
   kPlain,
   kDestructive,  // Every run may destroy data.
   kSlow,         // Takes too many seeds for every CI run.
+  kSlowDestructive,
 };
 
 struct Rule {
@@ -81,7 +82,7 @@ std::vector<Rule> list_rules() {
        "E6: later commits hide no rollback",
        {"last_commit_rollback", "target_crash"},
        Search::kDestructive},
-      {ProtocolRule::kM1, "M1: changes wait for a majority", {"failover_backup"}, Search::kDestructive},
+      {ProtocolRule::kM1, "M1: changes wait for a majority", {"failover_backup"}, Search::kSlowDestructive},
       {ProtocolRule::kM1RevisionLast, "M1: the revision is written last", {"failover_backup"}, Search::kSlow},
       {ProtocolRule::kM2, "M2: a leader waits for a majority", {"failover_backup"}, Search::kDestructive},
       {ProtocolRule::kM2Counter,
@@ -155,8 +156,9 @@ bool check_rule_list() {
 }
 
 bool check_rule(const Rule& rule, RunnerOptions options) {
-  const RunOptions intact_options{.allowed_faults = {rule.faults.begin(), rule.faults.end()},
-                                  .destroys_data = rule.search == Search::kDestructive};
+  const RunOptions intact_options{
+      .allowed_faults = {rule.faults.begin(), rule.faults.end()},
+      .destroys_data = rule.search == Search::kDestructive || rule.search == Search::kSlowDestructive};
   RunOptions run_options = intact_options;
   run_options.disabled_rules = {rule.id};
   const uint64_t first_seed = options.first_seed;
@@ -188,7 +190,7 @@ bool check_rules(RunnerOptions options, bool includes_slow_rules,
   bool are_all_caught = check_rule_list();
   for (const Rule& rule : list_rules()) {
     if (!selected_rules.empty() && !selected_rules.contains(rule.id)) continue;
-    if (includes_slow_rules || rule.search != Search::kSlow) are_all_caught &= check_rule(rule, options);
+    if (includes_slow_rules || rule.search < Search::kSlow) are_all_caught &= check_rule(rule, options);
   }
   return are_all_caught;
 }
