@@ -67,6 +67,14 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
     store_proposal(state, group);
   }
   if (!group.stored->is_unproven) return;
+  // Once this metadata knows the rollbacks too, E2 enforces them, and recognizes an intact image that
+  // returns.
+  if (group.stored->required_proof == pb::REQUIRED_PROOF_SALVAGE &&
+      std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
+        return assignment.replica == nullptr || assignment.stored->is_rolled_back();
+      })) {
+    state.edit_group(group).required_proof = pb::REQUIRED_PROOF_OPERATOR;
+  }
   const pb::RequiredProof proof = group.stored->required_proof;
   if (proof >= pb::REQUIRED_PROOF_OPERATOR ||
       (proof == pb::REQUIRED_PROOF_MISSED_DRIVES && !state.cluster->missed_targets().empty()) ||
