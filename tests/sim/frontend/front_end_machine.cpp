@@ -245,7 +245,9 @@ Task<> FrontEndMachine::run_detach(std::string volume_name) {
   request.mutable_detach()->set_volume_name(volume_name);
   request.mutable_detach()->set_force(true);
   const Status status = co_await call_daemon(request);
-  if (is_export_working(identity.instance_id)) detached_instance_ids_.erase(identity.instance_id);
+  // The detach had no effect, but an earlier SIGTERM may still end the export.
+  if (is_export_working(identity.instance_id) && daemon_.get_state() != State::kStopping)
+    detached_instance_ids_.erase(identity.instance_id);
   if (!status.is_ok()) co_return;
   fence.response_ns = context_.get_time_ns();
   context_.add_fence(fence);
