@@ -286,8 +286,10 @@ bool SimulatedOperator::is_explained(const pb::Problem& problem) {
     case pb::WAIT_CAUSE_UNKNOWN_TAIL:
     case pb::WAIT_CAUSE_MOVED_DRIVE:
       return holds_for_groups(&LossOracle::may_wait);
+    case pb::WAIT_CAUSE_NO_SPACE:
+      return context_.scenario.has_small_drives;
     default:
-      return true;
+      return problem.wait_cause() == pb::WAIT_CAUSE_NONE;
   }
 }
 
