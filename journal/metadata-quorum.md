@@ -46,3 +46,8 @@ measured beside it.
 - With five or more targets: a backup from a sealed cluster, together with two voters restored to that seal, and every target
   with a later revision absent. Seals are trusted, so this looks like a clean start.
 - 4,000 seeds did not expose `m4` or `m1_revision_last` when disabled. The model does expose both.
+- Open defect, seed 410206112 at commit 3344fbf with default flags: a completed reservation change is lost. A forced recovery
+  reaches only a former replica, which has the current group record but an old volume record, and gives that record a new
+  version. Both current replicas then return with nothing that proves the metadata stale, and their newer volume record is
+  replaced. A resize can probably be lost in the same way. A likely fix: when a missed replica of an unproven group returns,
+  treat the metadata as stale, so that a second recovery reads its volume records.
