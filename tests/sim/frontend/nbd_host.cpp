@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kMaxReconnectDelay = 16s;
 constexpr Duration kDeviceResendDelay = 1s;
 
-Status convert_nbd_error(uint32_t error, bool may_lose_data) {
+Status convert_nbd_error(uint32_t error) {
   switch (error) {
     case nbd::kSuccess:
       return {};
@@ -25,7 +25,7 @@ Status convert_nbd_error(uint32_t error, bool may_lose_data) {
     case nbd::kNoSpace:
       return ErrorCode::kNoSpace;
     case nbd::kIoError:
-      return {may_lose_data ? ErrorCode::kDataLoss : ErrorCode::kIoError, "NBD error EIO"};
+      return {ErrorCode::kDataLoss, "NBD error EIO"};
     default:
       return make_error(ErrorCode::kIoError, "NBD error {}", error);
   }
@@ -163,7 +163,7 @@ class NbdHost final : public Host {
     const uint32_t error =
         co_await link.initiator->execute_request(encode_request(*request), request->data, request->output);
     if (error == kConnectionLost) co_return std::nullopt;
-    co_return convert_nbd_error(error, context_.scenario.damage_scope != DamageScope::kNone);
+    co_return convert_nbd_error(error);
   }
 
   std::optional<Duration> request_timeout_;
