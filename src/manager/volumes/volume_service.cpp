@@ -110,7 +110,9 @@ bool is_being_salvaged(const Group* group) {
 }
 
 bool is_salvageable(const Group& group) {
-  return group.has_data() && (group.health == Health::kUnavailable || is_being_salvaged(&group));
+  // M5: a group without a recorded epoch may have had one, and waits too.
+  return (group.has_data() || group.stored->is_unproven) &&
+         (group.health == Health::kUnavailable || is_being_salvaged(&group));
 }
 
 }  // namespace
