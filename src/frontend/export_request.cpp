@@ -395,6 +395,11 @@ void ExportRequest::record_write_end(Entry& entry, const Operation& operation, c
   if (!status.is_ok()) return;
   for (Entry* other : find_overlapping_writes(entry.range)) {
     if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;
+    // Zeros over zeros set no kOverwritten, so later writes must still find that record.
+    if (export_.writes_.get_record(entry).kind == Kind::kZeroes &&
+        export_.writes_.get_record(*other).kind == Kind::kZeroes) {
+      continue;
+    }
     other->replacement_sequence = std::min(other->replacement_sequence, entry.end_sequence);
     export_.writes_.get_record(*other).flags |= WriteRecord::kReplaced;
   }

@@ -316,6 +316,17 @@ TEST_F(ResendTest, NextCommandConfirmsADeliveredDiscard) {
   EXPECT_EQ(run(execute_request(*first, discard_block)), ErrorCode::kOk);
 }
 
+TEST_F(ResendTest, SecondDiscardDoesNotHideALaterOverwrite) {
+  const auto discard_block = [](ExportRequest& request) { return request.write_zeroes(0, kBlockSize); };
+  run(execute_request(*first, discard_block));
+  second->has_read_replies = true;
+  run(execute_request(*second, discard_block));
+  read_and_overwrite();
+  reconnect();
+  EXPECT_EQ(run(execute_request(*first, discard_block)), ErrorCode::kIoError);
+  EXPECT_TRUE(contains_bytes(0, new_block));
+}
+
 TEST_F(ResendTest, OneDeadlineCoversTheWaitBehindAResend) {
   write_bytes(*first, old_block);
   reconnect();
