@@ -144,7 +144,15 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
 // A lower write may have been acknowledged as superseded by the torn one. Only the proving replica stored it.
 Task<Status> adopt_proven_state(ReplicaContext& context, int source_index, SegmentId segment,
                                 BlockRun state) {
-  if (may_be_stale(context.group.replicas(source_index), state)) co_return Status();
+  const pb::Replica& source = context.group.replicas(source_index);
+  if (may_be_stale(source, state)) co_return Status();
+  if (!can_replace_suspect_blocks(source)) {
+    // Any version replaces suspect content, but a syncing source may not have copied the current one yet.
+    RunBuffer previous_content;
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await context.store.read_previous_content(get_run_range(segment, state), previous_content));
+    if (get_block_state(previous_content, state.first_block).has_flag(kRunSuspect)) co_return Status();
+  }
   if (state.has_flag(kRunDamaged)) co_return co_await store_damaged_run(context, segment, state);
   if (!state.has_data()) co_return co_await context.store_runs(segment, {&state, 1});
   RunList damaged_runs;

@@ -113,6 +113,21 @@ TEST_F(MetadataDamageTest, TornBlockWithoutPreviousContentDoesNotStopARebuild) {
   EXPECT_THAT(read_blocks(2, {0, 1, 1000}), testing::ElementsAre("damaged", "lost", "a"));
 }
 
+// Target 2 proves the torn write unacknowledged, but has not copied the previous version.
+TEST_F(MetadataDamageTest, SyncingReplicaDoesNotReplaceSuspectContentOfATornBlock) {
+  activate_epoch({{0}, {2, 3}});
+  write({0}, make_write(0, {make_token(Epoch{3}, 1), 0}, 'n'), false);
+  tear_last_commit(0, 'n');
+  activate_epoch({{0}, {2, 3}});
+  EXPECT_EQ(read_block(0, 1), "not ready");
+  activate_epoch({{0}, {2, 3}});
+  simulation.run_for(3s);
+  EXPECT_EQ(read_block(0, 1), "lost");
+  EXPECT_THAT(read_block(0, 0), testing::AnyOf("not ready", "lost"));
+  activate_epoch({{0}, {2, 3}});
+  EXPECT_THAT(read_blocks(0, {0, 1000}), testing::ElementsAre("lost", "a"));
+}
+
 TEST_F(MetadataDamageTest, OnlyCopyLosesTheBlocksAndRefusesStaleRetries) {
   EXPECT_EQ(resend_stale_write(), ErrorCode::kNotReady);
   simulation.run_for(100ms);
