@@ -221,7 +221,9 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
   const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ExportRequest::was_aborted, this));
   const Result<Entry*> entry = record_write_start(write, flags);
   if (!entry.is_ok()) co_return entry.get_status();
-  consume_originals(originals, write.range);
+  // A write that changes nothing may be a new one, so the real resend must still find its original.
+  const bool is_compared = flags == kConflictFlags && !is_aborted && write.kind != Kind::kCompareAndWrite;
+  if (!is_compared) consume_originals(originals, write.range);
 
   mark_coverage(flags == kConflictFlags ? "f5_resend_compared" : "f5_resend_applied");
   Status status = ErrorCode::kMiscompare;
@@ -229,8 +231,9 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
     status = ErrorCode::kReservationConflict;
   } else if (flags != kConflictFlags) {
     status = co_await apply_write(write);
-  } else if (write.kind != Kind::kCompareAndWrite) {
+  } else if (is_compared) {
     status = co_await compare_content(write);
+    if (!status.is_ok()) consume_originals(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
   // A miscompare would state that the original wrote nothing.

@@ -266,6 +266,16 @@ TEST_F(ResendTest, ResendToASharedVolumeSucceedsOnlyIfItChangesNothing) {
   EXPECT_EQ(volume->started_write_count, 1);
 }
 
+TEST_F(ResendTest, EqualWriteThatChangesNothingLeavesTheRecordForTheResend) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  reconnect();
+  write_bytes(*first, old_block);
+  reconnect();
+  EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kOk);
+  std::ranges::copy(new_block, volume->content.begin());
+  expect_refused_write();
+}
+
 TEST_F(ResendTest, ResentCompareAndWriteDoesNotReportAMiscompare) {
   const std::vector<std::byte> zeros(kBlockSize);
   const auto swap_block = [&](ExportRequest& request) {
