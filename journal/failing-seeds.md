@@ -22,6 +22,8 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 
 | Seed | Check | Cause | State |
 |---|---|---|---|
+| 509005717D | G2 | The same faults as in 506026666D: a torn block under a damaged map page, beside a `syncing` replica. | passes at 6839e4f |
+| 526032125 | G2 | Both replicas were rolled back. Target-1 kept its counter and listed commit 21 as torn, and target-3 lost power and the write. Probably (not confirmed) target-3, which has no witness, was taken as proof that the write was never acknowledged. | open: roll a block back on that proof only if no counter covers its commit |
 | 506026666D | G2 | Product bug: a block of the only `in_sync` replica was torn and its map page damaged. `adopt_proven_state` replaced the suspect previous content with the never-written state of a `syncing` replica that had not copied the block, so reads returned zeros instead of an error. | fixed in 8c862b6 |
 | 508039640D | G2 | The excluded case, which the simulator failed to withdraw: target-1 was rolled back past an acknowledged write, both hosts lost power, and a sector of target-2's copy became unreadable. The simulator's drive image still showed that copy as intact; why is not established (the sector held only zeros, and log replay fills unreadable sectors with zeros). | open, a mistake of the simulator; likely fix: `read_drive_image` reports a block with an unreadable sector as damaged |
 | 510011926D | G2 | Product bug: the metadata and both current replicas were restored to before a failover, and target-3's witness proved its lost commits, but a forced recovery ran while the other one (target-1, rebooted) was restarting. `get_required_proof` considers only drives that reported, so target-1's later registration proved the old record, and the group served old data (from the trace and the code; not confirmed by a fix). | open: if any drive has lost commits, require a witness or an operator for a missed replica |
@@ -33,8 +35,6 @@ These are not traced:
 | Seed | Check | Start of the message |
 |---|---|---|
 | 502006517D | E1 | one epoch has two active records |
-| 526032125 | G2 | violation: volume 1 block 0: no linearization includes the marked operation |
-| 509005717D | G2 | violation: volume 1 block 0: sector 1 is zero after a write that no discard follows |
 | 527029425 | G3 | at the report of its fence, at 3763924865 ns, write b10c0003 was on target-2 but not on target-1 |
 | 519001693 | clone | a clone has displaced its running original target-3/drive-1 |
 | 528034374 | continuity | transmission 1 of a discard of attachment 4 at offset_bytes=20480 overlapped no write, but failed: NVMe status 0x6 |
