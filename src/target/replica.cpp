@@ -441,8 +441,9 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
     if (unreadable_blocks_.is_empty()) unlink();
     return;
   }
-  // Before the activation it is unknown whether the installed epoch handles the damage.
-  const bool is_damaged = damage_state_ == DamageState::kUnhandled &&
+  // Before the activation it is unknown whether the installed epoch handles the damage. A failed drive
+  // also leaves a join unfinished, but its map is intact when it opens again.
+  const bool is_damaged = damage_state_ == DamageState::kUnhandled && !drive_.is_failed() &&
                           Epoch{active_record_.epoch()} == installed_epoch_ &&
                           transition_lock_.get_available_count() > 0;
   const bool is_rejoin_requested = is_serving() && service_->is_rejoin_requested;

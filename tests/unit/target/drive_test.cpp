@@ -75,6 +75,20 @@ TEST_F(DriveTest, AcknowledgesNothingAfterFailedSync) {
   EXPECT_EQ(get_code(0, make_request(Opcode::kProbe, kWriter)), ErrorCode::kNotReady);
 }
 
+TEST_F(DriveTest, FailureDuringAJoinIsNotReportedAsADamagedMap) {
+  ASSERT_EQ(get_code(0, make_write(0, {1, 1}, 'a')), ErrorCode::kOk);
+  plan_epoch({{1}, {0, 2}});
+  send_install(0);
+  ASSERT_TRUE(simulation.run_until([&] { return is_install_confirmed(0); }));
+  targets[0]->disks[0]->faults.failing_sync_count = 1;
+  pb::TargetUpdate update;
+  *update.add_activations() = record;
+  send_update(0, update);
+  ASSERT_TRUE(wait_for_health(pb::DRIVE_HEALTH_FAILED));
+  simulation.run_for(1s);
+  EXPECT_EQ(targets[0]->heartbeat.epoch_requests_size(), 0);
+}
+
 TEST(EmptyDriveTest, VoteStoresTheRevisionTheRevocationsAndTheTargetList) {
   ScriptedCluster cluster(1);
   pb::TargetUpdate update;
