@@ -195,12 +195,13 @@ std::vector<pb::StoredDrive> RecoveryEvidence::list_original_drives(const ShardI
   std::vector<pb::StoredDrive> drives;
   for (auto& [uuid, target_paths] : paths) {
     const auto listed = listed_targets.find(compute_drive_checksum(uuid));
-    if (listed == listed_targets.end() || (target_paths.size() == 1 && target_paths.contains(listed->second)))
-      continue;
+    const bool is_listed = listed != listed_targets.end();
+    if (!is_listed && target_paths.size() > 1) continue;
+    const std::string_view target_name = is_listed ? listed->second : target_paths.begin()->first;
     pb::StoredDrive& drive = drives.emplace_back();
     drive.set_uuid(uuid);
-    drive.set_target_name(std::string(listed->second));
-    drive.set_path(target_paths[listed->second]);
+    drive.set_target_name(std::string(target_name));
+    drive.set_path(target_paths[target_name]);
   }
   return drives;
 }

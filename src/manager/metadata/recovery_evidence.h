@@ -39,7 +39,7 @@ class RecoveryEvidence {
   uint32_t get_history_id() const { return history_id_; }
   Status check_single_history() const;
   pb::StoredVoters make_voters() const;
-  // The last location of each drive that another target has reported, so that a clone cannot register first.
+  // The last location of each reported drive, so that a clone cannot register first.
   std::vector<pb::StoredDrive> list_original_drives(const ShardInventories& shards) const;
 
  private:

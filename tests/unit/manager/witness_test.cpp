@@ -56,6 +56,15 @@ class WitnessTest : public MirrorFixture {
     clone.metadata_term_id = original.metadata_term_id;
     return clone;
   }
+  // Precondition: target 1 has a clone of the drive of target 0.
+  void expect_late_original_to_register() {
+    get_process(targets[0]).pause();
+    simulation.run_for(5s);
+    get_process(targets[0]).resume();
+    simulation.run_for(5s);
+    EXPECT_EQ(get_status().targets(0).drives(0).state(), "up");
+    EXPECT_THAT(get_status().targets(1).DebugString(), HasSubstr("duplicate"));
+  }
   StubTarget& add_target_with(const StubDrive& drive) {
     StubTarget& target = add_target();
     target.drives.push_back(drive);
@@ -128,12 +137,21 @@ TEST_F(WitnessTest, CloneOfAnEmptyDriveDoesNotRegisterFirstAfterAMetadataRecover
   start_manager_process(0);
   simulation.run_for(10s);
   expect_admin("recover_metadata {}");
-  get_process(original).pause();
-  simulation.run_for(5s);
-  get_process(original).resume();
-  simulation.run_for(5s);
-  EXPECT_EQ(get_status().targets(0).drives(0).state(), "up");
-  EXPECT_THAT(get_status().targets(1).DebugString(), HasSubstr("duplicate"));
+  expect_late_original_to_register();
+}
+
+TEST_F(WitnessTest, CloneThatAppearsAfterAMetadataRecoveryDoesNotRegisterFirst) {
+  start_cluster(4);
+  StubTarget& original = targets[0];
+  crash_manager(0);
+  metadata.content.clear();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  expect_admin("recover_metadata {}");
+  targets[1].crash();
+  targets[1].drives.push_back(original.drives[0]);
+  targets[1].start();
+  expect_late_original_to_register();
 }
 
 TEST_F(WitnessTest, OperatorCanContinueWithOnlyAMovedDrive) {
