@@ -3,6 +3,14 @@
 #include "base/simulation_hooks.h"
 
 namespace twinblock::manager {
+namespace {
+
+// F1. An attach needs no vote, so restored metadata can lack an attachment that only the volume's replicas
+// know. Each term therefore begins with this fence, below every stored one. It completes when all groups
+// serve, because their replicas have then registered without proving the metadata stale.
+constexpr uint64_t kInitialFenceVersion = 1;
+
+}  // namespace
 
 // Repair ids start at random, because results for an earlier leader can arrive on the same connection.
 VolumeReconciler::VolumeReconciler(ClusterState& state, Outbox& outbox)
@@ -101,6 +109,8 @@ void VolumeReconciler::reconcile(Volume& volume) {
     if (index < volume.group_fences.size()) advance_fence(volume, index, confirmed_version);
   }
   volume.distributed_version = std::max(volume.distributed_version, distributed_version);
+  if (are_groups_serving)
+    volume.completed_fence_version = std::max(volume.completed_fence_version, kInitialFenceVersion);
   volume.needs_reconciliation =
       !are_groups_serving || distributed_version < volume.get_version() || volume.running_fence_version != 0;
   if (volume.running_fence_version != 0 &&
@@ -165,7 +175,7 @@ void VolumeReconciler::start_fence(Volume& volume, FenceKind kind) {
 }
 
 Task<Status> VolumeReconciler::wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline) {
-  const uint64_t version = volume->stored->fence_version();
+  const uint64_t version = std::max(volume->stored->fence_version(), kInitialFenceVersion);
   return wait_for_version(std::move(volume), &Volume::completed_fence_version, version, deadline);
 }
 

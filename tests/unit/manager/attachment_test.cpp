@@ -35,6 +35,33 @@ TEST_F(AttachmentTest, ModesConflictAsDocumented) {
   EXPECT_EQ(attach(*node_b, "EXCLUSIVE").get_code(), ErrorCode::kBusy);
 }
 
+// The manager returns on a backup from before the attach of node a, which only the two replicas know.
+class ForgottenAttachmentTest : public MirrorFixture {
+ protected:
+  void SetUp() override {
+    start(5);
+    simulation.run_for(5s);
+    const auto backup = metadata.content;
+    StubNode& node = add_node("a");
+    EXPECT_OK(attach(node, "EXCLUSIVE").get_status());
+    crash_manager(0);
+    for (sim::Process* process : {&get_process(node), &get_process(*first), &get_process(*second)})
+      simulation.get_fabric().partition(*process, managers[0].process);
+    metadata.content = backup;
+    start_manager_process(0);
+    simulation.run_for(10s);
+    ASSERT_EQ(show_volume("v").volume().attachments_size(), 0);
+  }
+};
+
+TEST_F(ForgottenAttachmentTest, FenceIsNotReported) {
+  EXPECT_EQ(run_admin(kFenceRequest).get_code(), ErrorCode::kTimeout);
+}
+
+TEST_F(ForgottenAttachmentTest, ConflictingAttachmentIsNotGranted) {
+  EXPECT_EQ(attach(add_node("b"), "EXCLUSIVE", "preempt: true").get_code(), ErrorCode::kTimeout);
+}
+
 TEST_F(AttachmentTest, RepeatedRequestYieldsSameAttachment) {
   const auto id = attach(*node_a, "EXCLUSIVE", "idempotency_key: 7");
   crash_manager(0);
