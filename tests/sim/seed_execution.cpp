@@ -12,6 +12,7 @@ namespace twinblock::sim {
 namespace {
 
 // R3 takes about a second; bit rot has to wait for the scrub.
+constexpr Duration kMaxIoLatency = 10s;  // G5
 constexpr Duration kConvergenceTimeout = 15s;
 constexpr Duration kScrubTimeout = 90s;
 
@@ -104,12 +105,18 @@ class SeedExecution {
     if (oracle_.has_missing_drive()) simulation_.run_for(5s);
   }
 
+  bool wait_for_availability() {
+    return expect_ok("healing", "the cluster is unavailable", operator_.wait_for_availability());
+  }
+
   // The groups must serve without a target that never returns. Full redundancy may need its replacement.
   void replace_destroyed_targets() {
     if (std::ranges::none_of(cluster_.targets, &Node::is_destroyed)) return;
-    if (!expect_ok("healing", "the cluster is unavailable", operator_.wait_for_availability())) return;
+    if (!wait_for_availability()) return;
     for (ClientMachine& client : clients_) client.start_burst();
     simulation_.run_for(1s);
+    // A daemon starts only once its volumes serve, and a merge may have found damage that needs the operator.
+    if (!run_until_idle(kMaxIoLatency) && !wait_for_availability()) return;
     if (wait_for_io_timeouts()) operator_.replace_destroyed_targets();
   }
 
@@ -118,17 +125,20 @@ class SeedExecution {
     oracle_.inspect_groups();
   }
 
+  bool run_until_idle(Duration timeout) {
+    return simulation_.run_until([this] { return std::ranges::all_of(clients_, &ClientMachine::is_idle); },
+                                 timeout);
+  }
+
   bool wait_for_idle_clients() {
-    if (simulation_.run_until([this] { return std::ranges::all_of(clients_, &ClientMachine::is_idle); },
-                              120s))
-      return true;
+    if (run_until_idle(120s)) return true;
     context_.report_violation("healing", "a request, attach or detach of a client does not return");
     return false;
   }
 
   // Every call must also return while a volume cannot be served.
   bool wait_for_io_timeouts() {
-    context_.min_nbd_request_timeout = 30s;  // The default of Linux.
+    context_.min_nbd_request_timeout = kMaxIoLatency;
     const bool are_idle = wait_for_idle_clients();
     context_.min_nbd_request_timeout = {};
     return are_idle;
@@ -387,7 +397,7 @@ class SeedExecution {
       const Duration end_time(operation.response_ns);
       const Duration latency =
           end_time - start_time - owners[operation.attachment_id]->get_excluded_time(start_time, end_time);
-      if (latency > 10s) context_.report_violation("G5", format_operation(operation));
+      if (latency > kMaxIoLatency) context_.report_violation("G5", format_operation(operation));
     }
   }
 
