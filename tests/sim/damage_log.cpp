@@ -208,13 +208,15 @@ bool DamageLog::try_record_power_loss(const TargetNode& target) {
 
 void DamageLog::replace_metadata(MetadataContent content) {
   replaced_revision_ = std::max(replaced_revision_.value_or(0), get_stored_revision());
+  is_metadata_restored_ = !content.empty();
   cluster_.metadata.content = std::move(content);
   for (Event& event : events_) event.witnessed_incarnation.reset();
   sealed_start_counts_.clear();
 }
 
 bool DamageLog::try_replace_metadata(MetadataContent content) {
-  auto state = std::tie(replaced_revision_, cluster_.metadata.content, events_, sealed_start_counts_);
+  auto state = std::tie(replaced_revision_, is_metadata_restored_, cluster_.metadata.content, events_,
+                        sealed_start_counts_);
   const auto previous_state = std::apply([](const auto&... values) { return std::tuple(values...); }, state);
   return try_change([&] { replace_metadata(std::move(content)); }, [&] { state = previous_state; });
 }
@@ -298,7 +300,18 @@ bool DamageLog::has_lost_commits(GroupId group_id, const std::string& drive_uuid
   return std::ranges::any_of(list_open_events(group_id, drive_uuid), &Event::has_lost_commits);
 }
 
+bool DamageLog::has_ever_lost_commits(GroupId group_id) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return event.has_lost_commits && event.kind != DamageKind::kErasure &&
+           find_serving_replica(group_id, event.drive_uuid) != nullptr;
+  });
+}
+
 bool DamageLog::is_restored(GroupId group_id, const std::string& drive_uuid) const {
+  return std::ranges::count(list_open_events(group_id, drive_uuid), DamageKind::kRestore, &Event::kind) > 0;
+}
+
+bool DamageLog::is_reverted(GroupId group_id, const std::string& drive_uuid) const {
   return std::ranges::any_of(list_open_events(group_id, drive_uuid), [](const Event* event) {
     return event->has_lost_commits && can_revert(event->kind);
   });
@@ -311,6 +324,16 @@ bool DamageLog::has_lost_version(const Disk& disk, const BlockRange& block) {
         const bool is_known = get_image(disk).find_version(block).has_value();
         return shows_older_version(is_known ? get_image(disk) : event->image, event->previous_image, block);
       });
+}
+
+Version DamageLog::find_highest_version(const BlockRange& block) {
+  std::optional<Version> version;
+  for (const Event& event : events_) version = std::max(version, event.previous_image.find_version(block));
+  for (const TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks)
+      version = std::max(version, get_image(*disk).find_version(block));
+  }
+  return version.value_or(Version());
 }
 
 bool DamageLog::was_corrupted(const BlockRange& block) const {
@@ -333,7 +356,7 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
     return image.can_open && image.is_intact(block) ? CopyState::kCurrent : CopyState::kDamaged;
   const GroupId group_id = block.segment.group_id;
   const std::string& drive_uuid = get_drive_uuid(disk);
-  if (!is_restored(group_id, drive_uuid)) return CopyState::kDamaged;
+  if (!is_reverted(group_id, drive_uuid)) return CopyState::kDamaged;
   const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
   bool is_witnessed = false;
   for (const Event* event : list_open_events(group_id, drive_uuid)) {
@@ -378,18 +401,32 @@ bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange&
   return true;
 }
 
-bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids) {
-  const auto is_reverted = [&](const std::string& drive_uuid) {
+bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
+                                 bool ignores_destroyed_targets) {
+  const auto hides_version = [&](const std::string& drive_uuid) {
     return get_copy_state(drive_uuid, block) == CopyState::kReverted;
   };
   const auto has_copy_or_witness = [&](const pb::Replica& replica) {
+    if (ignores_destroyed_targets && get_target(replica).is_destroyed) return false;
     const CopyState state = get_copy_state(replica.drive_uuid(), block);
     return state == CopyState::kRevertedWithWitness ||
            (state == CopyState::kCurrent && has_newest_version(replica, block));
   };
   const auto records = records_.find(block.segment.group_id);
-  return records != records_.end() && std::ranges::any_of(reverted_uuids, is_reverted) &&
+  return records != records_.end() && std::ranges::any_of(reverted_uuids, hides_version) &&
          std::ranges::none_of(records->second.rbegin()->second.replicas(), has_copy_or_witness);
+}
+
+std::set<std::string> DamageLog::list_undetectable_drives() {
+  std::set<std::string> drive_uuids;
+  for (const Event& event : events_) {
+    if (!event.has_lost_commits || !can_revert(event.kind) || event.drive_uuid.empty()) continue;
+    if (std::ranges::any_of(get_working_set(), [&](const BlockRange& block) {
+          return is_excluded_case(block, {event.drive_uuid}, true);
+        }))
+      drive_uuids.insert(event.drive_uuid);
+  }
+  return drive_uuids;
 }
 
 bool DamageLog::has_kept_counter(const Event& event) const {
@@ -401,17 +438,21 @@ bool DamageLog::has_kept_counter(const Event& event) const {
 }
 
 // A change of the metadata is a write too. Its copies are the record in the store and the revision on the
-// drives.
+// drives. An erased store, like a blank drive, is damaged but does not show earlier content.
 bool DamageLog::is_metadata_change_lost() {
   if (events_.empty() || !is_metadata_replaced()) return false;
   const uint64_t revision = get_stored_revision();
   bool has_damaged_copy = false;
+  bool has_reverted_copy = is_metadata_restored_;
   for (const Event& event : events_) {
     if (event.previous_image.metadata_revision <= revision) continue;
     if (has_kept_counter(event)) return false;
     has_damaged_copy = true;
+    has_reverted_copy |= can_revert(event.kind) && event.image.can_open &&
+                         event.image.metadata_revision < event.previous_image.metadata_revision;
   }
-  return has_damaged_copy && std::ranges::none_of(cluster_.targets, [&](const TargetNode& target) {
+  return has_damaged_copy && has_reverted_copy &&
+         std::ranges::none_of(cluster_.targets, [&](const TargetNode& target) {
            return std::ranges::any_of(target.disks, [&](const std::shared_ptr<Disk>& disk) {
              return get_image(*disk).can_open && get_image(*disk).metadata_revision > revision;
            });

@@ -79,9 +79,17 @@ class DamageLog {
   // The drive was restored or has lost commits, and has not caught up with the group since.
   bool has_lost_commits(GroupId group_id, const std::string& drive_uuid) const;
   // The same, but only for a return to earlier content.
+  bool is_reverted(GroupId group_id, const std::string& drive_uuid) const;
+  // The same, but only for a restored image or a clone, of which an operator knows.
   bool is_restored(GroupId group_id, const std::string& drive_uuid) const;
+  // A drive that has served the group has lost commits, at any time.
+  bool has_ever_lost_commits(GroupId group_id) const;
+  // The reverted drives that form the excluded case once the destroyed targets count as damaged.
+  std::set<std::string> list_undetectable_drives();
   // A fault has taken a version of `block` from `disk`, which now shows an older one.
   bool has_lost_version(const Disk& disk, const BlockRange& block);
+  // The highest version of `block` that a drive has now, or had before a fault.
+  Version find_highest_version(const BlockRange& block);
   // A fault has corrupted a copy of `block`, at any time.
   bool was_corrupted(const BlockRange& block) const;
   // A fault has left the drive without the version of `block`, at any time.
@@ -121,7 +129,8 @@ class DamageLog {
   CopyState get_disk_state(const Disk& disk, const BlockRange& block);
   CopyState get_copy_state(const std::string& drive_uuid, const BlockRange& block);
   bool has_newest_version(const pb::Replica& replica, const BlockRange& block);
-  bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids);
+  bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
+                        bool ignores_destroyed_targets = false);
   bool is_metadata_change_lost();
   bool is_excluded_case();
   bool try_change(const std::function<void()>& change, const std::function<void()>& undo);
@@ -133,6 +142,7 @@ class DamageLog {
   std::map<const TargetNode*, uint64_t> power_loss_start_counts_;  // At the last power loss.
   std::map<const TargetNode*, uint64_t> sealed_start_counts_;
   std::optional<uint64_t> replaced_revision_;  // The highest that a replacement has taken from the metadata.
+  bool is_metadata_restored_ = false;          // The last replacement was a backup, and not an erasure.
   std::vector<BlockRange> working_set_;
   std::map<uint64_t, std::vector<BlockRange>> volume_blocks_;  // By volume id, then by block index.
   std::set<const Disk*> unidentified_disks_;  // No superblock has been read since their last damage.

@@ -12,6 +12,7 @@
 namespace twinblock::sim {
 
 class FaultInjector;
+class LossOracle;
 
 // All of these outlive the extensions.
 struct RunComponents {
@@ -19,6 +20,7 @@ struct RunComponents {
   Cluster& cluster;
   std::deque<ClientMachine>& clients;
   FaultInjector& injector;
+  LossOracle& oracle;
 };
 
 // One instance per run, constructed before the cluster has started. The methods are called in this order,

@@ -14,7 +14,7 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
       oracle_(oracle),
       admin_tasks_(cluster.get_administrator()) {
   for (const auto& [name, type] : get_extension_types())
-    extensions_.push_back(type.create({context, cluster, clients, *this}));
+    extensions_.push_back(type.create({context, cluster, clients, *this, oracle}));
   select_faults();
   cluster.metadata.transaction_observer = [this] {
     context_.fire_trigger(Trigger::kCommit);

@@ -124,7 +124,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     are_all_damaged &= is_damaged;
     disks.push_back(disk);
   }
-  if (disks.empty()) return allow_group_loss(group_id);
+  if (disks.empty()) return record_group_loss(group_id);
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
     std::set<std::optional<Version>> damaged_versions;
     size_t intact_count = 0;
@@ -151,13 +151,11 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
 }
 
 void LossOracle::inspect_groups() {
-  for (const auto& [group_id, records] : damage_.get_active_records()) {
-    if (!lost_groups_.contains(group_id)) inspect_group(get_record(group_id));
-  }
+  for (const auto& [group_id, records] : damage_.get_active_records()) inspect_group(get_record(group_id));
 }
 
 bool LossOracle::may_be_unreadable(const BlockRange& block) const {
-  if (lost_groups_.contains(block.segment.group_id)) return true;
+  if (may_be_lost_in_salvage(block)) return true;
   if (are_torn_blocks_allowed_ && torn_blocks_.contains(block)) return true;
   // A damaged map page also covers the blocks between and after the written ones.
   if (!std::ranges::binary_search(damage_.get_working_set(), block)) {
@@ -172,6 +170,16 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
   return versions != damaged_blocks_.end() && std::ranges::any_of(versions->second, [&](const auto& entry) {
            return entry.second.empty() || std::ranges::any_of(entry.second, is_lost_too);
          });
+}
+
+bool LossOracle::may_fail_write(const history::Operation& operation) const {
+  const BlockRange* block = damage_.find_block(operation);
+  if (block == nullptr) return false;
+  const bool reads_block = operation.sector_mask != history::kAllSectors ||
+                           operation.kind == history::OperationKind::kCompareAndWrite;
+  return damage_.has_ever_lost_commits(block->segment.group_id) ||
+         (reads_block &&
+          (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
 }
 
 bool LossOracle::may_hide_epoch(GroupId group_id) {
@@ -298,6 +306,12 @@ std::set<std::string> LossOracle::list_restored_drives(GroupId group_id) {
       drive_uuids.insert(replica.drive_uuid());
   }
   return drive_uuids;
+}
+
+bool LossOracle::has_reverted_drive(GroupId group_id) {
+  return std::ranges::any_of(list_past_replicas(group_id), [&](const pb::Replica& replica) {
+    return find_disk(replica) != nullptr && damage_.is_reverted(group_id, replica.drive_uuid());
+  });
 }
 
 // A write that a power loss has torn was neither acknowledged nor read. One that a fault has damaged may have

@@ -15,6 +15,9 @@ class LossOracle {
   void inspect_groups();
 
   bool may_be_unreadable(const BlockRange& block) const;
+  // The write needs the content of a block that may be unreadable now, or its attachment may refuse the group
+  // because a replica has lost commits (C5).
+  bool may_fail_write(const history::Operation& operation) const;
   // Only a former replica may have it intact.
   bool may_await_repair(const BlockRange& block) const { return damaged_blocks_.contains(block); }
   // The members hold different data, and one of them is damaged or restored.
@@ -43,16 +46,32 @@ class LossOracle {
 
   // The present drives about which `cluster confirm-drives`, or its --accept-torn-blocks, would be false.
   std::set<std::string> list_restored_drives(GroupId group_id);
+  // The same, and those whose last commit a zeroed sector has hidden.
+  bool has_reverted_drive(GroupId group_id);
   std::set<std::string> list_drives_with_damaged_tail();
 
   // The operator could not make the statement that would have kept these blocks.
   void allow_torn_blocks() { are_torn_blocks_allowed_ = true; }
-  void allow_group_loss(GroupId group_id) { lost_groups_.insert(group_id); }
+  // The group has no in_sync replica, and may lose the blocks that its other replicas cannot prove current.
+  void record_group_loss(GroupId group_id) { record_group_loss(group_id, find_salvage_sources(group_id)); }
+  // Any block may have been written in an epoch that no reachable drive has stored.
+  void record_unproven_group(GroupId group_id) { record_group_loss(group_id, {}); }
 
   // The facts about each replica on which the decisions depend.
   std::string describe_group(GroupId group_id);
 
  private:
+  struct SalvageSources {
+    std::vector<std::pair<const Disk*, uint32_t>> syncing_disks;  // Each with its join epoch.
+    // Each has all acknowledged writes that the syncing replicas have not received.
+    std::vector<const Disk*> former_disks;
+  };
+
+  SalvageSources find_salvage_sources(GroupId group_id);
+  bool can_salvage(const SalvageSources& sources, const BlockRange& block);
+  void record_group_loss(GroupId group_id, const SalvageSources& sources);
+  bool may_be_lost_in_salvage(const BlockRange& block) const;
+
   pb::GroupRecord get_record(GroupId group_id) const;
   // Each drive that an epoch of the group has named.
   std::vector<pb::Replica> list_past_replicas(GroupId group_id) const;
@@ -71,6 +90,8 @@ class LossOracle {
   DamageLog& damage_;
   const Scenario& scenario_;
   std::set<GroupId> lost_groups_;
+  std::set<GroupId> groups_without_history_;    // No replica can prove that a block was never written.
+  std::map<BlockRange, bool> salvaged_blocks_;  // The working set of `lost_groups_`; true if it may be lost.
   // For each damaged version, the other drives that held it intact and settled, and can therefore repair it.
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
   std::set<BlockRange> torn_blocks_;

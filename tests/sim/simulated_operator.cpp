@@ -198,6 +198,11 @@ bool SimulatedOperator::confirm_drives(const pb::ClusterStatus& status, bool acc
   std::set<std::string> drive_uuids = list_restored_drives(status);
   if (accepts_torn_blocks) drive_uuids.merge(oracle_.list_drives_with_damaged_tail());
   if (erase_drives(drive_uuids)) return true;
+  // No operator knows of a zeroed sector. Here the command would complete the excluded case.
+  if (erase_drives(damage_.list_undetectable_drives())) {
+    context_.count_event("total.withdrawn_confirmations");
+    return true;
+  }
   pb::AdminRequest request;
   request.mutable_confirm_drives()->set_accept_torn_blocks(accepts_torn_blocks);
   run_command(accepts_torn_blocks ? "accept_torn_blocks" : "confirm_drives", request);
@@ -218,8 +223,7 @@ bool SimulatedOperator::accept_unproven_groups(const pb::Problem& problem) {
   const auto has_last_epoch = [this](uint32_t id) {
     const auto records = damage_.get_active_records().find(GroupId{id});
     // A restored replica has held newer data, even within the last epoch.
-    return oracle_.list_restored_drives(GroupId{id}).empty() &&
-           records != damage_.get_active_records().end() &&
+    return !oracle_.has_reverted_drive(GroupId{id}) && records != damage_.get_active_records().end() &&
            records->second.rbegin()->first == Epoch{damage_.get_stored_group(GroupId{id}).active().epoch()};
   };
   if (!std::ranges::all_of(problem.group_ids(), has_last_epoch)) return false;
@@ -230,7 +234,13 @@ bool SimulatedOperator::accept_unproven_groups(const pb::Problem& problem) {
 }
 
 bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
-  for (const uint32_t id : problem.group_ids()) oracle_.allow_group_loss(GroupId{id});
+  for (const uint32_t id : problem.group_ids()) {
+    if (damage_.get_stored_group(GroupId{id}).is_unproven() && oracle_.may_hide_epoch(GroupId{id})) {
+      oracle_.record_unproven_group(GroupId{id});
+    } else {
+      oracle_.record_group_loss(GroupId{id});
+    }
+  }
   for (const std::string& name : problem.volumes()) {
     pb::AdminRequest request;
     request.mutable_salvage_volume()->set_name(name);
@@ -242,9 +252,11 @@ bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
 // Metadata that may be a backup is erased instead, and then recovered from the drives.
 bool SimulatedOperator::confirm_metadata(const pb::ClusterStatus& status, pb::WaitCause cause) {
   if (damage_.is_metadata_replaced() && !has_erased_metadata_) {
-    // The metadata may be the only witness against these drives.
-    erase_drives(list_restored_drives(status));
-    damage_.replace_metadata({});
+    if (!damage_.try_replace_metadata({})) {
+      // The metadata is the last witness against a drive.
+      damage_.replace_metadata({});
+      erase_drives(damage_.list_undetectable_drives());
+    }
     spdlog::info("OPERATOR erases the metadata");
     context_.count_operator_action("erase_metadata");
     for (Node& manager : cluster_.managers) manager.crash();

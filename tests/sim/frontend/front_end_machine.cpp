@@ -33,6 +33,7 @@ struct ReplyCollector final : StreamHandler {
 FrontEndMachine::FrontEndMachine(const RunComponents& components, size_t client_index)
     : context_(components.context),
       cluster_(components.cluster),
+      oracle_(components.oracle),
       client_(components.clients.at(client_index)),
       client_index_(client_index),
       host_process_(context_.simulation.add_process(fmt::format("host-{}", client_index + 1))),

@@ -4,6 +4,7 @@
 #include "sim/frontend/ambiguous_writes.h"
 #include "sim/frontend/daemon_process.h"
 #include "sim/frontend/host_session.h"
+#include "sim/loss_oracle.h"
 
 namespace twinblock::sim {
 
@@ -25,6 +26,10 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
     client_.add_excluded_time(start_time, context_.get_elapsed_time());
   }
   bool is_draining() const override;
+  TimePoint get_daemon_time() const override { return client_.get_process().get_time(); }
+  bool may_fail_write(const history::Operation& operation) const override {
+    return oracle_.may_fail_write(operation);
+  }
   AmbiguousWrites& get_ambiguous_writes() override { return ambiguous_writes_; }
   std::vector<RequestPointer>& get_writes(const std::string& volume_name) override {
     return writes_[volume_name];
@@ -60,6 +65,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
 
   RunContext& context_;
   Cluster& cluster_;
+  const LossOracle& oracle_;
   ClientMachine& client_;
   size_t client_index_;
   Process& host_process_;

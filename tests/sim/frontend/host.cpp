@@ -162,10 +162,11 @@ void Host::check_continuity(const HostRequest& request, Status& status, Duration
   }
   // A late error can be from a detach that a crash has interrupted, after which the export works again.
   if (!request.connections.back()->is_open(HostConnection::Side::kDaemon)) return;
-  if (request.overlaps_write || get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE ||
-      context_.scenario.damage_scope != DamageScope::kNone || context_.counters.contains("fault.clock")) {
-    return;
-  }
+  if (request.overlaps_write || get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE) return;
+  if (std::ranges::any_of(request.operations, [this](const history::Operation* operation) {
+        return target_.observer.may_fail_write(*operation);
+      }))
+    return context_.count_event("front_end.write_failed_by_data_loss");
   context_.report_violation(
       "continuity",
       fmt::format(
@@ -197,9 +198,9 @@ Task<Status> Host::execute_request(RequestPointer request) {
   while (!status && can_resend(*request)) {
     if (!co_await wait_until_connected()) break;
     if (!request->connections.empty()) target_.observer.exclude_time_since(submission_time);
-    const TimePoint start_time = process_.get_time();
+    const TimePoint start_time = target_.observer.get_daemon_time();
     status = co_await transmit_request(request);
-    if (status) check_continuity(*request, *status, process_.get_time() - start_time);
+    if (status) check_continuity(*request, *status, target_.observer.get_daemon_time() - start_time);
   }
   if (!status) {
     co_await wait_for_daemon_close(request);

@@ -58,6 +58,10 @@ class ExportObserver {
   virtual void exclude_time_since(Duration start_time) = 0;
   // Whether a planned restart defers NVMe commands to the next process.
   virtual bool is_draining() const = 0;
+  // The clock that the IO timeout uses, which a fault may step or speed up.
+  virtual TimePoint get_daemon_time() const = 0;
+  // Whether the injected faults explain a "data loss" error for one block of a write.
+  virtual bool may_fail_write(const history::Operation& operation) const = 0;
   virtual AmbiguousWrites& get_ambiguous_writes() = 0;
   // Includes the writes in flight of all hosts of the machine.
   virtual std::vector<RequestPointer>& get_writes(const std::string& volume_name) = 0;
