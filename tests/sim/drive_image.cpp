@@ -34,8 +34,12 @@ class Inspection {
 
  private:
   Task<DriveImage> read_blocks(std::span<const BlockRange> blocks) {
+    const std::set<uint64_t> unreadable_offsets = disk_->get_unreadable_offsets();
     const auto store = co_await open_block_store(process_, *drive_, {});
     if (!store.is_ok()) co_return DriveImage();
+    // Opening rewrites the last record, which repairs an unreadable sector of zeros. A running target does
+    // not.
+    for (const uint64_t offset_bytes : unreadable_offsets) disk_->make_unreadable(offset_bytes);
     const StoreStatistics statistics = (*store)->get_statistics();
     const Result<DriveRecords> records = decode_records((*store)->get_records());
     if (!records.is_ok()) co_return DriveImage();

@@ -64,6 +64,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   void flip_bit(uint64_t offset_bytes, int bit_index = 0);
   // Reads of the sector that contains `offset_bytes` fail until it is written again.
   void make_unreadable(uint64_t offset_bytes);
+  const std::set<uint64_t>& get_unreadable_offsets() const { return unreadable_offsets_; }
 
   const std::string& get_path() const { return path_; }
   // Increases whenever the content or its durable part may have changed.
