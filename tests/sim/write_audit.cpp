@@ -158,21 +158,25 @@ void WriteAudit::add_sample(SampleSet& set, const SentWrite& write, const pb::Gr
   Sample& sample = set.samples[index] = {write, record, context_.get_elapsed_time()};
   for (const pb::Replica& replica : record.replicas()) {
     if (damage_.has_damage(replica.drive_uuid())) sample.damaged_targets.insert(replica.target_name());
+    if (damage_.has_lost_commits(write.range.segment.group_id, replica.drive_uuid()))
+      sample.reverted_targets.insert(replica.target_name());
   }
+  sample.was_block_corrupted = damage_.was_corrupted(write.range);
   for (const TargetNode& target : cluster_.targets) {
+    sample.was_power_lost |= damage_.has_lost_power(target);
     for (const std::shared_ptr<Disk>& disk : target.disks) sample.disks.push_back(disk->clone());
   }
 }
 
-Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
-  ReplicaRuns runs;
+Task<WriteAudit::RecoveredBlock> WriteAudit::recover_block(const Sample& sample) {
+  RecoveredBlock block{.skipped_targets = sample.damaged_targets};
   for (const std::shared_ptr<Disk>& disk : sample.disks) {
     disk->lose_power(Disk::PowerLoss::kLoseAll);
     const std::unique_ptr<Drive> drive = disk->open(cluster_.get_administrator());
     const Result<DriveIdentity> identity = co_await read_drive_identity(*drive);
     const pb::Replica* replica =
         identity.is_ok() ? find_replica(sample.record, identity->drive_uuid) : nullptr;
-    if (replica == nullptr || sample.damaged_targets.contains(replica->target_name())) continue;
+    if (replica == nullptr || sample.reverted_targets.contains(replica->target_name())) continue;
     const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
     // A later write to the block may have been torn. That of the sample then has to be its previous content.
     if (!store.is_ok()) continue;
@@ -180,20 +184,29 @@ Task<WriteAudit::ReplicaRuns> WriteAudit::recover_block(const Sample& sample) {
     std::ignore = co_await (*store)->read(sample.write.range, ReadMode::kMetadata, content);
     const bool is_torn = !content.runs.empty() && content.runs.front().has_flag(kRunTorn);
     std::ignore = co_await (*store)->roll_back_commits_after(0);
-    if ((co_await (*store)->read(sample.write.range, ReadMode::kData, content)).is_ok()) {
-      runs.emplace_back(replica, content.runs.empty() ? BlockRun{} : content.runs.front());
-      if (is_torn) runs.back().second.flags |= kRunTorn;
-    }
+    if (!(co_await (*store)->read(sample.write.range, ReadMode::kData, content)).is_ok()) continue;
+    BlockRun run = content.runs.empty() ? BlockRun{} : content.runs.front();
+    if (is_torn) run.flags |= kRunTorn;
+    const bool shows_damage = (run.flags & (kRunDamaged | kRunSuspect | kRunTorn)) != 0 ||
+                              (*store)->get_statistics().discarded_record_count > 0;
+    if (shows_damage && sample.damaged_targets.contains(replica->target_name())) continue;
+    block.skipped_targets.erase(replica->target_name());
+    block.runs.emplace_back(replica, run);
   }
-  co_return runs;
+  co_return block;
 }
 
 void WriteAudit::check_durability(const Sample& sample) {
   context_.count_event("check.G1");
-  std::set<std::string> durable_targets = sample.damaged_targets;
-  for (const auto& [replica, run] : context_.simulation.run_task(recover_block(sample))) {
-    // The newer version that superseded the write may have come from a damaged drive.
-    const bool may_be_damaged = !sample.damaged_targets.empty() && run.version > sample.write.version;
+  const RecoveredBlock block = context_.simulation.run_task(recover_block(sample));
+  context_.count_event("total.skipped_damaged_copies", block.skipped_targets.size());
+  context_.count_event("check.G1_on_damaged_drive",
+                       sample.damaged_targets.size() - block.skipped_targets.size());
+  std::set<std::string> durable_targets = block.skipped_targets;
+  for (const auto& [replica, run] : block.runs) {
+    // R8: the newer version that superseded the write may have come from a damaged copy.
+    const bool may_be_damaged =
+        (sample.was_block_corrupted || !block.skipped_targets.empty()) && run.version > sample.write.version;
     if (is_newer(run, {}) && (may_be_damaged || !run.has_flag(kRunDamaged)) &&
         run.version >= sample.write.version) {
       durable_targets.insert(replica->target_name());
@@ -217,14 +230,16 @@ void WriteAudit::check_fenced_write(const Sample& sample) {
   const pb::Replica* holder = nullptr;
   const pb::Replica* lacking_replica = nullptr;
   bool is_torn_everywhere = true;
-  for (const auto& [replica, run] : context_.simulation.run_task(recover_block(sample))) {
+  const RecoveredBlock block = context_.simulation.run_task(recover_block(sample));
+  for (const auto& [replica, run] : block.runs) {
     if (!is_in_sync(*replica)) continue;
     is_torn_everywhere &= run.has_flag(kRunTorn);
     if (run.version == sample.write.version) holder = replica;
     if (run.version < sample.write.version) lacking_replica = replica;
   }
   // All replicas then agree that the block is unreadable, whatever its previous content.
-  if (holder == nullptr || lacking_replica == nullptr || is_torn_everywhere) return;
+  if (is_torn_everywhere && (sample.was_block_corrupted || sample.was_power_lost)) return;
+  if (holder == nullptr || lacking_replica == nullptr) return;
   context_.report_violation(
       "G3", fmt::format("at the report of its fence, at {} ns, write {:x} was on {} but not on {}",
                         sample.time.count(), sample.write.write_id, holder->target_name(),

@@ -44,18 +44,25 @@ class WriteAudit {
     Duration time{};
     std::vector<std::shared_ptr<Disk>> disks;
     std::set<std::string> damaged_targets;  // A fault has changed the content of their replicas' drives.
+    std::set<std::string>
+        reverted_targets;              // Those of them from which it may have taken a version of the block.
+    bool was_block_corrupted = false;  // On any drive.
+    bool was_power_lost = false;       // By any target.
   };
   // A uniform selection, because recovering a disk costs as much as many requests.
   struct SampleSet {
     std::vector<Sample> samples;
     size_t candidate_count = 0;
   };
-  using ReplicaRuns = std::vector<std::pair<const pb::Replica*, BlockRun>>;
+  struct RecoveredBlock {
+    std::vector<std::pair<const pb::Replica*, BlockRun>> runs;
+    std::set<std::string> skipped_targets;  // An injected fault has made their copies unreadable or older.
+  };
 
   void observe_completion(const history::Operation& operation);
   void observe_fence(const history::FenceEvent& fence);
   void add_sample(SampleSet& set, const SentWrite& write, const pb::GroupRecord& record);
-  Task<ReplicaRuns> recover_block(const Sample& sample);
+  Task<RecoveredBlock> recover_block(const Sample& sample);
   void check_durability(const Sample& sample);
   void check_fenced_write(const Sample& sample);
 
