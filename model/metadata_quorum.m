@@ -19,6 +19,7 @@ const
   M2_TERM_IDS: true;
   M2_EXTRA_VOTER: true;
   M2_ALL_VOTERS: true;  -- One extra voter makes up for only one restored target.
+  M2_ALL_TARGETS: true;  -- A target without a vote can hold a replica.
   M3_OLD_MAJORITY: true;
   M3_NEW_MAJORITY: true;
   M4_PROPOSED_MEMBERS: true;
@@ -85,7 +86,8 @@ begin
     continuous[t] := counted[t] & (has_followed_leader[t] | !M2_EXTRA_VOTER);
   end;
   half_count := count_members(voters) / 2;
-  return count_members(continuous) > half_count | count_members(counted) = count_members(voters) |
+  return count_members(continuous) > half_count |
+         (count_members(counted) = count_members(voters) & (count_members(registered) = TARGET_COUNT | !M2_ALL_TARGETS)) |
          (!M2_ALL_VOTERS & count_members(counted) > half_count + 1);
 end;
 

@@ -44,19 +44,6 @@ bool has_diverged(const ClusterState& state, const pb::RegisterShard& registrati
          std::prev(next_term)->term_id() != registration.metadata_term_id();
 }
 
-// Precondition: the drive has not registered in its new incarnation.
-bool matches_seal(ClusterState& state, const pb::DriveInventory& inventory) {
-  const Drive* drive = state.find_drive(inventory.report().drive_uuid());
-  const auto& starts = inventory.history().starts();
-  if (drive == nullptr || starts.size() < 2) return false;
-  const uint64_t incarnation = drive->stored->incarnation();
-  return starts[starts.size() - 2].incarnation() == incarnation &&
-         std::ranges::any_of(drive->stored->witnesses(), [&](const pb::CommitWitness& witness) {
-           return witness.is_final() && witness.incarnation() == incarnation &&
-                  witness.commit_sequence() <= get_retained_sequence(inventory.history(), incarnation);
-         });
-}
-
 // Whether `incarnation` of the drive is in_sync, and no other in_sync replica of the group is running.
 bool is_last_running_copy(const Group& group, const Drive& drive, uint64_t incarnation) {
   const pb::Replica* replica = group.find_assignment(drive.get_uuid())->replica;
@@ -218,12 +205,14 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   shard.index = registration.shard_index();
   shard.shard_count = registration.shard_count();
   shard.protocol_version = sessions_.get_protocol_version(id);
-  shard.vote = {
-      .has_revision = registration.highest_metadata_revision() != 0,
-      .has_followed_leader = registration.has_followed_leader(),
-      .matches_seals = std::ranges::all_of(registration.drives(), [&](const pb::DriveInventory& inventory) {
-        return matches_seal(state_, inventory);
-      })};
+  shard.vote = {.has_revision = registration.highest_metadata_revision() != 0,
+                .has_followed_leader = registration.has_followed_leader()};
+  for (const pb::DriveInventory& inventory : registration.drives()) {
+    const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
+    if (!target.replaced_incarnation && drive != nullptr && drive->target == &target &&
+        drive->stored->incarnation() != shard.incarnation)
+      target.replaced_incarnation = drive->stored->incarnation();
+  }
   shard.address = registration.address();
   target.shards[shard.index] = &shard;
   spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,

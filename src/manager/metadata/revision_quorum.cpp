@@ -22,8 +22,7 @@ constexpr uint32_t kMaxExtraEpochGap = 256;
 // What a target's registration says about the metadata, in increasing order of weight.
 enum class Evidence : uint8_t {
   kNone,        // It is absent or blank.
-  kDrivesOnly,  // It has followed no leader since it started, so its drives may have been restored.
-  kSealed,      // As before, but the metadata has a seal for each of its drives.
+  kDrivesOnly,  // It has followed no leader since it started, and a drive may be restored or absent.
   kContinuous,
 };
 
@@ -58,21 +57,47 @@ bool is_stopping(const Target& target) {
                              [](const auto& entry) { return entry.second->stored->is_stopping(); });
 }
 
+// Any shard may have been the one that voted.
+bool has_all_shards(const Target& target) {
+  return !target.shards.empty() && target.shards.size() >= target.shards.begin()->second->shard_count;
+}
+
+// The host's revision counters of the remaining drives may lack the last vote.
+bool has_restarted_without_drive(const Target& target) {
+  return std::ranges::any_of(target.drives, [&](const auto& entry) {
+    return entry.second->shard == nullptr &&
+           entry.second->stored->incarnation() == target.replaced_incarnation;
+  });
+}
+
 Evidence get_evidence(const Target* target) {
-  if (target == nullptr) return Evidence::kNone;
+  if (target == nullptr || !has_all_shards(*target)) return Evidence::kNone;
   bool has_revision = false;
-  bool has_followed_leader = true;
-  bool matches_seals = true;
+  bool has_followed_leader = !has_restarted_without_drive(*target);
   for (const auto& [index, shard] : target->shards) {
-    // Any shard may have been the one that voted.
-    if (target->shards.size() < shard->shard_count) return Evidence::kNone;
     has_revision |= shard->vote.has_revision;
     has_followed_leader &= shard->vote.has_followed_leader;
-    matches_seals &= shard->vote.matches_seals;
   }
   if (!has_revision) return Evidence::kNone;
-  if (has_followed_leader || !is_rule_enabled(ProtocolRule::kM2ExtraVoter)) return Evidence::kContinuous;
-  return matches_seals ? Evidence::kSealed : Evidence::kDrivesOnly;
+  const bool is_confirmed =
+      std::ranges::all_of(target->shards, [](const auto& entry) { return entry.second->vote.is_confirmed; });
+  return has_followed_leader || is_confirmed || !is_rule_enabled(ProtocolRule::kM2ExtraVoter)
+             ? Evidence::kContinuous
+             : Evidence::kDrivesOnly;
+}
+
+// Whether the target, or one of its drives, may have a revision that no registration has reported.
+bool may_have_unreported_revision(const Target& target) {
+  if (!has_all_shards(target)) return true;
+  const auto has_failed_drive = [](const auto& entry) {
+    return std::ranges::count(entry.second->rejected_drives, "failed", &pb::DriveStatus::state) > 0;
+  };
+  const auto is_absent_with_replicas = [](const auto& entry) {
+    return entry.second->shard == nullptr && !entry.second->groups.empty();
+  };
+  return get_evidence(&target) != Evidence::kContinuous &&
+         (std::ranges::any_of(target.shards, has_failed_drive) ||
+          std::ranges::any_of(target.drives, is_absent_with_replicas));
 }
 
 int count_voters(const ClusterState& state, const VoterNames& names, const auto& is_counted) {
@@ -81,7 +106,6 @@ int count_voters(const ClusterState& state, const VoterNames& names, const auto&
 }
 
 bool has_evidence(const Target* target) { return get_evidence(target) != Evidence::kNone; }
-bool has_witness(const Target* target) { return get_evidence(target) >= Evidence::kSealed; }
 bool has_continuous_evidence(const Target* target) { return get_evidence(target) == Evidence::kContinuous; }
 bool can_vote(const Target* target) { return find_voting_shard(target) != nullptr; }
 
@@ -92,29 +116,22 @@ bool has_both_majorities(const ClusterState& state, const auto& is_counted) {
   return has_majority(state.voters->names()) && has_majority(state.voters->next_names());
 }
 
-// M2. One more voter makes up for one restored target. Without witnesses, any number may have been restored.
+// M2. Any number of rebooted voters may have been restored with the metadata, and then match its seals. The
+// voters may have changed since, so any other target may be the only one with a later revision.
 bool has_enough_registrations(const ClusterState& state) {
-  const auto is_sufficient = [&](const VoterNames& names) {
-    const int majority_count = get_majority_count(names);
-    return count_voters(state, names, has_continuous_evidence) >= majority_count ||
-           count_voters(state, names, has_witness) > majority_count ||
-           count_voters(state, names, has_evidence) == names.size();
+  if (!is_rule_enabled(ProtocolRule::kM2) || has_both_majorities(state, has_continuous_evidence)) return true;
+  const auto has_all_voters = [&](const VoterNames& names) {
+    return count_voters(state, names, has_evidence) == names.size();
   };
-  return !is_rule_enabled(ProtocolRule::kM2) ||
-         (is_sufficient(state.voters->names()) && is_sufficient(state.voters->next_names()));
+  return has_all_voters(state.voters->names()) && has_all_voters(state.voters->next_names()) &&
+         std::ranges::none_of(state.targets,
+                              [](const auto& entry) { return may_have_unreported_revision(entry.second); });
 }
 
 // Every trace of a later epoch may be gone although a node still has its record, so its number is not reused.
-void skip_epochs_of_restarted_groups(ClusterState& state) {
-  if (has_both_majorities(state, has_continuous_evidence)) return;
-  const auto has_restarted = [](const ReplicaAssignment& assignment) {
-    return assignment.replica != nullptr &&
-           assignment.replica->incarnation() != assignment.drive->stored->incarnation();
-  };
+void skip_epochs(ClusterState& state) {
   const uint32_t gap = kMinEpochGap + state.environment.get_random().draw_below(kMaxExtraEpochGap);
-  for (auto& [id, group] : state.groups) {
-    if (std::ranges::any_of(group.assignments, has_restarted)) state.edit_group(group).last_epoch += gap;
-  }
+  for (auto& [id, group] : state.groups) state.edit_group(group).last_epoch += gap;
 }
 
 uint64_t get_majority_revision(const ClusterState& state, const VoterNames& names) {
@@ -150,7 +167,7 @@ void RevisionQuorum::count_votes() {
   bool can_plan_epochs_again = false;
   if (!quorum.is_metadata_verified) {
     if (state_.cluster->is_stale() || !has_enough_registrations(state_)) return;
-    skip_epochs_of_restarted_groups(state_);
+    if (!has_both_majorities(state_, has_continuous_evidence)) skip_epochs(state_);
     can_plan_epochs_again = quorum.is_metadata_verified = true;
     changes_.notify_all();
   }
@@ -265,7 +282,7 @@ Task<Status> RevisionQuorum::wait_for_majority(TimePoint deadline) {
 }
 
 void RevisionQuorum::confirm_drives() {
-  for (auto& [id, shard] : state_.shards) shard.vote.has_followed_leader = true;
+  for (auto& [id, shard] : state_.shards) shard.vote.is_confirmed = true;
   count_votes();
 }
 
@@ -295,15 +312,19 @@ Result<std::set<std::string>> RevisionQuorum::confirm_metadata() {
 
 std::optional<pb::Problem> find_quorum_problem(const ClusterState& state) {
   if (state.quorum.is_metadata_verified && has_both_majorities(state, can_vote)) return std::nullopt;
-  const std::string absent_names = fmt::format("{}", fmt::join(list_absent_voters(state), ", "));
+  std::set<std::string> absent_names = list_absent_voters(state);
   pb::Problem problem;
   if (!state.quorum.is_metadata_verified && has_both_majorities(state, has_evidence)) {
+    for (const auto& [name, target] : state.targets) {
+      if (may_have_unreported_revision(target)) absent_names.insert(name);
+    }
     problem.set_wait_cause(pb::WAIT_CAUSE_RESTARTED_VOTERS);
     problem.set_description(
         "the manager changes nothing: the targets that could prove its metadata current have restarted");
-    problem.set_action(fmt::format(
-        "start {}, or run `twinblock cluster confirm-drives` if no drive was restored from an image",
-        absent_names));
+    problem.set_action(
+        fmt::format("start {} with all drives, or run `twinblock cluster confirm-drives` if no drive was "
+                    "restored from an image and the managers were not started on a backup",
+                    fmt::join(absent_names, ", ")));
     return problem;
   }
   problem.set_wait_cause(pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
@@ -314,7 +335,7 @@ std::optional<pb::Problem> find_quorum_problem(const ClusterState& state) {
   problem.set_action(fmt::format(
       "bring back {}; if they are lost for good and the managers were not started on a backup, run "
       "`twinblock cluster confirm-metadata`",
-      absent_names));
+      fmt::join(absent_names, ", ")));
   return problem;
 }
 

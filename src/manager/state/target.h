@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,7 +23,7 @@ struct ShardVote {
   // From its registration.
   bool has_revision = false;
   bool has_followed_leader = false;
-  bool matches_seals = false;  // Each of its drives has returned as it was sealed.
+  bool is_confirmed = false;  // By `confirm-drives`, after the registration.
   uint64_t requested_revision = 0;
   uint64_t stored_revision = 0;
   uint64_t drive_set_version = 0;  // Of the target list that it has been sent.
@@ -67,6 +68,8 @@ struct Target {
   std::map<std::string, Drive*> drives;
   // Whether its last session ended with a reset, which is evidence about the target and not the manager.
   bool is_known_dead = false;
+  // The incarnation that the loaded metadata had for its drives, if another one has registered them.
+  std::optional<uint64_t> replaced_incarnation;
   TimePoint registration_time;
   TimePoint restart_time;            // When a known drive last registered with a new incarnation.
   uint32_t incoming_copy_count = 0;  // The sum over its drives.

@@ -27,6 +27,12 @@ struct TargetImage {
     target.metadata_term_id = term_id;
   }
 
+  void reboot(StubTarget& target) const {
+    target.lose_power();
+    restore(target);
+    target.start();
+  }
+
   std::vector<StubDrive> drives;
   std::map<uint64_t, pb::VolumeState> volumes;
   uint64_t revision;
@@ -60,6 +66,13 @@ class QuorumTest : public MirrorFixture {
       if (target.count_replicas() == 0) result.push_back(&target);
     }
     return result;
+  }
+  std::vector<std::pair<StubTarget*, TargetImage>> save_images_except(const StubTarget& excluded_target) {
+    std::vector<std::pair<StubTarget*, TargetImage>> images;
+    for (StubTarget& target : targets) {
+      if (&target != &excluded_target) images.emplace_back(&target, target);
+    }
+    return images;
   }
   std::vector<pb::WaitCause> list_wait_causes() {
     std::vector<pb::WaitCause> causes;
@@ -193,19 +206,115 @@ TEST_F(QuorumTest, SeveralRestoredTargetsDoNotCompleteAMajority) {
   expect_former_replica_to_wait(pb::WAIT_CAUSE_RESTARTED_VOTERS);
 }
 
-TEST_F(QuorumTest, SealedClusterStartsWithOneVoterMoreThanAMajority) {
+TEST_F(QuorumTest, SealedClusterStartsWithAllTargetsOrAConfirmation) {
+  start(5);
+  for (const bool is_confirmed : {false, true}) {
+    expect_admin("stop_cluster {}");
+    crash_manager(0);
+    for (StubTarget& target : targets) TargetImage(target).reboot(target);
+    restart_manager(metadata.content, {second});
+    EXPECT_THAT(list_wait_causes(), Contains(pb::WAIT_CAUSE_RESTARTED_VOTERS));
+    if (is_confirmed) {
+      expect_admin("confirm_drives {}");
+    } else {
+      second->start();
+    }
+    EXPECT_TRUE(complete_copies(120s));
+  }
+}
+
+TEST_F(QuorumTest, SealsInABackupDoNotProveRestoredVoters) {
   start(5);
   expect_admin("stop_cluster {}");
+  simulation.run_for(1s);
+  const Snapshot backup = metadata.content;
+  const auto images = save_images_except(*second);
+  for (StubTarget& target : targets) TargetImage(target).reboot(target);
+  ASSERT_TRUE(complete_copies());
+  first->crash();
+  simulation.run_for(1s);
+  ASSERT_TRUE(complete_copies());
   crash_manager(0);
-  StubTarget& late_target = *list_targets_without_replicas()[0];
-  for (StubTarget& target : targets) {
-    target.lose_power();
-    if (&target != second && &target != &late_target) target.start();
+  for (const auto& [target, image] : images) image.reboot(*target);
+  restart_manager(backup, {second});
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_RESTARTED_VOTERS);
+  expect_recovery_with({second});
+}
+
+TEST_F(QuorumTest, RestoredVotersWaitForATargetWithoutAVote) {
+  start(4);
+  first->crash();
+  simulation.run_for(1s);
+  ASSERT_TRUE(complete_copies());
+  simulation.run_for(1s);
+  ASSERT_EQ(count_voters(), 3);
+  const Snapshot backup = metadata.content;
+  const auto images = save_images_except(*first);
+  first->start();
+  simulation.run_for(5s);
+  crash_manager(0);
+  for (const auto& [target, image] : images) image.reboot(*target);
+  restart_manager(backup, {first});
+  EXPECT_EQ(metadata.content, backup);
+  EXPECT_THAT(get_status().problems(0).action(), HasSubstr("start " + first->name));
+  first->start();
+  simulation.run_for(5s);
+  EXPECT_FALSE(managers[0].manager->is_leader());
+}
+
+enum class DriveAbsence : uint8_t { kFailedAfterReboot, kRemovedAfterReboot, kRemovedAfterCrash };
+
+class AbsentDriveTest : public QuorumTest, public testing::WithParamInterface<DriveAbsence> {};
+
+// Only the absent drive has the later revision.
+TEST_P(AbsentDriveTest, TargetDoesNotProveABackupCurrent) {
+  start(3);
+  second->drives.push_back(add_target().drives[0]);
+  second->crash();
+  second->start();
+  simulation.run_for(1s);
+  ASSERT_TRUE(complete_copies());
+  simulation.run_for(5s);
+  const Snapshot backup = metadata.content;
+  const auto images = save_images_except(targets.back());
+  expect_admin("revoke_credential { certificate_serial: 12345 }");
+  crash_manager(0);
+  const TargetImage current_image(*second);
+  std::vector<StubTarget*> absent_targets;
+  for (const auto& [target, image] : images) {
+    target->crash();
+    image.restore(*target);
+    if (GetParam() != DriveAbsence::kRemovedAfterCrash) {
+      target->lose_power();
+    } else if (target != first && target != second) {
+      absent_targets.push_back(target);
+    }
   }
-  restart_manager(metadata.content, {});
+  const auto drive =
+      std::ranges::find_if(second->drives, [](const StubDrive& entry) { return !entry.replicas.empty(); });
+  ASSERT_NE(drive, second->drives.end());
+  drive->health = pb::DRIVE_HEALTH_FAILED;
+  if (GetParam() != DriveAbsence::kFailedAfterReboot) second->drives.erase(drive);
+  for (const auto& [target, image] : images) target->start();
+  restart_manager(backup, absent_targets);
+  EXPECT_EQ(metadata.content, backup);
   EXPECT_THAT(list_wait_causes(), Contains(pb::WAIT_CAUSE_RESTARTED_VOTERS));
-  late_target.start();
-  EXPECT_TRUE(complete_copies(120s));
+  current_image.reboot(*second);
+  simulation.run_for(5s);
+  EXPECT_FALSE(managers[0].manager->is_leader());
+}
+
+INSTANTIATE_TEST_SUITE_P(EachAbsence, AbsentDriveTest,
+                         testing::Values(DriveAbsence::kFailedAfterReboot, DriveAbsence::kRemovedAfterReboot,
+                                         DriveAbsence::kRemovedAfterCrash));
+
+TEST_F(QuorumTest, RebootedMajoritySkipsTheEpochsOfEveryGroup) {
+  start(5);
+  crash_manager(0);
+  for (StubTarget* target : list_targets_without_replicas()) TargetImage(*target).reboot(*target);
+  restart_manager(metadata.content, {});
+  EXPECT_GT(get_group().epoch(), 64);
+  EXPECT_EQ(get_status().health(), "ok");
 }
 
 TEST_F(QuorumTest, BlankTargetDoesNotCompleteAMajority) {
