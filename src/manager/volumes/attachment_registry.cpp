@@ -65,7 +65,7 @@ AttachmentRegistry::AttachmentRegistry(ClusterState& state, FailureDetector& det
     unbind_attachment(attachment);
     attachments_by_node_name_[get_node_name(attachment)].ids.insert(id);
   }
-  if (state.loaded_revision != 0) id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
+  id_gap_ = state.environment.get_random().draw_below(kMaxIdGap);
   if (should_inject_fault("manager_large_attachment_ids")) id_gap_ += 128 * kMaxIdGap;
 }
 

@@ -61,7 +61,8 @@ class AttachmentRegistry {
   std::map<std::string, NodeAttachments> attachments_by_node_name_;
   std::map<VolumeId, TimePoint> eviction_request_times_;
   // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas
-  // were down, so a leader on an old backup would otherwise issue that id again.
+  // were down, so a leader on an old backup would otherwise issue that id again. So would a second
+  // history (metadata/history_id.h), whose targets would then admit the IO of a client of the first.
   uint64_t id_gap_ = 0;
   bool are_most_nodes_silent_ = false;
 };

@@ -624,6 +624,21 @@ TEST_F(QuorumTest, RecoveryDoesNotMixTwoHistories) {
   EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
 }
 
+// Volume ids, group ids and epochs repeat, so only the attachment id refuses a client of the first history.
+TEST_F(QuorumTest, SecondHistoryIssuesOtherAttachmentIds) {
+  start(2);
+  StubNode& node = add_node("a");
+  const auto first_id = attach(node, "SHARED");
+  node.connection.reset();
+  restart_manager({}, {first, second});
+  for (int count = 0; count < 2; ++count) add_target().start();
+  simulation.run_for(1s);
+  create_volume("v");
+  const auto second_id = attach(add_node("a"), "SHARED");
+  ASSERT_TRUE(first_id.is_ok() && second_id.is_ok());
+  EXPECT_NE(*first_id, *second_id);
+}
+
 TEST_F(QuorumTest, RecoveryKeepsRevocations) {
   start();
   expect_admin("revoke_credential { certificate_serial: 12345 }");
