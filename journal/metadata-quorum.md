@@ -21,7 +21,7 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 
 | Guess | Counterexample | Found by | Rule now |
 |---|---|---|---|
-| One extra voter covers restarted targets. | Two restored targets of five | Model | All voters after a power loss; one extra only with seals. |
+| One extra voter covers restarted targets. | Two restored targets of five | Model | All targets after a reboot. |
 | A crash needs the extra voter too. | Restored voters counted although their hosts' counters were ahead: 1 in 1,200 destructive seeds | Simulator | The host keeps the revision too. A crash then needs no extra voter. |
 | Revision numbers can be compared. | A restored leader legitimately reissues a number that a minority has. | Review, then the model | Each revision carries a random term id. |
 | One checksum of a target's drive set is enough. | A list from before the second shard registered refused every recovery. | Simulator | One checksum per drive; only missing ones count. |
@@ -34,6 +34,11 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | One vote of two is enough for any fence. | A backup and a restore of the survivor undid a reservation. | Simulator | Only for a detach. |
 | Epoch numbers continue after a cold start. | A backup and restored drives erased an epoch, and its number was issued again. | Simulator | A leader that counted rebooted voters skips 64 to 319 epochs. |
 | Two targets need an operator only after a failure. | A detach failed during a planned stop. | Cluster test | The stopping target gives up its vote first. |
+| Seals let a rebooted cluster start with one voter more than a majority. | A backup from the same stop has the seals that the restored drives match. | Review | Seals prove replicas, never the metadata. From five targets on, a clean start without one target now needs `confirm-drives` too. |
+| All voters are enough. | A target had lost its vote before the backup, returned, and had the only current copy: seed 528041237 | Simulator | All targets that the metadata lists. |
+| A registered target has reported its revision. | The drive with the vote fails to open, or has left the configuration. | Review | A rebooted target must bring all its drives. One that restarted without a drive counts as rebooted. |
+| Only a group with a restarted replica must skip epochs. | The only replica never opened again, and a salvage reissued its epoch: seed 502006517 with `--destroy-data` | Simulator | Every group skips. |
+| The history id keeps two histories apart. | Data requests do not carry it. Both issued volume 1, epoch 1 and attachment 1, so a partitioned client of the first could pass admission in the second. | Review of the simulator's E1 limit | The first attachment id of a history is random too, out of 2^24. |
 
 ## Cost
 
@@ -43,8 +48,9 @@ measured beside it.
 
 ## Not covered
 
-- With five or more targets: a backup from a sealed cluster, together with two voters restored to that seal, and every target
-  with a later revision absent. Seals are trusted, so this looks like a clean start.
+- The metadata and a majority of its voters are restored, no target that the backup lists has a later revision, and every target
+  added since is absent. Every message then equals that of a site power loss from which all targets return, which must need no
+  operator. The first added target that registers ends the term.
 - 4,000 seeds did not expose `m4` or `m1_revision_last` when disabled. The model does expose both.
 - Open defect, seed 410206112 at commit 3344fbf with default flags: a completed reservation change is lost. A forced recovery
   reaches only a former replica, which has the current group record but an old volume record, and gives that record a new

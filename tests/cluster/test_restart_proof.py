@@ -204,7 +204,7 @@ def test_seals_of_a_cluster_stop_survive_a_reboot(block):
     assert "not sealed" not in cluster.run("cluster", "down", cluster.directory).stdout
     cluster.erase_commit_counters()
     start_all_except(cluster, block.second)
-    wait_until(lambda: "RESTARTED_VOTERS" in json.dumps(cluster.get_status()), "the wait for all targets")
+    wait_until(lambda: "restarted_voters" in json.dumps(cluster.get_status()), "the wait for all targets")
     # Unlike `confirm-drives`, this command leaves the proof of the replica to its seal.
     cluster.run("cluster", "confirm-metadata")
     block.wait_for_problem("cold start")
