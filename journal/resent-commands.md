@@ -38,6 +38,17 @@ every client of release 1.0.0.
 So a call that has confirmed a preemption does not fail until a leader has answered its cancellation. The price is that
 it outlasts its timeout if all managers become unreachable between its two requests, or during the fence.
 
+That wait cannot be bounded. A node without a reply cannot tell a lost confirmation from a delayed one, and only a leader can
+make a delayed one harmless. These options were rejected by argument; none was built.
+
+| Option | Why not |
+|---|---|
+| A lease: the first reply carries the manager's time, and the confirmation expires by that clock | It needs equal clock rates, against G6. The manager can also pause between its check and its commit, or the commit can be delayed on the way to etcd. |
+| A status that says "outcome unknown" | A program written for release 1.0.0, and any script that tests the exit status, takes it as a failure. It then leaves the old holder in charge, which is fenced later. |
+| A third request | It moves the same wait to the third request. |
+
+The wait needs a first reply that names a conflicting attachment. A preemption that starts during an outage times out as usual.
+
 ## Fence of a mistyped node
 
 A volume keeps the CRC32C of the last 2,048 node names that lost an attachment, which is 8 KiB at most. A fence succeeds

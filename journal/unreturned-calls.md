@@ -20,6 +20,8 @@ resends, once a second and without limit.
 | End the short timeout with the other faults | Rejected: it would hide a resend loop in a healthy cluster, like the one that an IOPS limit once caused. |
 | Raise the hosts' timeout to Linux's default of 30 s only for that wait | Chosen. Every request must be answered by the daemon, and the 11 seeds pass. |
 
+That timeout is now 10 s, the bound of G5, so a later reply starts a resend loop and fails the seed.
+
 ## Four failures at commit a24dcda
 
 | Seed | Symptom | Cause | Fix |
@@ -28,6 +30,24 @@ resends, once a second and without limit.
 | 229013670 | Heap corruption, reported in a target. | Valgrind pointed to the manager instead. An abandoned epoch left a group charged to the proposed drives, and a rebalance wrote through the end iterator of its search for the source. | Abandoning an epoch recomputes the charges, and a move no longer searches them. |
 | 209011531 with `--destroy-data` | Old data after a salvage. | A lost block took the highest version of the sources, here 0. A second drive of one target was no source, rejoined, and a fence repaired the block from its old version. | A lost block orders above all earlier tokens. An exclusive attachment renews its token after a salvage. |
 | 218023379 | `detach` succeeded before the fence. | A manager without metadata refused the resume of an export. The daemon then had no attachment to detach. | A resume waits for a leader that can decide, as it does while none is reachable. |
+
+## Two failures at commit 46588aa
+
+**Seed 502030321 with `--destroy-data`** looked like the preemption again, and its trace has such a wait, which ended. The call that
+did not end was the start of a daemon, which resumes an export for up to 24 h. The simulated operator had seen an available cluster
+just before a merge found a damaged map page, and so never ran `confirm-drives`. It now looks again if the clients are not idle
+after 10 s. A weakness of the product remains: that daemon opens no socket for its other exports meanwhile. Opening them earlier
+needs a way to hold the connections of the waiting export, which a host must not take as deleted.
+
+**Seed 527029425** reported a fence while both replicas were down. The metadata had been restored to before the attach, and an
+attach needs no vote, so the three other targets verified it. `volume fence` found no attachment and no running fence, and succeeded.
+A conflicting attach, a detach and a refused resume had the same gap.
+
+| Option | Result |
+|---|---|
+| An attach waits for a majority | Rejected by argument: every attach would write to all targets. |
+| Start a real fence if the node has no attachment | It does not cover the attach. |
+| Every wait for a fence also waits until the volume has served in this term | Chosen. The replicas then prove the metadata stale. The price: after a leader change, a volume with an unavailable group accepts only read-only attachments, as it already did after any detach. |
 
 ## A busy loop
 

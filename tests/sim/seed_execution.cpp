@@ -209,14 +209,15 @@ class SeedExecution {
     const auto count_errors = [this] {
       uint64_t total = 0;
       for (const auto& [code, count] : context_.recording.statistics.error_counts) {
-        // kBusy: a host's write whose failure AmbiguousWrites has explained.
-        const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kBusy ||
-                                 code == ErrorCode::kReservationConflict || code == ErrorCode::kDataLoss ||
+        const bool is_expected = code == ErrorCode::kFenced || code == ErrorCode::kReservationConflict ||
+                                 code == ErrorCode::kDataLoss ||
                                  (code == ErrorCode::kNoSpace && scenario_.has_small_drives) ||
                                  (code == ErrorCode::kTimeout && scenario_.io_timeout < 10s);
         if (!is_expected) total += count;
       }
-      return total;
+      // F5: AmbiguousWrites has matched each of these with a write of a lost connection.
+      const auto explained = context_.counters.find("front_end.ambiguous_write_errors");
+      return total - (explained == context_.counters.end() ? 0 : explained->second);
     };
     const uint64_t previous_count = count_errors();
     const uint64_t previous_loss_count = count_data_loss_errors();

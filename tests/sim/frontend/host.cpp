@@ -209,6 +209,8 @@ Task<Status> Host::execute_request(RequestPointer request) {
   }
   if (!status->is_ok() && status->get_code() != ErrorCode::kMiscompare && !is_export_working())
     status = make_error(ErrorCode::kFenced, "the export has ended: {}", *status);
+  if (status->get_code() == ErrorCode::kBusy)
+    context_.count_event("front_end.ambiguous_write_errors", request->ranges.size());
   request->result = status;
   co_return *status;
 }
