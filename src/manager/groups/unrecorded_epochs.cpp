@@ -35,6 +35,28 @@ bool is_unreported_replica(const ReplicaAssignment& assignment) {
          (!has_registered(*assignment.drive) || assignment.stored->is_rolled_back());
 }
 
+// What the registration of a missed drive leaves to prove. `is_listed_target` is false if it may be a clone.
+pb::RequiredProof get_remaining_proof(const pb::RegisterShard& registration, const pb::DriveInventory& drive,
+                                      bool is_listed_target) {
+  if (!is_listed_target) return pb::REQUIRED_PROOF_MISSED_DRIVES;
+  return registration.has_followed_leader() && !has_lost_commits(drive) ? pb::REQUIRED_PROOF_REPLICAS
+                                                                        : pb::REQUIRED_PROOF_OPERATOR;
+}
+
+// The result is stored, because the target will have followed this leader when it registers again.
+void raise_required_proofs(ClusterState& state, const std::string& missed_drive_uuid,
+                           pb::RequiredProof proof) {
+  for (auto& [id, group] : state.groups) {
+    if (!group.stored->is_unproven || group.stored->required_proof >= proof ||
+        (group.stored->required_proof == pb::REQUIRED_PROOF_REPLICAS &&
+         find_replica(group.get_active(), missed_drive_uuid) == nullptr))
+      continue;
+    state.edit_group(group).required_proof = proof;
+    ++state.drive_set_version;
+    state.request_majority();
+  }
+}
+
 }  // namespace
 
 void store_proposal(ClusterState& state, Group& group) {
@@ -87,6 +109,8 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
       stored.set_is_rolled_back(true);
       stored.set_complete_through_epoch(0);
     }
+    // Otherwise it would start as an empty group, and return zeros.
+    if (group.get_active().epoch() == 0) state.edit_group(group).is_missing = true;
   }
   state.edit_group(group).is_unproven = false;
 }
@@ -94,15 +118,21 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
 void register_missed_drives(ClusterState& state, const std::string& target_name,
                             const pb::RegisterShard& registration) {
   if (state.cluster->missed_targets().empty()) return;
-  std::set<uint32_t> checksums;
+  std::map<uint32_t, const pb::DriveInventory*> drives;  // By checksum.
   for (const pb::DriveInventory& drive : registration.drives()) {
-    if (is_readable(drive) && !has_lost_commits(drive))
-      checksums.insert(compute_drive_checksum(drive.report().drive_uuid()));
+    if (is_readable(drive)) drives.emplace(compute_drive_checksum(drive.report().drive_uuid()), &drive);
   }
   auto& targets = *state.edit_cluster().mutable_missed_targets();
   for (pb::ListedTarget& target : std::exchange(targets, {})) {
     for (const uint32_t checksum : std::exchange(*target.mutable_drive_checksums(), {})) {
-      if (target.name() != target_name || !checksums.contains(checksum)) target.add_drive_checksums(checksum);
+      if (const auto entry = drives.find(checksum); entry != drives.end()) {
+        const pb::DriveInventory& drive = *entry->second;
+        const pb::RequiredProof proof =
+            get_remaining_proof(registration, drive, target.name() == target_name);
+        if (proof == pb::REQUIRED_PROOF_REPLICAS) continue;
+        raise_required_proofs(state, drive.report().drive_uuid(), proof);
+      }
+      target.add_drive_checksums(checksum);
     }
     if (!target.drive_checksums().empty()) targets.Add(std::move(target));
   }

@@ -19,7 +19,8 @@ bool has_inherited_proposal(const Group& group);
 bool may_have_unrecorded_epoch(const Group& group);
 // Applies the registrations so far, and a request for a salvage.
 void rule_out_unrecorded_epochs(ClusterState& state, Group& group);
-// Call for each registration that has not proved the metadata stale.
+// Call for each registration that has not proved the metadata stale. A missed drive without a witness may
+// have been restored, so the groups that await it then need an operator.
 void register_missed_drives(ClusterState& state, const std::string& target_name,
                             const pb::RegisterShard& registration);
 // The targets whose registration would end the wait.

@@ -5,10 +5,12 @@
 #include <algorithm>
 
 #include "manager/metadata/metadata_codec.h"
+#include "manager/metadata/target_list.h"
 #include "manager/volumes/volume_deletions.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
 #include "protocol/volume_id_set.h"
+#include "protocol/volume_layout.h"
 
 namespace twinblock::manager {
 namespace {
@@ -64,7 +66,6 @@ class MetadataBuilder {
     // The newest volume keeps a name that a deleted one, on a drive that missed the deletion, also has.
     for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry)
       finish_volume(entry->second, base, names);
-    bool awaits_missed_drives = false;
     for (auto& [id, group] : groups_) {
       group.set_last_epoch(group.last_epoch() + epoch_margin);
       // It is never used again, so that an absent drive which does have data in it still proves this stale.
@@ -73,7 +74,6 @@ class MetadataBuilder {
         group.set_is_missing(true);
       group.set_is_unproven(referenced_group_ids_.contains(id) && !evidence.is_proven(group.active()));
       if (group.is_unproven()) group.set_required_proof(evidence.get_required_proof(group.active()));
-      awaits_missed_drives |= group.required_proof() == pb::REQUIRED_PROOF_MISSED_DRIVES;
       restore_unknown_tails(group);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
@@ -82,10 +82,12 @@ class MetadataBuilder {
     cluster_.set_last_volume_id(base);
     cluster_.set_last_attachment_id(base);
     cluster_.set_recovery_base_id(base);
-    cluster_.set_feature_level(to_integer(evidence.get_feature_level()));
-    cluster_.set_history_id(evidence.get_history_id());
-    cluster_.clear_missed_targets();
-    if (awaits_missed_drives) *cluster_.mutable_missed_targets() = evidence.get_missed_targets();
+    if (evidence.has_revision()) {
+      cluster_.set_feature_level(to_integer(evidence.get_feature_level()));
+      cluster_.set_history_id(evidence.get_history_id());
+    }
+    for (const auto& [id, volume] : volumes_) mark_empty_groups_unproven(volume.stored.state().volume());
+    store_missed_drives(evidence);
     cluster_.set_has_unknown_drives(!evidence.are_all_writes_reported());
     cluster_.set_is_stale(false);
     cluster_.clear_awaited_targets();
@@ -274,6 +276,46 @@ class MetadataBuilder {
         incomplete_volume_name_ = record.name();
       }
       offset_bytes += get_extent_bytes(extent);
+    }
+  }
+
+  // Only a proven group shows that the record of its volume is current. Without one, a resize that seems
+  // unfinished may have completed, and its groups may hold data.
+  void mark_empty_groups_unproven(const pb::VolumeRecord& volume) {
+    const VolumeLayout layout(volume);
+    pb::RequiredProof proof = pb::REQUIRED_PROOF_MISSED_DRIVES;
+    std::vector<pb::StoredGroup*> empty_groups;
+    for (const GroupId id : layout.get_group_ids()) {
+      pb::StoredGroup& group = groups_.at(to_integer(id));
+      if (group.active().epoch() != 0 && !group.is_unproven()) return;
+      if (group.active().epoch() == 0 && !group.is_missing()) empty_groups.push_back(&group);
+      proof = std::max(proof, group.required_proof());
+    }
+    for (pb::StoredGroup* group : empty_groups) {
+      group->set_is_unproven(true);
+      group->set_required_proof(proof);
+    }
+  }
+
+  void store_missed_drives(const RecoveryEvidence& evidence) {
+    cluster_.clear_missed_targets();
+    if (std::ranges::none_of(groups_, [](const auto& entry) { return entry.second.is_unproven(); })) return;
+    std::map<uint32_t, std::string> target_names;  // By drive checksum.
+    for (const pb::ListedTarget& target : evidence.get_missed_targets()) {
+      for (const uint32_t checksum : target.drive_checksums()) target_names.emplace(checksum, target.name());
+    }
+    // The newest reported target list may be older than a group's record.
+    for (const auto& [id, group] : groups_) {
+      for (const pb::Replica& replica : group.active().replicas()) {
+        if (group.is_unproven() && !drive_uuids_.contains(replica.drive_uuid()))
+          target_names.emplace(compute_drive_checksum(replica.drive_uuid()), replica.target_name());
+      }
+    }
+    std::map<std::string, pb::ListedTarget> targets;
+    for (const auto& [checksum, name] : target_names) targets[name].add_drive_checksums(checksum);
+    for (auto& [name, target] : targets) {
+      target.set_name(name);
+      *cluster_.add_missed_targets() = std::move(target);
     }
   }
 

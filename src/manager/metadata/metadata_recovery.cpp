@@ -149,6 +149,7 @@ class MetadataRecovery final : public TermHandler {
     for (const auto& [id, shard] : shards_) parts.erase(shard.peer.name);
     parts.insert(metadata.missing_parts.begin(), metadata.missing_parts.end());
     for (const pb::ListedTarget& target : evidence.get_missed_targets()) parts.insert(target.name());
+    if (parts.empty() && !evidence.has_revision()) parts.insert("all that have been in use");
     if (parts.empty()) return {};
     return make_error(ErrorCode::kUnavailable,
                       "drives that may hold newer data have not reported ({}); start their targets, or pass "

@@ -35,6 +35,8 @@ class RecoveryEvidence {
   // Whether every pair of targets includes one that has reported all that it ever stored.
   bool are_all_writes_reported() const;
   const std::set<uint64_t>& get_revoked_serials() const { return revoked_serials_; }
+  // Blank and failed drives have no revision, and say nothing about the feature level or the history.
+  bool has_revision() const { return !voter_names_.empty(); }
   FeatureLevel get_feature_level() const { return feature_level_; }
   uint32_t get_history_id() const { return history_id_; }
   Status check_single_history() const;

@@ -1,0 +1,115 @@
+// M5: a metadata recovery that misses drives leads neither to old data nor to an old volume record.
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+class ForcedRecoveryTest : public MirrorFixture {
+ protected:
+  // `first` returns as a former replica that knows the current group record. Returns its replacement.
+  StubTarget& replace_first_replica(const std::string& command_during_outage = "get_status {}") {
+    start(5);
+    first->crash();
+    simulation.run_for(1s);
+    EXPECT_TRUE(complete_copies());
+    expect_admin(command_during_outage);
+    *first->drives[0].replicas.begin()->second.mutable_active_record() = get_group();
+    StubTarget& replacement = get_replica_target(1);
+    crash_manager(0);
+    first->start();
+    return replacement;
+  }
+  // Precondition: the manager is down.
+  void force_recovery(const std::vector<StubTarget*>& absent_targets) {
+    for (StubTarget* target : absent_targets) target->crash();
+    metadata.content.clear();
+    start_manager_process(0);
+    simulation.run_for(10s);
+    expect_admin("recover_metadata { allow_missing_targets: true }");
+    simulation.run_for(10s);
+  }
+  void start_targets(const std::vector<StubTarget*>& absent_targets) {
+    for (StubTarget* target : absent_targets) target->start();
+    simulation.run_for(10s);
+  }
+  // As if `first` had crashed between the two steps of a resize.
+  void add_unfinished_extent() {
+    pb::VolumeRecord& record = *first->volumes.begin()->second.mutable_volume();
+    pb::VolumeExtent extent = record.extents(0);
+    extent.set_group_ids(0, extent.group_ids(0) + 1);
+    *record.add_extents() = extent;
+  }
+  void expect_wait_for_operator() {
+    EXPECT_FALSE(complete_copies());
+    // The targets have followed a leader by now.
+    crash_manager(0);
+    start_manager_process(0);
+    simulation.run_for(10s);
+    EXPECT_FALSE(complete_copies());
+    expect_admin("confirm_metadata { accept_unproven_groups: true }");
+    EXPECT_TRUE(complete_copies());
+  }
+};
+
+TEST_F(ForcedRecoveryTest, MissedReplicasWithWitnessesNeedNoOperator) {
+  StubTarget& replacement = replace_first_replica();
+  add_unfinished_extent();
+  force_recovery({second, &replacement});
+  EXPECT_FALSE(complete_copies());
+  start_targets({second, &replacement});
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(show_volume("v").groups(1).last_salvage_epoch(), 0);
+}
+
+TEST_F(ForcedRecoveryTest, MissedReplicaThatHasRebootedProvesNothing) {
+  StubTarget& replacement = replace_first_replica();
+  force_recovery({second, &replacement});
+  second->lose_power();
+  start_targets({second, &replacement});
+  expect_wait_for_operator();
+}
+
+TEST_F(ForcedRecoveryTest, MissedTargetThatHasRebootedDoesNotProveARebootedReplica) {
+  replace_first_replica();
+  first->lose_power();
+  second->lose_power();
+  second->start();
+  force_recovery({first});
+  start_targets({first});
+  expect_wait_for_operator();
+}
+
+TEST_F(ForcedRecoveryTest, GroupOfAResizeThatMayHaveCompletedIsSalvagedAndNotEmptied) {
+  StubTarget& replacement = replace_first_replica();
+  add_unfinished_extent();
+  force_recovery({second, &replacement});
+  EXPECT_EQ(show_volume("v").groups(1).epoch(), 0);
+  const pb::AdminReply reply = expect_admin("salvage_volume { name: 'v' }");
+  ASSERT_EQ(reply.groups_size(), 2);
+  EXPECT_NE(reply.groups(1).last_salvage_epoch(), 0);
+}
+
+TEST_F(ForcedRecoveryTest, BlankDrivesNeitherCompleteARecoveryNorLowerTheFeatureLevel) {
+  start();
+  const auto backup = metadata.content;
+  create_volume("other");
+  crash_manager(0);
+  metadata.content = backup;
+  start_manager_process(0);
+  simulation.run_for(10s);
+  for (StubTarget& target : targets) {
+    target.lose_power();
+    target.drives[0].replicas.clear();
+    target.volumes.clear();
+    target.target_list.Clear();
+    target.metadata_revision = target.metadata_term_id = 0;
+    start_targets({&target});
+  }
+  EXPECT_EQ(run_admin("recover_metadata {}").get_code(), ErrorCode::kUnavailable);
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  first->crash();
+  EXPECT_EQ(get_status().feature_level(), 2);
+}
+
+}  // namespace
+}  // namespace twinblock::manager
