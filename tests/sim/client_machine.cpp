@@ -83,8 +83,14 @@ std::vector<history::RecordedAttachment*> ClientMachine::list_attachments() cons
 
 Duration ClientMachine::get_excluded_time(Duration start_time, Duration end_time) const {
   Duration total{};
-  for (const auto& [start, end] : excluded_times_) {
+  auto intervals = excluded_times_;
+  std::erase_if(intervals, [&](const auto& interval) {
+    return interval.second <= start_time || interval.first >= end_time;
+  });
+  std::ranges::sort(intervals);
+  for (const auto& [start, end] : intervals) {
     total += std::max(Duration::zero(), std::min(end, end_time) - std::max(start, start_time));
+    start_time = std::max(start_time, end);  // Overlapping intervals count once.
   }
   return total;
 }

@@ -164,14 +164,13 @@ void FaultInjector::corrupt_map_page(TargetNode& target) {
 
 // A write reaches only the first target, and is corrupted there before R3 repairs it.
 void FaultInjector::corrupt_half_written_block() {
-  if (context_.scenario.damage_scope != DamageScope::kOneTarget) return;
-  Disk& disk = choose_disk(choose_target());
+  TargetNode& first_target = choose_target();
+  Disk& disk = choose_disk(first_target);
   const std::shared_ptr<Disk> snapshot = disk.clone();
   if (!provoke_trigger(Trigger::kWrite)) return;
   ClientMachine& author = *focused_client_;
   for (const TargetNode& target : cluster_.targets) {
-    if (&target != &choose_target())
-      block_links({&author.get_process()}, {&target.get_process()}, true, 200ms);
+    if (&target != &first_target) block_links({&author.get_process()}, {&target.get_process()}, true, 200ms);
   }
   context_.simulation.run_for(context_.scenario.get_request_time());
   stop_node(author, true);

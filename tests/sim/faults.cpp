@@ -276,7 +276,7 @@ void FaultInjector::disturb_clock() {
   const double rate = choose_value(random_, {0.0, 0.25, 4.0});
   spdlog::info("FAULT the clock of {} runs at rate {} for {:.3f} s", node.get_name(), rate,
                to_seconds(duration));
-  exclude_time(node, duration);
+  if (rate < 1) exclude_time(node, duration);
   node.get_process().set_clock_rate(rate);
   schedule_end(duration, [&node] { node.get_process().set_clock_rate(1); });
 }

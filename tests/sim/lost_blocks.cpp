@@ -26,6 +26,31 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
     sources.syncing_disks.emplace_back(find_disk(replica), replica.join_epoch());
     first_covered_epoch = std::min(first_covered_epoch, replica.join_epoch());
   }
+  // Only the metadata records until when a former replica was complete.
+  if (damage_.is_metadata_replaced()) return sources;
+  const std::vector<pb::Replica> past_replicas = list_past_replicas(group_id);
+  // A salvage reads one drive of each target.
+  const auto shares_target = [&](const pb::Replica& replica) {
+    return std::ranges::any_of(past_replicas, [&](const pb::Replica& other) {
+      return other.target_name() == replica.target_name() && other.drive_uuid() != replica.drive_uuid() &&
+             find_disk(other) != nullptr;
+    });
+  };
+  uint32_t next_epoch = first_covered_epoch;
+  for (const auto& [epoch, record] : damage_.get_active_records().at(group_id) | std::views::reverse) {
+    // The manager cannot know that an epoch which it has activated reached no replica.
+    const bool precedes_unsent_epoch = record.epoch() + 1 < next_epoch;
+    if (record.phase() == pb::GROUP_PHASE_SALVAGING || precedes_unsent_epoch) break;
+    next_epoch = std::min(next_epoch, record.epoch());
+    for (const pb::Replica& replica : record.replicas()) {
+      if (is_in_sync(replica) && !damage_.has_damage(replica.drive_uuid()) && can_merge(group_id, replica) &&
+          !shares_target(replica))
+        sources.former_disks.push_back(find_disk(replica));
+    }
+    const bool has_uncovered_writes = record.epoch() < first_covered_epoch && record.replicas_size() > 1;
+    if (has_uncovered_writes || std::ranges::count_if(record.replicas(), is_in_sync) >= record.copy_count())
+      break;
+  }
   return sources;
 }
 

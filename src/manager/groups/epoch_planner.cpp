@@ -365,9 +365,15 @@ class EpochPlanner {
     source.set_complete_through_epoch(get_trust(group_, assignment) == Trust::kComplete
                                           ? record_.epoch() - 1
                                           : assignment.stored->complete_through_epoch());
-    if (assignment.replica == nullptr || assignment.stored->is_rolled_back() ||
-        assignment.stored->is_damaged())
+    if (assignment.stored->is_rolled_back() || assignment.stored->is_damaged()) return;
+    if (assignment.replica == nullptr) {
+      // An epoch with one replica has no write to receive. It may drop an unsettled version, so it does not
+      // count towards `complete_through_epoch`.
+      const uint32_t active_epoch = group_.get_active().epoch();
+      if (group_.is_served_alone() && source.complete_through_epoch() + 1 == active_epoch)
+        source.set_continuous_since_epoch(active_epoch);
       return;
+    }
     source.set_continuous_since_epoch(group_.get_active().phase() == pb::GROUP_PHASE_SALVAGING
                                           ? assignment.replica->salvage_source().continuous_since_epoch()
                                           : assignment.replica->join_epoch());

@@ -218,6 +218,10 @@ TEST_F(RestartTest, SalvageEpochListsWritesThatOneReplicaServedAlone) {
   simulation.run_for(1s);
   ASSERT_EQ(get_group().unmirrored_writes_size(), 1);
   EXPECT_EQ(get_group().unmirrored_writes(0).first_block(), 7);
+  // The former replica has missed no acknowledged write, so it proves the other blocks if they are settled.
+  const pb::SalvageSource source = get_group().replicas(0).salvage_source();
+  EXPECT_EQ(source.continuous_since_epoch(), source.complete_through_epoch() + 1);
+  EXPECT_LT(source.complete_through_epoch() + 1, get_group().epoch());
 }
 
 // The registration of a dead process arrives after the manager has heard a higher commit sequence.
