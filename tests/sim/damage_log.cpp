@@ -197,6 +197,7 @@ bool DamageLog::try_damage_disk(DamageKind kind, Disk& disk, const std::function
                       events_.resize(event_count);
                       disk.restore(*previous_disk);
                       drive_uuids_[disk.shared_from_this()] = drive_uuids_.at(previous_disk);
+                      unidentified_disks_.insert(&disk);
                     });
 }
 
@@ -384,6 +385,15 @@ DamageLog::CopyState DamageLog::get_copy_state(const std::string& drive_uuid, co
   return state;
 }
 
+// Its data may be damaged, but a witness shows that no power loss has torn it.
+bool DamageLog::has_witnessed_version(const std::string& drive_uuid, const BlockRange& block) {
+  const GroupId group_id = block.segment.group_id;
+  const std::vector<AttachedDisk> disks = find_disks(drive_uuid);
+  return disks.size() == 1 && get_image(*disks.front().disk).can_open &&
+         !was_map_corrupted(drive_uuid, block) && !has_lost_commits(group_id, drive_uuid) &&
+         has_witness(group_id, drive_uuid);
+}
+
 // A syncing replica may not have received `block` yet.
 bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange& block) {
   if (is_in_sync(replica)) return true;
@@ -409,8 +419,10 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
   const auto has_copy_or_witness = [&](const pb::Replica& replica) {
     if (ignores_destroyed_targets && get_target(replica).is_destroyed) return false;
     const CopyState state = get_copy_state(replica.drive_uuid(), block);
-    return state == CopyState::kRevertedWithWitness ||
-           (state == CopyState::kCurrent && has_newest_version(replica, block));
+    const bool has_version =
+        state == CopyState::kCurrent ||
+        (state == CopyState::kDamaged && has_witnessed_version(replica.drive_uuid(), block));
+    return state == CopyState::kRevertedWithWitness || (has_version && has_newest_version(replica, block));
   };
   const auto records = records_.find(block.segment.group_id);
   return records != records_.end() && std::ranges::any_of(reverted_uuids, hides_version) &&

@@ -128,6 +128,7 @@ class DamageLog {
   std::vector<const Event*> list_open_events(GroupId group_id, const std::string& drive_uuid) const;
   CopyState get_disk_state(const Disk& disk, const BlockRange& block);
   CopyState get_copy_state(const std::string& drive_uuid, const BlockRange& block);
+  bool has_witnessed_version(const std::string& drive_uuid, const BlockRange& block);
   bool has_newest_version(const pb::Replica& replica, const BlockRange& block);
   bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
                         bool ignores_destroyed_targets = false);

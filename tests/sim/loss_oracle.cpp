@@ -91,10 +91,13 @@ std::set<std::string> LossOracle::find_settled_copies(const BlockRange& block, V
   return drive_uuids;
 }
 
-// A full replica that merges without a witness lists the writes that do not fit as torn (R7).
-bool LossOracle::may_have_omitted_blocks(const pb::Replica& replica) const {
+// A replica that merges without a witness lists the writes that are corrupted or do not fit as torn (R7).
+bool LossOracle::may_have_omitted_blocks(GroupId group_id, const pb::Replica& replica) const {
   const TargetNode& target = *std::ranges::find(cluster_.targets, replica.target_name(), &Node::get_name);
-  return scenario_.has_small_drives && (damage_.has_lost_power(target) || damage_.is_metadata_replaced());
+  return (damage_.has_lost_power(target) || damage_.is_metadata_replaced()) &&
+         (scenario_.has_small_drives ||
+          std::ranges::any_of(damage_.list_blocks(group_id),
+                              std::bind_front(&DamageLog::was_corrupted, &damage_)));
 }
 
 bool LossOracle::lacks_mirrored_data(const BlockRange& block) {
@@ -119,7 +122,8 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     if (!is_in_sync(replica) || is_missing(group_id, replica)) continue;
     const Disk* disk = find_disk(replica);
     const bool is_damaged = damage_.has_damage(replica.drive_uuid());
-    if (!is_damaged && disk->statistics.torn_write_count == 0 && !may_have_omitted_blocks(replica)) return;
+    if (!is_damaged && disk->statistics.torn_write_count == 0 && !may_have_omitted_blocks(group_id, replica))
+      return;
     if (has_unknown_tail(group_id, replica) && is_damaged) continue;
     are_all_damaged &= is_damaged;
     disks.push_back(disk);

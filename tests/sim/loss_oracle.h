@@ -80,7 +80,7 @@ class LossOracle {
   bool is_missing(GroupId group_id, const pb::Replica& replica);
   bool has_witnesses(GroupId group_id, const pb::Replica& replica) const;
   bool has_unknown_tail(GroupId group_id, const pb::Replica& replica);
-  bool may_have_omitted_blocks(const pb::Replica& replica) const;
+  bool may_have_omitted_blocks(GroupId group_id, const pb::Replica& replica) const;
   bool is_complete(GroupId group_id, const pb::Replica& replica);
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);

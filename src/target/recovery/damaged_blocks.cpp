@@ -44,10 +44,24 @@ bool proves_unacknowledged(const pb::Replica& replica, const BlockRun& state, co
          std::max<uint32_t>(damaged.applied_epoch, state.applied_epoch) <= replica.complete_through_epoch();
 }
 
+// The same for the replica at `index`. An unproven one may be a restored image, and counts only because a
+// power loss on all members must need no operator. No power loss explains damage on a proven member.
+bool proves_unacknowledged(const pb::GroupRecord& group, const BlockStates& states, int index,
+                           const BlockRun& damaged) {
+  if (group.replicas(index).is_unproven()) {
+    for (int other = 0; other < group.replicas_size(); ++other) {
+      if (!group.replicas(other).is_unproven() && states[other].has_flag(kRunDamaged) &&
+          states[other].version >= damaged.version)
+        return false;
+    }
+  }
+  return proves_unacknowledged(group.replicas(index), states[index], damaged);
+}
+
 std::optional<int> find_proving_replica(const ReplicaContext& context, const BlockStates& states,
                                         const BlockRun& damaged) {
   for (int index = 0; index < context.group.replicas_size(); ++index) {
-    if (proves_unacknowledged(context.group.replicas(index), states[index], damaged)) return index;
+    if (proves_unacknowledged(context.group, states, index, damaged)) return index;
   }
   return std::nullopt;
 }
@@ -88,8 +102,8 @@ Task<Status> store_damaged_run(ReplicaContext& context, SegmentId segment, Block
   co_return Status();
 }
 
-// R7: a write that does not fit may have been acknowledged, so this replica must not appear to prove
-// otherwise.
+// R7: the write may have been acknowledged, so this replica must not appear to prove otherwise. Unless it is
+// settled, the previous content stays, for a later proof or an operator.
 Task<Status> store_without_data(ReplicaContext& context, SegmentId segment, BlockRun run) {
   run.flags |= kRunDamaged;
   if (!run.has_flag(kRunUnsettled)) co_return co_await context.store_runs(segment, {&run, 1});
@@ -99,16 +113,21 @@ Task<Status> store_without_data(ReplicaContext& context, SegmentId segment, Bloc
 
 // Returns false if the source does not know that content.
 Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block,
-                                         const BlockRun& local) {
+                                         const BlockStates& states) {
   const auto content =
       co_await context.read_source(source_index, block, ReadMode::kData, kRequestPreviousContent);
   if (!content.is_ok()) co_return content.get_status();
   BlockRun run = get_block_state(*content, block.first_block);
   if (run.has_flag(kRunSuspect) || may_be_stale(context.group.replicas(source_index), run)) co_return false;
-  const pb::Replica& replica = context.get_own_replica();
-  // R4: the source drops a damaged write that this replica proves unacknowledged.
-  if (run.has_flag(kRunDamaged) && is_in_sync(replica) && proves_unacknowledged(replica, local, run))
-    co_return true;
+  if (run.has_flag(kRunDamaged) && is_in_sync(context.get_own_replica())) {
+    // R4: the source drops a damaged write that this replica proves unacknowledged.
+    if (proves_unacknowledged(context.group, states, context.replica_index, run)) co_return true;
+    const BlockRun& local = states[context.replica_index];
+    if (!local.has_flag(kRunSuspect) && local.version < run.version) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_without_data(context, block.segment, run));
+      co_return true;
+    }
+  }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(block.segment, {&run, 1}, content->data));
   co_return true;
 }
@@ -119,20 +138,21 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
   if (!is_rule_enabled(ProtocolRule::kR8CopyVersion)) co_return Status();
   BlockRun damaged = states[source_index];
   const pb::Replica& replica = context.get_own_replica();
-  const bool is_proof = proves_unacknowledged(replica, states[context.replica_index], damaged);
+  const bool is_proof = proves_unacknowledged(context.group, states, context.replica_index, damaged);
   const bool is_suspect = states[context.replica_index].has_flag(kRunSuspect);
   if (is_in_sync(replica) || is_suspect) {
+    // If the write was never acknowledged, this replica may hold the only copy of the current content.
+    if (!is_proof && !is_suspect && damaged.flags == (kRunDamaged | kRunUnsettled))
+      co_return co_await store_without_data(context, block.segment, damaged);
     // The version goes first: with only the previous content, this replica would be a proof after a crash.
     if (!is_proof) TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_damaged_run(context, block.segment, damaged));
     if (!damaged.has_flag(kRunTorn) ||
         (is_suspect && !can_replace_suspect_blocks(context.group.replicas(source_index))))
       co_return Status();
-    co_return (co_await copy_previous_content(context, source_index, block, states[context.replica_index]))
-        .get_status();
+    co_return (co_await copy_previous_content(context, source_index, block, states)).get_status();
   }
   if (damaged.has_flag(kRunTorn)) {
-    const Result<bool> is_copied =
-        co_await copy_previous_content(context, source_index, block, states[context.replica_index]);
+    const Result<bool> is_copied = co_await copy_previous_content(context, source_index, block, states);
     if (!is_copied.is_ok() || is_proof) co_return is_copied.get_status();
     if (!*is_copied) damaged.flags &= ~kRunTorn;
   } else if (find_proving_replica(context, states, damaged)) {
@@ -190,9 +210,9 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
   if (const std::optional<int> index = find_proving_replica(context, *states, torn.run)) {
     mark_coverage("torn_block_unacknowledged");
     for (int other = *index; other < context.group.replicas_size(); ++other) {
-      const BlockRun& state = (*states)[other];
-      if (!proves_unacknowledged(context.group.replicas(other), state, torn.run)) continue;
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await adopt_proven_state(context, other, torn.segment, state));
+      if (!proves_unacknowledged(context.group, *states, other, torn.run)) continue;
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await adopt_proven_state(context, other, torn.segment, (*states)[other]));
     }
     mirrored_version =
         is_in_sync(context.group.replicas(*index)) ? (*states)[*index].version : torn.run.version;

@@ -23,6 +23,14 @@ class DamagedBlocksTest : public RecoveryTest {
     tear_last_commit(1, 't');
     merge_replicas({{0}, {1}});
   }
+  void merge_with_unproven_mirror(bool is_first_unproven) {
+    activate_epoch(
+        {{.target_index = 0, .is_unproven = is_first_unproven}, {.target_index = 1, .is_unproven = true}},
+        pb::GROUP_PHASE_MERGING);
+    ASSERT_TRUE(wait_for_copy(0) && wait_for_copy(1));
+    activate_epoch({{0}, {1}});
+    simulation.run_for(3s);
+  }
   void expect_state(uint32_t block, const std::string& expected,
                     const std::vector<int>& target_indexes = {0, 1}) {
     for (const int index : target_indexes)
@@ -130,6 +138,31 @@ TEST_F(DamagedBlocksTest, MirrorWithUnknownTailIsNoProofEvenAfterTheMerge) {
   tear_last_commit(0, 't');
   merge_replicas({{0}, {.target_index = 1, .has_unknown_tail = true}});
   expect_state(1, "torn");
+}
+
+TEST_F(DamagedBlocksTest, UnprovenMirrorIsAProofOnlyAgainstAnUnprovenHolder) {
+  for (const bool is_holder_unproven : {true, false}) {
+    write_unsettled({0}, 1, is_holder_unproven ? 't' : 'u');
+    tear_last_commit(0, is_holder_unproven ? 't' : 'u');
+    merge_with_unproven_mirror(is_holder_unproven);
+    expect_state(1, is_holder_unproven ? "a" : "torn");
+  }
+  accept_torn_blocks({{0}, {1}});
+  expect_state(1, "a");
+}
+
+TEST_F(DamagedBlocksTest, UnprovenMirrorKeepsItsContentUnderADamagedHalfWrite) {
+  write_unsettled({0}, 1, 'h');
+  write({0, 1}, make_write(2, take_version(), 'b'));
+  corrupt_blocks(0, 'h');
+  merge_with_unproven_mirror(false);
+  expect_state(1, "damaged", {0});
+  expect_state(1, "torn", {1});
+  accept_torn_blocks({{0}, {1}});
+  expect_state(1, "a", {1});
+  activate_epoch({{1}, {0, record.epoch() + 1}});
+  copy_replica(0);
+  expect_state(1, "a");
 }
 
 TEST_F(DamagedBlocksTest, SyncingReplicaProvesOnlyVersionsFromItsJoinEpochOn) {
