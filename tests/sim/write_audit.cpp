@@ -35,20 +35,20 @@ WriteAudit::~WriteAudit() {
 
 void WriteAudit::observe_active_record(const pb::GroupRecord& record, uint32_t history_id) {
   if (!first_history_id_) first_history_id_ = history_id;
-  if (history_id != *first_history_id_) {
+  const bool is_first_history = history_id == *first_history_id_;
+  if (!is_first_history) {
     if (!damage_.is_metadata_replaced())
       context_.report_violation("E1", "the history id changed although the metadata was kept");
     for (const pb::Replica& replica : record.replicas())
       damage_.second_history_drive_uuids.insert(replica.drive_uuid());
     context_.count_event("total.second_history_activations");
-    return;
   }
-  const auto [entry, is_new] =
-      active_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
+  ActiveRecords& records = is_first_history ? active_records_ : later_history_records_[history_id];
+  const auto [entry, is_new] = records[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
   if (is_new) {
     context_.count_event("total.epochs");
     if (spdlog::should_log(spdlog::level::info)) spdlog::info("EPOCH {}", format_record(record));
-    epoch_observer();
+    if (is_first_history) epoch_observer();
   } else if (entry->second.SerializeAsString() != record.SerializeAsString()) {
     context_.report_violation("E1", fmt::format("one epoch has two active records: {} and {}",
                                                 entry->second.ShortDebugString(), record.ShortDebugString()));

@@ -71,6 +71,7 @@ class WriteAudit {
   ActiveRecords& active_records_;
   DamageLog& damage_;
   std::optional<uint32_t> first_history_id_;
+  std::map<uint32_t, ActiveRecords> later_history_records_;  // By history id. They reuse group ids.
   std::map<uint64_t, SentWrite> sent_writes_;
   std::map<BlockRange, std::vector<std::pair<int64_t, Version>>>
       acknowledgements_;  // Response time and version.
