@@ -15,6 +15,13 @@ struct DriveWrite {
   ByteSpan data;
 };
 
+// E7: checksums of identifiers that survive a reboot, and that a copy of the drive's content does not
+// inherit.
+struct HardwareIds {
+  uint32_t medium_id = 0;
+  uint32_t host_id = 0;
+};
+
 // A file or block device. Offsets, sizes and buffer addresses are multiples of get_alignment_bytes().
 // Concurrent operations are unordered. A power loss keeps any subset of the 512-byte sectors that are not yet
 // durable. Buffers stay valid until completion; cancelling an operation blocks until the kernel releases
@@ -25,6 +32,7 @@ class Drive {
 
   virtual const std::string& get_path() const = 0;
   virtual uint64_t get_size_bytes() const = 0;
+  virtual HardwareIds get_hardware_ids() const = 0;
   // 512 or 4,096.
   virtual uint32_t get_alignment_bytes() const = 0;
   // Whether IO is a copy on the calling thread, so that a large operation delays every other task.

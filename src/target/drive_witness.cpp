@@ -10,6 +10,11 @@ namespace {
 constexpr const char* kHistoryKey = "incarnations";
 constexpr Duration kNoSpaceRetryDelay = 250ms;
 
+void update_hardware_id(pb::HardwareId& id, uint32_t value, uint64_t opened_commit_sequence) {
+  if (id.has_value() && id.value() != value) id.set_change_commit_sequence(opened_commit_sequence);
+  id.set_value(value);
+}
+
 }  // namespace
 
 void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_t opened_commit_sequence) {
@@ -27,7 +32,7 @@ void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_
   start.set_opened_commit_sequence(opened_commit_sequence);
 }
 
-Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::string drive_path,
+Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, const Drive& drive,
                                  std::function<void(const Status&)> on_no_space) {
   const auto record = store.get_records().find(kHistoryKey);
   if (record != store.get_records().end() && !history_.ParseFromString(record->second))
@@ -45,6 +50,8 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
   append_start(history_, shard.options.incarnation, opened_sequence);
   history_.mutable_starts()->rbegin()->set_follows_lost_commits(std::ranges::any_of(
       final_sequences_, [&](const auto& entry) { return entry.second > opened_sequence; }));
+  update_hardware_id(*history_.mutable_medium(), drive.get_hardware_ids().medium_id, opened_sequence);
+  update_hardware_id(*history_.mutable_host(), drive.get_hardware_ids().host_id, opened_sequence);
   for (;;) {
     const Status status = co_await store.put_record(kHistoryKey, history_.SerializeAsString());
     if (status.is_ok()) break;
@@ -59,10 +66,10 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, std::st
     const Status status = co_await store.roll_back_commits_after(previous->second);
     if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) co_return status;
   }
-  auto counter = counters->create_counter(drive_uuid, drive_path, shard.options.incarnation);
+  auto counter = counters->create_counter(drive_uuid, drive.get_path(), shard.options.incarnation);
   if (!counter.is_ok()) {
-    spdlog::warn("drive {} has no commit counter, so after a crash it needs its mirrors: {}", drive_path,
-                 counter.get_status());
+    spdlog::warn("drive {} has no commit counter, so after a crash it needs its mirrors: {}",
+                 drive.get_path(), counter.get_status());
     co_return Status();
   }
   counter_ = std::move(*counter);

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "io/commit_counters.h"
+#include "io/drive.h"
 #include "target/shard_context.h"
 
 namespace twinblock {
@@ -21,7 +22,7 @@ class DriveWitness {
   // Stores the history, rolls back the torn blocks that a counter proves unacknowledged, and then counts the
   // commits of `store`, which must not outlive this object. `on_no_space` runs once if the history must wait.
   // Precondition: this incarnation has not changed `store`.
-  Task<Status> start(ShardContext& shard, BlockStore& store, std::string drive_path,
+  Task<Status> start(ShardContext& shard, BlockStore& store, const Drive& drive,
                      std::function<void(const Status&)> on_no_space);
 
   void add_to_inventory(pb::DriveInventory& inventory) const;

@@ -69,7 +69,7 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
     spdlog::warn("{}", error_);
     on_no_space();
   };
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await witness_.start(shard_, **store, get_path(), report_no_space));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await witness_.start(shard_, **store, *drive_, report_no_space));
   store_ = std::move(*store);
   stored_revision_ = records->highest_metadata_revision.number;
   shard_.metadata_revision = std::max(shard_.metadata_revision, records->highest_metadata_revision);

@@ -25,7 +25,11 @@ ByteSpan get_page_bytes(const Pointer& page) {
 }  // namespace
 
 Disk::Disk(std::string path, uint64_t size_bytes, uint32_t alignment_bytes, uint64_t seed)
-    : path_(std::move(path)), size_bytes_(size_bytes), alignment_bytes_(alignment_bytes), random_(seed) {}
+    : path_(std::move(path)),
+      size_bytes_(size_bytes),
+      alignment_bytes_(alignment_bytes),
+      medium_id_(static_cast<uint32_t>(seed)),
+      random_(seed) {}
 
 Disk::PagePointer Disk::patch_page(const PagePointer& page, uint64_t offset_bytes, ByteSpan data) {
   auto patched = std::make_shared_for_overwrite<Page>();

@@ -102,6 +102,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   std::string path_;
   uint64_t size_bytes_;
   uint32_t alignment_bytes_;
+  uint32_t medium_id_;  // A clone has another one; a restore keeps it.
   Random random_;
   std::map<uint64_t, PagePointer> pages_;
   std::map<uint64_t, std::vector<UndoRecord>> undo_records_;  // By page index, oldest first.

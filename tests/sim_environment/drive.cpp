@@ -14,6 +14,7 @@ class SimulatedDrive final : public Drive {
 
   const std::string& get_path() const override { return disk_->path_; }
   uint64_t get_size_bytes() const override { return disk_->size_bytes_; }
+  HardwareIds get_hardware_ids() const override { return {.medium_id = disk_->medium_id_}; }
   uint32_t get_alignment_bytes() const override { return disk_->alignment_bytes_; }
   bool is_preallocated() const override { return disk_->is_preallocated; }
 

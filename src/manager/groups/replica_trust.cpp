@@ -21,9 +21,27 @@ pb::WaitCause get_missing_proof(const ReplicaAssignment& assignment, uint64_t in
              : pb::WAIT_CAUSE_UNPROVEN_REPLICA;
 }
 
+// E7. Its original may have received later writes, and may still answer reads.
+bool may_be_clone(const Group& group, const ReplicaAssignment& member) {
+  const Drive& drive = *member.drive;
+  const uint64_t incarnation = get_serving_incarnation(group, member);
+  return (has_changed_since(drive, drive.history.medium(), incarnation) ||
+          has_changed_since(drive, drive.history.host(), incarnation)) &&
+         !is_witnessed(drive, incarnation) && !is_confirmed(drive, incarnation);
+}
+
+// E7. The original and its counter may be intact on their host, so the member counts as absent.
+bool may_be_remote_clone(const Group& group, const ReplicaAssignment& member) {
+  const Drive& drive = *member.drive;
+  return may_be_clone(group, member) &&
+         (drive.target->get_name() != member.replica->target_name() ||
+          has_changed_since(drive, drive.history.host(), get_serving_incarnation(group, member)));
+}
+
 pb::WaitCause get_missing_member_proof(const Group& group, const ReplicaAssignment& member) {
   // An epoch with one replica acknowledges no write, so its install record is the witness.
-  if (group.is_served_alone() && !group.may_serve_elsewhere) return pb::WAIT_CAUSE_NONE;
+  if (group.is_served_alone() && !group.may_serve_elsewhere && !may_be_clone(group, member))
+    return pb::WAIT_CAUSE_NONE;
   return get_missing_proof(member, get_serving_incarnation(group, member));
 }
 
@@ -47,7 +65,9 @@ bool are_merge_sources_complete(const Group& group) {
     if (!member.is_merge_source() || !member.drive->is_reachable()) continue;
     // A record cannot name two drives of one target.
     if (!targets.insert(member.drive->target).second) return false;
-    if (agrees_with_witness(*member.drive, get_serving_incarnation(group, member))) ++source_count;
+    if (agrees_with_witness(*member.drive, get_serving_incarnation(group, member)) &&
+        !may_be_remote_clone(group, member))
+      ++source_count;
     has_known_tail |= !has_unknown_tail(group, member) && !member.stored->is_damaged();
     has_proven_syncing_source |= !is_in_sync(*member.replica) && is_proven(group, member);
   }
@@ -95,7 +115,8 @@ bool is_proven(const Group& group, const ReplicaAssignment& assignment) {
 
 bool has_unknown_tail(const Group& group, const ReplicaAssignment& assignment) {
   return assignment.replica != nullptr &&
-         get_missing_member_proof(group, assignment) == pb::WAIT_CAUSE_UNKNOWN_TAIL;
+         (get_missing_member_proof(group, assignment) == pb::WAIT_CAUSE_UNKNOWN_TAIL ||
+          may_be_clone(group, assignment));
 }
 
 bool may_originals_serve(const ClusterState& state, const Group& group) {

@@ -30,7 +30,7 @@ bool may_originals_serve(const ClusterState& state, const Group& group);
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment);
 // It has lost no commit of the last serving epoch: it stayed up, or a witness or an operator says so.
 bool is_proven(const Group& group, const ReplicaAssignment& assignment);
-// It has dropped a commit on which a reply may have depended.
+// It has dropped a commit on which a reply may have depended, or may be a clone that predates one (E7).
 bool has_unknown_tail(const Group& group, const ReplicaAssignment& assignment);
 // The incarnation whose commits make a member current. Precondition: the active record names the assignment.
 uint64_t get_serving_incarnation(const Group& group, const ReplicaAssignment& assignment);

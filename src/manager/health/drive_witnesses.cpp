@@ -61,6 +61,12 @@ bool is_confirmed(const Drive& drive, uint64_t incarnation) {
   return confirmed_index && find_start(drive.history, incarnation).value_or(-1) < *confirmed_index;
 }
 
+bool has_changed_since(const Drive& drive, const pb::HardwareId& id, uint64_t incarnation) {
+  const std::optional<int> index = find_start(drive.history, incarnation);
+  return (index ? drive.history.starts(*index).opened_commit_sequence() : 0) < id.change_commit_sequence() &&
+         is_rule_enabled(ProtocolRule::kE7);
+}
+
 bool has_final_witness(const Drive& drive, uint64_t incarnation) {
   return get_witness(drive, incarnation).is_final();
 }

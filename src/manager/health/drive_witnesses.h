@@ -24,4 +24,7 @@ bool has_final_witness(const Drive& drive, uint64_t incarnation);
 // Combines `witness` with the stored one of its incarnation.
 void store_witness(ClusterState& state, Drive& drive, const pb::CommitWitness& witness);
 
+// E7: whether `id`, from the drive's history, may have had another value in `incarnation`.
+bool has_changed_since(const Drive& drive, const pb::HardwareId& id, uint64_t incarnation);
+
 }  // namespace twinblock::manager

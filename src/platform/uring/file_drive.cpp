@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "io/synchronization.h"
 #include "io/task_scope.h"
+#include "platform/uring/hardware_ids.h"
 
 namespace twinblock {
 namespace {
@@ -36,6 +37,7 @@ struct DriveProperties {
   bool is_in_memory = false;
   bool has_unwritten_extents = false;
   bool is_preallocated = false;
+  HardwareIds hardware_ids;
 };
 
 // Awaits one request that refers to the caller's memory.
@@ -88,6 +90,7 @@ class FileDrive final : public Drive {
 
   const std::string& get_path() const override { return path_; }
   uint64_t get_size_bytes() const override { return properties_.size_bytes; }
+  HardwareIds get_hardware_ids() const override { return properties_.hardware_ids; }
   uint32_t get_alignment_bytes() const override { return properties_.alignment_bytes; }
   bool is_inline() const override { return properties_.is_in_memory; }
   bool has_unwritten_extents() const override { return properties_.has_unwritten_extents; }
@@ -256,10 +259,13 @@ uint32_t read_physical_sector_bytes(uint32_t device_major, uint32_t device_minor
 
 Result<DriveProperties> get_properties(int file, const std::string& path) {
   struct statx status{};
-  if (statx(file, "", AT_EMPTY_PATH, STATX_TYPE | STATX_SIZE | STATX_BLOCKS | STATX_DIOALIGN, &status) != 0) {
+  constexpr unsigned kFields =
+      STATX_TYPE | STATX_SIZE | STATX_BLOCKS | STATX_DIOALIGN | STATX_INO | STATX_BTIME;
+  if (statx(file, "", AT_EMPTY_PATH, kFields, &status) != 0) {
     return make_system_error(errno, path);
   }
   DriveProperties properties{.size_bytes = status.stx_size, .is_block_device = S_ISBLK(status.stx_mode)};
+  properties.hardware_ids = read_hardware_ids(status, "/sys");
   properties.is_preallocated = properties.is_block_device || status.stx_blocks * 512 >= status.stx_size;
   if (properties.is_block_device) {
     if (ioctl(file, BLKGETSIZE64, &properties.size_bytes) != 0 ||

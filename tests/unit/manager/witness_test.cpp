@@ -65,6 +65,20 @@ class WitnessTest : public MirrorFixture {
     EXPECT_EQ(get_status().targets(0).drives(0).state(), "up");
     EXPECT_THAT(get_status().targets(1).DebugString(), HasSubstr("duplicate"));
   }
+  // The next start of `drive` finds another medium or host.
+  static void change_hardware(StubDrive& drive, pb::HardwareId* (pb::IncarnationHistory::*get_id)()) {
+    (drive.history.*get_id)()->set_change_commit_sequence(drive.commit_sequence);
+  }
+  void start_clones_at_original_addresses(std::initializer_list<StubTarget*> originals) {
+    for (StubTarget* original : originals) get_process(*original).pause();
+    simulation.run_for(20s);
+    for (const StubTarget* original : originals) {
+      StubTarget& clone = clone_target(*original);
+      clone.address = original->address;
+      change_hardware(clone.drives[0], &pb::IncarnationHistory::mutable_medium);
+      clone.start();
+    }
+  }
   StubTarget& add_target_with(const StubDrive& drive) {
     StubTarget& target = add_target();
     target.drives.push_back(drive);
@@ -115,6 +129,69 @@ TEST_F(WitnessTest, OnlyReplicaAtANewAddressWithoutAWitnessNeedsAConfirmation) {
   EXPECT_EQ(get_group().epoch(), epoch);
   expect_admin("confirm_drives {}");
   EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, ClonesAtTheAddressesOfAllSilentMirrorsWaitForTheOriginals) {
+  start_copies();
+  const uint32_t epoch = get_group().epoch();
+  start_clones_at_original_addresses({first, second});
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  EXPECT_EQ(get_group().epoch(), epoch);
+  for (const size_t offset : {1, 2}) targets[targets.size() - offset].crash();
+  for (StubTarget* original : {first, second}) get_process(*original).resume();
+  EXPECT_TRUE(complete_copies());
+  expect_serving(*first);
+}
+
+TEST_F(WitnessTest, CloneAtTheAddressOfTheOnlyReplicaNeedsAConfirmation) {
+  start_copies(2, 2);
+  second->crash();
+  simulation.run_for(5s);
+  start_clones_at_original_addresses({first});
+  second->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  expect_admin("confirm_drives {}");
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, CloneOnTheSameHostMergesWithAnUnknownTail) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  change_hardware(first->drives[0], &pb::IncarnationHistory::mutable_medium);
+  first->start();
+  second->start();
+  simulation.run_for(20s);
+  ASSERT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+  EXPECT_TRUE(get_group().replicas(0).has_unknown_tail());
+  EXPECT_FALSE(get_group().replicas(1).has_unknown_tail());
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, CloneOnAnotherHostIsNoMergeSourceUntilItsOriginalReturns) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  const StubDrive original = first->drives[0];
+  change_hardware(first->drives[0], &pb::IncarnationHistory::mutable_host);
+  first->start();
+  second->start();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  first->lose_power();
+  first->drives[0] = original;
+  first->start();
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(WitnessTest, SealedDrivesServeAfterACopyToNewHardware) {
+  start_copies();
+  expect_admin("stop_cluster {}");
+  for (StubTarget& target : targets) {
+    target.lose_power();
+    change_hardware(target.drives[0], &pb::IncarnationHistory::mutable_medium);
+    change_hardware(target.drives[0], &pb::IncarnationHistory::mutable_host);
+    target.start();
+  }
+  EXPECT_TRUE(complete_copies());
+  expect_serving(*first);
 }
 
 TEST_F(WitnessTest, RebootedMirrorsThatExchangedTheirAddressesMerge) {
@@ -403,6 +480,8 @@ TEST_F(WitnessTest, ClusterStopChangesNoEpochAndItsSealsSurviveAReboot) {
     if (&target != second) target.start();
   }
   start_manager_process(0);
+  simulation.run_for(3s);
+  expect_admin("confirm_metadata {}");
   expect_serving(*first);
 }
 

@@ -187,6 +187,18 @@ TEST_F(DriveTest, IdentifiesClonedBlankMissingAndForeignDrives) {
   EXPECT_EQ(target.disks[1]->statistics.write_count, write_count);
 }
 
+TEST_F(DriveTest, HistoryRecordsTheFirstStartOnAnotherMedium) {
+  const auto get_history = [&] { return targets[0]->registration.drives(0).history(); };
+  start_target(0);
+  EXPECT_EQ(get_history().medium().change_commit_sequence(), 0);
+  targets[0]->disks[0] = targets[0]->disks[0]->clone();
+  start_target(0);
+  const uint64_t opened_sequence = get_history().starts().rbegin()->opened_commit_sequence();
+  start_target(0);
+  EXPECT_EQ(get_history().medium().change_commit_sequence(), opened_sequence);
+  EXPECT_EQ(get_history().host().change_commit_sequence(), 0);
+}
+
 TEST_F(DriveTest, RegistersWithoutAHungDriveAndAgainWhenItOpens) {
   targets[0]->disks[0]->faults.is_hung = true;
   start_target(0);

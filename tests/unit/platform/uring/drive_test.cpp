@@ -75,6 +75,14 @@ TEST_P(DriveTest, ReportsBadRangesAndTruncation) {
   EXPECT_EQ(run(drive->read(0, result)), ErrorCode::kIoError);
 }
 
+TEST_P(DriveTest, MediumIdSurvivesARenameButNotACopy) {
+  const uint32_t medium_id = std::exchange(drive, nullptr)->get_hardware_ids().medium_id;
+  std::filesystem::rename(path, path + "-renamed");
+  std::filesystem::copy_file(path + "-renamed", path);
+  EXPECT_EQ(take_value(loop->open_drive(path + "-renamed", {}))->get_hardware_ids().medium_id, medium_id);
+  EXPECT_NE(take_value(loop->open_drive(path, {}))->get_hardware_ids().medium_id, medium_id);
+}
+
 TEST_P(DriveTest, RefusesASecondOpen) {
   EXPECT_EQ(loop->open_drive(path, {}).get_code(), ErrorCode::kBusy);
   EXPECT_EQ(loop->open_drive(path + "-missing", {}).get_code(), ErrorCode::kNotFound);

@@ -1,0 +1,64 @@
+#include "platform/uring/hardware_ids.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <set>
+
+#include "base/checksum.h"
+
+namespace twinblock {
+namespace {
+
+constexpr std::string_view kPermanentAddressType = "0";  // NET_ADDR_PERM
+
+// Empty if the attribute is absent or unreadable.
+std::string read_attribute(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string line;
+  std::getline(file, line);
+  return line;
+}
+
+// Device numbers are omitted, because a reboot can change them.
+std::string describe_medium(const struct statx& status, const std::filesystem::path& sysfs_directory) {
+  const bool is_block_device = S_ISBLK(status.stx_mode);
+  std::filesystem::path directory =
+      sysfs_directory / fmt::format("dev/block/{}:{}",
+                                    is_block_device ? status.stx_rdev_major : status.stx_dev_major,
+                                    is_block_device ? status.stx_rdev_minor : status.stx_dev_minor);
+  std::string description = read_attribute(directory / "partition");
+  if (!description.empty()) directory /= "..";
+  for (const char* name : {"wwid", "device/wwid", "serial", "dm/uuid"})
+    description += '/' + read_attribute(directory / name);
+  if (is_block_device) return description;
+  description += fmt::format("/{}", status.stx_ino);
+  if ((status.stx_mask & STATX_BTIME) != 0)
+    description += fmt::format("/{}.{}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  return description;
+}
+
+// A clone of a virtual machine copies /etc/machine-id, and only root can read the DMI UUID.
+std::string describe_host(const std::filesystem::path& sysfs_directory) {
+  std::set<std::string> addresses;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(sysfs_directory / "class/net", error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const bool is_permanent = read_attribute(entry->path() / "addr_assign_type") == kPermanentAddressType;
+    // A bond replaces the addresses of its members.
+    const std::string address =
+        read_attribute(entry->path() / (is_permanent ? "address" : "bonding_slave/perm_hwaddr"));
+    if (!address.empty() && std::filesystem::exists(entry->path() / "device", error))
+      addresses.insert(address);
+  }
+  return addresses.empty() ? std::string() : *addresses.begin();
+}
+
+}  // namespace
+
+HardwareIds read_hardware_ids(const struct statx& status, const std::filesystem::path& sysfs_directory) {
+  return {.medium_id = compute_crc32c(to_bytes(describe_medium(status, sysfs_directory))),
+          .host_id = compute_crc32c(to_bytes(describe_host(sysfs_directory)))};
+}
+
+}  // namespace twinblock
