@@ -177,7 +177,8 @@ Task<bool> ConnectionSet::answer_last_requests(const Export& exported) {
     co_await sleep_for(environment_, kDrainPollInterval);
   }
   for (const auto& connection : connections_) {
-    if (connection->get_export() == &exported) connection->confirm_replies();
+    if (connection->get_export() == &exported && connection->session_)
+      connection->session_->confirm_delivered_replies();
   }
   co_return true;
 }

@@ -33,6 +33,7 @@ Export::Export(Environment& environment, std::unique_ptr<Attachment> attachment,
       reported_size_bytes_(get_size_bytes()),
       writes_(std::move(storage)),
       gate_(environment) {
+  retain_matched_records();
   attachment_->set_change_callback([this] { handle_attachment_change(); });
   handle_attachment_change();
 }
@@ -101,6 +102,38 @@ Task<Status> Export::refresh_volume_state(Duration timeout) {
   report.spawn(request_report(*attachment_, status, completion));
   if (!status) co_await completion.wait(environment_.get_time() + timeout);
   co_return status.value_or(ErrorCode::kTimeout);
+}
+
+uint8_t Export::get_foreign_flags(uint32_t attach_count) const {
+  const pb::VolumeState& volume = attachment_->get_volume_state();
+  const bool was_alone = volume.attachments_size() <= 1 && volume.attach_count() == attach_count;
+  if (!is_shared()) return was_alone ? 0 : WriteRecord::kObserved;
+  // The count stays 0 under a manager of release 1.0.0.
+  return was_alone && attach_count != 0 ? 0 : WriteRecord::kObserved | WriteRecord::kOverwritten;
+}
+
+void Export::limit_abandoned_writes() {
+  const auto is_over_limit = [this] {
+    return writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount;
+  };
+  if (!writes_.has_abandoned_entries()) return;
+  if (matched_record_deadline_ && (environment_.get_time() >= *matched_record_deadline_ || is_over_limit())) {
+    matched_record_deadline_.reset();
+    writes_.remove_abandoned_entries([this](const WriteTable::Entry& entry) {
+      return (writes_.get_record(entry).flags & WriteRecord::kMatched) != 0;
+    });
+  }
+  if (is_over_limit())
+    fail(fmt::format("lost connections have left more than {} unconfirmed writes",
+                     WriteTable::kMaxAbandonedCount));
+}
+
+void Export::record_other_attachments() {
+  for (const WriteTable::Entry& entry : writes_.get_abandoned_entries()) {
+    WriteRecord& record = writes_.get_record(entry);
+    record.flags |= get_foreign_flags(record.attach_count);
+    record.attach_count = attachment_->get_volume_state().attach_count();
+  }
 }
 
 Task<Status> Export::detach() {

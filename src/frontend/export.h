@@ -18,6 +18,9 @@ constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
 // Reads and writes go through ExportRequest.
 class Export {
  public:
+  // How long a matched record waits for a client that is reconnecting. It is Linux's default ctrl_loss_tmo.
+  static constexpr Duration kMatchedRecordTimeout = 600s;
+
   Export(Environment& environment, std::unique_ptr<Attachment> attachment, uint64_t instance_id,
          std::unique_ptr<WriteRecordStorage> storage = std::make_unique<VolatileWriteRecordStorage>());
 
@@ -51,6 +54,9 @@ class Export {
   Task<Status> refresh_attach_count();
   // Succeeds if the manager states that nobody has fenced the attachment. It also works after close().
   Task<Status> confirm_attachment();
+  // Stores in the abandoned writes what the attachments so far may have done to them. The next export takes
+  // every attachment that it cannot account for as a writer. Precondition: confirm_attachment() succeeded.
+  void record_other_attachments();
   // Precondition: close() was called.
   Task<Status> detach();
 
@@ -58,6 +64,13 @@ class Export {
   friend class ExportRequest;
   friend class ExportSession;
 
+  // Returns what other attachments may have done to a write that started at `attach_count`.
+  uint8_t get_foreign_flags(uint32_t attach_count) const;
+  void retain_matched_records() {
+    matched_record_deadline_ = environment_.get_time() + kMatchedRecordTimeout;
+  }
+  // Removes the matched records at their deadline or at the limit, and fails the export beyond the limit.
+  void limit_abandoned_writes();
   void handle_attachment_change();
   Task<Status> refresh_volume_state(Duration timeout);
   void stop_io(std::string_view cause);
@@ -68,6 +81,7 @@ class Export {
   uint64_t reported_size_bytes_;
   Status status_;
   TimePoint next_refresh_time_ = TimePoint::min();
+  std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
   bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;
   WriteTable writes_;

@@ -9,14 +9,17 @@
 // its data, and fails if not, and both results are also right for a new write. If the volume has had another
 // attachment since the original, that counts as a read of it, and on a shared volume as a write too.
 //
+// The write may also be a new one that has overtaken the resend. So its original stays, marked as matched,
+// for the sessions that may still be resending.
+//
 // A resend runs alone, so that no read or write changes these facts after they were checked.
 #include "frontend/export_request.h"
 
+#include <isa-l/crc64.h>
 #include <spdlog/spdlog.h>
 
 #include <bit>
 
-#include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 
@@ -27,13 +30,18 @@ using Entry = WriteTable::Entry;
 using Kind = WriteRecord::Kind;
 using Operation = OperationGate::Operation;
 
-constexpr Duration kRequestTimeout = 9750ms;
 constexpr Duration kTimeoutTick = 250ms;
 constexpr uint8_t kConflictFlags = WriteRecord::kObserved | WriteRecord::kOverwritten;
 
 ByteSpan get_zeros(size_t size_bytes) {
   static const std::vector<std::byte> kZeros(ExportRequest::kZeroChunkBytes);
   return std::span(kZeros).first(size_bytes);
+}
+
+// Not CRC32C: that has one value for all blocks that end with their own CRC32C, as some of ext4's do.
+uint32_t hash_bytes(ByteSpan bytes) {
+  return static_cast<uint32_t>(
+      crc64_jones_norm(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size()));
 }
 
 Task<> store_first_error(Task<Status> task, Status& first_error, WaitQueue* completion = nullptr) {
@@ -47,8 +55,8 @@ Task<> store_first_error(Task<Status> task, Status& first_error, WaitQueue* comp
 uint32_t ExportRequest::Write::compute_checksum(const ByteRange& part) const {
   if (data.empty()) return 0;
   const uint32_t data_checksum =
-      compute_crc32c(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
-  return expected.empty() ? data_checksum : data_checksum ^ std::rotl(compute_crc32c(expected), 1);
+      hash_bytes(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
+  return expected.empty() ? data_checksum : data_checksum ^ std::rotl(hash_bytes(expected), 1);
 }
 
 ExportRequest::ExportRequest(ExportSession& session, uint64_t tag)
@@ -57,6 +65,7 @@ ExportRequest::ExportRequest(ExportSession& session, uint64_t tag)
       tag_(tag),
       access_generation_(export_.attachment_->get_access_generation()) {
   session_.record_command(tag);
+  arrived_in_resend_window_ = session_.may_be_resending();
 }
 
 ExportRequest::~ExportRequest() {
@@ -93,7 +102,7 @@ Task<Status> ExportRequest::limit_duration(Task<Status> task) {
   TaskScope scope(environment);
   scope.spawn(store_first_error(std::move(task), status, &completion));
   for (Duration elapsed{}; !scope.is_empty();) {
-    if (elapsed >= kRequestTimeout) co_return ErrorCode::kTimeout;
+    if (elapsed >= OperationGate::kRequestTimeout) co_return ErrorCode::kTimeout;
     co_await completion.wait(environment.get_time() + kTimeoutTick);
     const pb::VolumeRecord& volume = export_.get_volume();
     if (volume.iops_limit() == 0 && volume.bytes_per_second_limit() == 0) elapsed += kTimeoutTick;
@@ -140,10 +149,7 @@ Status ExportRequest::check_write(const ByteRange& range) const {
 
 // The reply to an aborted write can be lost too, so such a write gets a record although it never starts.
 Status ExportRequest::admit_write(const Write& write) {
-  if (export_.writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount) {
-    export_.fail(fmt::format("lost connections have left more than {} unconfirmed writes",
-                             WriteTable::kMaxAbandonedCount));
-  }
+  export_.limit_abandoned_writes();
   Status status = check_write(write.range);
   if (status.get_code() != ErrorCode::kReservationConflict) return status;
   TWINBLOCK_RETURN_IF_ERROR(export_.check_range(write.range.offset_bytes, write.range.size_bytes));
@@ -151,9 +157,16 @@ Status ExportRequest::admit_write(const Write& write) {
   return status;
 }
 
-void ExportRequest::record_unstarted_write(const Write& write, WriteRecord::Flag flag) {
-  const Result<Entry*> entry = add_record(write, flag);
+void ExportRequest::record_unstarted_write(const Write& write, uint8_t flags) {
+  const Result<Entry*> entry = add_record(write, flags);
   if (entry.is_ok()) (*entry)->end_sequence = export_.gate_.advance_sequence();
+}
+
+void ExportRequest::record_held_write(Kind kind, const ByteRange& range) {
+  if (range.size_bytes == 0 || !export_.check_range(range.offset_bytes, range.size_bytes).is_ok()) return;
+  const uint8_t abort_flag = access_generation_ ? 0 : WriteRecord::kAborted;
+  record_unstarted_write({kind, range}, WriteRecord::kInvisible | WriteRecord::kAnyData | abort_flag);
+  session_.held_writes_.splice(session_.held_writes_.end(), writes_);
 }
 
 Task<Status> ExportRequest::execute_write(Write write) {
@@ -182,7 +195,7 @@ Task<Status> ExportRequest::execute_delayed_write(Write write, Operation& operat
     ExportRequest& request;
     const Write* write;
     ~CancellationGuard() {
-      if (write != nullptr) request.record_unstarted_write(*write, WriteRecord::kNotStarted);
+      if (write != nullptr) request.record_unstarted_write(*write, WriteRecord::kInvisible);
     }
   } guard{*this, is_resend ? nullptr : &write};
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
@@ -193,7 +206,7 @@ Task<Status> ExportRequest::execute_delayed_write(Write write, Operation& operat
 }
 
 Task<Status> ExportRequest::execute_new_write(const Write& write, const Operation& operation) {
-  const Result<Entry*> entry = record_write_start(write, 0);
+  const Result<Entry*> entry = record_write_start(write, 0, {});
   if (!entry.is_ok()) co_return entry.get_status();
   const Status status = co_await apply_write(write);
   record_write_end(**entry, operation, status);
@@ -203,27 +216,32 @@ Task<Status> ExportRequest::execute_new_write(const Write& write, const Operatio
 
 Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& operation) {
   // Nodes are not told of new attachments, so without an answer from the manager there may be one.
-  uint8_t flags = 0;
+  uint8_t possible_flags = export_.is_shared() ? kConflictFlags : uint8_t{WriteRecord::kObserved};
+  const auto is_visible = [this](const Entry* original) {
+    return (export_.writes_.get_record(*original).flags & WriteRecord::kInvisible) == 0;
+  };
   const bool depends_on_other_attachments =
       std::ranges::any_of(find_originals(write), [&](const Entry* original) {
-        return export_.is_shared() ? get_flags(*original) != kConflictFlags
-                                   : get_flags(*original) == WriteRecord::kOverwritten;
+        return is_visible(original) && (get_flags(*original) & possible_flags) != possible_flags;
       });
   if (depends_on_other_attachments) {
     const Status status = co_await export_.refresh_attach_count();
-    if (!status.is_ok()) flags = kConflictFlags;
+    if (status.is_ok()) possible_flags = 0;
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
 
   // The reply to the resend can be lost too, so its record inherits the flags.
   const WriteTable::Entries originals = find_originals(write);
+  uint8_t flags = 0;
   for (const Entry* original : originals) flags |= get_flags(*original);
+  possible_flags = std::ranges::any_of(originals, is_visible) ? possible_flags | flags : 0;
+  if (possible_flags == kConflictFlags) flags = kConflictFlags;
   const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ExportRequest::was_aborted, this));
-  const Result<Entry*> entry = record_write_start(write, flags);
+  const Result<Entry*> entry = record_write_start(write, flags, originals);
   if (!entry.is_ok()) co_return entry.get_status();
   // A write that changes nothing may be a new one, so the real resend must still find its original.
   const bool is_compared = flags == kConflictFlags && !is_aborted && write.kind != Kind::kCompareAndWrite;
-  if (!is_compared) consume_originals(originals, write.range);
+  if (!is_compared) mark_originals_matched(originals, write.range);
 
   mark_coverage(flags == kConflictFlags ? "f5_resend_compared" : "f5_resend_applied");
   Status status = ErrorCode::kMiscompare;
@@ -231,9 +249,16 @@ Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& 
     status = ErrorCode::kReservationConflict;
   } else if (flags != kConflictFlags) {
     status = co_await apply_write(write);
+    // This write explains every later read of its data, so the originals may take effect at any other time.
+    if (status.is_ok() && (possible_flags & WriteRecord::kObserved) == 0) {
+      for (const Entry* original : find_originals(write)) {
+        if (std::ranges::count(originals, original) > 0)
+          export_.writes_.get_record(*original).flags |= WriteRecord::kInvisible;
+      }
+    }
   } else if (is_compared) {
     status = co_await compare_content(write);
-    if (!status.is_ok()) consume_originals(find_originals(write), write.range);
+    if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
   // A miscompare would state that the original wrote nothing.
@@ -300,39 +325,51 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
   WriteTable::Entries originals;
   ByteRange checksum_range;
   uint32_t checksum = 0;
+  const bool includes_matched = (arrived_in_resend_window_ || session_.may_be_resending()) &&
+                                export_.matched_record_deadline_.has_value();
   for (Entry* entry : export_.writes_.find_abandoned_entries(write.range)) {
     const WriteRecord& record = export_.writes_.get_record(*entry);
     if (record.kind != write.kind || record.protocol != session_.protocol_) continue;
-    if (record.range != write.range && (record.flags & WriteRecord::kMatchedInside) != 0) continue;
+    const uint8_t match_flags =
+        WriteRecord::kMatched | (record.range == write.range ? 0 : WriteRecord::kMatchedInside);
+    if ((record.flags & match_flags) != 0 && !includes_matched) continue;
     if (std::exchange(checksum_range, record.range) != record.range)
       checksum = write.compute_checksum(record.range);
-    if (record.checksum == checksum) originals.push_back(entry);
+    if (record.checksum == checksum || (record.flags & WriteRecord::kAnyData) != 0)
+      originals.push_back(entry);
   }
   return originals;
 }
 
-void ExportRequest::consume_originals(const WriteTable::Entries& originals, const ByteRange& range) const {
-  // Each of several equal originals may be resent, so only one is removed: the least restrictive.
+void ExportRequest::mark_originals_matched(const WriteTable::Entries& originals,
+                                           const ByteRange& range) const {
+  WriteTable& writes = export_.writes_;
+  // Each of several equal originals may be resent, so only one is matched: the least restrictive.
   const auto get_rank = [this](const Entry* entry) {
     return std::pair(was_aborted(entry), std::popcount(get_flags(*entry)));
   };
   Entry* equal = nullptr;
   for (Entry* original : originals) {
-    if (original->range != range) continue;
+    if (original->range != range || (writes.get_record(*original).flags & WriteRecord::kMatched) != 0)
+      continue;
     if (equal == nullptr || get_rank(original) < get_rank(equal)) equal = original;
   }
-  if (equal != nullptr) return export_.writes_.remove_entry(*equal);
-  for (const Entry* original : originals)
-    export_.writes_.get_record(*original).flags |= WriteRecord::kMatchedInside;
-}
-
-// Returns what other attachments may have done to a write that started at `attach_count`.
-uint8_t ExportRequest::get_foreign_flags(uint32_t attach_count) const {
-  const pb::VolumeState& volume = export_.attachment_->get_volume_state();
-  const bool was_alone = volume.attachments_size() <= 1 && volume.attach_count() == attach_count;
-  if (!export_.is_shared()) return was_alone ? 0 : WriteRecord::kObserved;
-  // The count stays 0 under a manager of release 1.0.0.
-  return was_alone && attach_count != 0 ? 0 : kConflictFlags;
+  if (equal != nullptr) {
+    writes.get_record(*equal).flags |= WriteRecord::kMatched;
+    export_.retain_matched_records();
+    // Otherwise a client that times out and resends again and again would fill the table.
+    const auto is_duplicate = [&](const Entry* other) {
+      return other != equal && writes.get_record(*other) == writes.get_record(*equal);
+    };
+    if (std::ranges::any_of(originals, is_duplicate)) writes.remove_entry(*equal);
+    return;
+  }
+  for (const Entry* original : originals) {
+    uint8_t& flags = writes.get_record(*original).flags;
+    if ((flags & (WriteRecord::kMatched | WriteRecord::kMatchedInside)) != 0) continue;
+    flags |= WriteRecord::kMatchedInside;
+    export_.retain_matched_records();
+  }
 }
 
 bool ExportRequest::was_aborted(const Entry* original) const {
@@ -343,19 +380,21 @@ bool ExportRequest::was_aborted(const Entry* original) const {
 // Returns those of kConflictFlags that apply.
 uint8_t ExportRequest::get_flags(const Entry& original) const {
   const WriteRecord& record = export_.writes_.get_record(original);
-  if ((record.flags & WriteRecord::kNotStarted) != 0) return 0;
-  return (record.flags & kConflictFlags) | get_foreign_flags(record.attach_count);
+  if ((record.flags & WriteRecord::kInvisible) != 0) return 0;
+  return (record.flags & kConflictFlags) | export_.get_foreign_flags(record.attach_count);
 }
 
 WriteTable::Entries ExportRequest::find_overlapping_writes(const ByteRange& range) const {
   return export_.writes_.find_overlapping_entries(range, export_.gate_.get_oldest_sequence());
 }
 
-Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t flags) {
+Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t flags,
+                                                 const WriteTable::Entries& originals) {
   // The result of a compare-and-write reveals earlier writes, and depends on its own place among them.
   const uint8_t read_flag = write.kind == Kind::kCompareAndWrite ? WriteRecord::kObserved : 0;
   for (const Entry* other : find_overlapping_writes(write.range)) {
     if (write.kind == Kind::kZeroes && export_.writes_.get_record(*other).kind == Kind::kZeroes) continue;
+    if (write.kind == Kind::kData && std::ranges::count(originals, other) > 0) continue;
     // With both flags a repeat would fail. A client that waits for each reply has read this one by now.
     if (other->session != nullptr && other->reply_number != WriteTable::kNever &&
         (get_flags(*other) | read_flag) == WriteRecord::kObserved) {
@@ -369,7 +408,8 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
     if (other->session != nullptr) other->session->schedule_poll();
   }
   return add_record(
-      write, flags | read_flag | get_foreign_flags(export_.attachment_->get_volume_state().attach_count()));
+      write,
+      flags | read_flag | export_.get_foreign_flags(export_.attachment_->get_volume_state().attach_count()));
 }
 
 Result<Entry*> ExportRequest::add_record(const Write& write, uint8_t flags) {
@@ -398,11 +438,8 @@ void ExportRequest::record_write_end(Entry& entry, const Operation& operation, c
   if (!status.is_ok()) return;
   for (Entry* other : find_overlapping_writes(entry.range)) {
     if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;
-    // Zeros over zeros set no kOverwritten, so later writes must still find that record.
-    if (export_.writes_.get_record(entry).kind == Kind::kZeroes &&
-        export_.writes_.get_record(*other).kind == Kind::kZeroes) {
-      continue;
-    }
+    // Equal data sets no kOverwritten, so later writes must still find that record.
+    if ((export_.writes_.get_record(*other).flags & WriteRecord::kOverwritten) == 0) continue;
     other->replacement_sequence = std::min(other->replacement_sequence, entry.end_sequence);
     export_.writes_.get_record(*other).flags |= WriteRecord::kReplaced;
   }

@@ -24,6 +24,8 @@ class ExportRequest {
   void abort_writes() { access_generation_.reset(); }
   // Call it when the reply is queued for the client.
   void record_reply() { session_.record_reply(tag_, writes_); }
+  // For a write that this session will not start, so that an abort also covers its resend.
+  void record_held_write(WriteRecord::Kind kind, const ByteRange& range);
 
   // As in Attachment, except that an empty range is allowed. A write that may be a resend, and cannot be
   // applied again, fails with kIoError.
@@ -50,7 +52,7 @@ class ExportRequest {
   };
 
   Status check_write(const ByteRange& range) const;
-  void record_unstarted_write(const Write& write, WriteRecord::Flag flag);
+  void record_unstarted_write(const Write& write, uint8_t flags);
   Status admit_write(const Write& write);
   Task<Status> execute_write(Write write);
   Task<Status> execute_delayed_write(Write write, OperationGate::Operation& operation, bool is_resend);
@@ -64,12 +66,12 @@ class ExportRequest {
 
   void close_lost_sessions(const Write& write) const;
   WriteTable::Entries find_originals(const Write& write) const;
-  void consume_originals(const WriteTable::Entries& originals, const ByteRange& range) const;
-  uint8_t get_foreign_flags(uint32_t attach_count) const;
+  void mark_originals_matched(const WriteTable::Entries& originals, const ByteRange& range) const;
   bool was_aborted(const WriteTable::Entry* original) const;
   uint8_t get_flags(const WriteTable::Entry& original) const;
   Result<WriteTable::Entry*> add_record(const Write& write, uint8_t flags);
-  Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags);
+  Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags,
+                                                const WriteTable::Entries& originals);
   void record_write_end(WriteTable::Entry& entry, const OperationGate::Operation& operation,
                         const Status& status);
   void record_read(const ByteRange& range, const OperationGate::Operation& operation);
@@ -79,6 +81,7 @@ class ExportRequest {
   Export& export_;
   uint64_t tag_;
   std::optional<uint32_t> access_generation_;
+  bool arrived_in_resend_window_ = false;
   WriteTable::EntryList writes_;
 };
 

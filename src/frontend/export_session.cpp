@@ -6,6 +6,8 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kMinPollInterval = 50ms;
+// A longer interval between two commands may be a stall of the client, the network or this process.
+constexpr Duration kMaxActiveInterval = 1s;
 
 }  // namespace
 
@@ -33,9 +35,34 @@ ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
   return last_replies_[tag * kFibonacciMultiplier >> (64 - kReplyIndexBits)];
 }
 
+bool ExportSession::has_new_abandoned_writes() const {
+  return may_resend_on_other_session() && abandon_sequence_ != export_->writes_.get_abandon_sequence();
+}
+
+bool ExportSession::may_be_resending() const {
+  return remaining_resend_count_ > 0 || remaining_resend_time_ > 0s || has_new_abandoned_writes();
+}
+
+void ExportSession::advance_resend_window() {
+  if (!may_be_resending()) return;
+  if (has_new_abandoned_writes()) {
+    abandon_sequence_ = export_->writes_.get_abandon_sequence();
+    remaining_resend_time_ = kOpenSessionResendTime;
+    remaining_resend_count_ = queue_depth_ + 1;
+  }
+  const TimePoint time = export_->environment_.get_time();
+  remaining_resend_time_ -=
+      std::min<Duration>(time - std::exchange(last_command_time_, time), kMaxActiveInterval);
+  if (remaining_resend_count_ > 0) --remaining_resend_count_;
+}
+
 // A client reuses a tag only after it has received the reply with that tag.
 void ExportSession::record_command(uint64_t tag) {
-  if (const Reply& reply = get_last_reply(tag); reply.tag == tag) confirm_replies(reply.number);
+  advance_resend_window();
+  if (const Reply& reply = get_last_reply(tag); reply.tag == tag && reply.number != 0) {
+    reuses_cookies_ = protocol_ == WriteRecord::Protocol::kNbd;
+    confirm_replies(reply.number);
+  }
   if (std::exchange(has_unpolled_discard_, false)) poll_delivery();
 }
 
@@ -74,7 +101,7 @@ void ExportSession::confirm_replies(uint64_t last_reply_number) {
 // The reader of the socket may be a proxy. On a shared volume a reply that it drops would be enough to
 // replace another node's write, so only the client's own messages count there.
 void ExportSession::poll_delivery() {
-  if (answered_writes_.empty() || export_->is_shared()) return;
+  if (answered_writes_.empty() || export_->is_shared() || reuses_cookies_) return;
   const std::optional<size_t> undelivered_bytes = transport_.get_undelivered_bytes();
   if (!undelivered_bytes) return;
   record_reply_ends();
@@ -85,7 +112,9 @@ void ExportSession::poll_delivery() {
 }
 
 void ExportSession::schedule_poll() {
-  if (export_->is_shared() || (poll_timer_.is_armed() && poll_interval_ == kMinPollInterval)) return;
+  if (export_->is_shared() || reuses_cookies_ ||
+      (poll_timer_.is_armed() && poll_interval_ == kMinPollInterval))
+    return;
   poll_interval_ = kMinPollInterval;
   export_->environment_.arm_timer(poll_timer_, export_->environment_.get_time() + poll_interval_);
 }
@@ -98,16 +127,21 @@ void ExportSession::run_scheduled_poll() {
 }
 
 void ExportSession::abandon_writes() {
+  answered_writes_.splice(answered_writes_.end(), held_writes_);
   while (!answered_writes_.empty()) export_->writes_.abandon_entry(answered_writes_.front());
 }
 
 void ExportSession::save_state(pb::SessionState& state) const {
   state.set_access_generation(access_generation_);
+  state.set_reuses_cookies(reuses_cookies_);
   for (const WriteTable::Entry& entry : answered_writes_) state.add_write_indexes(entry.index);
+  for (const WriteTable::Entry& entry : held_writes_) state.add_write_indexes(entry.index);
 }
 
 void ExportSession::restore_state(const pb::SessionState& state) {
   access_generation_ = state.access_generation();
+  reuses_cookies_ = state.reuses_cookies();
+  if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
   for (const uint32_t index : state.write_indexes()) {
     WriteTable::Entry* entry = export_->writes_.adopt_entry(index);

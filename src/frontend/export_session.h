@@ -28,6 +28,11 @@ class ExportSession : public AutoUnlinkHook {
     virtual void close_if_lost() {}
   };
 
+  // A client must resend within this much active time on a new session, or on one that was already open.
+  // Linux NBD does the latter at its request timeout, by default 30 s.
+  static constexpr Duration kNewSessionResendTime = 5s;
+  static constexpr Duration kOpenSessionResendTime = 60s;
+
   // The client has at most `queue_depth` requests outstanding. Its sessions have the same `client_id`, or 0.
   ExportSession(std::shared_ptr<Export> exported, Transport& transport, WriteRecord::Protocol protocol,
                 uint32_t queue_depth, uint32_t client_id = 0);
@@ -43,6 +48,10 @@ class ExportSession : public AutoUnlinkHook {
 
   // The client has all replies so far, or has stated that it will resend nothing.
   void confirm_all_replies() { confirm_replies(reply_count_); }
+  // The transport has delivered all replies so far.
+  void confirm_delivered_replies() {
+    if (!reuses_cookies_) confirm_all_replies();
+  }
   // Confirms the replies that the transport has delivered.
   void poll_delivery();
   void abandon_writes();
@@ -61,6 +70,10 @@ class ExportSession : public AutoUnlinkHook {
   static constexpr int kReplyIndexBits = 9;
 
   bool may_resend_on_other_session() const;
+  // Whether the latest command can be a resend that an equal write has overtaken.
+  bool may_be_resending() const;
+  bool has_new_abandoned_writes() const;
+  void advance_resend_window();
   Reply& get_last_reply(uint64_t tag);
   void record_command(uint64_t tag);
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
@@ -77,6 +90,14 @@ class ExportSession : public AutoUnlinkHook {
   uint32_t access_generation_;
   uint64_t reply_count_ = 0;
   WriteTable::EntryList answered_writes_;  // In the order of their replies.
+  WriteTable::EntryList held_writes_;  // Their commands have arrived, and this session will not start them.
+  // The resend window is open until both are used up.
+  Duration remaining_resend_time_ = kNewSessionResendTime;
+  uint32_t remaining_resend_count_ = queue_depth_ + 1;
+  TimePoint last_command_time_ = export_->environment_.get_time();  // Updated only within the window.
+  uint64_t abandon_sequence_ = export_->writes_.get_abandon_sequence();
+  // Such an NBD client confirms its own replies, so a read of the socket, perhaps by a proxy, does not count.
+  bool reuses_cookies_ = false;
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
   bool has_unpolled_discard_ = false;

@@ -9,6 +9,7 @@ namespace twinblock {
 class OperationGate {
  public:
   enum class Mode : uint8_t { kConcurrent, kAlone };
+  static constexpr Duration kRequestTimeout = 9750ms;
 
   // One read or write, from its arrival to its completion or cancellation.
   class Operation : public AutoUnlinkHook {
@@ -35,16 +36,18 @@ class OperationGate {
 
     OperationGate& gate_;
     Mode mode_;
+    TimePoint deadline_ = gate_.environment_.get_time() + kRequestTimeout;
     uint64_t start_sequence_ = 0;
     WaitQueue start_;
   };
 
   explicit OperationGate(Environment& environment) : environment_(environment) {}
 
-  // G5: a timeout fails the waiting operations too. Otherwise each would wait for a timeout of its own in
-  // turn.
+  // G5: a timeout also fails the operations that have waited for kRequestTimeout. Under a volume's limit they
+  // have no timer, so each would wait for a timeout of its own in turn.
   void report_status(const Status& status) {
-    for (; status.get_code() == ErrorCode::kTimeout && !waiting_.empty(); waiting_.pop_front()) {
+    if (status.get_code() != ErrorCode::kTimeout) return;
+    for (; !waiting_.empty() && waiting_.front().deadline_ <= environment_.get_time(); waiting_.pop_front()) {
       waiting_.front().start_.notify_one();
     }
   }

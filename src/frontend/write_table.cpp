@@ -77,6 +77,7 @@ void WriteTable::abandon_entry(Entry& entry) {
   entry.ResendHook::unlink();
   abandoned_index_.insert(entry);
   ++abandoned_count_;
+  ++abandon_sequence_;
 }
 
 WriteTable::Entry* WriteTable::adopt_entry(uint32_t index) {

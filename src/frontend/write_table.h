@@ -34,19 +34,23 @@ struct WriteRecord {
     kObserved = 1,       // A read may have returned its data to someone who lacks its reply.
     kOverwritten = 2,    // Another write may have changed a part of its range afterwards.
     kReplaced = 4,       // A later write has changed all of it.
-    kMatchedInside = 8,  // A larger write was taken for its resend, so only an equal range matches now.
+    kMatchedInside = 8,  // As kMatched, but only for larger writes.
     kAborted = 16,       // A reservation failed it, so its resend fails even if the access has returned.
-    kNotStarted = 32,    // It was cancelled while it waited, so only an abort fails its resend.
+    kInvisible = 32,     // It never started, or a repeat replaced it unread. Only an abort fails its resend.
+    kMatched = 64,       // An equal write has arrived, so it applies only to sessions that may be resending.
+    kAnyData = 128,      // Its data is unknown, so every checksum matches.
   };
 
   ByteRange range;
-  uint32_t checksum = 0;      // CRC32C of the data.
+  uint32_t checksum = 0;      // Of the data.
   uint32_t attach_count = 0;  // pb::VolumeState::attach_count, as known when the write started.
   Kind kind = Kind::kUnused;
   uint8_t flags = 0;
   Protocol protocol = Protocol::kNbd;
   uint8_t reserved = 0;
   uint32_t access_generation = 0;
+
+  bool operator==(const WriteRecord& other) const = default;
 };
 static_assert(sizeof(WriteRecord) == 32);
 
@@ -114,7 +118,10 @@ class WriteTable {
   std::span<const WriteRecord> get_records() const { return records_.first(entries_.size()); }
   // Valid until the next add_entry().
   WriteRecord& get_record(const Entry& entry) { return records_[entry.index]; }
+  const EntryList& get_abandoned_entries() const { return abandoned_entries_; }
   size_t get_abandoned_count() const { return abandoned_count_; }
+  // Increases with every call of abandon_entry().
+  uint64_t get_abandon_sequence() const { return abandon_sequence_; }
   bool has_abandoned_entries() const { return abandoned_count_ > 0; }
 
   Result<Entry*> add_entry(const WriteRecord& record);
@@ -163,6 +170,7 @@ class WriteTable {
   EntryList unused_entries_;
   EntryList abandoned_entries_;  // Oldest first.
   size_t abandoned_count_ = 0;
+  uint64_t abandon_sequence_ = 0;
   Index<OverlapHook, SizeClassAndOffset> overlap_index_;
   Index<ResendHook, OffsetAndChecksum> content_index_;
   Index<ResendHook, Offset> abandoned_index_;

@@ -148,6 +148,24 @@ def test_resend_is_recognized_after_a_detach_and_an_attach(cluster, daemon):
     assert handle.pread(4096, 0) == NEW_BLOCK
 
 
+def test_reader_beside_an_exclusive_export_is_no_writer_for_the_next_export(cluster, daemon):
+    daemon.attach("volume")
+    target_ids = cluster.list_process_ids("target")
+    cluster.pause(*target_ids)
+    handle = connect_nbd(daemon.get_uri("volume"))
+    start_write(handle, OLD_BLOCK[:512])  # It waits for the rest of its block, and is cancelled.
+    handle.flush()
+    del handle
+    connect_nbd(daemon.get_uri("volume")).shutdown()
+    cluster.resume(*target_ids)
+    assert read_from_other_node(cluster) == bytes(4096)
+    daemon.run("detach", "volume")
+    daemon.attach("volume")
+    handle = connect_nbd(daemon.get_uri("volume"))
+    handle.pwrite(OLD_BLOCK[:512], 0)
+    assert handle.pread(512, 0) == OLD_BLOCK[:512]
+
+
 @pytest.mark.parametrize("ending", ["detach", "SIGTERM"])
 def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon, ending):
     cluster.run("volume", "update", "volume", iops_limit=20)

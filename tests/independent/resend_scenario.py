@@ -14,6 +14,10 @@ from recorded_cluster import RecordedCluster
 from recorder import VOLUME_SIZE
 
 NVME_PORT = 4420
+# The resend window of docs/attaching.md. The margins cover the reconnect and the requests in flight.
+WINDOW_REQUEST_COUNT = 512 + 32
+NEW_CONNECTION_WINDOW_SECONDS = 5 + 3
+OPEN_CONNECTION_WINDOW_SECONDS = 60 + 3
 # "disjoint" volumes have one client whose requests never overlap, like a file system.
 VOLUME_CLIENTS = {
     "shared": ("nbd", "qemu"),
@@ -33,6 +37,7 @@ class ResendScenario(RecordedCluster):
         self.socket_path = cluster.work_directory / "daemon.sock"
         self.client_names = collections.defaultdict(list)  # By volume.
         self.failed_export_recorders = {}
+        self.resend_windows = []  # (start time, seconds of activity), in order.
 
     def run_daemon_command(self, *arguments, **options):
         return self.cluster.run(*arguments, state_directory=self.state_directory, json=True, **options)
@@ -94,6 +99,7 @@ class ResendScenario(RecordedCluster):
         node_names = [name for names in self.client_names.values() for name in names if "qemu" not in name]
         for _ in range(40):
             pids = [self.recorders[name].pid for name in generator.sample(node_names, 3)]
+            self.resend_windows.append((time.time(), NEW_CONNECTION_WINDOW_SECONDS))
             for signal_number in (signal.SIGSTOP, signal.SIGUSR1, signal.SIGCONT):
                 for pid in pids:
                     os.kill(pid, signal_number)
@@ -110,12 +116,19 @@ class ResendScenario(RecordedCluster):
             self.cluster.resume(*target_ids)
         time.sleep(0.2)
         self.daemon.kill()
+        self.resend_windows.append((time.time(), NEW_CONNECTION_WINDOW_SECONDS))
         self.cluster.resume(*target_ids)
         client.resume()
         self.start_daemon()
 
+    def is_in_resend_window(self, event, events):
+        start, seconds = max(window for window in self.resend_windows if window[0] <= event["end"])
+        times = sorted(other["start"] for other in events if start <= other["start"] <= event["start"])
+        active_seconds = sum(min(later - earlier, 1) for earlier, later in zip(times, times[1:]))
+        return len(times) <= WINDOW_REQUEST_COUNT or active_seconds <= seconds
+
     def check_disjoint_clients(self):
-        """The daemon cannot tell a repeated discard from a resend, so each original may cause one error."""
+        """A repeated discard looks like a resend. It may fail in a resend window, or once per original."""
         for node_name in (name for name in self.hosts if name.startswith("disjoint")):
             balances, error_count = collections.Counter(), 0
             events = [
@@ -123,8 +136,10 @@ class ResendScenario(RecordedCluster):
             ]
             for event in events:
                 key = event["kind"], event["sector"], len(event["tags"])
-                balances[key] += 1 if event["status"] == "ok" else -1
-                if event["status"] != "ok":
+                if event["status"] == "ok":
+                    balances[key] += 1
+                else:
+                    balances[key] -= not self.is_in_resend_window(event, events)
                     assert event["kind"] == "discard" and balances[key] >= 0, f"failed: {event}"
                     error_count += 1
             print(
@@ -142,6 +157,7 @@ class ResendScenario(RecordedCluster):
         with self.record_fault("drop connections with unread replies"):
             self.drop_connections(generator)
         with self.record_fault("restart the daemon as planned"):
+            self.resend_windows.append((time.time(), OPEN_CONNECTION_WINDOW_SECONDS))
             self.run_daemon_command("daemon", "restart")
         for index in range(3):
             with self.record_fault("detach, write from another node, and attach again"):

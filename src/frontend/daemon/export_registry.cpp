@@ -223,6 +223,7 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
     // Asked last, so that it covers every fence of the time in which a client was connected.
     nbd_connections_.close_connections(*exported);
     has_failed = !(co_await exported->confirm_attachment()).is_ok();
+    if (!has_failed) exported->record_other_attachments();
   }
 
   const bool has_volume_name = record.nbd_export_name() == record.volume_name();

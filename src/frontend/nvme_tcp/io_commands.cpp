@@ -44,19 +44,27 @@ Task<CommandResult> execute_compare(ExportRequest& request, Command command, Buf
   co_return std::ranges::equal(stored, expected) ? kSuccess : kCompareFailure;
 }
 
-Task<CommandResult> execute_dataset_management(ExportRequest& request, Command command, ByteSpan data) {
-  std::vector<DatasetRange> ranges((command.dword10 & 0xff) + 1);
-  if (data.size() < ranges.size() * sizeof(DatasetRange)) co_return kInvalidSglLength;
-  if ((command.dword11 & kDatasetDeallocate) == 0) co_return kSuccess;  // The other attributes are hints.
-  std::memcpy(ranges.data(), data.data(), ranges.size() * sizeof(DatasetRange));
-  std::vector<ByteRange> byte_ranges;
-  for (const DatasetRange& range : ranges) {
-    const ByteRange bytes{to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count)};
-    const Status status = request.get_export().check_range(bytes.offset_bytes, bytes.size_bytes);
-    if (!status.is_ok()) co_return to_status_code(status);
-    byte_ranges.push_back(bytes);
+// Returns the ranges to deallocate, or nothing if `data` is too short.
+std::optional<std::vector<ByteRange>> parse_deallocated_ranges(const Command& command, ByteSpan data) {
+  const size_t range_count = (command.dword10 & 0xff) + 1;
+  if (data.size() < range_count * sizeof(DatasetRange)) return std::nullopt;
+  std::vector<ByteRange> ranges;
+  if ((command.dword11 & kDatasetDeallocate) == 0) return ranges;  // The other attributes are hints.
+  for (size_t index = 0; index < range_count; ++index) {
+    const auto range = load_object<DatasetRange>(data.subspan(index * sizeof(DatasetRange)));
+    ranges.push_back({to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count)});
   }
-  co_return to_status_code(co_await request.write_zeroes(byte_ranges));
+  return ranges;
+}
+
+Task<CommandResult> execute_dataset_management(ExportRequest& request, Command command, ByteSpan data) {
+  const std::optional<std::vector<ByteRange>> ranges = parse_deallocated_ranges(command, data);
+  if (!ranges) co_return kInvalidSglLength;
+  for (const ByteRange& range : *ranges) {
+    const Status status = request.get_export().check_range(range.offset_bytes, range.size_bytes);
+    if (!status.is_ok()) co_return to_status_code(status);
+  }
+  co_return to_status_code(co_await request.write_zeroes(*ranges));
 }
 
 pb::ReservationAction find_reservation_action(const Command& command) {
@@ -129,6 +137,18 @@ StatusCode check_transfer(const Command& command) {
 
 bool is_data_modifying(const Command& command) {
   return command.opcode == kWrite || command.opcode == kWriteZeroes || command.opcode == kDatasetManagement;
+}
+
+void record_held_command(ExportRequest& request, const Command& command, ByteSpan data) {
+  if (!is_data_modifying(command) || command.get_fusion() != kNotFused)
+    return;  // Linux resends no fused pair.
+  std::vector<ByteRange> ranges{{get_offset_bytes(command), get_size_bytes(command)}};
+  if (command.opcode == kDatasetManagement)
+    ranges = parse_deallocated_ranges(command, data).value_or(std::vector<ByteRange>());
+  for (const ByteRange& range : ranges) {
+    request.record_held_write(
+        command.opcode == kWrite ? WriteRecord::Kind::kData : WriteRecord::Kind::kZeroes, range);
+  }
 }
 
 Task<CommandResult> execute_io_command(IoContext context, Command command, ByteSpan data) {

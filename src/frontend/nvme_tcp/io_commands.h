@@ -16,6 +16,10 @@ struct IoContext {
 // Whether executing the command a second time could overwrite another node's data.
 bool is_data_modifying(const Command& command);
 
+// Calls ExportRequest::record_held_write for each range that `command` would modify. `data` may be
+// incomplete.
+void record_held_command(ExportRequest& request, const Command& command, ByteSpan data);
+
 Task<CommandResult> execute_io_command(IoContext context, Command command, ByteSpan data);
 
 using FusedStatuses = std::pair<StatusCode, StatusCode>;  // Of the Compare and the Write command.

@@ -76,6 +76,11 @@ void NvmeQueue::bind_controller(std::shared_ptr<NvmeController> controller) {
 }
 
 void NvmeQueue::handle_close() {
+  for (auto& [key, operation] : operations_) {
+    for (Transfer& transfer : operation) {
+      if (transfer.request) nvme::record_held_command(*transfer.request, transfer.command, transfer.data);
+    }
+  }
   if (controller_ != nullptr) controller_->handle_queue_close(queue_id_, executing_write_count_ > 0);
 }
 
@@ -136,16 +141,19 @@ std::optional<FatalError> NvmeQueue::handle_initialization(const nvme::Initializ
 }
 
 std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) {
-  // Data for started commands may follow this capsule. The admin queue goes on, for the host's keep-alives.
-  if (is_draining() && queue_id_ != 0 && !unpaired_key_) {
-    defer_message(pdu.bytes);
-    return std::nullopt;
-  }
   const nvme::Command command = load_object<nvme::CommandPdu>(pdu.bytes).command;
-  head_index_ = (head_index_ + 1) % entry_count_;
   ByteSpan data = pdu.data;
   nvme::StatusCode status = resolve_data_pointer(command, data);
   if (!pdu.is_data_intact) status = nvme::kTransientTransportError;
+  // Data for started commands may follow this capsule. The admin queue goes on, for the host's keep-alives.
+  if (is_draining() && queue_id_ != 0 && !unpaired_key_) {
+    ExportRequest request = bind_request(command.command_id);
+    // A host that exceeds its queue size must not take unbounded memory.
+    if (++held_command_count_ <= entry_count_) nvme::record_held_command(request, command, data);
+    defer_message(pdu.bytes);
+    return std::nullopt;
+  }
+  head_index_ = (head_index_ + 1) % entry_count_;
   if (controller_ == nullptr && (!command.is_connect() || is_connecting_))
     status = nvme::kCommandSequenceError;
   if (queue_id_ == 0 && command.get_fusion() != nvme::kNotFused) status = nvme::kInvalidField;

@@ -1,5 +1,7 @@
 #include "sim/frontend/ambiguous_writes.h"
 
+#include "frontend/connection.h"
+
 namespace twinblock::sim {
 namespace {
 
@@ -22,6 +24,26 @@ bool AmbiguousWrites::is_repeated_by(const Original& original, const HostRequest
          range.contains(original.range) && !original.connection->is_open(HostConnection::Side::kDaemon);
 }
 
+// The window is that of an NBD connection that was already open, which is the longest.
+void AmbiguousWrites::advance_resend_window(const std::shared_ptr<HostConnection>& connection) {
+  ResendWindow& window = windows_[connection];
+  const size_t loss_count = count_losses(*connection);
+  if (window.loss_count != loss_count) window = {.loss_count = loss_count};
+  const Duration time(context_.get_time_ns());
+  if (window.command_count++ > 0)
+    window.active_time += std::min<Duration>(time - window.last_command_time, 1s);
+  window.last_command_time = time;
+  if (window.command_count <= Connection::kMaxRequestCount ||
+      window.active_time <= ExportSession::kOpenSessionResendTime)
+    window.end_time = time;
+}
+
+size_t AmbiguousWrites::count_losses(const HostConnection& connection) const {
+  return connection.get_restart_count() + std::ranges::count_if(windows_, [](const auto& entry) {
+           return !entry.first->is_open(HostConnection::Side::kDaemon);
+         });
+}
+
 void AmbiguousWrites::add_transmission(const HostRequest& request,
                                        const std::shared_ptr<HostConnection>& connection, uint64_t tag) {
   const size_t restart_count = connection->get_restart_count();
@@ -29,13 +51,13 @@ void AmbiguousWrites::add_transmission(const HostRequest& request,
     return original.connection == connection && original.tag == tag &&
            original.restart_count == restart_count;
   });
+  advance_resend_window(connection);
   if (request.kind == history::OperationKind::kRead) return;
   const history::Operation& operation = *request.operations.front();
   for (const ByteRange& range : request.ranges) {
     int64_t start_ns = operation.invoke_ns;
     for (const Original& original : originals_) {
-      if (!original.has_equal_failure && is_repeated_by(original, request, range))
-        start_ns = std::min(start_ns, original.start_ns);
+      if (is_repeated_by(original, request, range)) start_ns = std::min(start_ns, original.start_ns);
     }
     originals_.push_back({operation.volume_id, operation.attachment_id, operation.write_id, range, start_ns,
                           connection, tag, restart_count});
@@ -52,7 +74,12 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
   bool was_read = std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
     return attach.volume_id == original.volume_id && attach.attachment_id != to_integer(host.get_id());
   });
-  bool was_overwritten = was_read && host.get_mode() == pb::ATTACHMENT_MODE_SHARED;
+  // The export of the original may have been shared although its successor is not.
+  const bool was_shared =
+      std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
+        return attach.attachment_id == original.attachment_id && attach.mode == history::AccessMode::kShared;
+      });
+  bool was_overwritten = was_read && (was_shared || host.get_mode() == pb::ATTACHMENT_MODE_SHARED);
   // An exclusive export excludes other writers, but not in the time between two exports.
   was_overwritten |= original.attachment_id != to_integer(host.get_id()) &&
                      std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
@@ -73,13 +100,16 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
 }
 
 bool AmbiguousWrites::consume_original(const HostRequest& request, const Host& host) {
+  const ResendWindow& window = windows_[request.connections.back()];
+  const bool may_be_overtaken = window.end_time.count() >= request.operations.front()->invoke_ns ||
+                                window.loss_count != count_losses(*request.connections.back());
   for (const bool is_equal : {true, false}) {
     for (Original& original : originals_) {
       bool& has_failure = is_equal ? original.has_equal_failure : original.has_larger_failure;
       const auto is_match = [&](const ByteRange& range) {
         return (range == original.range) == is_equal && is_repeated_by(original, request, range);
       };
-      if (has_failure || std::ranges::none_of(request.ranges, is_match) ||
+      if ((has_failure && !may_be_overtaken) || std::ranges::none_of(request.ranges, is_match) ||
           !was_read_and_overwritten(original, host))
         continue;
       has_failure = true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "sim/frontend/host.h"
 
 namespace twinblock::sim {
@@ -17,6 +19,8 @@ class AmbiguousWrites {
   void remove_originals(const HostConnection& connection);
   // Whether `request` repeats a write of a lost connection whose range was read and overwritten. One such
   // write explains the failure of one equal write, and of one larger write that a kernel could have merged.
+  // Within the resend window of its connection it explains any number, because each may have overtaken the
+  // resend.
   bool consume_original(const HostRequest& request, const Host& host);
 
  private:
@@ -33,11 +37,23 @@ class AmbiguousWrites {
     bool has_larger_failure = false;
   };
 
+  struct ResendWindow {
+    size_t loss_count = 0;  // count_losses() when it began.
+    size_t command_count = 0;
+    Duration active_time{};
+    Duration last_command_time{};
+    Duration end_time{};  // Of the last command within it.
+  };
+
+  void advance_resend_window(const std::shared_ptr<HostConnection>& connection);
+  // Counts the closed connections of the machine, and the planned restarts of `connection`.
+  size_t count_losses(const HostConnection& connection) const;
   static bool is_repeated_by(const Original& original, const HostRequest& request, const ByteRange& range);
   bool was_read_and_overwritten(const Original& original, const Host& host) const;
 
   RunContext& context_;
   std::vector<Original> originals_;
+  std::map<std::shared_ptr<HostConnection>, ResendWindow> windows_;
 };
 
 }  // namespace twinblock::sim

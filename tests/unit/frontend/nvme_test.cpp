@@ -374,6 +374,29 @@ TEST_F(NvmeTest, WriteThatWaitsForItsDataIsAbortedByALossOfAccess) {
   EXPECT_TRUE(is_volume_zero());
 }
 
+TEST_F(NvmeTest, AbortCoversTheResendOfACommandThatNeverStarted) {
+  for (const bool is_draining : {false, true}) {
+    replace_export(pb::ATTACHMENT_MODE_SHARED);
+    {
+      NvmeConnectOptions options = make_options();
+      options.max_capsule_data_bytes = 0;
+      const Host lost_host = connect(options);
+      lost_host.io->ignore_transfer_requests();
+      if (is_draining) server.get_connections().begin_drain();
+      std::optional<uint32_t> status;
+      TaskScope writes(process);
+      writes.spawn(store_value(lost_host.io->write(0, block), status));
+      simulation.run_for(1s);
+    }
+    simulation.run_for(1s);
+    ++volume->access_generation;
+    const Host host = connect();
+    EXPECT_EQ(run(host.io->write(0, block)), nvme::kReservationConflict);
+    EXPECT_TRUE(is_volume_zero());
+    EXPECT_EQ(run(host.io->write(kBlockSize, block)), nvme::kSuccess);
+  }
+}
+
 TEST_F(NvmeTest, FlushConflictsWithAReservationThatExcludesWrites) {
   const Host host = connect();
   const nvme::Command flush{.opcode = nvme::kFlush, .namespace_id = nvme::kNamespaceId};

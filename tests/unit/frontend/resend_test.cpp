@@ -1,4 +1,5 @@
 // Rules F4 and F5, without a wire protocol.
+#include "base/checksum.h"
 #include "unit/frontend/frontend_fixture.h"
 
 namespace twinblock {
@@ -32,6 +33,8 @@ class ResendTest : public FrontendFixture {
   ResendTest() { reconnect(); }
 
   void reconnect() {
+    first.reset();
+    second.reset();
     first = std::make_unique<Client>(exports["volume"]);
     second = std::make_unique<Client>(exports["volume"]);
   }
@@ -70,6 +73,13 @@ class ResendTest : public FrontendFixture {
     read_block(*second);
     EXPECT_EQ(write_bytes(*second, new_block), ErrorCode::kOk);
   }
+  void send_commands(Client& client, size_t command_count, Duration interval) {
+    for (size_t index = 0; index < command_count; ++index) {
+      simulation.run_for(interval);
+      read_block(client, kVolumeSizeBytes - kBlockSize);
+    }
+  }
+  void end_resend_window() { send_commands(*first, ExportSession::kOpenSessionResendTime / 1s + 1, 1s); }
   void expect_applied_write() {
     EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kOk);
     EXPECT_TRUE(contains_bytes(0, old_block));
@@ -94,7 +104,77 @@ TEST_F(ResendTest, WriteThatWasReadAndOverwrittenFailsUntilTheClientHasTheError)
   expect_refused_write();
   crash_daemon();
   expect_refused_write();
+  end_resend_window();
   expect_applied_write();
+}
+
+TEST_F(ResendTest, RefusedEqualWriteLeavesTheRecordUntilTheResendWindowEnds) {
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  reconnect();
+  expect_refused_write();
+  send_commands(*first, 2 * kQueueDepth, 0s);
+  expect_refused_write();
+  simulation.run_for(100s);  // A stall is not active time.
+  expect_refused_write();
+  send_commands(*first, ExportSession::kNewSessionResendTime / 1s, 1s);
+  expect_applied_write();
+}
+
+TEST_F(ResendTest, AppliedEqualWriteLeavesTheRecordForAClientThatReconnectsLater) {
+  write_bytes(*first, old_block);
+  read_block(*second);
+  reconnect();
+  expect_applied_write();
+  end_resend_window();
+  write_bytes(*first, new_block);
+  crash_daemon();
+  expect_refused_write();
+  simulation.run_for(Export::kMatchedRecordTimeout);
+  expect_applied_write();
+}
+
+TEST_F(ResendTest, LostConnectionOpensTheResendWindowOfAnother) {
+  end_resend_window();
+  write_bytes(*second, old_block);
+  read_block(*first);
+  write_bytes(*first, new_block);
+  second.reset();
+  expect_refused_write();
+  send_commands(*first, 30, 1s);
+  expect_refused_write();
+}
+
+TEST_F(ResendTest, FileSystemCanRestoreTheDataOfAResendAtOnce) {
+  write_bytes(*first, old_block);
+  crash_daemon();
+  expect_applied_write();
+  read_and_overwrite();
+  expect_applied_write();
+}
+
+TEST_F(ResendTest, BlocksThatEndWithTheirOwnChecksumAreNotEqual) {
+  for (const std::span<std::byte> block : {std::span(old_block), std::span(new_block)}) {
+    const uint32_t checksum = compute_crc32c(block.first(kBlockSize - sizeof(uint32_t)));
+    std::ranges::copy(get_object_bytes(checksum), block.last(sizeof(checksum)).begin());
+  }
+  ASSERT_EQ(compute_crc32c(old_block), compute_crc32c(new_block));
+  write_bytes(*first, new_block);
+  read_block(*second);
+  write_bytes(*second, make_random_bytes(kBlockSize));
+  crash_daemon();
+  expect_applied_write();
+}
+
+TEST_F(ResendTest, ReadOfAProxyConfirmsNothingForAClientThatReusesCookies) {
+  read_block(*first);
+  --first->next_tag;
+  write_bytes(*first, old_block);
+  first->has_read_replies = true;
+  read_and_overwrite();
+  first->session.confirm_delivered_replies();
+  reconnect();
+  expect_refused_write();
 }
 
 TEST_F(ResendTest, ResendOfAnAbortedWriteFails) {
@@ -107,6 +187,7 @@ TEST_F(ResendTest, ResendOfAnAbortedWriteFails) {
   reconnect();
   EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kReservationConflict);
   EXPECT_FALSE(contains_bytes(0, old_block));
+  end_resend_window();
   expect_applied_write();
 }
 
@@ -235,6 +316,8 @@ TEST_F(ResendTest, ResendIsRecognizedInsideAMergedDiscard) {
   reconnect();
   EXPECT_EQ(discard_blocks(2), ErrorCode::kIoError);
   EXPECT_TRUE(contains_bytes(0, new_block));
+  EXPECT_EQ(discard_blocks(2), ErrorCode::kIoError);
+  end_resend_window();
   EXPECT_EQ(discard_blocks(2), ErrorCode::kOk);
   write_bytes(*second, new_block);
   EXPECT_EQ(discard_blocks(1), ErrorCode::kIoError);
@@ -284,6 +367,7 @@ TEST_F(ResendTest, ResentCompareAndWriteDoesNotReportAMiscompare) {
   EXPECT_EQ(run(execute_request(*first, swap_block)), ErrorCode::kOk);
   reconnect();
   EXPECT_EQ(run(execute_request(*first, swap_block)), ErrorCode::kIoError);
+  end_resend_window();
   EXPECT_EQ(run(execute_request(*first, swap_block)), ErrorCode::kMiscompare);
 }
 
@@ -296,12 +380,16 @@ TEST_F(ResendTest, EachRangeOfARequestNeedsTheAccessOfItsArrival) {
   EXPECT_TRUE(contains_bytes(0, old_block));
 }
 
-TEST_F(ResendTest, TimeoutEndsTheOperationsThatWaitBehindIt) {
+TEST_F(ResendTest, TimeoutEndsOnlyTheWaitingOperationsThatArePastTheirDeadline) {
   OperationGate gate(process);
-  const OperationGate::Operation running(gate, OperationGate::Mode::kAlone);
-  OperationGate::Operation waiting(gate, OperationGate::Mode::kAlone);
+  std::optional<OperationGate::Operation> running(std::in_place, gate, OperationGate::Mode::kAlone);
+  OperationGate::Operation expired(gate, OperationGate::Mode::kAlone);
+  simulation.run_for(OperationGate::kRequestTimeout);
+  const OperationGate::Operation recent(gate, OperationGate::Mode::kAlone);
   gate.report_status(ErrorCode::kTimeout);
-  EXPECT_EQ(run(waiting.wait_for_start()).get_code(), ErrorCode::kTimeout);
+  running.reset();
+  EXPECT_EQ(run(expired.wait_for_start()).get_code(), ErrorCode::kTimeout);
+  EXPECT_TRUE(recent.has_started());
 }
 
 TEST_F(ResendTest, OnlyTheRepliesThatTheClientHasReadAreConfirmed) {
