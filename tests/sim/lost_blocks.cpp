@@ -59,6 +59,10 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
     const DriveImage& image = damage_.get_image(*disk);
     if (is_intact_and_settled(image, block) && image.runs.at(block).applied_epoch >= join_epoch) return true;
   }
+  // A suspect block does not show which writes the syncing replica has received.
+  for (const auto& [disk, join_epoch] : sources.syncing_disks) {
+    if (!damage_.get_image(*disk).find_version(block)) return false;
+  }
   return std::ranges::any_of(sources.former_disks, [&](const Disk* disk) {
     const DriveImage& image = damage_.get_image(*disk);
     return is_intact_and_settled(image, block) &&

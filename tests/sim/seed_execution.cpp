@@ -169,7 +169,7 @@ class SeedExecution {
       for (ClientMachine& client : clients_) client.crash();
     }
     if (!wait_for_idle_clients()) return;
-    const bool has_damage = scenario_.damage_scope != DamageScope::kNone;
+    const bool has_damage = damage_.has_damage();
     Duration end_time = context_.get_elapsed_time() + (has_damage ? kScrubTimeout : kConvergenceTimeout);
     for (Status status = compare_all_replicas(); !status.is_ok(); status = compare_all_replicas()) {
       spdlog::info("the replicas have not converged: {}", status);
@@ -251,7 +251,7 @@ class SeedExecution {
       wait_for_healing();
       expect_no_burst_errors("healing", "in a healthy cluster");
     }
-    if (scenario_.has_manager_outage && scenario_.damage_scope == DamageScope::kNone) check_manager_outage();
+    if (scenario_.has_manager_outage) check_manager_outage();
   }
 
   // G7. The first wait lets fences and moves end that the faults have caused.

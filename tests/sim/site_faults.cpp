@@ -27,9 +27,12 @@ void FaultInjector::cut_all_power() {
   for (Node& client : clients_) stop_node(client, true);
 }
 
-// At most one target per run.
+// Further losses are rarer, so that most runs keep some data. One target remains, to form a cluster.
 void FaultInjector::destroy_target() {
-  if (std::ranges::any_of(cluster_.targets, &Node::is_destroyed)) return;
+  const auto destroyed_count = std::ranges::count_if(cluster_.targets, &Node::is_destroyed);
+  if (destroyed_count + 1 == std::ssize(cluster_.targets) ||
+      (destroyed_count > 0 && draw_boolean(random_, 0.7)))
+    return;
   TargetNode& target = choose_target();
   spdlog::info("FAULT {} never returns", target.get_name());
   stop_node(target, true);

@@ -153,7 +153,7 @@ void Host::check_continuity(const HostRequest& request, Status& status, Duration
   if (request.connections.size() > 1 && !request.overlaps_write) context_.count_event("check.continuity");
   const bool is_io_error =
       status.get_code() == ErrorCode::kIoError || status.get_code() == ErrorCode::kDataLoss;
-  if (!is_io_error || !is_export_working() || latency > AttachOptions().io_timeout / 2) return;
+  if (!is_io_error || !is_export_working() || latency > AttachOptions().io_timeout * 9 / 10) return;
   if (target_.observer.get_ambiguous_writes().consume_original(request, *this)) {
     if (!request.overlaps_write && get_mode() == pb::ATTACHMENT_MODE_EXCLUSIVE)
       context_.count_event("front_end.ambiguous_write_failed.exclusive_without_overlap");
