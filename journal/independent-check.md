@@ -138,6 +138,9 @@ These ran at 9a54483, and are not in CI.
   replace the last complete copy during a rebuild. The scenarios then follow the status.
 - Wrong guess: reading every block repairs every copy. In one run of `damage` a read failed after the next step had destroyed
   the mirror of a damaged drive. Its files were not kept, so the cause is inferred: 2 of about 40 later `volume verify` runs found damage
-  that the reads had missed. Each step now waits until the scrub has repaired every copy.
+  that the reads had missed. Each step now waits until the scrub has repaired every copy. Without that wait, 1 of 18 further steps
+  left a damaged copy after every block had been read. The code allows a second cause, which no run has shown: a flipped bit in a
+  half-written block before the last commit, on a replica that then serves without its late mirror. A `syncing` replica cannot
+  disprove such a write (R4), so the block stays unreadable until it is overwritten.
 - One search exceeded its limit. The recorder counted each reconnect to a fenced QEMU as a new attachment, so thousands of failed
   writes had no deadline, which is the likely cause. They now keep the fence as their deadline.

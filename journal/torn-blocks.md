@@ -56,7 +56,33 @@ The simulator found each of these after the unit tests had passed.
 
 With `--faults last_commit_rot --destroy-data`, disabling `r7` fails 5 of the first 110 seeds, and `r7_unknown_tail` 5 of 339.
 
+## A mirror without a witness
+
+In seed 526032125 at 46588aa, A kept its counter and had a torn block in a commit that the counter covered. B had rebooted on an
+image from before the write, and counted as the proof. The acknowledged write was rolled back.
+
+| Option | Verdict |
+|---|---|
+| A replica without a witness is never a proof | Every site power loss that tears a block would need an operator. |
+| Treat it as an unknown tail if any member has a witness | It could then no longer fill that member's damaged map page. |
+| Count a torn commit as lost | One flipped bit on each mirror would stop the whole group. |
+| It is no proof if the version is damaged on a proven member | Chosen. That member's counter has already rolled back real tears, so only corruption costs an operator. |
+
+The injector had withdrawn nearly all such faults, because it ignored the witness of a damaged copy. It now produces them.
+
+In seed 501004682 with `--destroy-data`, the only `in_sync` replica had no witness, and merged with a `syncing` one whose copy of
+an unacknowledged write was corrupted. It stored that version over its own intact content. It now lists the version as torn, under
+the epoch of the merge, because any earlier epoch may have acknowledged a write that was not in a last commit.
+
+Wrong guess about seed 508039640: log replay fills an unreadable sector with zeros, so the simulator's drive image shows it as
+intact. A read of the block would still have failed. The image's own open had rewritten the last record and so repaired the
+sector, after the running target had passed that step. Both hosts had lost power, so no witness survived: the excluded case.
+
 ## Not solved
+
+If all hosts have rebooted, a restored mirror still disproves a damaged unsettled write. An attachment that saw the write notices
+only if it was its newest write or read in the group, because C5 takes the damaged replica for an intact merge source.
+
 
 Format 1 stores each log entry and checkpoint page once. An unreadable sector in one that recovery needs, other than in the
 last record, still fails the drive. A zeroed last header still looks unwritten, which only a witness or a mirror reveals.

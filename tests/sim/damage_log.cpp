@@ -412,13 +412,15 @@ bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange&
 }
 
 bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
-                                 bool ignores_destroyed_targets) {
+                                 bool is_operator_deciding) {
   const auto hides_version = [&](const std::string& drive_uuid) {
     return get_copy_state(drive_uuid, block) == CopyState::kReverted;
   };
   const auto has_copy_or_witness = [&](const pb::Replica& replica) {
-    if (ignores_destroyed_targets && get_target(replica).is_destroyed) return false;
+    if (is_operator_deciding && get_target(replica).is_destroyed) return false;
     const CopyState state = get_copy_state(replica.drive_uuid(), block);
+    // The witness of another drive only makes the group wait, and the operator's command ends that wait.
+    if (is_operator_deciding && state != CopyState::kCurrent) return false;
     const bool has_version =
         state == CopyState::kCurrent ||
         (state == CopyState::kDamaged && has_witnessed_version(replica.drive_uuid(), block));

@@ -84,7 +84,7 @@ class DamageLog {
   bool is_restored(GroupId group_id, const std::string& drive_uuid) const;
   // A drive that has served the group has lost commits, at any time.
   bool has_ever_lost_commits(GroupId group_id) const;
-  // The reverted drives that form the excluded case once the destroyed targets count as damaged.
+  // The reverted drives that form the excluded case once an operator gives up the other damaged copies.
   std::set<std::string> list_undetectable_drives();
   // A fault has taken a version of `block` from `disk`, which now shows an older one.
   bool has_lost_version(const Disk& disk, const BlockRange& block);
@@ -131,7 +131,7 @@ class DamageLog {
   bool has_witnessed_version(const std::string& drive_uuid, const BlockRange& block);
   bool has_newest_version(const pb::Replica& replica, const BlockRange& block);
   bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
-                        bool ignores_destroyed_targets = false);
+                        bool is_operator_deciding = false);
   bool is_metadata_change_lost();
   bool is_excluded_case();
   bool try_change(const std::function<void()>& change, const std::function<void()>& undo);
