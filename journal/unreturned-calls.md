@@ -59,3 +59,5 @@ and a manager with stale metadata refuses at once: a request every 30 µs. It no
 `test_stale_writes_are_refused_by_restarted_targets_without_a_manager[shared]` timed out once at commit 015f361: the resumed recorder
 logged no fence. The cause is unknown. Reading the pause clock, the event loop and the fence path found nothing, and 120 recorders that were
 paused under load in the same situation all logged their fence. The test now reports a recorder that has exited.
+At commit 5271585 the test passed 12 of 12 runs, four at a time, at a load average near 100 on 32 cores. Every path of the recorder
+that fences an attachment logs it, so the remaining guesses are an exit, or a log line lost on a full `/dev/shm`.
