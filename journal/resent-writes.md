@@ -45,8 +45,10 @@ The first plan polled the socket 10 ms after every write reply, which at low rat
 ## Cost
 
 One `perf` run per protocol of the daemon under random 4 KiB writes at depth 32, on a loaded machine: the records took about
-4.5% of its samples. CRC32C took 4.7%, which includes the client's own checksum of the same bytes. Passing one checksum
-down would save about half of that. Throughput was not compared.
+4.5% of its samples. CRC32C took 4.7%, which includes the client's own checksum of the same bytes. Throughput was not compared.
+
+The records have since changed to 32 bits of ISA-L's CRC-64/Jones, whose cost was not measured. All blocks that end with their own CRC32C
+have the same CRC32C, so any two versions of such a metadata block looked like one write.
 
 ## Export names (F3)
 
@@ -108,5 +110,46 @@ That gained nothing on real sockets: in `tests/independent/run --scenarios resen
 failed. The likely cause was records that nothing had touched, and so nothing had polled, before a kill. Polling at the first command after the
 reply to a discard, and 50 ms after it, gave 11 of 72,957. It costs a few system calls per discard, and none per write.
 
-A new write that equals an original also uses up its record. If the real resend comes later still, it is applied. Keeping the record would
-fail every such write for ever.
+## An equal write before the resend
+
+At first the first equal write removed the record. If it was a new write, the real resend was then applied unchecked.
+
+No rule is both always right and always available. Take an unconfirmed A, a read of it, a lost connection, and then A, B, a read, and A, each after the
+previous reply:
+
+- If the second A is the resend, the third is new, and no two writes overlapped. It should be applied.
+- If the second A is new, the third is the resend. Both earlier ones have taken effect, so applying it makes three effects of two writes.
+
+The server receives the same bytes at the same times in both, and B and A can be repeated any number of times before the resend. So a server that is never
+wrong fails A for ever, unless it assumes a limit on the delay of a resend. Tags do not separate the histories: neither protocol
+requires a resend to keep its NBD cookie or NVMe command id, nor forbids a new request to take it. Neither orders resends before new requests.
+
+Without the first read there is no conflict. The second A explains every later read, so the first can take effect whenever its resend comes. Such a record
+then fails nothing, which covers the writes that a file system alone on its volume has in flight.
+
+| Option for the other records | Result |
+|---|---|
+| Keep them for ever | A range could never be discarded again. |
+| A timeout from the first repeat | A stalled or reconnecting client outlasts a short one, and a long one fails working clients for as long. |
+| Remove them only for the client that sent the repeat | NBD has no client identity, and one client's queues overtake each other. |
+| End at a reused tag | A resend can wait for a free tag behind new requests. |
+| Delay the reply to the first repeat until no resend can follow | No failure, but each resend would stall for the whole window. |
+| A window for each connection, in requests and active time (chosen) | A stall does not use it up, and a client that returns later gets its own. |
+
+The window applies only after the first repeat, so wrong data needs both an equal write and a late resend. The price is more failed new writes.
+`tests/independent/run --scenarios resend` kills the daemon so often that its windows never end, and its clients without overlap use only 36 ranges each.
+997 of their 54,800 requests failed, all of them discards, against 11 of 72,957 before. Beside a read-only attachment, a file system can
+now also get an error if it restores the data of a resent write within a window.
+
+## Commands that never started
+
+An NVMe command that a drain had deferred, or that waited for its data, left no record. After a lost connection its resend survived a Preempt and Abort.
+It now leaves a record of its range that matches any data, and that only an abort makes fail. A request whose range the daemon has not
+parsed leaves none: one that is still in the socket, an NBD write with an incomplete payload, or a Dataset Management command without its ranges.
+
+## Proxies
+
+On an exclusive export, a proxy that reads a reply and drops it makes the daemon forget the write, and reads can then return A, B, A. The daemon's socket
+is in the same state as for a direct client that has the reply and later writes A again. Ignoring the socket for all clients would fail that client with no
+fault at all. It is now ignored once an NBD connection has reused a cookie, because that client confirms its replies itself. This covers QEMU from its
+first reused cookie, and not Linux behind a proxy.
