@@ -271,6 +271,16 @@ bool LossOracle::may_doubt_metadata() const {
   const auto has_only_lost_power = [this](const TargetNode& target) {
     return damage_.has_lost_power(target) && !has_failed(target);
   };
+  // The target of a clone that the manager has accepted has lost a drive too, once the clone is removed.
+  const auto is_removed_clone = [this](const auto& entry) {
+    if (!entry.first.starts_with("drive/")) return false;
+    const pb::StoredDrive drive = damage_.get_stored_drive(entry.first.substr(entry.first.find('/') + 1));
+    const TargetNode& target = *std::ranges::find(cluster_.targets, drive.target_name(), &Node::get_name);
+    return std::ranges::count(target.disks, drive.path(), &Disk::get_path) == 0;
+  };
+  if (std::ranges::any_of(cluster_.metadata.content, is_removed_clone) &&
+      std::ranges::any_of(cluster_.targets, std::bind_front(&DamageLog::has_lost_power, &damage_)))
+    return true;
   return may_lack_majority() ||
          (std::ranges::any_of(cluster_.targets, std::bind_front(&LossOracle::has_failed, this)) &&
           std::ranges::any_of(cluster_.targets, has_only_lost_power));

@@ -62,10 +62,12 @@ bool has_all_shards(const Target& target) {
   return !target.shards.empty() && target.shards.size() >= target.shards.begin()->second->shard_count;
 }
 
+bool has_registered_in_term(const Drive& drive) { return !drive.report.drive_uuid().empty(); }
+
 // The host's revision counters of the remaining drives may lack the last vote.
 bool has_restarted_without_drive(const Target& target) {
   return std::ranges::any_of(target.drives, [&](const auto& entry) {
-    return entry.second->shard == nullptr &&
+    return !has_registered_in_term(*entry.second) &&
            entry.second->stored->incarnation() == target.replaced_incarnation;
   });
 }
@@ -93,7 +95,7 @@ bool may_have_unreported_revision(const Target& target) {
     return std::ranges::count(entry.second->rejected_drives, "failed", &pb::DriveStatus::state) > 0;
   };
   const auto is_absent_with_replicas = [](const auto& entry) {
-    return entry.second->shard == nullptr && !entry.second->groups.empty();
+    return !has_registered_in_term(*entry.second) && !entry.second->groups.empty();
   };
   return get_evidence(&target) != Evidence::kContinuous &&
          (std::ranges::any_of(target.shards, has_failed_drive) ||

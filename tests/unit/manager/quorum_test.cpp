@@ -308,6 +308,20 @@ INSTANTIATE_TEST_SUITE_P(EachAbsence, AbsentDriveTest,
                          testing::Values(DriveAbsence::kFailedAfterReboot, DriveAbsence::kRemovedAfterReboot,
                                          DriveAbsence::kRemovedAfterCrash));
 
+TEST_F(QuorumTest, DriveThatHasRegisteredInTheTermIsNotAwaitedAgain) {
+  start(3);
+  crash_manager(0);
+  for (StubTarget& target : targets) TargetImage(target).reboot(target);
+  restart_manager(metadata.content, {second});
+  first->crash();
+  first->drives = add_target().drives;
+  first->start();
+  simulation.run_for(1s);
+  second->start();
+  simulation.run_for(1s);
+  EXPECT_THAT(list_wait_causes(), Not(Contains(pb::WAIT_CAUSE_RESTARTED_VOTERS)));
+}
+
 TEST_F(QuorumTest, RebootedMajoritySkipsTheEpochsOfEveryGroup) {
   start(5);
   crash_manager(0);
