@@ -191,6 +191,21 @@ def test_outdated_clone_of_a_running_target_names_the_original(block):
     assert cluster.get_target_status(block.first)["addresses"] == addresses
 
 
+def test_clones_at_the_addresses_of_all_mirrors_wait_for_an_original(block):
+    cluster = block.cluster
+    block.crash_after_unseen_write()
+    cluster.erase_commit_counters()
+    for target_id in block.targets:
+        block.swap_drive_and_image(target_id)
+    cluster.start()
+    block.wait_for_problem("without a proof")
+    cluster.kill(block.first)
+    cluster.erase_commit_counters()
+    block.swap_drive_and_image(block.first)
+    cluster.start()
+    block.assert_current()
+
+
 def start_all_except(cluster, absent_id):
     for process_id in cluster.list_process_ids():
         if process_id != absent_id:
