@@ -368,19 +368,16 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
                                                            : CopyState::kReverted;
 }
 
-// A clone that takes the place of its original is the drive with its earlier content, on a host without its
-// counter. So is an original that returns after its clone has advanced.
+// A clone is a copy only while the manager uses it. One that lacks the write hides nothing (E7).
 DamageLog::CopyState DamageLog::get_copy_state(const std::string& drive_uuid, const BlockRange& block) {
-  const std::vector<AttachedDisk> disks = find_disks(drive_uuid);
-  CopyState state = disks.empty() ? CopyState::kDamaged : CopyState::kCurrent;
-  for (const auto& [target, disk] : disks) state = std::max(state, get_disk_state(*disk, block));
-  for (const auto& [target, disk] : disks) {
-    if (disk != target->extra_disk.get()) continue;
-    const bool has_advanced = get_stored_drive(drive_uuid).target_name() == target->get_name() &&
-                              get_image(*disks.front().disk).find_version(block) !=
-                                  get_image(*disks.back().disk).find_version(block);
-    if (has_advanced || (state != CopyState::kCurrent && get_image(*disk).is_intact(block)))
-      return CopyState::kReverted;
+  CopyState state = CopyState::kDamaged;
+  for (const auto& [target, disk] : find_disks(drive_uuid)) {
+    if (disk != target->extra_disk.get()) {
+      state = get_disk_state(*disk, block);
+    } else if (get_stored_drive(drive_uuid).target_name() == target->get_name() &&
+               get_disk_state(*disk, block) == CopyState::kCurrent) {
+      return CopyState::kCurrent;
+    }
   }
   return state;
 }
@@ -478,9 +475,6 @@ bool DamageLog::is_excluded_case() {
   std::set<std::string> reverted_uuids;
   for (const Event& event : events_) {
     if (event.has_lost_commits && can_revert(event.kind)) reverted_uuids.insert(event.drive_uuid);
-  }
-  for (const TargetNode& target : cluster_.targets) {
-    if (target.extra_disk) reverted_uuids.insert(get_drive_uuid(*target.extra_disk));
   }
   reverted_uuids.erase("");
   return !reverted_uuids.empty() && std::ranges::any_of(get_working_set(), [&](const BlockRange& block) {

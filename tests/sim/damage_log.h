@@ -36,6 +36,7 @@ class DamageLog {
   bool try_replace_metadata(MetadataContent content);
   // Call it before the power loss, which voids the counters of `target`.
   bool try_record_power_loss(const TargetNode& target);
+  bool is_excluded_case();
 
   // Returns a copy of `disk` from before `change`.
   std::shared_ptr<Disk> damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change);
@@ -133,7 +134,6 @@ class DamageLog {
   bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
                         bool is_operator_deciding = false);
   bool is_metadata_change_lost();
-  bool is_excluded_case();
   bool try_change(const std::function<void()>& change, const std::function<void()>& undo);
 
   RunContext& context_;

@@ -143,9 +143,16 @@ void FaultInjector::copy_drive(bool is_moved) {
   spdlog::info("FAULT {} gets a copy of {}", host.get_name(), disk.get_path());
   const DriveCopy& copy = drive_copies_.emplace_back(DriveCopy{&host, &disk, disk.clone()});
   stop_node(host, false, [&] { host.extra_disk = copy.disk; }, draw_duration(random_, 100us, duration / 2));
-  schedule_end(duration, [this, &copy, &origin, is_moved] {
+  schedule_end(duration, [this, &copy, &origin, &disk, is_moved] {
     stop_node(*copy.host, false, [&copy] { copy.host->extra_disk.reset(); });
     if (copy.is_accepted) record_copy_loss(copy);
+    if (copy.is_accepted && damage_.is_excluded_case()) {
+      spdlog::info("the return of {} is withdrawn: it would produce the excluded case", disk.get_path());
+      context_.count_event("total.withdrawn_faults");
+      stop_node(origin, false);
+      damage_.damage_disk(DamageKind::kErasure, disk, [&disk] { disk.erase_content(); });
+      oracle_.inspect_groups();
+    }
     for (TargetNode& other : cluster_.targets) {
       if (is_moved && &other != &origin) stop_node(other, false, {}, 3s + draw_fault_duration());
     }
