@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/volume_descriptor.h"
 #include "target/replica.h"
 
 namespace twinblock {
@@ -75,24 +76,27 @@ void ManagerSession::send_registration() {
   registration.set_address(get_advertised_address(server_.get_address(), options.advertised_host));
   registration.set_rack(options.rack);
   voter_.add_to_registration(registration);
-  std::map<VolumeId, uint64_t> state_versions;
+  std::map<VolumeId, pb::VolumeVersion> versions;
   for (const auto& drive : drives_) {
     *registration.add_drives() = drive->make_inventory();
-    for (const VolumeId volume_id : drive->get_described_volume_ids()) state_versions[volume_id] = 0;
+    for (const VolumeId volume_id : drive->get_described_volume_ids()) {
+      pb::VolumeVersion& version = versions[volume_id];
+      if (const auto descriptor = drive->load_descriptor(volume_id))
+        report_stored_descriptor(*descriptor, version);
+    }
     // The results of these would be ambiguous: the leader numbers its repairs anew.
     for (const auto& [group_id, replica] : drive->get_replicas()) replica->forget_repairs();
   }
   report_missing_drives([&]() -> pb::DriveReport& { return *registration.add_drives()->mutable_report(); });
   for (const auto& [volume_id, volume] : shard_.volumes.get_volumes()) {
-    state_versions[volume_id] = volume.descriptor.state_version();
+    versions[volume_id].set_state_version(volume.descriptor.state_version());
   }
   // The leader takes a reported version as confirmed.
   for (const PendingState& pending : pending_states_)
-    state_versions[VolumeId{pending.version.volume_id()}] = 0;
-  for (const auto& [volume_id, state_version] : state_versions) {
-    pb::VolumeVersion& version = *registration.add_volumes();
+    versions[VolumeId{pending.version.volume_id()}].set_state_version(0);
+  for (auto& [volume_id, version] : versions) {
     version.set_volume_id(to_integer(volume_id));
-    version.set_state_version(state_version);
+    *registration.add_volumes() = std::move(version);
   }
   pending_result_.Clear();
   connection_->send(message);

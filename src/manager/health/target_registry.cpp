@@ -9,6 +9,7 @@
 #include "manager/metadata/history_id.h"
 #include "manager/volumes/volume_deletions.h"
 #include "protocol/names.h"
+#include "protocol/volume_descriptor.h"
 
 namespace twinblock::manager {
 namespace {
@@ -34,6 +35,15 @@ Status validate_registration(const std::string& target_name, const pb::RegisterS
 
 bool is_identified(const pb::DriveReport& report) {
   return !report.drive_uuid().empty() && report.health() != pb::DRIVE_HEALTH_FOREIGN;
+}
+
+// M5. A recovery gives the newest reported descriptor a version above those of the drives that it missed.
+bool is_newer_than_metadata(const ClusterState& state, const Volume& volume, const pb::VolumeVersion& entry) {
+  const uint64_t recovered_version = volume.stored->recovered_version();
+  return entry.state_version() > volume.get_version() ||
+         (recovered_version != 0 && entry.stored_version() > recovered_version &&
+          entry.stored_version() < state.cluster->recovery_base_id() &&
+          entry.stored_checksum() != compute_descriptor_checksum(volume.get_state()));
 }
 
 // Whether another term raised the revision to the reported number, before this metadata was restored.
@@ -132,8 +142,9 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
   for (const pb::VolumeVersion& entry : registration.volumes()) {
     const Volume* volume = state_.find_volume(entry.volume_id());
     if (entry.volume_id() > state_.cluster->last_volume_id() ||
-        (volume != nullptr && entry.state_version() > volume->get_version())) {
-      return fmt::format("version {} of volume {}", entry.state_version(), entry.volume_id());
+        (volume != nullptr && is_newer_than_metadata(state_, *volume, entry))) {
+      return fmt::format("version {} of volume {}", std::max(entry.state_version(), entry.stored_version()),
+                         entry.volume_id());
     }
   }
   if (registration.highest_metadata_revision() <= known_revision && !has_diverged(state_, registration))

@@ -253,6 +253,7 @@ class MetadataBuilder {
     pb::VolumeState& state = *volume.stored.mutable_state();
     if (!volume.are_attachments_current) state.clear_attachments();
     for (int index = 0; index < state.attachments_size(); ++index) volume.stored.add_attachment_keys();
+    volume.stored.set_recovered_version(state.state_version());
     state.set_state_version(base);
     state.set_last_attachment_id(base);
     // A fence may have been running.

@@ -117,6 +117,7 @@ void VolumeReconciler::reconcile(Volume& volume) {
       std::ranges::all_of(volume.group_fences, &GroupFence::is_complete) && state_.poll_fence_votes(volume)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
     volume.group_fences = std::vector<GroupFence>();
+    if (volume.stored->recovered_version() != 0) state_.edit_volume(volume).clear_recovered_version();
     if (volume.stored->fence_version() == volume.completed_fence_version) {
       state_.edit_volume(volume).set_fence_version(0);
     }
@@ -126,7 +127,8 @@ void VolumeReconciler::reconcile(Volume& volume) {
 }
 
 uint64_t VolumeReconciler::distribute_state(Volume& volume, const Group& group) {
-  if (group.get_active().epoch() == 0) return 0;
+  // M5. The state may derive from an old record, and its version would outrank the current record's.
+  if (group.get_active().epoch() == 0 || group.stored->is_unproven) return 0;
   uint64_t confirmed_version = volume.get_version();
   for (const ReplicaAssignment& assignment : group.assignments) {
     if (!assignment.is_running()) continue;

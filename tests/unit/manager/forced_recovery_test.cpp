@@ -4,6 +4,8 @@
 namespace twinblock::manager {
 namespace {
 
+constexpr auto kSetLimitCommand = "update_volume { name: 'v' iops_limit: 100 }";
+
 class ForcedRecoveryTest : public MirrorFixture {
  protected:
   // `first` returns as a former replica that knows the current group record. Returns its replacement.
@@ -32,12 +34,18 @@ class ForcedRecoveryTest : public MirrorFixture {
     for (StubTarget* target : absent_targets) target->start();
     simulation.run_for(10s);
   }
-  // As if `first` had crashed between the two steps of a resize.
-  void add_unfinished_extent() {
-    pb::VolumeRecord& record = *first->volumes.begin()->second.mutable_volume();
+  // The first of the two steps of a resize.
+  static void add_unfinished_extent(StubTarget& target) {
+    pb::VolumeRecord& record = *target.volumes.begin()->second.mutable_volume();
     pb::VolumeExtent extent = record.extents(0);
     extent.set_group_ids(0, extent.group_ids(0) + 1);
     *record.add_extents() = extent;
+  }
+  void expect_second_recovery_to_restore_limit() {
+    EXPECT_FALSE(managers[0].manager->is_leader());
+    expect_admin("recover_metadata {}");
+    EXPECT_TRUE(complete_copies());
+    EXPECT_EQ(show_volume("v").volume().volume().iops_limit(), 100);
   }
   void expect_wait_for_operator() {
     EXPECT_FALSE(complete_copies());
@@ -52,8 +60,9 @@ class ForcedRecoveryTest : public MirrorFixture {
 };
 
 TEST_F(ForcedRecoveryTest, MissedReplicasWithWitnessesNeedNoOperator) {
-  StubTarget& replacement = replace_first_replica();
-  add_unfinished_extent();
+  // This raises the state version without changing the record.
+  StubTarget& replacement = replace_first_replica("update_volume { name: 'v' iops_limit: 0 }");
+  for (StubTarget* target : {first, second, &replacement}) add_unfinished_extent(*target);
   force_recovery({second, &replacement});
   EXPECT_FALSE(complete_copies());
   start_targets({second, &replacement});
@@ -79,9 +88,44 @@ TEST_F(ForcedRecoveryTest, MissedTargetThatHasRebootedDoesNotProveARebootedRepli
   expect_wait_for_operator();
 }
 
+TEST_F(ForcedRecoveryTest, NewerVolumeRecordOfAMissedReplicaProvesTheMetadataStale) {
+  StubTarget& replacement = replace_first_replica(kSetLimitCommand);
+  force_recovery({second, &replacement});
+  ASSERT_EQ(show_volume("v").volume().volume().iops_limit(), 0);
+  start_targets({second, &replacement});
+  expect_second_recovery_to_restore_limit();
+}
+
+TEST_F(ForcedRecoveryTest, NewerReservationOfAMissedReplicaProvesTheMetadataStale) {
+  StubTarget& replacement = replace_first_replica();
+  pb::VolumeState& state = second->volumes.begin()->second;
+  state.set_state_version(state.state_version() + 1);
+  state.mutable_reservation()->set_generation(1);
+  force_recovery({second, &replacement});
+  start_targets({second, &replacement});
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(show_volume("v").volume().reservation().generation(), 1);
+}
+
+TEST_F(ForcedRecoveryTest, FormerReplicaThatStayedUpGetsNoNewVersionOfItsVolumeRecord) {
+  start(5);
+  simulation.get_fabric().partition(get_process(*first), managers[0].process);
+  simulation.run_for(1500ms);
+  StubTarget& replacement = get_replica_target(1);
+  expect_admin(kSetLimitCommand);
+  crash_manager(0);
+  // Until the connection of `first` has timed out, with the updates that are queued in it.
+  simulation.run_for(15s);
+  simulation.get_fabric().heal();
+  force_recovery({second, &replacement});
+  start_targets({second, &replacement});
+  expect_second_recovery_to_restore_limit();
+}
+
 TEST_F(ForcedRecoveryTest, GroupOfAResizeThatMayHaveCompletedIsSalvagedAndNotEmptied) {
   StubTarget& replacement = replace_first_replica();
-  add_unfinished_extent();
+  add_unfinished_extent(*first);
   force_recovery({second, &replacement});
   EXPECT_EQ(show_volume("v").groups(1).epoch(), 0);
   const pb::AdminReply reply = expect_admin("salvage_volume { name: 'v' }");

@@ -1,6 +1,7 @@
 #include "unit/manager/stub_peers.h"
 
 #include "protocol/group_record.h"
+#include "protocol/volume_descriptor.h"
 
 namespace twinblock::manager {
 namespace {
@@ -95,6 +96,7 @@ void StubTarget::on_leader_connected() {
     pb::VolumeVersion& version = *registration.add_volumes();
     version.set_volume_id(id);
     version.set_state_version(applied_volume_ids_.contains(id) ? state.state_version() : 0);
+    report_stored_descriptor(state, version);
   }
   held_repairs.clear();
   connection_->send(message);
