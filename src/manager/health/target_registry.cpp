@@ -54,6 +54,18 @@ bool has_diverged(const ClusterState& state, const pb::RegisterShard& registrati
          std::prev(next_term)->term_id() != registration.metadata_term_id();
 }
 
+// Precondition: the drives of `registration` have not been registered yet.
+std::optional<uint64_t> find_replaced_incarnation(const Target& target,
+                                                  const pb::RegisterShard& registration) {
+  const auto get_incarnation = [](const auto& entry) { return entry.second->stored->incarnation(); };
+  if (std::ranges::count(target.drives, registration.incarnation(), get_incarnation) > 0) return std::nullopt;
+  for (const pb::DriveInventory& inventory : registration.drives()) {
+    const auto entry = target.drives.find(inventory.report().drive_uuid());
+    if (entry != target.drives.end()) return get_incarnation(*entry);
+  }
+  return std::nullopt;
+}
+
 // Whether `incarnation` of the drive is in_sync, and no other in_sync replica of the group is running.
 bool is_last_running_copy(const Group& group, const Drive& drive, uint64_t incarnation) {
   const pb::Replica* replica = group.find_assignment(drive.get_uuid())->replica;
@@ -218,12 +230,8 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   shard.protocol_version = sessions_.get_protocol_version(id);
   shard.vote = {.has_revision = registration.highest_metadata_revision() != 0,
                 .has_followed_leader = registration.has_followed_leader()};
-  for (const pb::DriveInventory& inventory : registration.drives()) {
-    const Drive* drive = state_.find_drive(inventory.report().drive_uuid());
-    if (!target.replaced_incarnation && drive != nullptr && drive->target == &target &&
-        drive->stored->incarnation() != shard.incarnation)
-      target.replaced_incarnation = drive->stored->incarnation();
-  }
+  if (!target.replaced_incarnation)
+    target.replaced_incarnation = find_replaced_incarnation(target, registration);
   shard.address = registration.address();
   target.shards[shard.index] = &shard;
   spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,

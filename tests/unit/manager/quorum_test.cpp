@@ -368,6 +368,20 @@ TEST_F(QuorumTest, ManagerRestartWithOneDeadTargetNeedsNoOperator) {
   EXPECT_TRUE(complete_copies(6s));
 }
 
+TEST_F(QuorumTest, EarlierDriveFailureDoesNotMakeAManagerRestartWait) {
+  start(3);
+  second->drives.push_back(add_target().drives[0]);
+  for (const pb::DriveHealth health : {pb::DRIVE_HEALTH_OK, pb::DRIVE_HEALTH_FAILED}) {
+    second->crash();
+    second->drives[1].health = health;
+    second->start();
+    simulation.run_for(5s);
+    ASSERT_TRUE(complete_copies());
+  }
+  restart_manager(metadata.content, {first});
+  EXPECT_THAT(list_wait_causes(), IsEmpty());
+}
+
 TEST_F(QuorumTest, FailoverSendsVotesWithItsInstallsAndActivatesAfterThem) {
   start(5);
   int update_count = 0;
