@@ -26,8 +26,8 @@ class DamageLog {
   DamageLog(RunContext& context, Cluster& cluster, const ActiveRecords& records)
       : context_(context), cluster_(cluster), records_(records) {}
 
-  // The drives with replicas that managers created after they had lost all trace of the cluster.
-  std::set<std::string> second_history_drive_uuids;
+  // The histories in which managers created replicas after they had lost all trace of the cluster.
+  std::set<uint32_t> second_history_ids;
 
   // The `try_` functions return false, and change nothing, if the result would be the one excluded case:
   // every copy of a write is damaged, at least one by returning to its earlier content, and no witness

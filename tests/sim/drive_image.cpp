@@ -1,5 +1,6 @@
 #include "sim/drive_image.h"
 
+#include "manager/metadata/history_id.h"
 #include "target/drive_records.h"
 
 namespace twinblock::sim {
@@ -44,7 +45,8 @@ class Inspection {
     const Result<DriveRecords> records = decode_records((*store)->get_records());
     if (!records.is_ok()) co_return DriveImage();
     DriveImage image{true, statistics.commit_sequence, records->highest_metadata_revision.number,
-                     statistics.discarded_record_count};
+                     statistics.discarded_record_count,
+                     manager::get_history_id(records->highest_metadata_revision.term_id)};
     RunBuffer content;
     for (const BlockRange& block : blocks) {
       if (!(co_await (*store)->read(block, ReadMode::kData, content)).is_ok()) co_return DriveImage();

@@ -10,6 +10,7 @@ struct DriveImage {
   uint64_t commit_sequence = 0;
   uint64_t metadata_revision = 0;
   uint64_t discarded_record_count = 0;
+  uint32_t history_id = 0;
   std::map<BlockRange, BlockRun> runs;  // By single block. A block whose state is unknown is absent.
 
   // Empty if the metadata of `block` is unreadable.

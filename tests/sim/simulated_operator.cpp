@@ -133,9 +133,8 @@ std::set<std::string> SimulatedOperator::list_drives_of_second_history() {
   std::set<std::string> drive_uuids;
   for (const TargetNode& target : cluster_.targets) {
     for (const std::shared_ptr<Disk>& disk : target.disks) {
-      const std::string& drive_uuid = damage_.get_drive_uuid(*disk);
-      if (!target.is_destroyed && damage_.second_history_drive_uuids.contains(drive_uuid))
-        drive_uuids.insert(drive_uuid);
+      if (!target.is_destroyed && damage_.second_history_ids.contains(read_drive_image(*disk, {}).history_id))
+        drive_uuids.insert(damage_.get_drive_uuid(*disk));
     }
   }
   return drive_uuids;

@@ -39,8 +39,7 @@ void WriteAudit::observe_active_record(const pb::GroupRecord& record, uint32_t h
   if (!is_first_history) {
     if (!damage_.is_metadata_replaced())
       context_.report_violation("E1", "the history id changed although the metadata was kept");
-    for (const pb::Replica& replica : record.replicas())
-      damage_.second_history_drive_uuids.insert(replica.drive_uuid());
+    damage_.second_history_ids.insert(history_id);
     context_.count_event("total.second_history_activations");
   }
   ActiveRecords& records = is_first_history ? active_records_ : later_history_records_[history_id];
