@@ -30,6 +30,12 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | Each recovery stands alone. | A second one forgot the drives that the first had missed. | Simulator | The list carries the doubts. |
 | A rollback stays visible. | Only the manager had witnessed it, and the metadata was lost. | Simulator | The list names the groups with a rolled-back replica. |
 | That doubt can be permanent. | Targets that were only late left groups waiting: 36 of 2,968 seeds did not heal. | Simulator | It ends when the missed drives register, unless two reporting drives are in doubt. |
+| A missed drive that registers later proves the record. | It had been restored during a reboot: seed 510011926D at 46588aa | Simulator | Without a witness it proves nothing, and the groups that await it need an operator. That is stored at once, because the target has followed a leader by its next registration. |
+| That rule is needed only in the leader. | The missed target reports first to a second recovery, when the other doubted target has followed a leader. | Review | The second recovery keeps the doubt. So it does for the groups that a full list omits. |
+| A drive with the current group record has the current volume record. | A former replica gets only the group record, so a reservation change was undone: seed 410206112 at 3344fbf | Simulator | A registration carries the version and checksum of each stored volume record, and a newer, different one proves the metadata stale. Treating every returning replica as that proof would stop the leader for unchanged volumes too. |
+| A second recovery then finds the current volume record. | A former replica that stayed up had received the old record under the new version. | Review | An unproven group gets no volume state. |
+| An extent beyond the volume's size has no data. | The record came from a former replica, and the resize had completed. The group had no replicas to doubt, so it started empty. | Review | It waits unless another group of the volume is proven, and a salvage marks its blocks as lost. |
+| No target list means that no drive is missing. | Only a failed drive reported. The recovery needed no flag, dropped all volumes and set feature level 1: seed 502011692D at 46588aa | Simulator | Without a revision on any drive it needs `--allow-missing-targets`, and keeps the level. |
 | Every fence needs a majority. | With one of two targets dead, no detach completed. | Cluster test | Every later leader hears from both, so one vote is enough for a detach. |
 | One vote of two is enough for any fence. | A backup and a restore of the survivor undid a reservation. | Simulator | Only for a detach. |
 | Epoch numbers continue after a cold start. | A backup and restored drives erased an epoch, and its number was issued again. | Simulator | A leader that counted rebooted voters skips 64 to 319 epochs. |
@@ -52,8 +58,6 @@ measured beside it.
   added since is absent. Every message then equals that of a site power loss from which all targets return, which must need no
   operator. The first added target that registers ends the term.
 - 4,000 seeds did not expose `m4` or `m1_revision_last` when disabled. The model does expose both.
-- Open defect, seed 410206112 at commit 3344fbf with default flags: a completed reservation change is lost. A forced recovery
-  reaches only a former replica, which has the current group record but an old volume record, and gives that record a new
-  version. Both current replicas then return with nothing that proves the metadata stale, and their newer volume record is
-  replaced. A resize can probably be lost in the same way. A likely fix: when a missed replica of an unproven group returns,
-  treat the metadata as stale, so that a second recovery reads its volume records.
+- A volume record can still go back after a forced recovery that misses one target, if that target alone stored the change,
+  in an epoch with one replica. Such an epoch acknowledges no write, so M5 lets the group serve. Argued from the code; no seed shows it.
+- The model has no rule M5.

@@ -72,7 +72,7 @@ A run has about 14 faults. With `--faults total_power_loss`, after which every t
 | a24dcda | 210011131 D | **Old data** | A recovery served a former replica beside two restored members. Probably a crash made the rebooted one count as continuous; not confirmed here. |
 | 194a995 | 327012953 | A detach reported a fence that had not run | A restarted daemon did not hold the attachment of its failed export. |
 | 194a995 | 309004192 D | An intact block became unreadable | A merge copied a damaged half-write from under a torn block, although it proved both unacknowledged. |
-| 3344fbf | 400200316 D | A group waited for ever | Salvage skipped an unproven group without a recorded epoch. Only this seed tests the fix. Such a group restarts empty, with no block marked as lost. |
+| 3344fbf | 400200316 D | A group waited for ever | Salvage skipped an unproven group without a recorded epoch. The first fix restarted such a group empty; a salvage now marks its blocks as lost. |
 
 Most old data came from metadata recovery beside restored drives, which the old injector never combined.
 
