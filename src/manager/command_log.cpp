@@ -131,6 +131,14 @@ Status make_unknown_outcome_error(std::string_view reason) {
                     reason);
 }
 
+std::optional<pb::AdminReply> find_recovery_result(const pb::StoredCluster& cluster, const Request& request) {
+  if (request.idempotency_key() == 0 || request.idempotency_key() != cluster.recovery_key())
+    return std::nullopt;
+  pb::AdminReply reply;
+  reply.set_message("this command has already recovered the metadata");
+  return reply;
+}
+
 void CommandLog::load_command(pb::StoredCommand record) {
   const uint64_t sequence = record.sequence();
   sequences_[record.idempotency_key()] = sequence;

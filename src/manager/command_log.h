@@ -39,6 +39,10 @@ struct CommandExecution {
 // kTimeout, like every error after which a command may or may not have taken effect.
 Status make_unknown_outcome_error(std::string_view reason);
 
+// Empty unless `request` is a resend of the metadata recovery that produced `cluster`.
+std::optional<pb::AdminReply> find_recovery_result(const pb::StoredCluster& cluster,
+                                                   const pb::AdminRequest& request);
+
 class CommandLog {
  public:
   using Executor = std::function<Task<Result<pb::AdminReply>>(CommandExecution)>;

@@ -11,6 +11,7 @@
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
+#include "manager/target_set.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
 #include "manager/volumes/volume_service.h"
@@ -302,9 +303,17 @@ class Leader final : public TermHandler {
     co_return message;
   }
 
-  // A metadata recovery is not logged: it outlasts the log, and does nothing to current metadata.
+  TargetSet build_target_set() const {
+    TargetSet target_set;
+    for (const auto& [id, shard] : state_.shards) {
+      if (!shard.is_silent) target_set.add_shard(shard.target->get_name(), shard.index, shard.incarnation);
+    }
+    return target_set;
+  }
+
+  // A metadata recovery outlasts the log, so the cluster record has its key.
   Task<Result<pb::AdminReply>> answer_query(const pb::AdminRequest& request) {
-    if (request.has_recover_metadata()) co_return co_await recover_if_unverified(request.recover_metadata());
+    if (request.has_recover_metadata()) co_return co_await recover_if_unverified(request);
     if (request.has_list_volumes()) co_return volume_service_.list_volumes();
     if (request.has_show_volume()) co_return volume_service_.show_volume(request.show_volume().name());
     co_return get_status();
@@ -312,6 +321,8 @@ class Leader final : public TermHandler {
 
   Task<Result<pb::AdminReply>> execute_command(const PeerIdentity& peer, const pb::AdminRequest& request,
                                                CommandExecution execution) {
+    if (!execution.is_resumed && request.expected_target_set_id() != 0)
+      TWINBLOCK_CO_RETURN_IF_ERROR(build_target_set().check_request(request));
     const uint64_t key = request.idempotency_key();
     switch (request.command_case()) {
       case pb::AdminRequest::kCreateVolume:
@@ -349,6 +360,7 @@ class Leader final : public TermHandler {
     pb::AdminReply reply;
     *reply.mutable_status() = build_cluster_status(state_);
     reply.mutable_status()->set_pending_move_count(maintenance_.count_pending_moves());
+    reply.mutable_status()->set_target_set_id(build_target_set().compute_id());
     add_unknown_volume_problem(state_, *reply.mutable_status());
     for (const std::string& description : context_.store.list_foreign_members()) {
       pb::Problem& problem = *reply.mutable_status()->add_problems();
@@ -413,10 +425,13 @@ class Leader final : public TermHandler {
   }
 
   // If a target proves the metadata stale meanwhile, the term ends and the request reaches MetadataRecovery.
-  Task<Result<pb::AdminReply>> recover_if_unverified(pb::RecoverMetadata request) {
+  Task<Result<pb::AdminReply>> recover_if_unverified(const pb::AdminRequest& request) {
+    if (auto reply = find_recovery_result(*state_.cluster, request)) co_return std::move(*reply);
+    TWINBLOCK_CO_RETURN_IF_ERROR(build_target_set().check_request(request));
     co_await sleep_until(context_.environment, start_time_ + kStalenessDetectionTime);
     if (has_unknown_volumes(state_) ||
-        (!state_.quorum.is_metadata_verified && request.allow_missing_targets() && !state_.shards.empty())) {
+        (!state_.quorum.is_metadata_verified && request.recover_metadata().allow_missing_targets() &&
+         !state_.shards.empty())) {
       state_.edit_cluster().set_is_stale(true);
       co_await sleep_for(context_.environment, kRequestTimeout);
     }

@@ -6,6 +6,7 @@ import pytest
 
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import ApiClient, assert_refused
+from recovery_support import erase_metadata
 
 
 def list_volume_names(cluster):
@@ -17,7 +18,10 @@ def list_holders(cluster):
 
 
 def test_http_commands_act_once_across_a_failover_and_a_reused_name(start_cluster):
-    cluster = start_cluster(managers=3)
+    cluster = start_cluster(managers=3, targets=5)
+    cluster.kill("target-5")
+    wait_until(lambda: cluster.get_target_status("target-5")["state"] == "down", "the loss of target-5")
+    cluster.serve(cluster.create_volume("data"), node="node-1")
     commands = [
         ("POST", "/v1/volumes", {"name": "temporary", "size_bytes": 4096}),
         ("PATCH", "/v1/volumes/data", {"iops_limit": 100, "size_bytes": 1 << 29}),
@@ -26,8 +30,14 @@ def test_http_commands_act_once_across_a_failover_and_a_reused_name(start_cluste
         ("DELETE", "/v1/volumes/data", None),
         ("POST", "/v1/targets/target-1/prepare-stop", {}),
         ("POST", "/v1/targets/target-1/drain", {}),
+        ("POST", "/v1/targets/target-2/resume", {}),
+        ("POST", "/v1/targets/target-5/remove", {}),
         ("POST", "/v1/rebalance", {}),
         ("POST", "/v1/revocations", {"certificate_serial": 12345}),
+        ("POST", "/v1/delete-unknown-volumes", {"volume_ids": [cluster.show_volume("data")["volume_id"]]}),
+        ("POST", "/v1/confirm-drives", {}),
+        ("POST", "/v1/confirm-metadata", {}),
+        ("POST", "/v1/stop", {}),
     ]
 
     def send_commands():
@@ -38,11 +48,13 @@ def test_http_commands_act_once_across_a_failover_and_a_reused_name(start_cluste
             status_code, body = api.send_request(*command)
             assert status_code == 200, (command, body)
             replies.append((body.get("volume_id"), body.get("message")))
-        assert api.send_request("DELETE", "/v1/volumes/data")[0] == 400
+            assert "other arguments" in api.send_request("PATCH", "/v1/volumes/other", {})[1]["message"]
         return replies
 
-    cluster.serve(cluster.create_volume("data"), node="node-1")
     first_replies = send_commands()
+    cluster.kill(*cluster.list_process_ids("target")[:4])
+    cluster.start()
+    cluster.run("target", "drain", "target-2")
     cluster.run("volume", "delete", "temporary")
     cluster.run("target", "resume", "target-1")
     cluster.serve(cluster.create_volume("data", "1M"), node="node-1")
@@ -51,7 +63,36 @@ def test_http_commands_act_once_across_a_failover_and_a_reused_name(start_cluste
     volume = cluster.show_volume("data")
     assert (volume["size_bytes"], volume["iops_limit"]) == (1 << 20, 0)
     assert list_volume_names(cluster) == ["data"] and list_holders(cluster) == ["node-1"]
-    assert cluster.get_target_status("target-1")["state"] == "up"
+    assert [target["state"] for target in cluster.get_status()["targets"]] == ["up", "drained", *["up"] * 3]
+
+
+def test_delayed_http_commands_do_not_apply_to_a_later_outage(cluster):
+    cluster.create_volume("data")
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    for header, expected_code in [
+        ("0x1", 400),
+        (api.send_request("GET", "/v1/status")[1]["target_set_id"], 200),
+    ]:
+        api.headers["Target-Set-Id"] = header
+        assert api.send_request("POST", "/v1/confirm-drives", {})[0] == expected_code
+    cluster.pause("target-1")
+    wait_until(lambda: cluster.get_target_status("target-1")["state"] == "down", "the loss of target-1")
+    for path in ["confirm-drives", "confirm-metadata", "recover-metadata", "stop", "volumes/data/salvage"]:
+        status_code, body = api.send_request("POST", f"/v1/{path}", {})
+        assert status_code == 409 and "has started or stopped" in body["message"], path
+
+
+def test_http_recovery_acts_once(cluster):
+    cluster.create_volume("data")
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    api.headers["Idempotency-Key"] = "recovery"
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    wait_until(lambda: api.send_request("POST", "/v1/recover-metadata", {})[0] == 200, "the recovery")
+    cluster.kill("manager-1")
+    cluster.start()
+    assert "has already" in api.send_request("POST", "/v1/recover-metadata", {})[1]["message"]
 
 
 def test_http_deletion_with_a_volume_id_keeps_a_later_volume(cluster):

@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/command_log.h"
 #include "manager/metadata/metadata_builder.h"
 #include "manager/metadata/recovery_evidence.h"
+#include "manager/target_set.h"
 #include "protocol/volume_id_set.h"
 
 namespace twinblock::manager {
@@ -51,15 +53,18 @@ class MetadataRecovery final : public TermHandler {
         continue;
       }
       const RecoveryEvidence evidence(shards_);
-      const RecoveredMetadata metadata = build_metadata(shards_, attached_volumes_, evidence, cluster_,
-                                                        old_keys_, context_.environment.get_random());
+      RecoveredMetadata metadata = build_metadata(shards_, attached_volumes_, evidence, cluster_, old_keys_,
+                                                  context_.environment.get_random());
       Status status = check_credentials(peer, evidence);
       if (status.is_ok()) status = evidence.check_single_history();
-      if (status.is_ok() && !request.allow_missing_targets()) status = check_completeness(evidence, metadata);
+      if (status.is_ok()) status = build_target_set().check_request(request);
+      if (status.is_ok() && !request.recover_metadata().allow_missing_targets())
+        status = check_completeness(evidence, metadata);
       if (!status.is_ok()) {
         callback(make_error_reply(status));
         continue;
       }
+      metadata.cluster.set_recovery_key(request.idempotency_key());
       // The cluster record, which ends the refusal, has a commit of its own after all the others.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(encode_records(evidence, metadata)));
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, metadata.cluster));
@@ -105,7 +110,14 @@ class MetadataRecovery final : public TermHandler {
   void handle_admin_request(const PeerIdentity& peer, pb::AdminRequest request,
                             ReplyCallback callback) override {
     if (request.has_recover_metadata() && requests_.size() < kMaxWaitingRequestCount) {
-      requests_.push_back({peer, request.recover_metadata(), std::move(callback)});
+      if (auto result = find_recovery_result(cluster_, request)) {
+        pb::ControlMessage reply;
+        *reply.mutable_admin_reply() = std::move(*result);
+        return callback(std::move(reply));
+      }
+      // Targets may still be registering, so a request must match either now or at its execution.
+      if (build_target_set().check_request(request).is_ok()) request.clear_expected_target_set_id();
+      requests_.push_back({peer, std::move(request), std::move(callback)});
       events_.notify_all();
     } else {
       callback(request.has_get_status() ? make_status_reply() : make_refusal());
@@ -123,9 +135,17 @@ class MetadataRecovery final : public TermHandler {
  private:
   struct Request {
     PeerIdentity peer;
-    pb::RecoverMetadata arguments;
+    pb::AdminRequest command;
     ReplyCallback callback;
   };
+
+  TargetSet build_target_set() const {
+    TargetSet target_set;
+    for (const auto& [id, shard] : shards_)
+      target_set.add_shard(shard.peer.name, shard.registration.shard_index(),
+                           shard.registration.incarnation());
+    return target_set;
+  }
 
   // The lost metadata could not refuse these credentials when they connected.
   Status check_credentials(const PeerIdentity& administrator, const RecoveryEvidence& evidence) const {
@@ -181,6 +201,7 @@ class MetadataRecovery final : public TermHandler {
     pb::ControlMessage reply;
     pb::ClusterStatus& status = *reply.mutable_admin_reply()->mutable_status();
     status.set_health("unavailable");
+    status.set_target_set_id(build_target_set().compute_id());
     pb::Problem& problem = *status.add_problems();
     problem.set_description(std::string(kRefusal));
     problem.set_action(std::string(kRemedy));

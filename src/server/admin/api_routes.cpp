@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <charconv>
 #include <optional>
 
 #include "protocol/names.h"
@@ -82,6 +83,13 @@ Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view n
         &arguments, arguments.GetDescriptor()->FindFieldByName(route.name_field), std::string(name));
   }
   if (request.has_change_target()) request.mutable_change_target()->set_action(route.target_action);
+  if (const std::string_view header = http_request.target_set_id; !header.empty()) {
+    uint32_t target_set_id = 0;
+    if (std::from_chars(header.begin(), header.end(), target_set_id).ptr != header.end() ||
+        target_set_id == 0)
+      return Status(ErrorCode::kInvalidArgument, "Target-Set-Id must be the target_set_id of GET /v1/status");
+    request.set_expected_target_set_id(target_set_id);
+  }
   return request;
 }
 

@@ -107,6 +107,11 @@ Json describe_operation(const ApiRoute& route, SchemaBuilder& schemas) {
        {"description",
         "Unique to the command, and the same in each retry, which then gets the first result."},
        {"schema", {{"type", "string"}}}});
+  operation["parameters"].push_back(
+      {{"name", "Target-Set-Id"},
+       {"in", "header"},
+       {"description", "The command starts only while the status has this target_set_id."},
+       {"schema", {{"type", "integer"}}}});
   operation["requestBody"] = {{"required", route.method != "DELETE"}, {"content", make_content(body)}};
   return operation;
 }

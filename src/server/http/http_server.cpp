@@ -48,6 +48,7 @@ HttpRequest convert_request(http::request<http::string_body>& message) {
           .authorization = message[http::field::authorization],
           .content_type = message[http::field::content_type],
           .idempotency_key = message["Idempotency-Key"],
+          .target_set_id = message["Target-Set-Id"],
           .body = std::move(message.body())};
 }
 

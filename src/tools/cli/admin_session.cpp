@@ -9,6 +9,12 @@ Task<> wait_for_duration(Environment& environment, Duration duration) {
   co_await sleep_for(environment, duration);
 }
 
+// These must not apply to an outage or a restart that follows the operator's decision.
+bool needs_target_set(const pb::AdminRequest& request) {
+  return request.has_confirm_drives() || request.has_confirm_metadata() || request.has_salvage_volume() ||
+         request.has_stop_cluster() || request.recover_metadata().allow_missing_targets();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& cluster_path) {
@@ -27,7 +33,12 @@ Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& clus
   return session;
 }
 
-Result<pb::AdminReply> AdminSession::send_request(const pb::AdminRequest& request, Duration timeout) {
+Result<pb::AdminReply> AdminSession::send_request(pb::AdminRequest request, Duration timeout) {
+  if (needs_target_set(request)) {
+    const Result<pb::ClusterStatus> status = fetch_status();
+    if (!status.is_ok()) return status.get_status();
+    request.set_expected_target_set_id(status->target_set_id());
+  }
   // Only a reachable leader gets the long timeout.
   if (timeout > kAdminTimeout && !connection_->is_connected() && !request.has_recover_metadata())
     TWINBLOCK_RETURN_IF_ERROR(fetch_status().get_status());

@@ -19,7 +19,7 @@ class AdminSession {
  public:
   static Result<std::unique_ptr<AdminSession>> open(const std::string& cluster_path);
 
-  Result<pb::AdminReply> send_request(const pb::AdminRequest& request, Duration timeout = kAdminTimeout);
+  Result<pb::AdminReply> send_request(pb::AdminRequest request, Duration timeout = kAdminTimeout);
   Result<pb::ClusterStatus> fetch_status(Duration timeout = kAdminTimeout);
   Status revoke_credential(uint64_t serial);
   // Runs the event loop, which keeps the connections alive.

@@ -173,17 +173,24 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
   }
   const pb::DriveStatus& drive = matches.front();
   const auto is_successor = [&](const pb::DriveStatus& other) {
-    return other.path() == drive.path() && other.uuid() != drive.uuid() && other.state() != "down";
+    // If both are down, either can be at the path.
+    return other.path() == drive.path() && other.uuid() != drive.uuid() &&
+           (other.state() != "down" || drive.state() == "down");
   };
   return DriveSelection{drive, std::ranges::any_of(target->drives(), is_successor)};
 }
 
-// The manager forgets only a drive that its target no longer has open.
-Status release_drive(AdminSession& session, const MaintenanceOptions& options, TargetFile& target,
-                     const std::string& path) {
-  if (std::erase_if(target.config.drive_paths, std::bind_front(is_same_drive, path)) == 0) return {};
+// The manager forgets only a drive that its target no longer has open. Reads the configuration and the status
+// anew, because other commands can change both during a drain.
+Status release_drive(AdminSession& session, const DriveOptions& options, const GlobalOptions& global) {
+  const Result<DriveSelection> selection = select_drive(session, options);
+  if (!selection.is_ok() || selection->has_successor) return selection.get_status();
+  Result<TargetFile> target = load_target_file(options, global);
+  if (!target.is_ok()) return target.get_status();
+  if (std::erase_if(target->config.drive_paths, std::bind_front(is_same_drive, selection->drive.path())) == 0)
+    return {};
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, options.target_name));
-  TWINBLOCK_RETURN_IF_ERROR(save_drive_list(target));
+  TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
   return restart_target(session, options);
 }
 
@@ -213,14 +220,13 @@ Status add_drives(const DriveOptions& options, const GlobalOptions& global) {
 Status remove_drive(const DriveOptions& options, const GlobalOptions& global) {
   auto session = AdminSession::open(global.cluster_path);
   if (!session.is_ok()) return session.get_status();
-  Result<TargetFile> target = load_target_file(options, global);
+  const Result<TargetFile> target = load_target_file(options, global);
   if (!target.is_ok() && !options.config_path.empty()) return target.get_status();
   const Result<DriveSelection> selection = select_drive(**session, options);
   if (!selection.is_ok()) return selection.get_status();
   const pb::DriveStatus& drive = selection->drive;
   const bool is_unused = drive.replica_count() == 0 && drive.state() != "draining" && drive.state() != "up";
-  if (target.is_ok() && is_unused && !selection->has_successor)
-    TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, options, *target, drive.path()));
+  if (target.is_ok() && is_unused) TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, options, global));
   TWINBLOCK_RETURN_IF_ERROR(change_target(
       **session, {.target_name = options.target_name, .drive = drive.uuid()}, pb::TARGET_ACTION_REMOVE));
   print_message(global, describe_subject(options) + " is removed");
@@ -244,12 +250,11 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
   if (!is_same_path) target->config.drive_paths.push_back(normalize_path(new_path));
   TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
-  MaintenanceOptions step = options;
+  DriveOptions step = options;
   step.drive = old_drive->drive.uuid();
   TWINBLOCK_RETURN_IF_ERROR(restart_target(**session, step));
   TWINBLOCK_RETURN_IF_ERROR(drain_replicas(**session, step));
-  if (!is_same_path && !old_drive->has_successor)
-    TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, step, *target, old_path));
+  if (!is_same_path) TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, step, global));
   TWINBLOCK_RETURN_IF_ERROR(change_target(**session, step, pb::TARGET_ACTION_REMOVE));
   print_message(global, fmt::format("{} has replaced {}; `twinblock cluster rebalance` fills it", new_path,
                                     describe_subject(options)));

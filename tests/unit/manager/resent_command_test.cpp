@@ -169,6 +169,14 @@ TEST_P(ResentCommandTest, RemovalKeepsALaterTargetOfThatName) {
   EXPECT_EQ(get_target_state(target.name), "down");
 }
 
+TEST_P(ResentCommandTest, ResultIsRepeatedAlthoughTheTargetSetHasChanged) {
+  EXPECT_OK(send_command(
+      fmt::format("confirm_drives {{}} expected_target_set_id: {}", get_status().target_set_id())));
+  first->crash();
+  simulation.run_for(3s);
+  resend_command();
+}
+
 INSTANTIATE_TEST_SUITE_P(, ResentCommandTest,
                          testing::Values(Interruption::kLostReply, Interruption::kFailover,
                                          Interruption::kFailoverBeforeTheResult));
@@ -209,6 +217,46 @@ TEST_F(CommandLogTest, LostRequestIsExecutedUnlessItsNameWasReused) {
             ErrorCode::kTimeout);
   expect_admin("delete_volume { name: 'other' } first_sent_after_sequence: 2");
   EXPECT_EQ(expect_admin("list_volumes {}").volumes(0).name(), "v");
+}
+
+TEST_F(CommandLogTest, DelayedCommandStartsOnlyWithItsTargetSet) {
+  start_with_one_group();
+  for (const char* command : {"confirm_drives {}", "confirm_metadata {}", "salvage_volume { name: 'v' }",
+                              "recover_metadata { allow_missing_targets: true }", "stop_cluster {}"}) {
+    const auto bind_command = [&] {
+      return fmt::format("{} expected_target_set_id: {}", command, get_status().target_set_id());
+    };
+    const std::string outdated_command = bind_command();
+    targets[0].crash();
+    targets[0].start();
+    simulation.run_for(60s);
+    EXPECT_THAT(std::string(run_admin(outdated_command).get_status().get_message()),
+                HasSubstr("has started or stopped"));
+    const std::string current_command = bind_command();
+    crash_manager(0);
+    start_manager_process(0);
+    simulation.run_for(6s);
+    expect_admin(current_command);
+  }
+}
+
+TEST_F(CommandLogTest, ResentRecoveryDoesNotDiscardLaterMetadata) {
+  constexpr const char* kRecovery = "recover_metadata { allow_missing_targets: true } idempotency_key: 7";
+  start_with_one_group();
+  crash_manager(0);
+  metadata.content.clear();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  expect_admin(kRecovery);
+  ASSERT_TRUE(wait_for_health("ok"));
+  EXPECT_OK(change_target("target-1", "DRAIN").get_status());
+  // A forced recovery discards metadata that no majority has verified.
+  crash_manager(0);
+  for (const size_t index : {2, 3}) targets[index].crash();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(expect_admin(kRecovery).message(), HasSubstr("has already"));
+  EXPECT_THAT(get_target_state("target-1"), HasSubstr("drain"));
 }
 
 TEST_F(CommandLogTest, LogIsBoundedAndRefusesAResendThatItHasForgotten) {
