@@ -26,6 +26,23 @@ commands of one sender, so a request that never started is now refused only for 
 An HTTP request without `Idempotency-Key` or `volume_id` cannot be told from a new command. Requiring either would break
 every client of release 1.0.0.
 
+## Confirmations that arrive late
+
+The log covers a command that has started. A review found that a `confirm-drives` whose first transmission was lost or delayed
+confirmed a reboot that happened afterwards; so did `confirm-metadata` and a salvage.
+
+| Option | Result |
+|---|---|
+| Refuse every resend that has not started | Misses a delayed first transmission, and a forced recovery always reaches its second term as a resend. |
+| Send the term and a count of events | Fails after every failover, although nothing has changed. |
+| Send a checksum of the running target incarnations, taken from a status request | Chosen. Every leader computes the same value, also one without metadata. A partition that heals and recurs with the same processes has the same value, and the statement is about the same drives. |
+
+A metadata recovery discards the log's position, so the recovered cluster record stores its key. Without that, the resend of a
+forced recovery discarded the metadata again whenever the next leader had no majority yet.
+
+Tests of the commands with several steps found two reused paths. `drive replace` saved the drive list that it had read before
+the drain, which dropped a drive added meanwhile. `drive remove` dropped the path of a successor while the target was down.
+
 ## Attach
 
 | Option | Result |

@@ -166,17 +166,20 @@ def test_reader_beside_an_exclusive_export_is_no_writer_for_the_next_export(clus
     assert handle.pread(512, 0) == OLD_BLOCK[:512]
 
 
-@pytest.mark.parametrize("ending", ["detach", "SIGTERM"])
+@pytest.mark.parametrize("ending", ["detach", "SIGTERM", pytest.param("drain limit", marks=pytest.mark.slow)])
 def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon, ending):
     cluster.run("volume", "update", "volume", iops_limit=20)
     other = connect_nbd(cluster.serve("volume", node="other", mode="shared").get_uri())
     daemon.attach("volume", mode="shared")
     handle = connect_nbd(daemon.get_uri("volume"))
-    cookies = [start_write(handle, OLD_BLOCK[:512], index * 4096) for index in reversed(range(80))]
-    wait_for_unread_reply(handle)  # The last write waits for about 8 s.
-    if ending == "detach":
-        command = [cluster.binary_path, "detach", "volume", "--state-directory", daemon.state_directory]
-        process = cluster.spawn("detach", command)
+    # Each write waits for about 0.1 s, and a planned restart drains for 15 s.
+    write_count = 200 if ending == "drain limit" else 80
+    cookies = [start_write(handle, OLD_BLOCK[:512], index * 4096) for index in reversed(range(write_count))]
+    wait_for_unread_reply(handle)
+    if ending != "SIGTERM":
+        arguments = ["detach", "volume"] if ending == "detach" else ["daemon", "restart"]
+        command = [cluster.binary_path, *arguments, "--state-directory", daemon.state_directory]
+        process = cluster.spawn("command", command)
     else:
         process = daemon.process
         process.popen.terminate()
