@@ -43,6 +43,7 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | Seals let a rebooted cluster start with one voter more than a majority. | A backup from the same stop has the seals that the restored drives match. | Review | Seals prove replicas, never the metadata. From five targets on, a clean start without one target now needs `confirm-drives` too. |
 | All voters are enough. | A target had lost its vote before the backup, returned, and had the only current copy: seed 528041237 | Simulator | All targets that the metadata lists. |
 | A registered target has reported its revision. | The drive with the vote fails to open, or has left the configuration. | Review | A rebooted target must bring all its drives. One that restarted without a drive counts as rebooted. |
+| Any unregistered drive may hide a vote. | It had failed before the recorded incarnation, or was a clone that had registered in this term and was then removed: 65 of 1,040,000 seeds did not heal. | Simulator | Neither makes a target count as restarted. |
 | Only a group with a restarted replica must skip epochs. | The only replica never opened again, and a salvage reissued its epoch: seed 502006517 with `--destroy-data` | Simulator | Every group skips. |
 | The history id keeps two histories apart. | Data requests do not carry it. Both issued volume 1, epoch 1 and attachment 1, so a partitioned client of the first could pass admission in the second. | Review of the simulator's E1 limit | The first attachment id of a history is random too, out of 2^24. |
 
