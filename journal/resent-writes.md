@@ -29,6 +29,8 @@ Only the last option was built.
 A read that is answered later on the same connection does not count: whoever has its data has the write's reply, and will not
 resend. So a single connection that waits for each write never sees a false failure, unless another node is attached.
 Nodes are not told of other attachments, so the manager counts them, and a suspected resend asks for the count.
+Without an answer in 0.5 s it assumed a reader, which failed a write after a short manager outage. A write that would fail for that reason alone now
+waits up to 5 s more, while other IO continues.
 
 ## Evidence that a reply arrived
 

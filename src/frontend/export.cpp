@@ -101,6 +101,7 @@ Task<Status> Export::refresh_volume_state(Duration timeout) {
   TaskScope report(environment_);
   report.spawn(request_report(*attachment_, status, completion));
   if (!status) co_await completion.wait(environment_.get_time() + timeout);
+  if (status && status->is_ok()) next_refresh_time_ = TimePoint::min();
   co_return status.value_or(ErrorCode::kTimeout);
 }
 

@@ -214,27 +214,45 @@ Task<Status> ExportRequest::execute_new_write(const Write& write, const Operatio
   co_return status;
 }
 
-Task<Status> ExportRequest::execute_resend(const Write& write, const Operation& operation) {
-  // Nodes are not told of new attachments, so without an answer from the manager there may be one.
-  uint8_t possible_flags = export_.is_shared() ? kConflictFlags : uint8_t{WriteRecord::kObserved};
-  const auto is_visible = [this](const Entry* original) {
-    return (export_.writes_.get_record(*original).flags & WriteRecord::kInvisible) == 0;
-  };
-  const bool depends_on_other_attachments =
-      std::ranges::any_of(find_originals(write), [&](const Entry* original) {
-        return is_visible(original) && (get_flags(*original) & possible_flags) != possible_flags;
-      });
-  if (depends_on_other_attachments) {
-    const Status status = co_await export_.refresh_attach_count();
-    if (status.is_ok()) possible_flags = 0;
+// Nodes are not told of new attachments, so without an answer from the manager there may be one. Returns the
+// flags that it would give to the originals of `write`, or 0.
+Task<Result<uint8_t>> ExportRequest::query_other_attachments(const Write& write, Operation& operation) {
+  const uint8_t unknown_flags = export_.is_shared() ? kConflictFlags : uint8_t{WriteRecord::kObserved};
+  while (true) {
+    bool has_visible_original = false;
+    uint8_t flags = 0;
+    for (const Entry* original : find_originals(write)) {
+      has_visible_original |= is_visible(original);
+      flags |= get_flags(*original);
+    }
+    if (!has_visible_original || (flags | unknown_flags) == flags) co_return unknown_flags;
+    Status status = co_await export_.refresh_attach_count();
+    if (status.is_ok()) co_return uint8_t{0};
+    if ((flags | unknown_flags) != kConflictFlags) co_return unknown_flags;
+    status = co_await compare_content(write);
+    if (status.get_code() != ErrorCode::kMiscompare) co_return unknown_flags;
+    // The write would fail only for lack of the answer, so it waits for a failover while other IO continues.
+    operation.leave_gate();
+    status = co_await export_.confirm_attachment();
+    operation.enter_gate();
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
+    if (!status.is_ok()) co_return unknown_flags;
   }
+}
+
+Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operation) {
+  const Result<uint8_t> unknown_flags = co_await query_other_attachments(write, operation);
+  if (!unknown_flags.is_ok()) co_return unknown_flags.get_status();
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
 
   // The reply to the resend can be lost too, so its record inherits the flags.
   const WriteTable::Entries originals = find_originals(write);
   uint8_t flags = 0;
   for (const Entry* original : originals) flags |= get_flags(*original);
-  possible_flags = std::ranges::any_of(originals, is_visible) ? possible_flags | flags : 0;
+  const uint8_t possible_flags =
+      std::ranges::any_of(originals, std::bind_front(&ExportRequest::is_visible, this))
+          ? *unknown_flags | flags
+          : 0;
   if (possible_flags == kConflictFlags) flags = kConflictFlags;
   const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ExportRequest::was_aborted, this));
   const Result<Entry*> entry = record_write_start(write, flags, originals);
@@ -372,6 +390,10 @@ void ExportRequest::mark_originals_matched(const WriteTable::Entries& originals,
   }
 }
 
+bool ExportRequest::is_visible(const Entry* original) const {
+  return (export_.writes_.get_record(*original).flags & WriteRecord::kInvisible) == 0;
+}
+
 bool ExportRequest::was_aborted(const Entry* original) const {
   const WriteRecord& record = export_.writes_.get_record(*original);
   return (record.flags & WriteRecord::kAborted) != 0 || record.access_generation < access_generation_;
@@ -380,7 +402,7 @@ bool ExportRequest::was_aborted(const Entry* original) const {
 // Returns those of kConflictFlags that apply.
 uint8_t ExportRequest::get_flags(const Entry& original) const {
   const WriteRecord& record = export_.writes_.get_record(original);
-  if ((record.flags & WriteRecord::kInvisible) != 0) return 0;
+  if (!is_visible(&original)) return 0;
   return (record.flags & kConflictFlags) | export_.get_foreign_flags(record.attach_count);
 }
 

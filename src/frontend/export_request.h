@@ -59,7 +59,8 @@ class ExportRequest {
   Task<Status> execute_read(ByteRange range, MutableByteSpan data, OperationGate::Operation& operation);
   Task<Status> execute_new_write(const Write& write, const OperationGate::Operation& operation);
   Task<Status> limit_duration(Task<Status> task);
-  Task<Status> execute_resend(const Write& write, const OperationGate::Operation& operation);
+  Task<Result<uint8_t>> query_other_attachments(const Write& write, OperationGate::Operation& operation);
+  Task<Status> execute_resend(const Write& write, OperationGate::Operation& operation);
   Task<Status> apply_write(const Write& write);
   Task<Status> write_zero_chunks(ByteRange range);
   Task<Status> compare_content(const Write& write);
@@ -67,6 +68,7 @@ class ExportRequest {
   void close_lost_sessions(const Write& write) const;
   WriteTable::Entries find_originals(const Write& write) const;
   void mark_originals_matched(const WriteTable::Entries& originals, const ByteRange& range) const;
+  bool is_visible(const WriteTable::Entry* original) const;
   bool was_aborted(const WriteTable::Entry* original) const;
   uint8_t get_flags(const WriteTable::Entry& original) const;
   Result<WriteTable::Entry*> add_record(const Write& write, uint8_t flags);

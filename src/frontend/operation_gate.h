@@ -15,15 +15,21 @@ class OperationGate {
   class Operation : public AutoUnlinkHook {
    public:
     Operation(OperationGate& gate, Mode mode) : gate_(gate), mode_(mode), start_(gate.environment_) {
-      gate_.waiting_.push_back(*this);
-      gate_.start_operations();
+      enter_gate();
     }
     Operation(const Operation&) = delete;
-    ~Operation() {
+    ~Operation() { leave_gate(); }
+
+    void leave_gate() {
       unlink();
       gate_.start_operations();
     }
-
+    // Queues it behind all others. Precondition: it is neither running nor waiting.
+    void enter_gate() {
+      start_sequence_ = 0;
+      gate_.waiting_.push_back(*this);
+      gate_.start_operations();
+    }
     bool has_started() const { return start_sequence_ != 0; }
     Task<Status> wait_for_start() {
       if (!has_started() && is_linked()) co_await start_.wait();

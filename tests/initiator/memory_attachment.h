@@ -64,6 +64,8 @@ class MemoryAttachment final : public Attachment {
   }
   Task<Status> flush() override { co_return {}; }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override {
+    if (environment_.get_time() < manager_return_time)
+      co_await sleep_for(environment_, manager_return_time - environment_.get_time());
     last_reservation_request = std::move(request);
     co_return reservation;
   }
@@ -71,6 +73,7 @@ class MemoryAttachment final : public Attachment {
 
   std::vector<std::byte> content;
   Duration latency = 100us;
+  TimePoint manager_return_time = TimePoint::min();
   size_t started_write_count = 0;
   uint32_t access_generation = 0;
   pb::Reservation reservation;

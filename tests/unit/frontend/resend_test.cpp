@@ -153,6 +153,21 @@ TEST_F(ResendTest, FileSystemCanRestoreTheDataOfAResendAtOnce) {
   expect_applied_write();
 }
 
+TEST_F(ResendTest, WriteWaitsForAManagerFailoverWithoutStallingOthers) {
+  write_bytes(*first, old_block);
+  write_bytes(*second, new_block);
+  reconnect();
+  volume->manager_return_time = process.get_time() + 3s;
+  std::optional<ErrorCode> result;
+  TaskScope resend(process);
+  resend.spawn(store_value(start_write(*first, old_block), result));
+  read_block(*second, kBlockSize);
+  EXPECT_LT(process.get_time(), volume->manager_return_time);
+  run(resend.wait_for_all());
+  EXPECT_EQ(result, ErrorCode::kOk);
+  EXPECT_TRUE(contains_bytes(0, old_block));
+}
+
 TEST_F(ResendTest, BlocksThatEndWithTheirOwnChecksumAreNotEqual) {
   for (const std::span<std::byte> block : {std::span(old_block), std::span(new_block)}) {
     const uint32_t checksum = compute_crc32c(block.first(kBlockSize - sizeof(uint32_t)));
