@@ -149,6 +149,9 @@ An NVMe command that a drain had deferred, or that waited for its data, left no 
 It now leaves a record of its range that matches any data, and that only an abort makes fail. A request whose range the daemon has not
 parsed leaves none: one that is still in the socket, an NBD write with an incomplete payload, or a Dataset Management command without its ranges.
 
+A write that an ending export refused had no record either. Its error was lost, and its resend reached the next export after another node's
+reservation. It now has the record of a cancelled write.
+
 ## Proxies
 
 On an exclusive export, a proxy that reads a reply and drops it makes the daemon forget the write, and reads can then return A, B, A. The daemon's socket

@@ -31,7 +31,6 @@ using Kind = WriteRecord::Kind;
 using Operation = OperationGate::Operation;
 
 constexpr Duration kTimeoutTick = 250ms;
-constexpr uint8_t kConflictFlags = WriteRecord::kObserved | WriteRecord::kOverwritten;
 
 ByteSpan get_zeros(size_t size_bytes) {
   static const std::vector<std::byte> kZeros(ExportRequest::kZeroChunkBytes);
@@ -147,13 +146,16 @@ Status ExportRequest::check_write(const ByteRange& range) const {
   return export_.check_range(range.offset_bytes, range.size_bytes);
 }
 
-// The reply to an aborted write can be lost too, so such a write gets a record although it never starts.
+// The reply to a write that an abort or the end of the export refuses can be lost too, so such a write gets a
+// record although it never starts.
 Status ExportRequest::admit_write(const Write& write) {
   export_.limit_abandoned_writes();
   Status status = check_write(write.range);
-  if (status.get_code() != ErrorCode::kReservationConflict) return status;
-  TWINBLOCK_RETURN_IF_ERROR(export_.check_range(write.range.offset_bytes, write.range.size_bytes));
-  record_unstarted_write(write, WriteRecord::kAborted);
+  const bool is_aborted = status.get_code() == ErrorCode::kReservationConflict;
+  if (!is_aborted && status.get_code() != ErrorCode::kFenced) return status;
+  const Status range_status = export_.check_range(write.range.offset_bytes, write.range.size_bytes);
+  if (!range_status.is_ok()) return is_aborted ? range_status : status;
+  record_unstarted_write(write, is_aborted ? WriteRecord::kAborted : 0);
   return status;
 }
 

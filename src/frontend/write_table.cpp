@@ -100,8 +100,9 @@ void WriteTable::inherit_entries(uint32_t attach_count) {
   for (const Entry& entry : abandoned_entries_) {
     WriteRecord& record = get_record(entry);
     // An attachment between the two may have done anything.
-    if (record.attach_count + 1 != attach_count)
-      record.flags |= WriteRecord::kObserved | WriteRecord::kOverwritten;
+    if (record.attach_count + 1 != attach_count) record.flags |= kConflictFlags;
+    // That includes a reservation, which the access generation of the new attachment does not show.
+    if ((record.flags & kConflictFlags) == kConflictFlags) record.flags &= ~WriteRecord::kInvisible;
     record.attach_count = attach_count;
   }
 }

@@ -54,6 +54,9 @@ struct WriteRecord {
 };
 static_assert(sizeof(WriteRecord) == 32);
 
+// With both, applying the write again could show A, B, A.
+constexpr uint8_t kConflictFlags = WriteRecord::kObserved | WriteRecord::kOverwritten;
+
 // Memory that the next daemon process finds as this one left it.
 class WriteRecordStorage {
  public:

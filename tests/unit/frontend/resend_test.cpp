@@ -168,6 +168,23 @@ TEST_F(ResendTest, WriteWaitsForAManagerFailoverWithoutStallingOthers) {
   EXPECT_TRUE(contains_bytes(0, old_block));
 }
 
+TEST_F(ResendTest, UnstartedWriteDoesNotOutlastAnAttachmentBetweenTwoExports) {
+  for (const bool is_held : {false, true}) {
+    replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
+    reconnect();
+    if (is_held) {
+      ExportRequest(first->session, 0).record_held_write(WriteRecord::Kind::kData, {0, kBlockSize});
+    } else {
+      exports["volume"]->close();
+      EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kFenced);
+    }
+    std::ranges::copy(new_block, volume->content.begin());
+    crash_daemon();
+    exports["volume"]->get_write_table().inherit_entries(2);
+    expect_refused_write();
+  }
+}
+
 TEST_F(ResendTest, BlocksThatEndWithTheirOwnChecksumAreNotEqual) {
   for (const std::span<std::byte> block : {std::span(old_block), std::span(new_block)}) {
     const uint32_t checksum = compute_crc32c(block.first(kBlockSize - sizeof(uint32_t)));
