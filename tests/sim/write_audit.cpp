@@ -163,19 +163,24 @@ void WriteAudit::add_sample(SampleSet& set, const SentWrite& write, const pb::Gr
   sample.was_block_corrupted = damage_.was_corrupted(write.range);
   for (const TargetNode& target : cluster_.targets) {
     sample.was_power_lost |= damage_.has_lost_power(target);
-    for (const std::shared_ptr<Disk>& disk : target.disks) sample.disks.push_back(disk->clone());
+    for (const std::shared_ptr<Disk>& disk : target.disks)
+      sample.disks.emplace(target.get_name(), disk->clone());
+    if (target.extra_disk) sample.disks.emplace(target.get_name(), copy_disk(*target.extra_disk));
   }
 }
 
 Task<WriteAudit::RecoveredBlock> WriteAudit::recover_block(const Sample& sample) {
   RecoveredBlock block{.skipped_targets = sample.damaged_targets};
-  for (const std::shared_ptr<Disk>& disk : sample.disks) {
+  for (const auto& [target_name, disk] : sample.disks) {
     disk->lose_power(Disk::PowerLoss::kLoseAll);
     const std::unique_ptr<Drive> drive = disk->open(cluster_.get_administrator());
     const Result<DriveIdentity> identity = co_await read_drive_identity(*drive);
     const pb::Replica* replica =
         identity.is_ok() ? find_replica(sample.record, identity->drive_uuid) : nullptr;
-    if (replica == nullptr || sample.reverted_targets.contains(replica->target_name())) continue;
+    // A clone and its original have one UUID.
+    if (replica == nullptr || replica->target_name() != target_name ||
+        sample.reverted_targets.contains(target_name))
+      continue;
     const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
     // A later write to the block may have been torn. That of the sample then has to be its previous content.
     if (!store.is_ok()) continue;

@@ -42,7 +42,7 @@ class WriteAudit {
     SentWrite write;
     pb::GroupRecord record;
     Duration time{};
-    std::vector<std::shared_ptr<Disk>> disks;
+    std::multimap<std::string, std::shared_ptr<Disk>> disks;  // By target name.
     std::set<std::string> damaged_targets;  // A fault has changed the content of their replicas' drives.
     std::set<std::string>
         reverted_targets;              // Those of them from which it may have taken a version of the block.
