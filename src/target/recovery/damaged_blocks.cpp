@@ -140,6 +140,9 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
   const pb::Replica& replica = context.get_own_replica();
   const bool is_proof = proves_unacknowledged(context.group, states, context.replica_index, damaged);
   const bool is_suspect = states[context.replica_index].has_flag(kRunSuspect);
+  // Otherwise two replicas that rejoin in turn to drop it would copy it from each other.
+  if (!is_in_sync(replica) && !damaged.has_flag(kRunTorn) && find_proving_replica(context, states, damaged))
+    co_return Status(ErrorCode::kRetry, "the source has yet to drop a damaged half-written block");
   if (is_in_sync(replica) || is_suspect) {
     // If the write was never acknowledged, this replica may hold the only copy of the current content.
     if (!is_proof && !is_suspect && damaged.flags == (kRunDamaged | kRunUnsettled))
@@ -155,8 +158,6 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
     const Result<bool> is_copied = co_await copy_previous_content(context, source_index, block, states);
     if (!is_copied.is_ok() || is_proof) co_return is_copied.get_status();
     if (!*is_copied) damaged.flags &= ~kRunTorn;
-  } else if (find_proving_replica(context, states, damaged)) {
-    co_return Status(ErrorCode::kRetry, "the source has yet to drop a damaged half-written block");
   }
   co_return co_await store_damaged_run(context, block.segment, damaged);
 }

@@ -165,6 +165,21 @@ TEST_F(DamagedBlocksTest, UnprovenMirrorKeepsItsContentUnderADamagedHalfWrite) {
   expect_state(1, "a");
 }
 
+TEST_F(DamagedBlocksTest, RejoinDoesNotCopyTheDamagedHalfWriteThatItDrops) {
+  activate_epoch({{0}, {1}, {2}});
+  write_unsettled({0, 2}, 1, 'h');
+  for (const int index : {0, 2}) corrupt_blocks(index, 'h');
+  activate_epoch({{1}, {0}, {2, record.epoch() + 1}});  // This order makes target 0 the source.
+  permit_copy(2);
+  simulation.run_for(3s);
+  expect_state(1, "damaged", {0});
+  EXPECT_NE(read_block(2, 1), "damaged");
+  const uint32_t join_epoch = record.epoch() + 1;
+  activate_epoch({{1}, {0, join_epoch}, {2, join_epoch}});
+  for (const int index : {0, 2}) copy_replica(index);
+  expect_state(1, "a", {0, 1, 2});
+}
+
 TEST_F(DamagedBlocksTest, SyncingReplicaProvesOnlyVersionsFromItsJoinEpochOn) {
   activate_epoch({{0}, {2, 2}});
   write({0}, make_write(1, {make_token(Epoch{2}, 1), 0}, 't'), false);
