@@ -327,14 +327,21 @@ bool DamageLog::has_lost_version(const Disk& disk, const BlockRange& block) {
       });
 }
 
-Version DamageLog::find_highest_version(const BlockRange& block) {
+std::optional<Version> DamageLog::find_highest_version(const BlockRange& block) {
+  const auto is_unacknowledged_write = [&](const history::Operation& operation) {
+    const BlockRange* other = find_block(operation);
+    return other != nullptr && *other == block && operation.kind != history::OperationKind::kRead &&
+           history::is_indeterminate(operation.outcome);
+  };
+  if (was_corrupted(block) && std::ranges::any_of(context_.get_operations(), is_unacknowledged_write))
+    return std::nullopt;
   std::optional<Version> version;
   for (const Event& event : events_) version = std::max(version, event.previous_image.find_version(block));
   for (const TargetNode& target : cluster_.targets) {
     for (const std::shared_ptr<Disk>& disk : target.disks)
       version = std::max(version, get_image(*disk).find_version(block));
   }
-  return version.value_or(Version());
+  return version;
 }
 
 bool DamageLog::was_corrupted(const BlockRange& block) const {

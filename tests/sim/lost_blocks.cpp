@@ -71,11 +71,19 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
 }
 
 void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sources) {
+  const pb::GroupRecord record = get_record(group_id);
   lost_groups_.insert(group_id);
   if (sources.former_disks.empty()) groups_without_history_.insert(group_id);
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
     bool& may_be_lost = salvaged_blocks_[block];
-    may_be_lost = may_be_lost || !can_salvage(sources, block);
+    // A replica that cannot open again may still run, and mark the blocks of its damaged map pages as lost.
+    const auto has_lost_map_page = [&](const pb::Replica& replica) {
+      return is_in_sync(replica) && replica.has_damaged_map() &&
+             damage_.was_map_corrupted(replica.drive_uuid(), block);
+    };
+    const bool is_suspect = std::ranges::any_of(record.replicas(), has_lost_map_page);
+    if (is_suspect) groups_without_history_.insert(group_id);
+    may_be_lost = may_be_lost || is_suspect || !can_salvage(sources, block);
   }
 }
 

@@ -232,8 +232,14 @@ bool SimulatedOperator::accept_unproven_groups(const pb::Problem& problem) {
   return true;
 }
 
-bool SimulatedOperator::salvage_volumes(const pb::Problem& problem) {
-  for (const uint32_t id : problem.group_ids()) {
+bool SimulatedOperator::salvage_volumes(const pb::ClusterStatus& status, const pb::Problem& problem) {
+  // The command covers the groups of both causes.
+  std::vector<uint32_t> group_ids;
+  for (const pb::WaitCause cause : {pb::WAIT_CAUSE_INCOMPLETE_RECOVERY, pb::WAIT_CAUSE_NO_CURRENT_COPY}) {
+    if (const pb::Problem* wait = find_problem(status, cause))
+      std::ranges::copy(wait->group_ids(), std::back_inserter(group_ids));
+  }
+  for (const uint32_t id : group_ids) {
     if (damage_.get_stored_group(GroupId{id}).is_unproven() && oracle_.may_hide_epoch(GroupId{id})) {
       oracle_.record_unproven_group(GroupId{id});
     } else {
@@ -313,9 +319,9 @@ bool SimulatedOperator::resolve_wait(const pb::ClusterStatus& status, const pb::
     case pb::WAIT_CAUSE_UNKNOWN_TAIL:
       return confirm_drives(status, true);
     case pb::WAIT_CAUSE_NO_CURRENT_COPY:
-      return salvage_volumes(problem);
+      return salvage_volumes(status, problem);
     case pb::WAIT_CAUSE_INCOMPLETE_RECOVERY:
-      return accept_unproven_groups(problem) || salvage_volumes(problem);
+      return accept_unproven_groups(problem) || salvage_volumes(status, problem);
     default:
       return confirm_metadata(status, problem.wait_cause());
   }

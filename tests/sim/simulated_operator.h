@@ -30,7 +30,7 @@ class SimulatedOperator {
   bool accept_torn_blocks(const pb::ClusterStatus& status);
   bool accept_unproven_groups(const pb::Problem& problem);
   bool add_target();
-  bool salvage_volumes(const pb::Problem& problem);
+  bool salvage_volumes(const pb::ClusterStatus& status, const pb::Problem& problem);
 
   bool is_any_group_recovering() const;
   bool is_explained(const pb::Problem& problem);
