@@ -181,9 +181,9 @@ bool LossOracle::may_fail_write(const history::Operation& operation) const {
   if (block == nullptr) return false;
   const bool reads_block = operation.sector_mask != history::kAllSectors ||
                            operation.kind == history::OperationKind::kCompareAndWrite;
-  return damage_.has_ever_lost_commits(block->segment.group_id) ||
-         (reads_block &&
-          (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
+  // A lost block also refuses a whole-block write with an earlier token, and C2 forbids a new version.
+  return damage_.has_ever_lost_commits(block->segment.group_id) || may_be_unreadable(*block) ||
+         (reads_block && (may_await_repair(*block) || torn_blocks_.contains(*block)));
 }
 
 bool LossOracle::may_hide_epoch(GroupId group_id) {

@@ -15,8 +15,8 @@ class LossOracle {
   void inspect_groups();
 
   bool may_be_unreadable(const BlockRange& block) const;
-  // The write needs the content of a block that may be unreadable now, or its attachment may refuse the group
-  // because a replica has lost commits (C5).
+  // The block may be lost, or the write needs content that may be unreadable now, or its attachment may
+  // refuse the group because a replica has lost commits (C5).
   bool may_fail_write(const history::Operation& operation) const;
   // Only a former replica may have it intact.
   bool may_await_repair(const BlockRange& block) const { return damaged_blocks_.contains(block); }
