@@ -4,10 +4,12 @@
 
 #include <cstdlib>
 
+#include "base/logging.h"
+
 namespace twinblock {
 
 void fail_check(const char* expression, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, expression);
+  write_fatal_message(fmt::format("{}:{}: check failed: {}\n", file, line, expression));
   std::abort();
 }
 

@@ -1,8 +1,8 @@
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <mutex>
 
+#include "base/logging.h"
 #include "capi/handles.h"
 #include "protocol/names.h"
 
@@ -15,9 +15,7 @@ static_assert(TWINBLOCK_MODE_EXCLUSIVE == int{pb::ATTACHMENT_MODE_EXCLUSIVE} &&
 
 // spdlog's built-in logger would write to the application's standard output.
 void redirect_default_logger() {
-  if (!spdlog::default_logger()->name().empty()) return;
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("twinblock", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  if (spdlog::default_logger()->name().empty()) install_default_logger();
 }
 
 Result<std::unique_ptr<NodeLoop>> create_loop(const twinblock_node_options& options) {

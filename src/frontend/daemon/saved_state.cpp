@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/logging.h"
 #include "base/time.h"
 
 namespace twinblock {
@@ -129,6 +130,7 @@ Status restart_process(const std::filesystem::path& executable, const pb::Daemon
   for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  flush_log();
   execv(executable.c_str(), pointers.data());
   return make_system_error(errno, "execute " + executable.string());
 }

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "base/logging.h"
 #include "server/process/process_support.h"
 
 namespace twinblock {
@@ -23,6 +24,7 @@ void announce_stop(int signal_number) {
 
 void exit_process(const Status& status) {
   if (!status.is_ok()) spdlog::error("{}", status);
+  flush_log();
   std::_Exit(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 

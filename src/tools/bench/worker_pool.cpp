@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/logging.h"
 #include "tools/bench/worker.h"
 
 namespace twinblock::bench {
@@ -24,6 +25,7 @@ Status WorkerPool::start_workers(const ClusterConfig& config, const WorkloadPlan
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       prctl(PR_SET_NAME, "bench-worker");
       if (getppid() == coordinator_pid) run_worker(config, plan, shared_, index);
+      flush_log();
       _exit(0);
     }
     pids_.push_back(pid);

@@ -1,11 +1,11 @@
 #include "tools/cli/command.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <charconv>
 #include <cmath>
 
+#include "base/logging.h"
 #include "base/size.h"
 #include "config/toml_reader.h"
 #include "protocol/names.h"
@@ -22,7 +22,7 @@ std::vector<void (*)(CommandLine&)>& get_registrations() {
 }
 
 void configure_logging(const std::string& level) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("twinblock"));
+  install_default_logger();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   spdlog::set_level(spdlog::level::from_str(level));
 }
@@ -106,7 +106,7 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     const Status status = selected_action_(global_options_);
     if (status.is_ok()) return 0;
     std::fflush(stdout);
-    fmt::print(stderr, "error: {}\n", status);
+    write_fatal_message(fmt::format("error: {}\n", status));
     return kFailureExitStatus;
   } catch (const CLI::RequiredError& error) {
     // CLI11 reports a mistyped subcommand as a missing one.

@@ -1,0 +1,17 @@
+// The process's log on standard error. All functions are thread-safe, and work in a forked child.
+#pragma once
+
+#include <string_view>
+
+namespace twinblock {
+
+// Replaces spdlog's default logger with one that never blocks (LogQueue), and that limits the rate of
+// repeated messages at the levels info to error (LogRateLimiter). A critical message is treated as a fatal
+// one.
+void install_default_logger();
+// Waits up to 1 s for the queued messages. exit() calls it; _exit() and exec do not.
+void flush_log();
+// Writes `line` after the queued messages, even if the queue is full, and calls flush_log().
+void write_fatal_message(std::string_view line);
+
+}  // namespace twinblock
