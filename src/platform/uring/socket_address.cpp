@@ -64,4 +64,10 @@ uint16_t get_port(const SocketAddress& address) {
   return ntohs(prefix.sin_port);
 }
 
+void set_port(SocketAddress& address, uint16_t port) {
+  const uint16_t encoded_port = htons(port);
+  std::memcpy(reinterpret_cast<std::byte*>(&address.storage) + offsetof(sockaddr_in, sin_port), &encoded_port,
+              sizeof(encoded_port));
+}
+
 }  // namespace twinblock

@@ -23,7 +23,8 @@ enum class NameLookup : uint8_t { kNumericOnly, kBlocking };
 // Resolves "HOST:PORT", "[IPV6]:PORT" or "unix:PATH" to at least one address. Fails with kInvalidArgument for
 // bad syntax, and with kUnavailable for an unresolved host.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup);
-// Precondition: an IPv4 or IPv6 address.
+// Precondition of both: an IPv4 or IPv6 address.
 uint16_t get_port(const SocketAddress& address);
+void set_port(SocketAddress& address, uint16_t port);
 
 }  // namespace twinblock

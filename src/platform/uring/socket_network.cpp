@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "platform/uring/name_resolver.h"
 #include "platform/uring/socket_address.h"
 #include "platform/uring/socket_stream.h"
 
@@ -145,7 +146,8 @@ class SocketNetwork final : public Network {
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address, TimePoint deadline) override {
     auto resolved = resolve_address(address, NameLookup::kNumericOnly);
-    if (resolved.get_code() == ErrorCode::kUnavailable) resolved = co_await look_up_name(address, deadline);
+    if (resolved.get_code() == ErrorCode::kUnavailable)
+      resolved = co_await name_resolver_.resolve_name(address, deadline);
     if (!resolved.is_ok()) co_return resolved.get_status();
 
     int error_number = 0;
@@ -170,8 +172,6 @@ class SocketNetwork final : public Network {
   }
 
  private:
-  using Resolution = Result<std::vector<SocketAddress>>;
-
   Status bind_source(int socket, int family) const {
     if (source_host_.empty() || family == AF_UNIX) return {};
     const auto source = resolve_address(source_host_ + ":0", NameLookup::kNumericOnly);
@@ -184,19 +184,9 @@ class SocketNetwork final : public Network {
                       std::generic_category().message(errno));
   }
 
-  Task<Resolution> look_up_name(std::string address, TimePoint deadline) {
-    const auto result = std::make_shared<Resolution>(ErrorCode::kTimeout);
-    std::function<void()> look_up = [result, address] {
-      *result = resolve_address(address, NameLookup::kBlocking);
-    };
-    if (!co_await run_on_thread(context_, std::move(look_up), OnCancel::kDetach, deadline)) {
-      co_return make_error(ErrorCode::kTimeout, "resolve {}: timeout", address);
-    }
-    co_return *result;
-  }
-
   LoopContext& context_;
   std::string source_host_;
+  NameResolver name_resolver_{context_};
 };
 
 }  // namespace
