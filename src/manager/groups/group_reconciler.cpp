@@ -64,8 +64,10 @@ bool has_lost_replica(const Group& group) {
   });
 }
 
-// R6: it is in a planned stop, and its target has not restarted without it.
+// R6: it is in a planned stop, has not failed, is not being drained, and its target has not restarted without
+// it.
 bool is_expected_back(const Drive& drive) {
+  if (drive.stored->is_draining() || drive.report.health() == pb::DRIVE_HEALTH_FAILED) return false;
   return drive.stored->is_stopping() && std::ranges::all_of(drive.target->shards, [&](const auto& entry) {
            return entry.second->incarnation == drive.stored->incarnation();
          });

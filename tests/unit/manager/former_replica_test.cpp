@@ -85,6 +85,14 @@ TEST_F(FormerReplicaTest, PlannedStopDefersNoCopyOnceTheTargetReturnsWithoutTheD
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(FormerReplicaTest, PlannedStopDefersNoCopyOnceTheTargetIsDrained) {
+  EXPECT_OK(change_target(first->name, "PREPARE_STOP").get_status());
+  first->crash();
+  simulation.run_for(2s);
+  EXPECT_OK(change_target(first->name, "DRAIN").get_status());
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(FormerReplicaTest, SalvageMergesOntoADriveWithFreeSpace) {
   first->crash();
   simulation.run_for(100ms);
