@@ -1,10 +1,12 @@
 #include "platform/metadata/etcd_client.h"
 
 #include <httplib.h>
+#include <spdlog/spdlog.h>
 
 #include <thread>
 
 #include "base/base64.h"
+#include "base/files.h"
 
 namespace twinblock {
 namespace {
@@ -25,24 +27,74 @@ const json& find_field(const json& reply, const std::string& pointer) {
 }  // namespace
 
 Result<std::unique_ptr<EtcdClient>> EtcdClient::create(const EtcdConfig& config) {
-  std::unique_ptr<EtcdClient> result(new EtcdClient);
+  std::unique_ptr<EtcdClient> result(new EtcdClient(config));
   result->endpoints_ = std::make_shared<EtcdEndpoints>(config.endpoints);
-  for (const std::string& endpoint : config.endpoints) {
-    auto client = std::make_unique<httplib::Client>(endpoint, config.certificate_path, config.key_path);
+  TWINBLOCK_RETURN_IF_ERROR(result->load_credentials());
+  return result;
+}
+
+Status EtcdClient::load_credentials() {
+  std::string contents;
+  for (const std::string& path : {config_.certificate_path, config_.key_path, config_.authority_path}) {
+    if (const Result<std::string> content = read_small_file(path); content.is_ok()) contents += *content;
+  }
+  const size_t hash = std::hash<std::string>()(contents);
+  if (credentials_hash_ == hash) return {};
+  std::vector<std::unique_ptr<httplib::Client>> clients;
+  for (const std::string& endpoint : config_.endpoints) {
+    auto client = std::make_unique<httplib::Client>(endpoint, config_.certificate_path, config_.key_path);
     if (!client->is_valid()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "cannot use etcd endpoint {} with certificate {:?} and key {:?}", endpoint,
-                        config.certificate_path, config.key_path);
+                        config_.certificate_path, config_.key_path);
     }
-    if (!config.authority_path.empty()) client->set_ca_cert_path(config.authority_path);
-    if (!config.source_host.empty()) client->set_interface(config.source_host);
+    if (!config_.authority_path.empty()) client->set_ca_cert_path(config_.authority_path);
+    if (!config_.source_host.empty()) client->set_interface(config_.source_host);
     client->enable_server_certificate_verification(true);
     client->set_keep_alive(true);
     client->set_tcp_nodelay(true);
-    result->clients_.push_back(std::move(client));
+    clients.push_back(std::move(client));
   }
-  return result;
+  clients_ = std::move(clients);
+  if (const auto validity = read_certificate_validity(config_.certificate_path); validity.is_ok())
+    certificate_validity_ = *validity;
+  if (std::exchange(credentials_hash_, hash)) spdlog::info("reloaded the changed TLS files for etcd");
+  return {};
 }
+
+std::string EtcdClient::describe_transport_error(size_t index, httplib::Error error) const {
+  if (error == httplib::Error::Connection) return "cannot connect";
+  if (error == httplib::Error::SSLServerVerification) {
+    const long result = clients_[index]->get_openssl_verify_result();
+    if (result == X509_V_OK) return "the member's certificate does not name the host of this endpoint";
+    return fmt::format("the member's certificate is refused: {}; this machine's clock shows {}",
+                       X509_verify_cert_error_string(result), format_utc_time(get_wall_clock_time()));
+  }
+  if (error != httplib::Error::Read && error != httplib::Error::Write &&
+      error != httplib::Error::SSLConnection)
+    return httplib::to_string(error);
+  if (!certificate_validity_) return "the member closed the connection";
+  // In TLS 1.3 the client's handshake completes before the server refuses its certificate.
+  return certificate_validity_->describe_problem(get_wall_clock_time())
+      .value_or(
+          "the member closed the connection; if it is running, check its clock and that it trusts the "
+          "authority of etcd.certificate");
+}
+
+std::string EtcdClient::handle_transport_error(size_t index, httplib::Error error, TimePoint start_time,
+                                               Duration timeout) {
+  // The HTTP library reports a timeout as a failed read, write or handshake, and truncates it to
+  // milliseconds.
+  const auto timeout_ms = timeout / 1ms;
+  const bool is_timeout = error != httplib::Error::SSLServerVerification &&
+                          (std::chrono::steady_clock::now() - start_time) / 1ms >= timeout_ms;
+  std::string cause =
+      is_timeout ? fmt::format("timeout after {} ms", timeout_ms) : describe_transport_error(index, error);
+  if (const Status status = load_credentials(); !status.is_ok()) cause += fmt::format("; {}", status);
+  return cause;
+}
+
+EtcdClient::EtcdClient(EtcdConfig config) : config_(std::move(config)) {}
 
 EtcdClient::~EtcdClient() = default;
 
@@ -90,7 +142,9 @@ Status EtcdClient::stream_replies(const std::string& method, const json& request
   post.set_header("Content-Type", "application/json");
   std::string line;
   bool is_complete = false;
+  TimePoint last_activity_time;
   post.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total_size*/) {
+    last_activity_time = std::chrono::steady_clock::now();
     for (std::string_view chunk(data, size); !chunk.empty() && !is_complete;) {
       const size_t end_offset = chunk.find('\n');
       line += chunk.substr(0, end_offset);
@@ -107,11 +161,13 @@ Status EtcdClient::stream_replies(const std::string& method, const json& request
     leave_member(index);
     return verification;
   }
+  last_activity_time = std::chrono::steady_clock::now();
   const httplib::Result response = prepare_client(index, timeout).send(post);
   if (is_complete) return {};
+  const std::string cause = handle_transport_error(index, response.error(), last_activity_time, timeout);
   leave_member(index);
   return make_error(ErrorCode::kUnavailable, "etcd {} at {} ended early: {}", method,
-                    endpoints_->get_url(index), httplib::to_string(response.error()));
+                    endpoints_->get_url(index), cause);
 }
 
 httplib::Client& EtcdClient::prepare_client(size_t index, Duration timeout) {
@@ -164,15 +220,18 @@ size_t EtcdClient::choose_next_member(size_t failed_index) {
 
 Result<json> EtcdClient::send_to_member(size_t index, const std::string& method, const json& request,
                                         Duration timeout) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
   const httplib::Result response =
       prepare_client(index, timeout).Post("/v3/" + method, request.dump(), "application/json");
-  std::string cause = httplib::to_string(response.error());
+  std::string cause;
   if (response) {
     json reply = json::parse(response->body, nullptr, false);
     if (response->status == 200 && reply.is_object()) return reply;
     if (reply.is_object() && reply.value("code", json()) == kGrpcOutOfRange)
       return Status(ErrorCode::kOutOfRange, get_etcd_string(reply, "/message"));
     cause = fmt::format("HTTP status {} {}", response->status, get_etcd_string(reply, "/message"));
+  } else {
+    cause = handle_transport_error(index, response.error(), start_time, timeout);
   }
   return make_error(ErrorCode::kUnavailable, "etcd {} at {} failed: {}", method, endpoints_->get_url(index),
                     cause);

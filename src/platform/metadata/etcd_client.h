@@ -9,11 +9,13 @@
 #include <vector>
 
 #include "config/process_config.h"
+#include "platform/metadata/etcd_certificate.h"
 #include "platform/metadata/etcd_endpoints.h"
 
 namespace httplib {
 class Client;
-}
+enum class Error;
+}  // namespace httplib
 
 namespace twinblock {
 
@@ -23,7 +25,8 @@ constexpr Duration kEtcdUnreachableTimeout = 5s;
 Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt);
 
 // A blocking client of etcd's JSON gateway, with one persistent connection per member. It uses only the
-// members that EtcdEndpoints accepts. Not thread-safe.
+// members that EtcdEndpoints accepts. After a failed request it loads its certificate, key and authority
+// again if they have changed. Not thread-safe.
 class EtcdClient {
  public:
   // Fails if the certificate or the key cannot be loaded.
@@ -54,8 +57,14 @@ class EtcdClient {
                         const std::function<bool(const nlohmann::json&)>& handle_message);
 
  private:
-  EtcdClient() = default;
+  explicit EtcdClient(EtcdConfig config);
 
+  // Replaces clients_ if the TLS files have changed. Keeps them on an error, such as a half-renewed pair.
+  Status load_credentials();
+  // Returns the cause of a request that got no response, and calls load_credentials().
+  std::string handle_transport_error(size_t index, httplib::Error error, TimePoint start_time,
+                                     Duration timeout);
+  std::string describe_transport_error(size_t index, httplib::Error error) const;
   Result<nlohmann::json> send_to_member(size_t index, const std::string& method,
                                         const nlohmann::json& request, Duration timeout);
   httplib::Client& prepare_client(size_t index, Duration timeout);
@@ -65,6 +74,9 @@ class EtcdClient {
   Status verify_member(size_t index, Duration timeout);
   size_t choose_next_member(size_t failed_index);
 
+  EtcdConfig config_;
+  std::optional<size_t> credentials_hash_;  // Of the TLS files that clients_ use.
+  std::optional<CertificateValidity> certificate_validity_;
   std::shared_ptr<EtcdEndpoints> endpoints_;
   std::optional<size_t> verified_index_;  // Reset by a failure, during which the member may be replaced.
   std::vector<std::unique_ptr<httplib::Client>> clients_;

@@ -4,6 +4,7 @@
 
 #include "config/process_config.h"
 #include "manager/manager.h"
+#include "platform/metadata/etcd_certificate.h"
 #include "platform/metadata/etcd_store.h"
 #include "platform/metadata/sqlite_store.h"
 #include "server/admin/api_server.h"
@@ -47,9 +48,16 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
   if (!manager.is_ok()) return manager.get_status();
   ApiServer api_server(environment, config, **manager, audit_log);
   TWINBLOCK_RETURN_IF_ERROR(retry_while_busy([&] { return api_server.listen(); }));
+  std::optional<CertificateMonitor> etcd_certificate;
+  if (!config.etcd.certificate_path.empty()) etcd_certificate.emplace(config.etcd.certificate_path);
   const auto registration = (*metrics)->add_collector(environment, [&](MetricsSink& sink) {
     (*manager)->collect_metrics(sink);
     collect_credential_metrics(config.credential, sink);
+    if (etcd_certificate) {
+      sink.add_gauge("twinblock_etcd_certificate_expiry_time_seconds",
+                     "Expiry of the manager's certificate for etcd, since the Unix epoch.", {},
+                     etcd_certificate->get_expiry_time().time_since_epoch().count());
+    }
     sink.add_counter("twinblock_audit_dropped_entries_total", "Audit entries that could not be written.", {},
                      audit_log.get_dropped_count());
   });
