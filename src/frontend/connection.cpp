@@ -27,6 +27,7 @@ Connection::RequestGuard::RequestGuard(Connection& connection, size_t size_bytes
     : connection_(connection), size_bytes_(size_bytes) {
   ++connection_.request_count_;
   connection_.request_bytes_ += size_bytes_;
+  if (connection_.account_) connection_.account_->update_usage();
 }
 
 Connection::RequestGuard::~RequestGuard() {
@@ -77,8 +78,20 @@ size_t Connection::on_receive(ByteSpan bytes) {
   return offset;
 }
 
+void Connection::open_account(ConnectionBudget& budget) {
+  const auto get_usage = [this] {
+    return ConnectionBudget::Usage{request_bytes_, is_closed() ? 0 : stream_->get_queued_bytes()};
+  };
+  const auto close_connection = [this](const Status& reason) {
+    spdlog::warn("closing the connection of a client: {}", reason);
+    close();
+  };
+  account_.emplace(budget,
+                   ConnectionBudget::Callbacks{get_usage, [this] { update_state(); }, close_connection});
+}
+
 bool Connection::has_capacity() const {
-  return request_count_ < kMaxRequestCount &&
+  return (!account_ || account_->has_capacity()) && request_count_ < kMaxRequestCount &&
          request_bytes_ + stream_->get_queued_bytes() + deferred_input_.size() < kMaxBufferedBytes;
 }
 
@@ -91,6 +104,7 @@ bool Connection::has_answered_all_requests() const {
 }
 
 void Connection::update_state() {
+  if (account_) account_->update_usage();
   if (is_closed()) return;
   if (is_closing_) {
     if (request_count_ == 0 && stream_->get_queued_bytes() == 0) environment_.schedule(close_callback_);
@@ -152,6 +166,7 @@ Task<> ConnectionSet::run_connection(std::unique_ptr<Connection> owned_connectio
   Connection& connection = *owned_connection;
   const auto position = connections_.insert(connections_.end(), std::move(owned_connection));
   connection.owner_ = this;
+  connection.open_account(budget_);
   connection.stream_->set_handler(connection);
   while (!connection.is_closed()) co_await connection.state_changes_.wait();
   co_await connection.requests_.wait_for_all();

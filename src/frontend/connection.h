@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "frontend/export_request.h"
+#include "io/connection_budget.h"
 #include "io/network.h"
 #include "io/task_scope.h"
 #include "protocol/frontend.pb.h"
@@ -24,7 +25,8 @@ struct SuspendedConnection {
 // a session cancels them (F4). Any other lives until its requests have completed.
 class Connection : public StreamHandler, private ExportSession::Transport {
  public:
-  // A connection reads no further request while it is at either limit.
+  // A connection reads no further request while it is at either limit, or its ConnectionBudget has no
+  // capacity.
   static constexpr size_t kMaxRequestCount = 512;
   static constexpr size_t kMaxBufferedBytes = 64 << 20;
   static constexpr Duration kHandshakeTimeout = 30s;
@@ -106,6 +108,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   void check_access() override { abort_input_if_access_was_lost(0); }
   void close_if_lost() override;
   void abort_input_if_access_was_lost(size_t presented_bytes);
+  void open_account(ConnectionBudget& budget);
   bool has_capacity() const;
   bool is_idle() const;
   bool has_answered_all_requests() const;
@@ -121,6 +124,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   bool is_draining_ = false;
   bool is_disconnected_ = false;
   std::string deferred_input_;
+  std::optional<ConnectionBudget::Account> account_;  // From ConnectionSet::add on.
   std::optional<ExportSession> session_;
   // How much of the stream's input, and of deferred_input_, arrived before the latest loss of write access.
   size_t aborted_input_bytes_ = 0;
@@ -161,6 +165,7 @@ class ConnectionSet {
   Connection* find_busy_connection() const;
 
   Environment& environment_;
+  ConnectionBudget budget_{environment_};
   std::list<std::unique_ptr<Connection>> connections_;
   WaitQueue removals_;
   TaskScope lifetimes_;

@@ -132,7 +132,9 @@ class ManagerServer final : public Manager, private SessionTable {
 
   struct Session final : ControlChannel::Handler {
     Session(ManagerServer& owner, SessionId session_id, std::unique_ptr<Stream> stream)
-        : server(owner), id(session_id), channel(owner.environment_, std::move(stream), *this) {}
+        : server(owner), id(session_id), channel(owner.environment_, std::move(stream), *this) {
+      channel.join_budget(owner.connection_budget_);
+    }
 
     void on_message(pb::ControlMessage& message) override {
       // Handling the message can destroy this session.
@@ -141,7 +143,9 @@ class ManagerServer final : public Manager, private SessionTable {
       if (const Status status = owner.handle_message(*this, message); !status.is_ok())
         owner.close(session_id, status);
     }
-    void on_close(const Status& /*status*/) override { server.remove_session(*this, true); }
+    void on_close(const Status& status) override {
+      server.remove_session(*this, status.get_code() != ErrorCode::kTimeout);
+    }
 
     const PeerIdentity& get_peer() const { return channel.get_peer(); }
     InstanceKey get_instance_key() const { return {get_peer().certificate_serial, instance_id}; }
@@ -451,6 +455,7 @@ class ManagerServer final : public Manager, private SessionTable {
   TimePoint start_time_ = environment_.get_time();
   std::unique_ptr<Listener> listener_;
   uint64_t last_session_id_ = 0;
+  ConnectionBudget connection_budget_{environment_};
   std::map<SessionId, std::unique_ptr<Session>> sessions_;
   std::map<InstanceKey, Instance> instances_;
   std::vector<std::weak_ptr<LocalCall>> local_calls_;

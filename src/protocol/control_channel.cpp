@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMinArenaMessageBytes = 1024;
 constexpr size_t kMaxQueuedBytes = size_t{4} * kMaxControlMessageBytes;
+constexpr size_t kReplyQueueLimitBytes = 4 << 20;
 
 }  // namespace
 
@@ -43,10 +44,36 @@ ControlChannel::~ControlChannel() {
   if (is_destroyed_ != nullptr) *is_destroyed_ = true;
 }
 
+void ControlChannel::join_budget(ConnectionBudget& budget) {
+  const auto get_usage = [this] {
+    return ConnectionBudget::Usage{.reply_bytes = stream_ ? stream_->get_queued_bytes() : 0};
+  };
+  account_.emplace(budget,
+                   ConnectionBudget::Callbacks{get_usage, [this] { resume_if_possible(); },
+                                               std::bind_front(&ControlChannel::schedule_close, this)});
+}
+
+bool ControlChannel::can_start_request() const {
+  return !account_ || (stream_->get_queued_bytes() < kReplyQueueLimitBytes && account_->has_capacity());
+}
+
+void ControlChannel::resume_if_possible() {
+  if (account_) account_->update_usage();
+  if (!is_paused_ || !stream_ || !can_start_request()) return;
+  is_paused_ = false;
+  stream_->set_receiving(true);
+}
+
+void ControlChannel::schedule_close(const Status& reason) {
+  close_reason_ = reason;
+  environment_.schedule(*this);
+}
+
 void ControlChannel::send(const pb::ControlMessage& message) {
   if (!stream_ || is_linked()) return;
-  if (stream_->get_queued_bytes() > kMaxQueuedBytes) {
-    environment_.schedule(*this);
+  if (stream_->get_queued_bytes() > kMaxQueuedBytes || (account_ && account_->is_over_hard_limit())) {
+    schedule_close(
+        make_error(ErrorCode::kTimeout, "the peer left {} bytes unread", stream_->get_queued_bytes()));
     return;
   }
   const auto size_bytes = static_cast<uint32_t>(message.ByteSizeLong());
@@ -55,11 +82,10 @@ void ControlChannel::send(const pb::ControlMessage& message) {
   stream_->send(get_object_bytes(size_bytes));
   stream_->send(buffer);
   sent_bytes_ += sizeof(size_bytes) + size_bytes;
+  if (account_) account_->update_usage();
 }
 
-void ControlChannel::run() {
-  on_close(make_error(ErrorCode::kUnavailable, "the peer left more than {} bytes unread", kMaxQueuedBytes));
-}
+void ControlChannel::run() { on_close(close_reason_); }
 
 size_t ControlChannel::on_receive(ByteSpan bytes) {
   size_t offset = 0;
@@ -80,6 +106,12 @@ size_t ControlChannel::on_receive(ByteSpan bytes) {
                                       : *google::protobuf::Arena::CreateMessage<pb::ControlMessage>(&arena);
     if (!message.ParseFromArray(body.data(), static_cast<int>(size_bytes))) {
       on_close({ErrorCode::kInvalidArgument, "malformed control message"});
+      break;
+    }
+    // Other messages pass, so that a large update to a target does not delay its heartbeats.
+    if (message.request_id() != 0 && !can_start_request()) {
+      is_paused_ = true;
+      stream_->set_receiving(false);
       break;
     }
     offset += sizeof(uint32_t) + size_bytes;

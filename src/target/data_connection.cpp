@@ -60,8 +60,25 @@ void DataConnection::close() {
 
 void DataConnection::on_close(const Status& /*status*/) { close(); }
 
+void DataConnection::on_drain() {
+  reply_account_.update_usage();
+  resume_if_possible();
+}
+
+// Running requests have their own limits, which exclude hung drives.
+ConnectionBudget::Callbacks DataConnection::make_budget_callbacks() {
+  const auto get_usage = [this] {
+    return ConnectionBudget::Usage{.reply_bytes = stream_ == nullptr ? 0 : stream_->get_queued_bytes()};
+  };
+  const auto close_connection = [this](const Status& reason) {
+    spdlog::warn("closing the data connection from {}: {}", peer_.principal, reason);
+    close();
+  };
+  return {get_usage, [this] { resume_if_possible(); }, close_connection};
+}
+
 bool DataConnection::can_receive() const {
-  if (stream_->get_queued_bytes() >= kReplyQueueLimitBytes) return false;
+  if (stream_->get_queued_bytes() >= kReplyQueueLimitBytes || !reply_account_.has_capacity()) return false;
   const auto is_within_limits = [](size_t connection_bytes, size_t shard_bytes) {
     return connection_bytes == 0 ||
            (connection_bytes < kConnectionLimitBytes && shard_bytes < kShardLimitBytes);
@@ -124,6 +141,7 @@ void DataConnection::send_reply(const RequestHeader& request, Replica* replica, 
     reply.grant_count = replica->get_locks().get_grant_count();
   }
   send_message(*stream_, reply, runs, data);
+  reply_account_.update_usage();
 }
 
 void DataConnection::send_error(const RequestHeader& request, Replica* replica, const Status& error) {

@@ -41,8 +41,9 @@ class DataConnection final : private StreamHandler {
 
   size_t on_receive(ByteSpan bytes) override;
   void on_close(const Status& status) override;
-  void on_drain() override { resume_if_possible(); }
+  void on_drain() override;
   bool can_receive() const;
+  ConnectionBudget::Callbacks make_budget_callbacks();
 
   void handle_request(DataRequest& request);
   void handle_write(DataRequest& request, Replica& replica);
@@ -71,6 +72,7 @@ class DataConnection final : private StreamHandler {
   DataServer& server_;
   ShardContext& shard_;
   std::unique_ptr<Stream> stream_;
+  ConnectionBudget::Account reply_account_{server_.reply_budget_, make_budget_callbacks()};
   bool is_paused_ = false;
   uint8_t reply_protocol_version_ = kOldestDataProtocolVersion;
   size_t total_admitted_bytes_ = 0;

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "io/connection_budget.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -43,6 +44,7 @@ class DataServer {
   std::set<uint64_t> revoked_serials_;
   std::vector<size_t> admitted_bytes_;  // By drive.
   size_t total_admitted_bytes_ = 0;
+  ConnectionBudget reply_budget_{shard_.environment};
   std::map<ErrorCode, uint64_t> refusal_counts_;
   uint64_t last_connection_id_ = 0;
   std::vector<uint64_t> finished_connection_ids_;

@@ -5,22 +5,10 @@
 #include <vector>
 
 #include "io/task_scope.h"
+#include "unit/io/manual_environment.h"
 
 namespace twinblock {
 namespace {
-
-class ManualEnvironment final : public Environment {
- public:
-  ManualEnvironment() : Environment(1) {}
-  TimePoint get_time() const override { return now_; }
-  void advance_time(Duration duration) {
-    now_ += duration;
-    run_ready_work();
-  }
-
- private:
-  TimePoint now_;
-};
 
 Task<int> return_one() { co_return 1; }
 

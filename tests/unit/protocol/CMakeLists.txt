@@ -1,1 +1,1 @@
-twinblock_add_test(protocol twinblock_protocol)
+twinblock_add_test(protocol twinblock_protocol twinblock_uring)
