@@ -69,6 +69,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The credential of {{ $labels.instance }} expires within 60 days."
+      - alert: TwinblockEtcdCertificateExpiring
+        expr: (twinblock_etcd_certificate_expiry_time_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} for etcd expires within 30 days."
       - alert: TwinblockAuditEntriesDropped
         expr: increase(twinblock_audit_dropped_entries_total[1h]) > 0
         labels: {severity: warning}

@@ -53,11 +53,9 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
   const auto registration = (*metrics)->add_collector(environment, [&](MetricsSink& sink) {
     (*manager)->collect_metrics(sink);
     collect_credential_metrics(config.credential, sink);
-    if (etcd_certificate) {
-      sink.add_gauge("twinblock_etcd_certificate_expiry_time_seconds",
-                     "Expiry of the manager's certificate for etcd, since the Unix epoch.", {},
-                     etcd_certificate->get_expiry_time().time_since_epoch().count());
-    }
+    sink.add_gauge("twinblock_etcd_certificate_expiry_time_seconds",
+                   "Expiry of the manager's certificate for etcd, since the Unix epoch. 0 if it has none.",
+                   {}, etcd_certificate ? etcd_certificate->get_expiry_time().time_since_epoch().count() : 0);
     sink.add_counter("twinblock_audit_dropped_entries_total", "Audit entries that could not be written.", {},
                      audit_log.get_dropped_count());
   });
