@@ -29,18 +29,6 @@ std::set<std::string> list_targets_without_last_vote(const ShardInventories& sha
   return names;
 }
 
-pb::RequiredProof get_listed_proof(const pb::TargetList& list, const pb::GroupRecord& record,
-                                   bool has_missed_drives) {
-  for (const pb::UnprovenGroup& entry : list.unproven_groups()) {
-    if (entry.group_id() != record.group_id() || entry.epoch() < record.epoch()) continue;
-    if (has_missed_drives || entry.required_proof() >= pb::REQUIRED_PROOF_OPERATOR)
-      return entry.required_proof();
-    // Every drive has lost the record of the listed epoch.
-    if (entry.epoch() > record.epoch()) return pb::REQUIRED_PROOF_OPERATOR;
-  }
-  return pb::REQUIRED_PROOF_REPLICAS;
-}
-
 }  // namespace
 
 bool has_lost_commits(const pb::DriveInventory& drive) {
@@ -88,12 +76,16 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
   }
   uint64_t lost_revision = 0;  // No commit that a drive is known to have lost had a higher one.
   for (const auto& [id, shard] : shards) {
-    if (std::ranges::any_of(shard.registration.drives(), has_lost_commits))
-      lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
+    if (std::ranges::none_of(shard.registration.drives(), has_lost_commits)) continue;
+    lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
+    has_unreliable_late_target_ |= shard.registration.highest_metadata_revision() < target_list_.revision();
   }
   const std::set<std::string> lagging_targets = list_targets_without_last_vote(shards);
-  // A write is on two targets. The other may be one that lags, is missing or has lost commits.
-  const bool has_lagging_pair = std::ssize(lagging_targets) + missed_targets_.size() >= 2;
+  has_unreliable_late_target_ |= !lagging_targets.empty();
+  // A write is on two targets. The other may be one that lags, is missing, has lost commits, or was doubted
+  // by an earlier recovery.
+  const bool has_lagging_pair =
+      target_list_.is_incomplete() || std::ssize(lagging_targets) + missed_targets_.size() >= 2;
   for (const auto& [id, shard] : shards) {
     auto proof = missed_targets_.empty() ? pb::REQUIRED_PROOF_REPLICAS : pb::REQUIRED_PROOF_MISSED_DRIVES;
     if (shard.registration.highest_metadata_revision() < lost_revision ||
@@ -152,6 +144,22 @@ void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredPro
   }
 }
 
+pb::RequiredProof RecoveryEvidence::get_listed_proof(const pb::GroupRecord& record) const {
+  const auto& entries = target_list_.unproven_groups();
+  // A full list omits the higher group ids.
+  if (entries.size() >= kMaxUnprovenGroupCount && record.group_id() > entries.rbegin()->group_id())
+    return pb::REQUIRED_PROOF_OPERATOR;
+  for (const pb::UnprovenGroup& entry : entries) {
+    if (entry.group_id() != record.group_id() || entry.epoch() < record.epoch()) continue;
+    if (has_unreliable_late_target_) return std::max(entry.required_proof(), pb::REQUIRED_PROOF_OPERATOR);
+    if (!missed_targets_.empty() || entry.required_proof() >= pb::REQUIRED_PROOF_OPERATOR)
+      return entry.required_proof();
+    // Every drive has lost the record of the listed epoch.
+    if (entry.epoch() > record.epoch()) return pb::REQUIRED_PROOF_OPERATOR;
+  }
+  return pb::REQUIRED_PROOF_REPLICAS;
+}
+
 // A later epoch starts from a replica of `record`, and its writes are on two targets.
 bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
   const auto has_reported = [&](const pb::Replica& replica) {
@@ -161,13 +169,12 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
            (!doubtful_drives_.contains(replica.drive_uuid()) || serving_replicas_.contains(entry->first));
   };
   if (!is_rule_enabled(ProtocolRule::kM5)) return true;
-  if (get_listed_proof(target_list_, record, !missed_targets_.empty()) != pb::REQUIRED_PROOF_REPLICAS)
-    return false;
+  if (get_listed_proof(record) != pb::REQUIRED_PROOF_REPLICAS) return false;
   return are_all_writes_reported() || std::ranges::all_of(record.replicas(), has_reported);
 }
 
 pb::RequiredProof RecoveryEvidence::get_required_proof(const pb::GroupRecord& record) const {
-  pb::RequiredProof proof = get_listed_proof(target_list_, record, !missed_targets_.empty());
+  pb::RequiredProof proof = get_listed_proof(record);
   for (const pb::Replica& replica : record.replicas()) {
     if (const auto entry = doubtful_drives_.find(replica.drive_uuid()); entry != doubtful_drives_.end())
       proof = std::max(proof, entry->second);

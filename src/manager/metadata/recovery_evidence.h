@@ -47,8 +47,12 @@ class RecoveryEvidence {
  private:
   void choose_history(const ShardInventories& shards);
   void add_replicas(const ShardInventory& shard, pb::RequiredProof proof_after_reboot);
+  // The doubt that an earlier leader has recorded in the target list.
+  pb::RequiredProof get_listed_proof(const pb::GroupRecord& record) const;
 
   pb::TargetList target_list_;
+  // A target that lacks the last vote has rebooted or lost commits, so its return resolves no listed doubt.
+  bool has_unreliable_late_target_ = false;
   // By target. A drive on another target may be an old clone, which says nothing about its original.
   std::map<std::string, std::set<uint32_t>> drive_checksums_;
   std::set<uint32_t> missed_drive_checksums_;

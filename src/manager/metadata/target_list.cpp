@@ -7,8 +7,6 @@
 namespace twinblock::manager {
 namespace {
 
-constexpr int kMaxListedGroupCount = 1024;
-
 // The witnesses that exposed a rollback may be lost with the metadata.
 pb::RequiredProof get_required_proof(const Group& group) {
   const auto stored_proof =
@@ -45,7 +43,7 @@ pb::TargetList make_target_list(const ClusterState& state) {
     const pb::RequiredProof proof = get_required_proof(group);
     if (proof == pb::REQUIRED_PROOF_REPLICAS) continue;
     awaits_missed_drives |= proof == pb::REQUIRED_PROOF_MISSED_DRIVES;
-    if (list.unproven_groups_size() == kMaxListedGroupCount) continue;
+    if (list.unproven_groups_size() == kMaxUnprovenGroupCount) continue;
     pb::UnprovenGroup& entry = *list.add_unproven_groups();
     entry.set_group_id(to_integer(id));
     entry.set_epoch(group.get_active().epoch());

@@ -9,6 +9,8 @@
 
 namespace twinblock::manager {
 
+constexpr int kMaxUnprovenGroupCount = 1024;
+
 uint32_t compute_drive_checksum(const std::string& drive_uuid);
 pb::TargetList make_target_list(const ClusterState& state);
 

@@ -1,4 +1,5 @@
 // M5: a metadata recovery that misses drives leads neither to old data nor to an old volume record.
+#include "manager/metadata/target_list.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -85,6 +86,35 @@ TEST_F(ForcedRecoveryTest, MissedTargetThatHasRebootedDoesNotProveARebootedRepli
   second->start();
   force_recovery({first});
   start_targets({first});
+  expect_wait_for_operator();
+}
+
+// The parameter says whether the first recovery misses the replica, or the other rebooted target.
+class SecondRecoveryTest : public ForcedRecoveryTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SecondRecoveryTest, MissedTargetThatHasRebootedProvesNothing) {
+  replace_first_replica();
+  StubTarget* missed_target = GetParam() ? second : first;
+  first->lose_power();
+  second->lose_power();
+  (GetParam() ? first : second)->start();
+  force_recovery({missed_target});
+  crash_manager(0);
+  missed_target->start();
+  force_recovery({});
+  expect_wait_for_operator();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachMissedTarget, SecondRecoveryTest, testing::Bool());
+
+TEST_F(ForcedRecoveryTest, GroupThatAFullTargetListOmitsStaysUnproven) {
+  start();
+  crash_manager(0);
+  for (StubTarget& target : targets) {
+    while (target.target_list.unproven_groups_size() < kMaxUnprovenGroupCount)
+      target.target_list.add_unproven_groups();
+  }
+  force_recovery({});
   expect_wait_for_operator();
 }
 

@@ -238,7 +238,15 @@ TEST_F(QuorumTest, SealsInABackupDoNotProveRestoredVoters) {
   for (const auto& [target, image] : images) image.reboot(*target);
   restart_manager(backup, {second});
   expect_former_replica_to_wait(pb::WAIT_CAUSE_RESTARTED_VOTERS);
-  expect_recovery_with({second});
+  second->start();
+  simulation.run_for(5s);
+  EXPECT_FALSE(managers[0].manager->is_leader());
+  expect_admin("recover_metadata {}");
+  // M5: two of the restored targets may have served a later epoch.
+  EXPECT_FALSE(complete_copies());
+  expect_admin("confirm_metadata { accept_unproven_groups: true }");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(&get_replica_target(0), second);
 }
 
 TEST_F(QuorumTest, RestoredVotersWaitForATargetWithoutAVote) {

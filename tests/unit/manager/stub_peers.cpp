@@ -227,6 +227,7 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   if (update.is_volume_inventory_requested()) {
     recorded_deletions.encode_ranges(*result.mutable_recorded_deletions());
     *result.mutable_target_list() = target_list;
+    result.set_stored_revision(metadata_revision);
     result.mutable_revocations()->mutable_certificate_serials()->Add(revoked_serials.begin(),
                                                                      revoked_serials.end());
     for (const auto& [id, state] : volumes) *result.add_volume_inventory() = state;
