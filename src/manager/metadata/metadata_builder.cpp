@@ -24,6 +24,14 @@ constexpr uint32_t kMinEpochMargin = 1024;
 constexpr uint32_t kMaxExtraEpochMargin = 16384;
 constexpr uint32_t kGroupIdMargin = 1 << 20;
 
+// The missed drives may have the epochs of every earlier recovery, and of one that no reporting drive has
+// seen.
+uint32_t estimate_unreported_epoch(uint32_t reported_epoch, uint64_t generation) {
+  constexpr uint32_t kMaxEpochMargin = kMinEpochMargin + kMaxExtraEpochMargin;
+  const uint64_t generation_epoch = std::min<uint64_t>((2 * generation - 1) * kMaxEpochMargin, kMaxEpoch / 2);
+  return std::max(reported_epoch + kMaxEpochMargin, static_cast<uint32_t>(generation_epoch));
+}
+
 // A merge that was interrupted may not have supplied what these replicas lack.
 void restore_unknown_tails(pb::StoredGroup& group) {
   for (const pb::Replica& replica : group.active().replicas()) {
@@ -67,7 +75,6 @@ class MetadataBuilder {
     for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry)
       finish_volume(entry->second, base, names);
     for (auto& [id, group] : groups_) {
-      group.set_last_epoch(group.last_epoch() + epoch_margin);
       // It is never used again, so that an absent drive which does have data in it still proves this stale.
       if (!referenced_group_ids_.contains(id) &&
           (group.active().epoch() == 0 || !evidence.is_proven(group.active())))
@@ -87,6 +94,11 @@ class MetadataBuilder {
       cluster_.set_history_id(evidence.get_history_id());
     }
     for (const auto& [id, volume] : volumes_) mark_empty_groups_unproven(volume.stored.state().volume());
+    for (auto& [id, group] : groups_) {
+      if (group.is_unproven() || group.is_missing())
+        group.set_last_epoch(estimate_unreported_epoch(group.last_epoch(), base >> kGenerationShift));
+      group.set_last_epoch(group.last_epoch() + epoch_margin);
+    }
     store_missed_drives(evidence);
     cluster_.set_has_unknown_drives(!evidence.are_all_writes_reported());
     cluster_.set_is_stale(false);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "manager/groups/replica_trust.h"
 
 namespace twinblock::manager {
 namespace {
@@ -12,14 +13,16 @@ pb::RequiredProof get_required_proof(const Group& group) {
   const auto stored_proof =
       group.stored->is_unproven ? group.stored->required_proof : pb::REQUIRED_PROOF_REPLICAS;
   bool has_rolled_back_replica = false;
-  bool has_eligible_replica = false;
+  pb::RequiredProof proof = pb::REQUIRED_PROOF_SALVAGE;
   for (const ReplicaAssignment& assignment : group.assignments) {
     has_rolled_back_replica |= assignment.stored->is_rolled_back();
-    has_eligible_replica |= group.is_eligible(assignment);
+    if (!group.is_eligible(assignment)) continue;
+    // A merge with the rolled-back replica must not prove this one.
+    proof = std::min(
+        proof, is_proven(group, assignment) ? pb::REQUIRED_PROOF_MISSED_DRIVES : pb::REQUIRED_PROOF_OPERATOR);
   }
   if (!has_rolled_back_replica || !group.has_data()) return stored_proof;
-  return std::max(stored_proof,
-                  has_eligible_replica ? pb::REQUIRED_PROOF_MISSED_DRIVES : pb::REQUIRED_PROOF_SALVAGE);
+  return std::max(stored_proof, proof);
 }
 
 }  // namespace

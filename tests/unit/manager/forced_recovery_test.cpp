@@ -118,6 +118,34 @@ TEST_F(ForcedRecoveryTest, GroupThatAFullTargetListOmitsStaysUnproven) {
   expect_wait_for_operator();
 }
 
+TEST_F(ForcedRecoveryTest, MergeWithAReplicaWhoseRollbackOnlyTheManagerKnewProvesNothing) {
+  start(3);
+  first->drives[0].commit_sequence += 100;
+  simulation.run_for(3s);
+  crash_manager(0);
+  for (StubTarget* target : {first, second}) target->lose_power();
+  first->drives[0].commit_sequence -= 100;
+  start_manager_process(0);
+  start_targets({first, second});
+  ASSERT_FALSE(complete_copies());
+  crash_manager(0);
+  force_recovery({});
+  EXPECT_FALSE(complete_copies());
+}
+
+TEST_F(ForcedRecoveryTest, SalvageExceedsTheEpochsThatAnEarlierRecoveryGaveTheMissedDrives) {
+  StubTarget& replacement = replace_first_replica();
+  force_recovery({first});
+  ASSERT_TRUE(complete_copies());
+  const uint32_t unreported_epoch = get_group().epoch();
+  crash_manager(0);
+  first->start();
+  force_recovery({second, &replacement});
+  const uint32_t salvage_epoch = expect_admin("salvage_volume { name: 'v' }").groups(0).last_salvage_epoch();
+  // The random margin of one recovery is below this.
+  EXPECT_GT(salvage_epoch, unreported_epoch + 17408);
+}
+
 TEST_F(ForcedRecoveryTest, NewerVolumeRecordOfAMissedReplicaProvesTheMetadataStale) {
   StubTarget& replacement = replace_first_replica(kSetLimitCommand);
   force_recovery({second, &replacement});
