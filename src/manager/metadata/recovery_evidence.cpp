@@ -88,8 +88,10 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
       target_list_.is_incomplete() || std::ssize(lagging_targets) + missed_targets_.size() >= 2;
   for (const auto& [id, shard] : shards) {
     auto proof = missed_targets_.empty() ? pb::REQUIRED_PROOF_REPLICAS : pb::REQUIRED_PROOF_MISSED_DRIVES;
-    if (shard.registration.highest_metadata_revision() < lost_revision ||
-        (has_lagging_pair && lagging_targets.contains(shard.peer.name))) {
+    // The revision of a shard with several drives says nothing about any one of them.
+    const uint64_t drive_revision =
+        shard.registration.drives_size() == 1 ? shard.registration.highest_metadata_revision() : 0;
+    if (drive_revision < lost_revision || (has_lagging_pair && lagging_targets.contains(shard.peer.name))) {
       proof = pb::REQUIRED_PROOF_OPERATOR;
     }
     add_replicas(shard, proof);

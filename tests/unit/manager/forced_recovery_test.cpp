@@ -146,6 +146,19 @@ TEST_F(ForcedRecoveryTest, SalvageExceedsTheEpochsThatAnEarlierRecoveryGaveTheMi
   EXPECT_GT(salvage_epoch, unreported_epoch + 17408);
 }
 
+TEST_F(ForcedRecoveryTest, RevisionOfASiblingDriveDoesNotProveARebootedReplica) {
+  start(3);
+  crash_manager(0);
+  first->crash();
+  --first->drives[0].commit_sequence;
+  second->lose_power();
+  second->drives.push_back(add_target().drives[0]);
+  start_targets({first, second});
+  force_recovery({});
+  EXPECT_THAT(get_status().problems(), testing::Contains(testing::Property(
+                                           &pb::Problem::wait_cause, pb::WAIT_CAUSE_INCOMPLETE_RECOVERY)));
+}
+
 TEST_F(ForcedRecoveryTest, NewerVolumeRecordOfAMissedReplicaProvesTheMetadataStale) {
   StubTarget& replacement = replace_first_replica(kSetLimitCommand);
   force_recovery({second, &replacement});
