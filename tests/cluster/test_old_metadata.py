@@ -47,6 +47,8 @@ def start_with_former_replica(start_cluster, target_count):
     The manager's backup still names that replica. The current ones hold "new"."""
     cluster = start_cluster(targets=target_count)
     cluster.create_volume("data", size="128K")
+    # Sends every target a revision. Release 1.0.0 stores only the first, which must precede the backup.
+    cluster.run("credential", "revoke", 12345)
     write_block(cluster, "old")
     former_id = cluster.get_replica_targets("data")[0]
     back_up_manager(cluster)
