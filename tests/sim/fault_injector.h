@@ -144,10 +144,13 @@ class FaultInjector {
   void erase_disk(Disk& disk);
   void erase_drive();
   void swap_drives();
-  void copy_drive(bool is_moved);
+  enum class CopyKind : uint8_t { kClone, kMove, kLaggingClone };
+  void isolate_last_commits(TargetNode& origin, Disk& disk, Duration duration);
+  void copy_drive(CopyKind kind);
   void record_copy_loss(const DriveCopy& copy);
-  void clone_drive() { copy_drive(false); }
-  void move_drive();
+  void clone_drive() { copy_drive(CopyKind::kClone); }
+  void move_drive() { copy_drive(CopyKind::kMove); }
+  void start_lagging_clone() { copy_drive(CopyKind::kLaggingClone); }
   void swap_addresses();
   void fence_client();
   void drain_target();

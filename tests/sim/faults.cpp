@@ -54,6 +54,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"swapped_drives", &FaultInjector::swap_drives, 1},
       {"cloned_drive", &FaultInjector::clone_drive, 1, Effect::kDestroysData},
       {"moved_drive", &FaultInjector::move_drive, 1, Effect::kDestroysData},
+      {"lagging_clone", &FaultInjector::start_lagging_clone, 1, Effect::kDestroysData},
       {"swapped_addresses", &FaultInjector::swap_addresses, 1},
       {"fence", &FaultInjector::fence_client, 4},
       {"drain", &FaultInjector::drain_target, 1},

@@ -127,21 +127,40 @@ void FaultInjector::observe_metadata() {
   }
 }
 
+// Only `disk` keeps the next commits, and it fails to open for `duration`.
+void FaultInjector::isolate_last_commits(TargetNode& origin, Disk& disk, Duration duration) {
+  const DiskSnapshots snapshots = clone_disks();
+  const Duration request_time = context_.scenario.get_request_time();
+  run_for(draw_duration(random_, request_time, 8 * request_time));
+  for (TargetNode& target : cluster_.targets) {
+    stop_node(target, &target != &origin, {}, draw_duration(random_, 100us, duration / 2));
+    if (&target != &origin) restore_disks(target, snapshots);
+  }
+  spdlog::info("FAULT the next write of {} fails", disk.get_path());
+  disk.faults.failing_write_count = 1;
+  schedule_drive_recovery(origin, disk, duration);
+}
+
 // A target restarts with a copy of another target's drive beside its own. Either the original keeps running,
 // or the drive has moved, and its old image later returns to the first host, whose counter matches it.
-void FaultInjector::copy_drive(bool is_moved) {
-  TargetNode& host = choose_target();
-  TargetNode& origin = choose_element(random_, cluster_.targets);
+void FaultInjector::copy_drive(CopyKind kind) {
+  if (kind != CopyKind::kClone && context_.scenario.damage_scope != DamageScope::kAnyTarget) return;
+  const bool is_lagging = kind == CopyKind::kLaggingClone;
+  if (is_lagging && !provoke_trigger(Trigger::kWrite)) return;
+  const bool is_moved = kind == CopyKind::kMove;
+  TargetNode& host = is_lagging ? choose_element(random_, cluster_.targets) : choose_target();
+  TargetNode& origin = is_lagging ? *focused_target_ : choose_element(random_, cluster_.targets);
   if (&origin == &host || std::ranges::any_of(cluster_.targets, [](const TargetNode& target) {
         return target.extra_disk != nullptr;
       }))
     return;
   Disk& disk = choose_disk(origin);
   if (damage_.get_drive_uuid(disk).empty()) return;
-  const Duration duration = draw_fault_duration() + (is_moved ? 3s : 0s);
+  const Duration duration = draw_fault_duration() + (kind == CopyKind::kClone ? 0s : 3s);
   if (is_moved) stop_node(origin, false, {}, duration);
   spdlog::info("FAULT {} gets a copy of {}", host.get_name(), disk.get_path());
   const DriveCopy& copy = drive_copies_.emplace_back(DriveCopy{&host, &disk, disk.clone()});
+  if (is_lagging) isolate_last_commits(origin, disk, duration);
   stop_node(host, false, [&] { host.extra_disk = copy.disk; }, draw_duration(random_, 100us, duration / 2));
   schedule_end(duration, [this, &copy, &origin, &disk, is_moved] {
     stop_node(*copy.host, false, [&copy] { copy.host->extra_disk.reset(); });
@@ -157,10 +176,6 @@ void FaultInjector::copy_drive(bool is_moved) {
       if (is_moved && &other != &origin) stop_node(other, false, {}, 3s + draw_fault_duration());
     }
   });
-}
-
-void FaultInjector::move_drive() {
-  if (context_.scenario.damage_scope == DamageScope::kAnyTarget) copy_drive(true);
 }
 
 }  // namespace twinblock::sim
