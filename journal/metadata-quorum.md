@@ -36,6 +36,9 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | A second recovery then finds the current volume record. | A former replica that stayed up had received the old record under the new version. | Review | An unproven group gets no volume state. |
 | An extent beyond the volume's size has no data. | The record came from a former replica, and the resize had completed. The group had no replicas to doubt, so it started empty. | Review | It waits unless another group of the volume is proven, and a salvage marks its blocks as lost. |
 | No target list means that no drive is missing. | Only a failed drive reported. The recovery needed no flag, dropped all volumes and set feature level 1: seed 502011692D at 46588aa | Simulator | Without a revision on any drive it needs `--allow-missing-targets`, and keeps the level. |
+| A listed rollback matters only while drives are missing. | A second restore erased the drive's own trace, and a merge with it proved its rebooted mirror: seed 7810310D at 46588aa | Simulator | Without a proven replica, the listed group needs an operator. |
+| One margin exceeds every unreported epoch. | Only the missing drives had the epochs of an earlier recovery: 4 of 1,040,000 seeds at 74ae06a | Simulator | An unproven group skips the margins of all earlier recoveries, and of one more. |
+| A shard's revision dates all its drives. | One of two was restored: seed 613019932D at 74ae06a | Simulator | Only for a shard with one drive. |
 | Every fence needs a majority. | With one of two targets dead, no detach completed. | Cluster test | Every later leader hears from both, so one vote is enough for a detach. |
 | One vote of two is enough for any fence. | A backup and a restore of the survivor undid a reservation. | Simulator | Only for a detach. |
 | Epoch numbers continue after a cold start. | A backup and restored drives erased an epoch, and its number was issued again. | Simulator | A leader that counted rebooted voters skips 64 to 319 epochs. |
@@ -61,4 +64,6 @@ measured beside it.
 - 4,000 seeds did not expose `m4` or `m1_revision_last` when disabled. The model does expose both.
 - A volume record can still go back after a forced recovery that misses one target, if that target alone stored the change,
   in an epoch with one replica. Such an epoch acknowledges no write, so M5 lets the group serve. Argued from the code; no seed shows it.
+- Epochs can still fall if no reporting drive has any trace of an earlier recovery that itself skipped margins, or of two earlier
+  recoveries. If a drive with those epochs returns after a salvage, the next recovery prefers it. Argued from the code.
 - The model has no rule M5.
