@@ -15,7 +15,27 @@ original kept it, even if the original had the last current copy.
 | The older process keeps the name | Needs a clock, and discards a clone that has become the only copy. |
 | A process takes its name back if a group depends on it and none on the other | Chosen. The condition cannot hold in both directions. |
 
-A clone with the original's address, on the other side of a partition, cannot be told from a reboot.
+## Clones at the addresses of their originals
+
+With the originals behind a partition, the manager sees a site power loss and merges the clones. A client beside the originals sees
+only that the managers are down, and keeps reading (G7). Both sides must continue unaided, so only a property that a clone does not
+inherit can separate the cases.
+
+| Option | Result |
+|---|---|
+| A client accepts only incarnations that the manager has activated | No effect: the originals' incarnations were activated. |
+| A lease for reads | Needs a clock (G6), and stops IO without managers (G7). |
+| Always wait if no member has a witness | Every site power loss would need an operator. |
+| The DMI UUID | Only root can read it. |
+| The medium's WWID, serial number or inode, and the host's permanent MAC address | Chosen (E7). A false alarm costs one `confirm-drives`, and only if no witness survives. |
+| The same, but a changed drive never counts in a merge | An image that is renamed over one drive would need an operator although the mirror is intact. Used only for another host, where the original may still exist. |
+
+Clones that also copy every one of these ids remain indistinguishable. So do copies of a container's file system image, if the
+container sees no physical network interface and the device has no identifier. The model does not cover E7.
+
+The injector used to withdraw damage to a mirror while the other copy had a lagging clone. Without that exception and without E7, 10,060
+seeds with clone and damage faults returned no old data, so the fault `lagging_clone` aims at the case. Its first version found nothing,
+because the original opened despite one read error. With a write error, 40 of 188 seeds fail without E7, and none of 3,000 with it.
 
 ## Unknown volumes
 
