@@ -1,5 +1,7 @@
 #include "sim/damage_log.h"
 
+#include <ranges>
+
 #include "protocol/group_record.h"
 #include "protocol/volume_layout.h"
 
@@ -415,6 +417,22 @@ bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange&
   return true;
 }
 
+// Searches the epochs since the group was last whole, because the manager deletes the replicas of earlier
+// ones.
+bool DamageLog::has_former_copy(const BlockRange& block) {
+  for (const auto& [epoch, record] : records_.at(block.segment.group_id) | std::views::reverse) {
+    for (pb::Replica replica : record.replicas()) {
+      replica.set_state(pb::REPLICA_STATE_SYNCING);  // It has missed the later writes.
+      if (!get_target(replica).is_destroyed &&
+          get_copy_state(replica.drive_uuid(), block) == CopyState::kCurrent &&
+          has_newest_version(replica, block))
+        return true;
+    }
+    if (std::ranges::count_if(record.replicas(), is_in_sync) >= record.copy_count()) break;
+  }
+  return false;
+}
+
 bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
                                  bool is_operator_deciding) {
   const auto hides_version = [&](const std::string& drive_uuid) {
@@ -432,7 +450,8 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
   };
   const auto records = records_.find(block.segment.group_id);
   return records != records_.end() && std::ranges::any_of(reverted_uuids, hides_version) &&
-         std::ranges::none_of(records->second.rbegin()->second.replicas(), has_copy_or_witness);
+         std::ranges::none_of(records->second.rbegin()->second.replicas(), has_copy_or_witness) &&
+         !has_former_copy(block);
 }
 
 std::set<std::string> DamageLog::list_undetectable_drives() {
