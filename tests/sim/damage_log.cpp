@@ -82,7 +82,9 @@ const std::string& DamageLog::get_drive_uuid(const Disk& disk) {
   if (drive_uuid.empty() || unidentified_disks_.contains(&disk)) {
     if (std::string stored_uuid = read_drive_uuid(disk); !stored_uuid.empty()) {
       drive_uuid = std::move(stored_uuid);
-      unidentified_disks_.erase(&disk);
+      // A power loss can undo an interrupted formatting, and the next one assigns another UUID.
+      unidentified_disks_.insert(&disk);
+      if (read_drive_uuid(disk, Disk::PowerLoss::kLoseAll) == drive_uuid) unidentified_disks_.erase(&disk);
     }
   }
   return drive_uuid;

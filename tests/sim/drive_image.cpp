@@ -80,8 +80,8 @@ DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks
   return Inspection(disk, power_loss).read_image(blocks);
 }
 
-std::string read_drive_uuid(const Disk& disk) {
-  return Inspection(disk, Disk::PowerLoss::kKeepAll).read_uuid();
+std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode) {
+  return Inspection(disk, mode).read_uuid();
 }
 
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block) {

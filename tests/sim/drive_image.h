@@ -23,7 +23,7 @@ struct DriveImage {
 DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks,
                             Disk::PowerLoss power_loss = Disk::PowerLoss::kKeepAll);
 // Empty if `disk` has no readable superblock.
-std::string read_drive_uuid(const Disk& disk);
+std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode = Disk::PowerLoss::kKeepAll);
 // The offset of the page that a metadata read of `block` loads, if there is one.
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block);
 
