@@ -55,6 +55,9 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
 }
 
 bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& block) {
+  const std::optional<Version> highest_version = damage_.find_highest_version(block);
+  // The version that no image shows may be damaged, and a copy passes that on (R8).
+  if (!highest_version) return false;
   for (const auto& [disk, join_epoch] : sources.syncing_disks) {
     const DriveImage& image = damage_.get_image(*disk);
     if (is_intact_and_settled(image, block) && image.runs.at(block).applied_epoch >= join_epoch) return true;
@@ -65,8 +68,7 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
   }
   return std::ranges::any_of(sources.former_disks, [&](const Disk* disk) {
     const DriveImage& image = damage_.get_image(*disk);
-    return is_intact_and_settled(image, block) &&
-           image.find_version(block) == damage_.find_highest_version(block);
+    return is_intact_and_settled(image, block) && image.find_version(block) == highest_version;
   });
 }
 
