@@ -99,9 +99,27 @@ Wrong guesses:
 - A lagging clone is a restored drive. It is one only once its original is damaged or displaced; the first rule withdrew too much.
 - M4 could not be exposed. The 60 s wait of R6 hid it, because the late targets returned after 10 s. With 70 s, 2 of 1,500 seeds fail without it.
 
+## Exemptions that a review removed
+
+| Before | Now | Found |
+|---|---|---|
+| A salvaged group could lose any block. | `tests/sim/lost_blocks.cpp` derives the provable blocks from the epochs on the wire and the drives. | A salvage lost every block if the last replica failed while it served alone. That was the cause of most of the 12 failures in the first 4,085 destructive seeds. |
+| Erased metadata counted as a return to earlier content. | Only a backup or a reverted drive does. | Nothing in 11,784 seeds |
+| A former replica did not count as a copy. | It does, until its group is whole again. | Nothing in 10,061 destructive seeds |
+| The operator blanked every zeroed drive, and every restored one before it erased the metadata. | Only if its command would complete the excluded case: about 1 confirmation in 1,000 destructive runs. | Nothing in 11,784 seeds |
+| Continuity was off beside drive damage and clock faults, and above half the IO timeout. | It measures on the daemon's clock, up to 90% of the timeout, and asks the oracle about each block. | 2 failures in the next 1.04 million seeds |
+| G7 was off in runs that may damage drives, and G4 waited 90 s in all of them. G5 counted overlapping pauses twice, and excused a fast clock. Only one target could be lost for good. | Each depends on the actual faults. | A manager restart needed an operator beside an empty, failed drive (302899 D at 2a1d3aa). |
+
+The salvage fix gives the former replica a `continuous_since_epoch`. Raising its `complete_through_epoch` was rejected: its unsettled
+blocks would then count as current, although the other replica may have served reads without them.
+
+The first salvage oracle failed 11 of 1.04 million seeds by its own mistakes. Ten had one cause: a drive whose store no longer
+opens keeps running, so no image shows what it has stored since. G7 beside any damage was a wrong guess too: in 2 seeds the scrub
+found a damaged map page during the outage.
+
 ## What the oracle still accepts
 
-- Any lost block of a group whose `in_sync` replicas had all lost commits at one time, or that was salvaged.
+- The limits in the table of `docs/testing.md`.
 - The explanations of a manager's waits count the targets that ever failed or lost power in the run, not those at one moment.
 - Whether a map is damaged, a seal is stored or a target votes is partly read from the manager's metadata.
 - A client that stayed attached is not counted as a witness, because other clients would still read old data. Unit tests cover it.
