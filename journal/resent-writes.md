@@ -30,7 +30,7 @@ A read that is answered later on the same connection does not count: whoever has
 resend. So a single connection that waits for each write never sees a false failure, unless another node is attached.
 Nodes are not told of other attachments, so the manager counts them, and a suspected resend asks for the count.
 Without an answer in 0.5 s it assumed a reader, which failed a write after a short manager outage. A write that would fail for that reason alone now
-waits up to 5 s more, while other IO continues.
+waits during the first 5 s of an outage, while other IO continues. With 5 s for each write, a host with a 2 s timeout used up its retries.
 
 ## Evidence that a reply arrived
 

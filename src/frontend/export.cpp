@@ -89,8 +89,17 @@ Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest 
 Task<Status> Export::refresh_attach_count() {
   if (environment_.get_time() < next_refresh_time_) co_return ErrorCode::kTimeout;
   const Status status = co_await refresh_volume_state(kRefreshTimeout);
-  if (!status.is_ok()) next_refresh_time_ = environment_.get_time() + kRefreshRetryDelay;
+  if (status.is_ok()) co_return status;
+  const TimePoint time = environment_.get_time();
+  const bool is_new_outage = next_refresh_time_ + kConfirmationTimeout < time;
+  if (is_new_outage) failover_deadline_ = time + kConfirmationTimeout - kRefreshTimeout;
+  next_refresh_time_ = time + kRefreshRetryDelay;
   co_return status;
+}
+
+Task<Status> Export::wait_for_failover() {
+  const Duration timeout = failover_deadline_ - environment_.get_time();
+  return timeout > 0s ? refresh_volume_state(timeout) : complete_with(ErrorCode::kTimeout);
 }
 
 Task<Status> Export::confirm_attachment() { return refresh_volume_state(kConfirmationTimeout); }

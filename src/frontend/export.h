@@ -52,6 +52,9 @@ class Export {
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
   // Asks the manager for the volume's attachments. All IO waits meanwhile, so it soon fails with kTimeout.
   Task<Status> refresh_attach_count();
+  // Asks again for the duration of a failover. All calls in one outage share that time, so that a client with
+  // a short timeout does not resend for ever. Precondition: refresh_attach_count() has failed.
+  Task<Status> wait_for_failover();
   // Succeeds if the manager states that nobody has fenced the attachment. It also works after close().
   Task<Status> confirm_attachment();
   // Stores in the abandoned writes what the attachments so far may have done to them. The next export takes
@@ -81,6 +84,7 @@ class Export {
   uint64_t reported_size_bytes_;
   Status status_;
   TimePoint next_refresh_time_ = TimePoint::min();
+  TimePoint failover_deadline_;
   std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
   bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;

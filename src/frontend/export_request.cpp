@@ -235,7 +235,7 @@ Task<Result<uint8_t>> ExportRequest::query_other_attachments(const Write& write,
     if (status.get_code() != ErrorCode::kMiscompare) co_return unknown_flags;
     // The write would fail only for lack of the answer, so it waits for a failover while other IO continues.
     operation.leave_gate();
-    status = co_await export_.confirm_attachment();
+    status = co_await export_.wait_for_failover();
     operation.enter_gate();
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
     if (!status.is_ok()) co_return unknown_flags;

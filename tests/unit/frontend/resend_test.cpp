@@ -185,6 +185,17 @@ TEST_F(ResendTest, UnstartedWriteDoesNotOutlastAnAttachmentBetweenTwoExports) {
   }
 }
 
+TEST_F(ResendTest, WritesWaitOnlyAtTheStartOfAManagerOutage) {
+  write_bytes(*first, old_block);
+  write_bytes(*second, new_block);
+  reconnect();
+  volume->manager_return_time = process.get_time() + 100s;
+  expect_refused_write();
+  const TimePoint start_time = process.get_time();
+  expect_refused_write();
+  EXPECT_LT(process.get_time() - start_time, 1s);
+}
+
 TEST_F(ResendTest, BlocksThatEndWithTheirOwnChecksumAreNotEqual) {
   for (const std::span<std::byte> block : {std::span(old_block), std::span(new_block)}) {
     const uint32_t checksum = compute_crc32c(block.first(kBlockSize - sizeof(uint32_t)));
