@@ -47,4 +47,14 @@ std::optional<uint64_t> LogRateLimiter::admit_message(std::string_view message, 
   return std::exchange(similar.suppressed_count, 0);
 }
 
+std::optional<uint64_t> LogRateLimiter::admit_distinct_message(std::string_view message, TimePoint now) {
+  TokenBucket& bucket = get_bucket(identical_buckets_, message);
+  if (!bucket.has_token(kIdenticalRate, now)) {
+    ++bucket.suppressed_count;
+    return std::nullopt;
+  }
+  bucket.take_token(kIdenticalRate, now);
+  return std::exchange(bucket.suppressed_count, 0);
+}
+
 }  // namespace twinblock

@@ -23,6 +23,8 @@ class LogRateLimiter {
   // Returns nothing if `message` is to be suppressed. Otherwise returns the number of similar messages that
   // were suppressed since the last admitted one.
   std::optional<uint64_t> admit_message(std::string_view message, TimePoint now);
+  // The same with only kIdenticalRate, for a log that must have every distinct message.
+  std::optional<uint64_t> admit_distinct_message(std::string_view message, TimePoint now);
 
  private:
   struct TokenBucket {

@@ -33,6 +33,13 @@ void AuditLog::append_entry(const PeerIdentity& peer, const pb::AdminRequest& re
     entry["command"] = command->name();
     if (request.ByteSizeLong() <= kMaxLoggedRequestBytes)
       entry["arguments"] = convert_to_json(request)[command->name()];
+  } else if (!result.is_ok()) {
+    // A process with a revoked credential reconnects for as long as it runs.
+    const auto suppressed_count = refusal_limiter_.admit_distinct_message(
+        fmt::format("{} {} {}", format_principal(peer), peer.certificate_serial, result),
+        environment_.get_time());
+    if (!suppressed_count) return;
+    if (*suppressed_count > 0) entry["suppressed_count"] = *suppressed_count;
   }
   if (!result.is_ok()) entry["message"] = result.get_message().substr(0, kMaxLoggedRequestBytes);
   queued_lines_ += format_json(entry) + "\n";

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/log_rate_limiter.h"
 #include "io/network.h"
 #include "io/task_scope.h"
 #include "platform/uring/uring_environment.h"
@@ -28,6 +29,7 @@ class AuditLog {
   std::string path_;
   std::string queued_lines_;
   uint64_t dropped_count_ = 0;
+  LogRateLimiter refusal_limiter_;
   TaskScope tasks_;
 };
 

@@ -63,6 +63,15 @@ TEST(LogRateLimiter, LimitsMessagesThatDifferInNumbers) {
   EXPECT_EQ(limiter.admit_message("block 0 is damaged", now + 1s), 9800);
 }
 
+TEST(LogRateLimiter, CanAdmitEveryDistinctMessage) {
+  LogRateLimiter limiter;
+  const TimePoint now;
+  for (int index = 0; index < 5000; ++index)
+    ASSERT_EQ(limiter.admit_distinct_message(fmt::format("node-{}", index % 1000), now).has_value(),
+              index < 3000);
+  EXPECT_EQ(limiter.admit_distinct_message("node-0", now + 10s), 2);
+}
+
 void log_and_exit() {
   install_default_logger();
   spdlog::error("last message");
