@@ -58,6 +58,7 @@ Task<Status> Daemon::start(pb::DaemonState previous_state) {
     registry_.get_nvme_server().set_address(previous_state.nvme_address());
   }
   co_await registry_.resume(previous_state);
+  if (!replaced_names.empty()) co_await registry_.wait_until_resumed();
   if (!options_.has_control_socket && !previous_state.is_drained()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(check_resumed_exports(replaced_names));
   }
@@ -139,7 +140,8 @@ Task<Status> Daemon::stop() {
 
 Status Daemon::approve_restart() {
   if (is_restart_approved_) return {};
-  Status status = save_state();
+  Status status = registry_.check_resumed();
+  if (status.is_ok()) status = save_state();
   if (status.is_ok() && options_.check_executable) status = options_.check_executable();
   if (!status.is_ok()) return make_error(status.get_code(), "the restart is refused: {}", status);
   is_restart_approved_ = true;
@@ -147,6 +149,7 @@ Status Daemon::approve_restart() {
 }
 
 Task<pb::DaemonState> Daemon::suspend() {
+  co_await registry_.wait_until_resumed();
   co_await close_listeners();
   close_nbd_listener(true);
   pb::DaemonState state;

@@ -12,10 +12,18 @@ namespace {
 constexpr Duration kResumeTimeout = 24h;
 // Longer than the IO timeout, so it only concerns peers that stop in the middle of a request or reply.
 constexpr Duration kDrainTimeout = 15s;
+// How much longer than the first export the others may delay the start of the daemon.
+constexpr Duration kResumeSpreadTimeout = 1s;
 constexpr uint64_t kMaxInstanceId = (1ULL << 48) - 1;
 
 Status make_changing_error(std::string_view volume_name) {
   return make_error(ErrorCode::kBusy, "volume {} is being attached or detached", volume_name);
+}
+
+Status make_resuming_error(std::string_view volume_name) {
+  return make_error(ErrorCode::kBusy,
+                    "export {} waits for its volume to become available; see `twinblock cluster status`",
+                    volume_name);
 }
 
 }  // namespace
@@ -58,6 +66,7 @@ pb::ExportDescription ExportRegistry::describe_export(const std::string& volume_
   description.set_volume_name(volume_name);
   description.set_mode(entry.record.mode());
   description.set_failure(entry.get_failure());
+  description.set_is_resuming(entry.is_resuming);
   if (entry.exported != nullptr) description.set_size_bytes(entry.exported->get_size_bytes());
   if (entry.device != nullptr && entry.device->get_index())
     description.set_device_path(entry.device->get_path());
@@ -74,6 +83,7 @@ Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request, Origin orig
   if (!is_new && entry.get_failure().empty()) {
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} is already attached", request.volume_name());
   }
+  if (entry.is_resuming) co_return make_resuming_error(request.volume_name());
   entry.is_changing = true;
   if (!is_new) {
     if (const Status status = co_await close_export(entry); !status.is_ok()) {
@@ -247,6 +257,7 @@ Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
     co_return make_error(ErrorCode::kNotFound, "volume {} is not attached to this daemon", volume_name);
   }
   Entry& entry = position->second;
+  if (entry.is_resuming) co_return make_resuming_error(volume_name);
   if (!force && entry.exported != nullptr &&
       nvme_server_.get_connections().has_open_connection(*entry.exported)) {
     co_return make_error(ErrorCode::kBusy,
@@ -282,9 +293,10 @@ Task<> ExportRegistry::detach_and_record_error(std::string volume_name, Status& 
 // Precondition: no attach, detach or resume is running. They may have been cancelled.
 Task<Status> ExportRegistry::detach_all() {
   is_stopping_ = true;
+  resumptions_.cancel_all();
   std::vector<std::string> names;
   for (auto& [name, entry] : entries_) {
-    entry.is_changing = false;
+    entry.is_changing = entry.is_resuming = false;
     names.push_back(name);
   }
   Status first_error;
@@ -297,21 +309,48 @@ Task<Status> ExportRegistry::detach_all() {
 Task<> ExportRegistry::resume(const pb::DaemonState& state) {
   nbd_names_.restore_state(state);
   for (const pb::ExportRecord& record : state.exports()) {
-    entries_[record.volume_name()] = {.record = record,
-                                      .device = platform_.make_device(record, nbd_connections_)};
+    entries_[record.volume_name()] = {
+        .record = record, .device = platform_.make_device(record, nbd_connections_), .is_resuming = true};
   }
-  TaskScope resumptions(environment_);
-  for (auto& [name, entry] : entries_) resumptions.spawn(resume_export(entry, state.is_drained()));
-  co_await resumptions.wait_for_all();
-  for (const bool selects_admin_queues : {true, false}) {
-    for (const pb::ConnectionState& connection : state.connections()) {
-      if (connection.nvme().has_controller() == selects_admin_queues) resume_connection(connection);
-    }
+  hold_connections(state);
+  resume_connections("");  // NVMe discovery controllers have no volume.
+  for (auto& [name, entry] : entries_) resumptions_.spawn(resume_export(entry, state.is_drained()));
+  if (!resumptions_.is_empty()) co_await resumption_ends_.wait();
+  const TimePoint deadline = environment_.get_time() + kResumeSpreadTimeout;
+  while (!resumptions_.is_empty() && environment_.get_time() < deadline)
+    co_await resumption_ends_.wait(deadline);
+}
+
+Status ExportRegistry::check_resumed() const {
+  for (const auto& [name, entry] : entries_) {
+    if (entry.is_resuming) return make_resuming_error(name);
   }
-  // A volume may have grown while no daemon ran.
-  for (auto& [name, entry] : entries_) {
-    if (entry.exported != nullptr) handle_resize(entry);
+  return {};
+}
+
+// The admin queue of a controller precedes its IO queues, and only its state names the volume.
+void ExportRegistry::hold_connections(const pb::DaemonState& state) {
+  std::map<uint16_t, std::string> volume_names;
+  std::set<uint16_t> controller_ids;
+  for (const pb::ConnectionState& connection : state.connections()) {
+    if (!connection.nvme().has_controller()) continue;
+    const pb::NvmeControllerState& controller = connection.nvme().controller();
+    volume_names[controller.controller_id()] = controller.volume_name();
+    controller_ids.insert(controller.controller_id());
+    held_connections_[controller.volume_name()].push_back(connection);
   }
+  for (const pb::ConnectionState& connection : state.connections()) {
+    if (connection.nvme().has_controller()) continue;
+    const std::string& volume_name = connection.has_nvme() ? volume_names[connection.nvme().controller_id()]
+                                                           : connection.nbd().volume_name();
+    held_connections_[entries_.contains(volume_name) ? volume_name : ""].push_back(connection);
+  }
+  if (!entries_.empty()) nvme_server_.begin_resumption(std::move(controller_ids));
+}
+
+void ExportRegistry::resume_connections(const std::string& volume_name) {
+  for (const pb::ConnectionState& connection : held_connections_[volume_name]) resume_connection(connection);
+  held_connections_.erase(volume_name);
 }
 
 Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
@@ -330,7 +369,14 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
                   entry.record.failure());
     std::ignore = co_await close_export(entry);
   }
+  entry.is_resuming = false;
   std::ignore = save_state_();
+  // No suspension separates this from publish_export, so a new connection finds those that it replaces.
+  resume_connections(entry.record.volume_name());
+  // The volume may have grown while no daemon ran.
+  if (entry.exported != nullptr) handle_resize(entry);
+  if (check_resumed().is_ok()) nvme_server_.end_resumption();
+  resumption_ends_.notify_all();
 }
 
 Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restart) {

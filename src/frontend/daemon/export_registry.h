@@ -38,9 +38,15 @@ class ExportRegistry {
   Task<Status> detach(std::string volume_name, bool force);
   Task<Status> detach_all();
 
-  // Continues the exports and connections of the previous process.
+  // Continues the exports and connections of the previous process. Returns once all exports have resumed or
+  // failed, or shortly after the first one has. The others, whose volumes are unavailable, continue in the
+  // background.
   Task<> resume(const pb::DaemonState& state);
+  Task<> wait_until_resumed() { return resumptions_.wait_for_all(); }
+  // Fails with kBusy while an export is resuming.
+  Status check_resumed() const;
   // Completes all started IO, and adds the open connections to `state`. The registry is unusable afterwards.
+  // Precondition: no export is resuming.
   Task<> suspend(pb::DaemonState& state);
 
  private:
@@ -49,6 +55,7 @@ class ExportRegistry {
     std::shared_ptr<Export> exported;  // Null if the export failed before this process had it.
     std::unique_ptr<KernelDevice> device;
     bool is_changing = false;
+    bool is_resuming = false;
 
     std::string get_failure() const;
   };
@@ -64,6 +71,8 @@ class ExportRegistry {
   void update_default_export();
   void publish_export(Entry& entry);
   void handle_resize(Entry& entry);
+  void hold_connections(const pb::DaemonState& state);
+  void resume_connections(const std::string& volume_name);
   void resume_connection(const pb::ConnectionState& state);
 
   Environment& environment_;
@@ -77,7 +86,11 @@ class ExportRegistry {
   ExportTable nvme_exports_;
   ConnectionSet nbd_connections_;
   NvmeServer nvme_server_;
+  // Those of the previous process, by volume name, until their export has resumed or failed.
+  std::map<std::string, std::vector<pb::ConnectionState>> held_connections_;
+  WaitQueue resumption_ends_{environment_};
   TaskScope resizes_;
+  TaskScope resumptions_{environment_};
 };
 
 }  // namespace twinblock

@@ -160,7 +160,7 @@ size_t NbdConnection::handle_option(ByteSpan bytes) {
 void NbdConnection::handle_export_name(std::string_view name) {
   std::shared_ptr<Export> exported = find_working_export(*exports_, name);
   if (exported == nullptr) {
-    reject_peer("the requested export does not exist or has failed");
+    reject_peer("the requested export is still resuming, does not exist or has failed");
     return;
   }
   start_request(select_export(std::move(exported), name, nbd::kOptionExportName));
@@ -196,7 +196,8 @@ void NbdConnection::handle_info_or_go(uint32_t option, ByteSpan payload) {
   }
   std::shared_ptr<Export> exported = find_working_export(*exports_, *name);
   if (exported == nullptr) {
-    send_option_reply(option, nbd::kReplyUnknownExport, to_bytes("the export does not exist or has failed"));
+    send_option_reply(option, nbd::kReplyUnknownExport,
+                      to_bytes("the export is still resuming, does not exist or has failed"));
     return;
   }
   const nbd::ExportInfo export_info{.details = get_export_details(*exported)};

@@ -266,6 +266,7 @@ Task<> NvmeQueue::execute_connect(nvme::Command command, nvme::ConnectData data)
   is_connecting_ = true;
   NvmeServer::ConnectResult result = co_await server_.connect_queue(command, data);
   is_connecting_ = false;
+  if (result.should_close) co_return close_after_replies();
   if (result.controller == nullptr || is_closed()) {
     send_response(command.command_id, result.status, result.error_location);
     co_return;

@@ -69,6 +69,7 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
     co_return reject_command_field(kQueueSizeOffset);
   std::shared_ptr<Export> exported = find_subsystem(get_nqn(data.subsystem_nqn));
   if (exported == nullptr && get_nqn(data.subsystem_nqn) != nvme::kDiscoveryNqn) {
+    if (resuming_controller_ids_) co_return {.should_close = true};
     co_return reject_data_field(offsetof(nvme::ConnectData, subsystem_nqn));
   }
 
@@ -137,10 +138,11 @@ std::shared_ptr<NvmeController> NvmeServer::add_controller(std::shared_ptr<Expor
 }
 
 uint16_t NvmeServer::allocate_controller_id() {
-  static_assert(ConnectionSet::kMaxConnectionCount < kMaxControllerId);
+  static_assert(2 * ConnectionSet::kMaxConnectionCount < kMaxControllerId);
   do {
     last_controller_id_ = last_controller_id_ % kMaxControllerId + 1;
-  } while (find_controller(last_controller_id_) != nullptr);
+  } while (find_controller(last_controller_id_) != nullptr ||
+           (resuming_controller_ids_ && resuming_controller_ids_->contains(last_controller_id_)));
   return last_controller_id_;
 }
 

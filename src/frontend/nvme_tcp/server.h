@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "frontend/connection.h"
 #include "frontend/nvme_tcp/controller.h"
 
@@ -12,6 +14,8 @@ class NvmeServer {
     nvme::StatusCode status = nvme::kSuccess;
     uint32_t error_location = 0;  // For kConnectInvalidParameters.
     std::shared_ptr<NvmeController> controller;
+    // The subsystem may still appear. A host retries after a closed connection, but not after a refusal.
+    bool should_close = false;
   };
 
   // Only the host `allowed_host_nqn` can connect. `exports` must outlive the server.
@@ -28,6 +32,11 @@ class NvmeServer {
   // Continues a connection of the previous process, or closes it if its export is gone. The admin queue of a
   // controller must be resumed first.
   void resume_connection(std::unique_ptr<Stream> stream, const pb::ConnectionState& connection_state);
+  // Between these calls, exports are resuming, and `controller_ids` are reserved for resume_connection.
+  void begin_resumption(std::set<uint16_t> controller_ids) {
+    resuming_controller_ids_ = std::move(controller_ids);
+  }
+  void end_resumption() { resuming_controller_ids_.reset(); }
   void report_events();
 
   // Executes a Connect command.
@@ -46,6 +55,7 @@ class NvmeServer {
   std::string allowed_host_nqn_;
   std::string address_;
   std::map<uint16_t, std::weak_ptr<NvmeController>> controllers_;
+  std::optional<std::set<uint16_t>> resuming_controller_ids_;
   uint16_t last_controller_id_ = 0;
   ConnectionSet connections_;
 };

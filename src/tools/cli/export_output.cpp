@@ -30,11 +30,16 @@ std::vector<std::string> format_endpoints(const pb::ExportDescription& descripti
   return endpoints;
 }
 
+const char* get_state_name(const pb::ExportDescription& description) {
+  if (!description.failure().empty()) return "failed";
+  return description.is_resuming() ? "resuming" : "ok";
+}
+
 nlohmann::ordered_json to_json(const pb::ExportDescription& description) {
   nlohmann::ordered_json value{{"volume", description.volume_name()},
                                {"mode", get_mode_name(description.mode())},
                                {"size_bytes", description.size_bytes()},
-                               {"state", description.failure().empty() ? "ok" : "failed"}};
+                               {"state", get_state_name(description)}};
   const std::pair<const char*, const std::string&> optional_fields[] = {
       {"failure", description.failure()},
       {"device", description.device_path()},
@@ -57,10 +62,12 @@ void print_exports(const GlobalOptions& global, const pb::DaemonReply& reply) {
   for (const pb::ExportDescription& description : reply.exports()) {
     exports.push_back(to_json(description));
     const bool has_failed = !description.failure().empty();
-    for (const std::string& detail :
-         has_failed ? std::vector{description.failure()} : format_endpoints(description)) {
+    std::vector<std::string> details =
+        has_failed ? std::vector{description.failure()} : format_endpoints(description);
+    if (details.empty()) details.emplace_back();
+    for (const std::string& detail : details) {
       rows.push_back({description.volume_name(), get_mode_name(description.mode()),
-                      format_size(description.size_bytes()), has_failed ? "failed" : "ok", detail});
+                      format_size(description.size_bytes()), get_state_name(description), detail});
     }
   }
   if (global.is_json) {

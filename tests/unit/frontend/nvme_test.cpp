@@ -226,6 +226,16 @@ TEST_F(NvmeTest, IoQueueNeedsAnEnabledControllerAndItsHostIdOrNone) {
   EXPECT_EQ(get_connect_status(options), nvme::kConnectInvalidParameters);
 }
 
+TEST_F(NvmeTest, ResumptionReservesControllerIdsAndLetsHostsOfMissingSubsystemsRetry) {
+  server.begin_resumption({1, 2});
+  NvmeConnectOptions options = make_options();
+  EXPECT_EQ(run(open_connection<NvmeInitiator>()->connect_queue(options)).value, 3);
+  options.subsystem_nqn = "nqn.resuming";
+  EXPECT_EQ(get_connect_status(options), kConnectionLost);
+  server.end_resumption();
+  EXPECT_EQ(get_connect_status(options), nvme::kConnectInvalidParameters);
+}
+
 TEST_F(NvmeTest, HostCannotReconnectAfterAFenceEvenIfTheVolumeIsAttachedAgain) {
   const NvmeConnectOptions options = make_options();
   const Host host = connect(options);

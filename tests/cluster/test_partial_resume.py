@@ -1,0 +1,57 @@
+"""A restarted daemon serves its available volumes while another one is unavailable."""
+
+import nbd
+import pytest
+
+from frontend_support import Daemon, connect_nbd
+from harness.machine import wait_until
+from operations_support import assert_refused
+
+BLOCK = b"x" * 4096
+
+
+def create_volumes_on_disjoint_targets(cluster):
+    names_by_targets = {}
+    for index in range(100):
+        name = cluster.create_volume(f"volume-{index}", "1M")
+        groups = cluster.show_volume(name)["groups"]
+        target_ids = frozenset(replica["target"] for group in groups for replica in group["replicas"])
+        for other_ids, other_name in names_by_targets.items():
+            if target_ids.isdisjoint(other_ids):
+                return other_name, name, target_ids
+        names_by_targets[target_ids] = name
+    pytest.fail("no two volumes have disjoint targets")
+
+
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+def test_unavailable_volume_does_not_delay_the_other_exports(start_cluster, restart_kind):
+    cluster = start_cluster(targets=5, groups_per_volume=1)
+    available_name, unavailable_name, target_ids = create_volumes_on_disjoint_targets(cluster)
+    daemon = Daemon(cluster)
+    handles = {}
+    for name in (available_name, unavailable_name):
+        daemon.attach(name)
+        handles[name] = connect_nbd(daemon.get_uri(name))
+        handles[name].pwrite(BLOCK, 0)
+    cluster.pause(*target_ids)
+    if restart_kind == "planned":
+        daemon.run("daemon", "restart", timeout_seconds=60)
+    else:
+        daemon.process.kill()
+        daemon.start()
+
+    def check_export(name):
+        assert connect_nbd(daemon.get_uri(name)).pread(4096, 0) == BLOCK
+        assert restart_kind == "crash" or handles[name].pread(4096, 0) == BLOCK
+
+    check_export(available_name)
+    export = daemon.get_exports()[unavailable_name]
+    assert export["state"] == "resuming"
+    with pytest.raises(nbd.Error):
+        connect_nbd(daemon.get_uri(unavailable_name))
+    assert_refused(daemon.run("daemon", "restart", check=False), "waits for its volume")
+    assert_refused(daemon.run("detach", unavailable_name, check=False), "waits for its volume")
+
+    cluster.resume(*target_ids)
+    wait_until(lambda: daemon.get_exports()[unavailable_name]["state"] == "ok", "the resumption")
+    check_export(unavailable_name)
