@@ -78,10 +78,21 @@ Wrong guess about seed 508039640: log replay fills an unreadable sector with zer
 intact. A read of the block would still have failed. The image's own open had rewritten the last record and so repaired the
 sector, after the running target had passed that step. Both hosts had lost power, so no witness survived: the excluded case.
 
-## Not solved
+In seed 601023240 at 74ae06a, two of three replicas rejoined in turn to drop a damaged half-write, and each copied it back from the
+other over its suspect block: 40 epochs in 25 ms. A copy now waits for the source to drop it, as it already did for other blocks.
 
-If all hosts have rebooted, a restored mirror still disproves a damaged unsettled write. An attachment that saw the write notices
-only if it was its newest write or read in the group, because C5 takes the damaged replica for an intact merge source.
+## A client as the last witness
+
+If all hosts have rebooted, a restored mirror still disproves a damaged unsettled write. An attachment that had seen the write then
+read old data, unless it was its newest, because C5 took the damaged replica for an intact merge source. This was found in the code
+and confirmed by a unit test. The injector does not count clients as witnesses, so no seed produces it.
+
+The group record now names the first damaged commit of a merge source. A real tear is above every commit that a client has seen,
+and causes no refusal. Marking each source that registered a torn block was too wide: clients refused a whole group in 2 of
+6,891 seeds with last-commit faults, although the block had stayed listed. The mark now needs a reported rollback, an
+interrupted merge or a damaged map.
+
+## Not solved
 
 
 Format 1 stores each log entry and checkpoint page once. An unreadable sector in one that recovery needs, other than in the

@@ -33,9 +33,10 @@ What remains cannot be detected:
 - After a salvage the operator has chosen the torn reading. Listing the whole group as lost would be strict, but would
   destroy a volume after nearly every such power loss.
 
-One weakness is known and not fixed. After dropping a damaged last record, the store takes up to 100 ms to give its
+One weakness remained in release 1.0.0. After dropping a damaged last record, the store takes up to 100 ms to give its
 predecessor a new successor. If it crashes in that time and the predecessor's data is corrupted too, the next open drops
 that record as well, although it was complete. It is counted, so only a salvage can lose it (seed 600276764 at 175a275).
+R7 has removed it: damaged data no longer drops a record, and only lists its blocks as torn.
 
 The simulator compares the drive images before and after the fault, and omits only the blocks that differ, only in these
 cases. It needed that in 33 of 8,091 runs that all destroyed data.

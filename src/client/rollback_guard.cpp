@@ -151,6 +151,8 @@ void RollbackGuard::check_merge_sources() {
       if (source.incarnation() != known.history.incarnation) continue;
       known.has_merged_intact = source.retained_commit_sequence() >= known.history.commit_sequence;
       known.has_gone_back |= !known.has_merged_intact;
+      known.has_merged_damaged |= source.damaged_commit_sequence() != 0 &&
+                                  source.damaged_commit_sequence() <= known.history.commit_sequence;
       has_served_after_rollback_ |= known.has_gone_back && known.was_in_sync;
     }
   }
@@ -198,6 +200,7 @@ Task<Result<bool>> RollbackGuard::check_block(const EpochContext& context, Known
 // the record no longer lists the merge, only the known blocks can show it.
 bool RollbackGuard::is_resynchronized(bool are_known_blocks_unchanged) const {
   return std::ranges::any_of(known_replicas_, [&](const KnownReplica& known) {
+    if (known.has_merged_damaged) return false;
     return known.has_merged_intact ||
            (!known.has_gone_back && (are_known_blocks_unchanged || find_member(known)));
   });

@@ -40,6 +40,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
     bool was_in_sync = false;
     bool has_gone_back = false;  // Stays set, because the drive's next restart may hide it.
     bool has_merged_intact = false;
+    bool has_merged_damaged = false;  // It has the commits that this node saw, but not all their writes.
   };
 
   void on_epoch_end() override;

@@ -398,6 +398,8 @@ Task<> Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
   start_reporting();
   completion.set_group_id(to_integer(group_id_));
   completion.set_epoch(to_integer(installed_epoch_));
+  completion.set_disproved_source_mask(service_->context.disproved_source_mask);
+  completion.set_rolled_back_source_mask(service_->context.rolled_back_source_mask);
   for (pb::LostRange& range : lost_ranges) *completion.add_lost_ranges() = std::move(range);
   shard_.reporter->request_heartbeat();
 }

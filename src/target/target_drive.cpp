@@ -306,7 +306,14 @@ pb::DriveInventory TargetDrive::make_inventory() const {
   witness_.add_to_inventory(inventory);
   if (is_open()) inventory.set_discarded_record_count(store_->get_statistics().discarded_record_count);
   for (const auto& [group_id, replica] : replicas_) {
-    if (replica->is_stored()) *inventory.add_replicas() = replica->make_report();
+    if (!replica->is_stored()) continue;
+    pb::ReplicaReport& report = *inventory.add_replicas() = replica->make_report();
+    if (!is_open()) continue;
+    for (const TornBlock& block : store_->list_torn_blocks(group_id)) {
+      if (block.commit_sequence != 0 &&
+          (report.torn_commit_sequence() == 0 || block.commit_sequence < report.torn_commit_sequence()))
+        report.set_torn_commit_sequence(block.commit_sequence);
+    }
   }
   return inventory;
 }

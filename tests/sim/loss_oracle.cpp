@@ -186,6 +186,14 @@ bool LossOracle::may_fail_write(const history::Operation& operation) const {
          (reads_block && (may_await_repair(*block) || torn_blocks_.contains(*block)));
 }
 
+bool LossOracle::may_be_refused(GroupId group_id) const {
+  return damage_.has_ever_lost_commits(group_id) &&
+         std::ranges::any_of(damage_.list_blocks(group_id),
+                             std::bind_front(&DamageLog::was_corrupted, &damage_)) &&
+         std::ranges::any_of(get_record(group_id).recent_merge_sources(),
+                             &pb::MergeSource::damaged_commit_sequence);
+}
+
 bool LossOracle::may_hide_epoch(GroupId group_id) {
   const auto is_doubtful = [this](const TargetNode& target) {
     return damage_.has_lost_power(target) || has_failed(target);

@@ -18,6 +18,8 @@ class LossOracle {
   // The block may be lost, or the write needs content that may be unreadable now, or its attachment may
   // refuse the group because a replica has lost commits (C5).
   bool may_fail_write(const history::Operation& operation) const;
+  // C5: a replica has gone backwards, and its merge source may have been damaged.
+  bool may_be_refused(GroupId group_id) const;
   // Only a former replica may have it intact.
   bool may_await_repair(const BlockRange& block) const { return damaged_blocks_.contains(block); }
   // The members hold different data, and one of them is damaged or restored.

@@ -198,7 +198,9 @@ class SeedExecution {
     for (const history::Operation& operation : context_.get_operations()) {
       if (operation.outcome != history::Outcome::kFailed || operation.response_ns < start_ns) continue;
       const BlockRange* block = damage_.find_block(operation);
-      if (block != nullptr && oracle_.may_be_unreadable(*block)) invoke_times.insert(operation.invoke_ns);
+      if (block != nullptr &&
+          (oracle_.may_be_unreadable(*block) || oracle_.may_be_refused(block->segment.group_id)))
+        invoke_times.insert(operation.invoke_ns);
     }
     return invoke_times.size();
   }

@@ -1,9 +1,11 @@
 #include "manager/groups/epoch_planner.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/damaged_sources.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
+#include "manager/metadata/target_list.h"
 #include "protocol/block_run.h"
 #include "protocol/group_record.h"
 
@@ -57,6 +59,7 @@ class EpochPlanner {
       plan_salvage();
     }
     if (members_.empty()) return std::nullopt;
+    mark_damaged_sources(group_, record_);
     return std::move(record_);
   }
 
@@ -186,6 +189,7 @@ class EpochPlanner {
     const uint64_t incarnation = get_serving_incarnation(group_, assignment);
     // An interrupted merge is repeated.
     const auto repeated = std::ranges::find(sources, incarnation, &pb::MergeSource::incarnation);
+    const uint64_t damaged_sequence = repeated == sources.end() ? 0 : repeated->damaged_commit_sequence();
     if (repeated != sources.end()) sources.erase(repeated);
     if (sources.size() >= kMaxRecentMergeSourceCount) {
       record_.set_last_unlisted_merge_epoch(sources.begin()->merge_epoch());
@@ -193,6 +197,8 @@ class EpochPlanner {
     }
     pb::MergeSource& source = *sources.Add();
     source.set_incarnation(incarnation);
+    source.set_drive_checksum(compute_drive_checksum(assignment.drive->get_uuid()));
+    source.set_damaged_commit_sequence(damaged_sequence);
     source.set_merge_epoch(record_.epoch());
     source.set_retained_commit_sequence(get_retained_sequence(assignment.drive->history, incarnation));
   }

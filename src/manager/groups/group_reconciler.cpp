@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/damaged_sources.h"
 #include "manager/groups/epoch_planner.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
@@ -216,6 +217,7 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
         return;
       }
       state_.edit_assignment(group, assignment).set_is_copy_complete(true);
+      record_disproved_writes(state_, group, completion);
       state_.edit_assignment(group, assignment).set_may_lack_last_commit(false);
       if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING)
         record_lost_ranges(state_, group, completion);

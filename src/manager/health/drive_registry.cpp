@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/damaged_sources.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
@@ -263,6 +264,7 @@ void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& in
   const ReplicaReports reports = index_replicas(inventory);
   for (const auto& [id, report] : reports) state_.add_assignment(state_.groups.at(id), drive);
   register_unreadable_blocks(drive, inventory);
+  register_torn_commits(state_, drive, inventory);
   size_t rolled_back_count = 0;
   for (const auto& [id, group] : drive.groups) {
     ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());

@@ -111,6 +111,14 @@ Task<Status> store_without_data(ReplicaContext& context, SegmentId segment, Bloc
   co_return co_await context.store_torn_run(segment, run);
 }
 
+// C5: a client may know that this replica was restored.
+void note_disproved_write(ReplicaContext& context, int source_index, const BlockRun& damaged) {
+  if (!context.get_own_replica().is_unproven()) return;
+  uint32_t& mask =
+      damaged.has_flag(kRunTorn) ? context.rolled_back_source_mask : context.disproved_source_mask;
+  mask |= 1U << source_index;
+}
+
 // Returns false if the source does not know that content.
 Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block,
                                          const BlockStates& states) {
@@ -121,7 +129,10 @@ Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_ind
   if (run.has_flag(kRunSuspect) || may_be_stale(context.group.replicas(source_index), run)) co_return false;
   if (run.has_flag(kRunDamaged) && is_in_sync(context.get_own_replica())) {
     // R4: the source drops a damaged write that this replica proves unacknowledged.
-    if (proves_unacknowledged(context.group, states, context.replica_index, run)) co_return true;
+    if (proves_unacknowledged(context.group, states, context.replica_index, run)) {
+      note_disproved_write(context, source_index, run);
+      co_return true;
+    }
     const BlockRun& local = states[context.replica_index];
     if (!local.has_flag(kRunSuspect) && local.version < run.version) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_without_data(context, block.segment, run));
@@ -139,6 +150,7 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
   BlockRun damaged = states[source_index];
   const pb::Replica& replica = context.get_own_replica();
   const bool is_proof = proves_unacknowledged(context.group, states, context.replica_index, damaged);
+  if (is_proof) note_disproved_write(context, source_index, damaged);
   const bool is_suspect = states[context.replica_index].has_flag(kRunSuspect);
   // Otherwise two replicas that rejoin in turn to drop it would copy it from each other.
   if (!is_in_sync(replica) && !damaged.has_flag(kRunTorn) && find_proving_replica(context, states, damaged))
@@ -212,6 +224,8 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
     mark_coverage("torn_block_unacknowledged");
     for (int other = *index; other < context.group.replicas_size(); ++other) {
       if (!proves_unacknowledged(context.group, *states, other, torn.run)) continue;
+      if (context.group.replicas(other).is_unproven())
+        context.rolled_back_source_mask |= 1U << context.replica_index;
       TWINBLOCK_CO_RETURN_IF_ERROR(
           co_await adopt_proven_state(context, other, torn.segment, (*states)[other]));
     }

@@ -64,7 +64,9 @@ struct ReplicaContext {
   pb::GroupRecord group;
   int replica_index = 0;
   uint32_t copy_priority = 0;
-  bool is_out_of_space = false;  // A step has failed with kNoSpace, and no block data was stored since.
+  bool is_out_of_space = false;        // A step has failed with kNoSpace, and no block data was stored since.
+  uint32_t disproved_source_mask = 0;  // See pb::CopyComplete.
+  uint32_t rolled_back_source_mask = 0;
   std::function<void(const SegmentId&, RunSpan)> copy_observer;  // Called before runs are stored.
 
   GroupId get_group_id() const { return GroupId{group.group_id()}; }

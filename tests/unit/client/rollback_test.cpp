@@ -31,6 +31,16 @@ class RollbackTest : public ClientTest {
     if (!manager_) restart_manager();
   }
 
+  void corrupt_block(int mirror_index, uint8_t value) {
+    sim::Disk& disk = *mirrors_[mirror_index]->disk;
+    Bytes page(kBlockSize);
+    for (const uint64_t offset_bytes : disk.list_written_pages()) {
+      disk.read_bytes(offset_bytes, page);
+      const auto sector = std::ranges::search(page, make_bytes(value, kSectorSize));
+      if (!sector.empty()) disk.flip_bit(offset_bytes + (sector.begin() - page.begin()));
+    }
+  }
+
   ErrorCode get_read_result(Client& client, uint64_t offset_bytes = 0) {
     read_bytes(client, offset_bytes);
     return statuses_.back()->get_code();
@@ -126,6 +136,31 @@ TEST_F(RollbackTest, AcceptsARestoredMirrorThatHasMerged) {
   EXPECT_EQ(write_bytes(client, 0, make_bytes(2)), ErrorCode::kOk);
   EXPECT_EQ(requests_.size(), 2);
 }
+
+// The parameter is whether the damaged block is in the last commit.
+class DamagedSourceTest : public RollbackTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DamagedSourceTest, RefusesARestoredMirrorThatHasMergedWithADamagedSource) {
+  Client& client = attach(kExclusive);
+  stop_manager_and_take_images();
+  Bytes data = make_bytes(0x51);
+  data.resize(2 * kBlockSize, std::byte{0x52});
+  ASSERT_EQ(write_bytes(client, 0, data), ErrorCode::kOk);
+  if (!GetParam()) {
+    client.process.pause();  // It would settle the write.
+    mirrors_[1]->shard.reset();
+    start_target(*mirrors_[1]);
+    simulation_.run_for(100ms);
+  }
+  corrupt_block(1, 0x51);
+  restart_mirrors({0});
+  wait_until_healthy();
+  simulation_.run_for(5s);
+  client.process.resume();
+  EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
+}
+
+INSTANTIATE_TEST_SUITE_P(Commits, DamagedSourceTest, testing::Bool());
 
 TEST_F(RollbackTest, AcceptsARestoredMirrorWhoseMergeSourceHasLeft) {
   Client& reader = attach(kReadOnly);
