@@ -337,7 +337,13 @@ std::optional<Version> DamageLog::find_highest_version(const BlockRange& block) 
     return other != nullptr && *other == block && operation.kind != history::OperationKind::kRead &&
            history::is_indeterminate(operation.outcome);
   };
-  if (was_corrupted(block) && std::ranges::any_of(context_.get_operations(), is_unacknowledged_write))
+  // The image lacks a commit whose log entries were hit, also one that was still being written.
+  const auto may_hide_commit = [&](const Event& event) {
+    return (event.kind == DamageKind::kCorruption || event.kind == DamageKind::kZeroing) &&
+           find_serving_replica(block.segment.group_id, event.drive_uuid) != nullptr;
+  };
+  if (std::ranges::any_of(events_, may_hide_commit) &&
+      std::ranges::any_of(context_.get_operations(), is_unacknowledged_write))
     return std::nullopt;
   std::optional<Version> version;
   for (const Event& event : events_) version = std::max(version, event.previous_image.find_version(block));

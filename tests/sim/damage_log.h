@@ -90,7 +90,7 @@ class DamageLog {
   // A fault has taken a version of `block` from `disk`, which now shows an older one.
   bool has_lost_version(const Disk& disk, const BlockRange& block);
   // The highest version of `block` that a drive has now, or had before a fault. Empty if a running drive
-  // that no longer opens may have stored a write that no other drive has.
+  // whose log is damaged may have stored a write that no other drive has.
   std::optional<Version> find_highest_version(const BlockRange& block);
   // A fault has corrupted a copy of `block`, at any time.
   bool was_corrupted(const BlockRange& block) const;
