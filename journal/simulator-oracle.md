@@ -115,7 +115,7 @@ blocks would then count as current, although the other replica may have served r
 
 The first salvage oracle failed 12 of 1.04 million seeds by its own mistakes. Eleven had one cause: a drive whose store no longer
 opens keeps running, so no image shows what it has stored since. Four more in the next 1.06 million had a running drive with a damaged
-last commit. G7 beside any damage was a wrong guess too: in 2 seeds the scrub
+last commit, or lost the proving replica later. G7 beside any damage was a wrong guess too: in 2 seeds the scrub
 found a damaged map page during the outage.
 
 ## What the oracle still accepts

@@ -158,6 +158,10 @@ void LossOracle::inspect_groups() {
   for (const auto& [group_id, records] : damage_.get_active_records()) inspect_group(get_record(group_id));
 }
 
+bool LossOracle::is_damaged_or_destroyed(const std::string& drive_uuid) const {
+  return damage_.has_damage(drive_uuid) || damage_.find_disks(drive_uuid).front().target->is_destroyed;
+}
+
 bool LossOracle::may_be_unreadable(const BlockRange& block) const {
   if (may_be_lost_in_salvage(block)) return true;
   if (are_torn_blocks_allowed_ && torn_blocks_.contains(block)) return true;
@@ -167,9 +171,7 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
       return entry.first.segment == block.segment && entry.second.contains(std::nullopt);
     });
   }
-  const auto is_lost_too = [this](const std::string& drive_uuid) {
-    return damage_.has_damage(drive_uuid) || damage_.find_disks(drive_uuid).front().target->is_destroyed;
-  };
+  const auto is_lost_too = std::bind_front(&LossOracle::is_damaged_or_destroyed, this);
   const auto versions = damaged_blocks_.find(block);
   return versions != damaged_blocks_.end() && std::ranges::any_of(versions->second, [&](const auto& entry) {
            return entry.second.empty() || std::ranges::any_of(entry.second, is_lost_too);

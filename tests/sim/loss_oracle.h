@@ -77,6 +77,7 @@ class LossOracle {
   pb::GroupRecord get_record(GroupId group_id) const;
   // Each drive that an epoch of the group has named.
   std::vector<pb::Replica> list_past_replicas(GroupId group_id) const;
+  bool is_damaged_or_destroyed(const std::string& drive_uuid) const;
   bool has_failed(const TargetNode& target) const;
   const Disk* find_disk(const pb::Replica& replica);
   bool is_missing(GroupId group_id, const pb::Replica& replica);
@@ -92,6 +93,7 @@ class LossOracle {
   DamageLog& damage_;
   const Scenario& scenario_;
   std::set<GroupId> lost_groups_;
+  std::map<GroupId, std::set<std::string>> source_drive_uuids_;  // Of the SalvageSources of `lost_groups_`.
   std::set<GroupId> groups_without_history_;    // No replica can prove that a block was never written.
   std::map<BlockRange, bool> salvaged_blocks_;  // The working set of `lost_groups_`; true if it may be lost.
   // For each damaged version, the other drives that held it intact and settled, and can therefore repair it.

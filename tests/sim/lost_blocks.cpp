@@ -75,6 +75,10 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
 void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sources) {
   const pb::GroupRecord record = get_record(group_id);
   lost_groups_.insert(group_id);
+  std::set<std::string>& drive_uuids = source_drive_uuids_[group_id];
+  for (const auto& [disk, join_epoch] : sources.syncing_disks)
+    drive_uuids.insert(damage_.get_drive_uuid(*disk));
+  for (const Disk* disk : sources.former_disks) drive_uuids.insert(damage_.get_drive_uuid(*disk));
   if (sources.former_disks.empty()) groups_without_history_.insert(group_id);
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
     bool& may_be_lost = salvaged_blocks_[block];
@@ -91,8 +95,11 @@ void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sourc
 
 bool LossOracle::may_be_lost_in_salvage(const BlockRange& block) const {
   const auto entry = salvaged_blocks_.find(block);
-  return entry != salvaged_blocks_.end() ? entry->second
-                                         : groups_without_history_.contains(block.segment.group_id);
+  if (entry == salvaged_blocks_.end()) return groups_without_history_.contains(block.segment.group_id);
+  // The damaged replica may have kept serving, and passed on a block that only a source could repair (R8).
+  return entry->second || (damage_.was_corrupted(block) &&
+                           std::ranges::any_of(source_drive_uuids_.at(block.segment.group_id),
+                                               std::bind_front(&LossOracle::is_damaged_or_destroyed, this)));
 }
 
 }  // namespace twinblock::sim
