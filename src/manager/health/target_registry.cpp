@@ -134,6 +134,9 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
   if (const auto target = state_.targets.find(target_name); target != state_.targets.end()) {
     known_revision = std::max(known_revision, target->second.sent_revision);
   }
+  // Even a rejected drive stores the revisions of this term, and can carry one to another target.
+  if (state_.term_id != 0 && registration.metadata_term_id() == state_.term_id)
+    known_revision = state_.cluster->revision();
   for (const pb::DriveInventory& inventory : registration.drives()) {
     if (!is_identified(inventory.report())) continue;
     if (const uint32_t history_id = get_history_id(inventory.replica_term_id());

@@ -499,6 +499,21 @@ TEST_F(WitnessTest, CloneDoesNotDisplaceAnOriginalThatTheManagerCannotReach) {
   EXPECT_THAT(get_status().DebugString(), HasSubstr("duplicate"));
 }
 
+TEST_F(WitnessTest, RevisionThatARejectedCloneCarriesToAnotherTargetDoesNotProveTheMetadataStale) {
+  start_copies();
+  StubTarget& clone_host = add_target_with(first->drives[0]);
+  clone_host.start();
+  first->crash();
+  simulation.run_for(5s);
+  ASSERT_GT(clone_host.metadata_revision, first->metadata_revision);
+  StubTarget& next_host = add_target_with(clone_host.drives[1]);
+  next_host.metadata_revision = clone_host.metadata_revision;
+  next_host.metadata_term_id = clone_host.metadata_term_id;
+  next_host.start();
+  simulation.run_for(5s);
+  EXPECT_TRUE(managers[0].manager->is_leader());
+}
+
 TEST_F(WitnessTest, ConfirmationAdmitsADriveFromADeadTarget) {
   start_copies();
   stop_replicas(&StubTarget::lose_power);
