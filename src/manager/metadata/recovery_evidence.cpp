@@ -9,6 +9,7 @@
 #include "manager/metadata/history_id.h"
 #include "manager/metadata/target_list.h"
 #include "protocol/control_channel.h"
+#include "protocol/group_record.h"
 
 namespace twinblock::manager {
 namespace {
@@ -27,6 +28,18 @@ std::set<std::string> list_targets_without_last_vote(const ShardInventories& sha
       names.erase(shard.peer.name);
   }
   return names;
+}
+
+// Whether the host has the counter of an incarnation that installed an epoch on `drive`. Unlike
+// has_followed_leader, this does not depend on the other drives of the shard.
+bool has_served_since_boot(const pb::DriveInventory& drive) {
+  return std::ranges::any_of(drive.replicas(), [&](const pb::ReplicaReport& report) {
+    const pb::Replica* replica = find_replica(report.active_record(), drive.report().drive_uuid());
+    return replica != nullptr &&
+           std::ranges::any_of(drive.witnesses(), [&](const pb::CommitWitness& witness) {
+             return witness.is_final() && witness.incarnation() == replica->incarnation();
+           });
+  });
 }
 
 }  // namespace
@@ -130,7 +143,8 @@ Status RecoveryEvidence::check_single_history() const {
 void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredProof proof_after_reboot) {
   for (const pb::DriveInventory& drive : shard.registration.drives()) {
     if (!is_readable(drive)) continue;
-    auto proof = shard.registration.has_followed_leader() ? pb::REQUIRED_PROOF_REPLICAS : proof_after_reboot;
+    const bool has_followed_leader = shard.registration.has_followed_leader() || has_served_since_boot(drive);
+    auto proof = has_followed_leader ? pb::REQUIRED_PROOF_REPLICAS : proof_after_reboot;
     if (missed_drive_checksums_.contains(compute_drive_checksum(drive.report().drive_uuid())))
       proof = std::max(proof, pb::REQUIRED_PROOF_MISSED_DRIVES);
     if (has_lost_commits(drive)) proof = pb::REQUIRED_PROOF_OPERATOR;

@@ -159,6 +159,26 @@ TEST_F(ForcedRecoveryTest, RevisionOfASiblingDriveDoesNotProveARebootedReplica) 
                                            &pb::Problem::wait_cause, pb::WAIT_CAUSE_INCOMPLETE_RECOVERY)));
 }
 
+TEST_F(ForcedRecoveryTest, FailedSiblingDriveDoesNotMakeAWitnessedReplicaUnproven) {
+  start(2);
+  second->crash();
+  second->drives.push_back(add_target().drives[0]);
+  start_targets({second});
+  ASSERT_TRUE(complete_copies());
+  crash_manager(0);
+  second->crash();
+  second->drives[1].health = pb::DRIVE_HEALTH_FAILED;
+  second->has_followed_leader = false;
+  --second->metadata_revision;
+  second->start();
+  force_recovery({});
+  second->crash();
+  second->drives[1].health = pb::DRIVE_HEALTH_OK;
+  second->has_followed_leader = true;
+  start_targets({second});
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(ForcedRecoveryTest, NewerVolumeRecordOfAMissedReplicaProvesTheMetadataStale) {
   StubTarget& replacement = replace_first_replica(kSetLimitCommand);
   force_recovery({second, &replacement});

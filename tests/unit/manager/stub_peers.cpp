@@ -39,7 +39,7 @@ void StubTarget::start() {
 }
 
 void StubTarget::lose_power() {
-  has_followed_leader_ = false;
+  has_followed_leader = false;
   crash();
   counters_.clear();
 }
@@ -80,7 +80,7 @@ void StubTarget::on_leader_connected() {
   registration.set_rack(rack);
   registration.set_highest_metadata_revision(metadata_revision);
   registration.set_metadata_term_id(metadata_term_id);
-  registration.set_has_followed_leader(has_followed_leader_);
+  registration.set_has_followed_leader(has_followed_leader);
   for (size_t index = 0; index < drives.size(); ++index) {
     pb::DriveInventory& inventory = *registration.add_drives();
     *inventory.mutable_report() = make_report(drives[index], index, is_sealed_);
@@ -164,7 +164,7 @@ void StubTarget::apply_record(const pb::GroupRecord& record, bool is_active, pb:
 }
 
 void StubTarget::store_revision(const pb::TargetUpdate& update, pb::TargetUpdateResult& result) {
-  has_followed_leader_ |= update.metadata_revision() != 0;
+  has_followed_leader |= update.metadata_revision() != 0;
   if (update.metadata_revision() > metadata_revision) {
     metadata_revision = update.metadata_revision();
     metadata_term_id = update.metadata_term_id();

@@ -56,6 +56,7 @@ class StubTarget final : private ManagerConnection::Handler {
   VolumeIdSet recorded_deletions;
   uint64_t metadata_term_id = 0;
   pb::TargetList target_list;
+  bool has_followed_leader = false;
 
   bool keeps_witnesses = true;  // Release 1.0.0 does not.
   bool is_holding_updates = false;
@@ -90,7 +91,6 @@ class StubTarget final : private ManagerConnection::Handler {
   uint64_t incarnation_ = 0;
   bool is_sealed_ = false;
   std::map<std::string, std::vector<pb::CommitWitness>> counters_;  // By drive UUID.
-  bool has_followed_leader_ = false;
   std::map<std::string, uint64_t> opened_sequences_;
   std::set<uint64_t> applied_volume_ids_;
   std::set<uint64_t> deleted_volume_ids_;
