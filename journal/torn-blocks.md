@@ -68,6 +68,9 @@ image from before the write, and counted as the proof. The acknowledged write wa
 | Count a torn commit as lost | One flipped bit on each mirror would stop the whole group. |
 | It is no proof if the version is damaged on a proven member | Chosen. That member's counter has already rolled back real tears, so only corruption costs an operator. |
 
+That verdict was wrong after a start that crashed before its rollback: the next start looked only for that start's counter, and
+a real tear needed an operator (seed 717010314 at 2a55612). A start now uses the newest counter in the drive's history.
+
 The injector had withdrawn nearly all such faults, because it ignored the witness of a damaged copy. It now produces them.
 
 In seed 501004682 with `--destroy-data`, the only `in_sync` replica had no witness, and merged with a `syncing` one whose copy of

@@ -179,9 +179,10 @@ class LogStructuredStore final : public BlockStore {
     return torn_block_editor_.roll_back_block(block, mirrored_version);
   }
 
-  Task<Status> roll_back_commits_after(uint64_t commit_sequence) override {
+  Task<Status> roll_back_commits(uint64_t witnessed_sequence, uint64_t last_commit_sequence) override {
     for (const TornBlock& block : state_.map.get_torn_blocks().list_blocks()) {
-      if (block.commit_sequence <= commit_sequence) continue;
+      if (block.commit_sequence <= witnessed_sequence || block.commit_sequence > last_commit_sequence)
+        continue;
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await roll_back_torn_block(block, block.run.version));
     }
     co_return Status();

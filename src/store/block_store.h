@@ -114,8 +114,12 @@ class BlockStore {
   virtual Task<Status> add_torn_block(SegmentId segment, BlockRun run) = 0;
   // Durably returns to the previous content, which becomes unsettled if it is above `mirrored_version`.
   virtual Task<Status> roll_back_torn_block(TornBlock block, Version mirrored_version) = 0;
-  // For a witness that no reply has depended on a later commit: rolls back the torn blocks of those commits.
-  virtual Task<Status> roll_back_commits_after(uint64_t commit_sequence) = 0;
+  // For a witness that no reply has depended on a later commit: rolls back the torn blocks of those commits,
+  // up to `last_commit_sequence`.
+  virtual Task<Status> roll_back_commits(uint64_t witnessed_sequence, uint64_t last_commit_sequence) = 0;
+  Task<Status> roll_back_commits_after(uint64_t commit_sequence) {
+    return roll_back_commits(commit_sequence, UINT64_MAX);
+  }
 
   // E5: durably turns the unsettled blocks of the group into suspect ones.
   virtual Task<Status> mark_unsettled_suspect(GroupId group_id) = 0;

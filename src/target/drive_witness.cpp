@@ -61,10 +61,15 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, const D
   }
 
   if (counters == nullptr) co_return Status();
-  if (previous != final_sequences_.end()) {
+  // A start that crashed before it had finished this step has left no counter.
+  for (int index = history_.starts_size() - 2; index >= 0; --index) {
+    const auto witness = final_sequences_.find(history_.starts(index).incarnation());
+    if (witness == final_sequences_.end()) continue;
     // Without space the blocks stay listed, and a mirror decides.
-    const Status status = co_await store.roll_back_commits_after(previous->second);
+    const Status status = co_await store.roll_back_commits(
+        witness->second, history_.starts(index + 1).opened_commit_sequence());
     if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) co_return status;
+    break;
   }
   auto counter = counters->create_counter(drive_uuid, drive.get_path(), shard.options.incarnation);
   if (!counter.is_ok()) {

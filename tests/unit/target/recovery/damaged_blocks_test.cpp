@@ -1,3 +1,4 @@
+#include "sim_environment/commit_counters.h"
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -178,6 +179,22 @@ TEST_F(DamagedBlocksTest, RejoinDoesNotCopyTheDamagedHalfWriteThatItDrops) {
   activate_epoch({{1}, {0, join_epoch}, {2, join_epoch}});
   for (const int index : {0, 2}) copy_replica(index);
   expect_state(1, "a", {0, 1, 2});
+}
+
+TEST_F(DamagedBlocksTest, CounterRollsATornBlockBackAfterAStartThatLeftNoCounter) {
+  write_unsettled({0}, 1, 't');
+  ScriptedTarget& target = *targets[0];
+  const uint64_t serving_incarnation = target.options.incarnation;
+  tear_last_commit(0, 't');
+  const pb::DriveInventory drive = target.registration.drives(0);
+  sim::HostCounters counters;
+  (*counters.create_counter(drive.report().drive_uuid(), "", serving_incarnation))
+      ->store_sequence(drive.opened_commit_sequence() - 1);
+  target.options.commit_counters = &counters;
+  start_target(0);
+  activate_epoch({{0}});
+  expect_state(1, "a", {0});
+  crash_target(0);
 }
 
 TEST_F(DamagedBlocksTest, SyncingReplicaProvesOnlyVersionsFromItsJoinEpochOn) {
