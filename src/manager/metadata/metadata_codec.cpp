@@ -226,12 +226,18 @@ std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot) {
   return {serials.values().begin(), serials.values().end()};
 }
 
-std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot) {
-  std::set<std::string> uuids;
+std::vector<pb::StoredDrive> decode_drives(const MetadataSnapshot& snapshot) {
+  std::vector<pb::StoredDrive> drives;
   (void)decode_records<pb::StoredDrive>(snapshot, kDrivePrefix, [&](const pb::StoredDrive& record) {
-    uuids.insert(record.uuid());
+    drives.push_back(record);
     return true;
   });
+  return drives;
+}
+
+std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot) {
+  std::set<std::string> uuids;
+  for (const pb::StoredDrive& drive : decode_drives(snapshot)) uuids.insert(drive.uuid());
   (void)decode_records<pb::StoredGroup>(snapshot, kGroupPrefix, [&](const pb::StoredGroup& record) {
     for (const pb::Replica& replica : record.active().replicas()) uuids.insert(replica.drive_uuid());
     return true;

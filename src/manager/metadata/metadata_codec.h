@@ -41,6 +41,8 @@ Mutation encode_volume(const pb::StoredVolume& volume);
 Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot);
 // Yields an empty set if the record is damaged.
 std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot);
+// As far as the records are intact.
+std::vector<pb::StoredDrive> decode_drives(const MetadataSnapshot& snapshot);
 // Of the drive and group records, as far as they are intact.
 std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot);
 // Fills an empty state. Fails as decode_cluster does.

@@ -26,6 +26,7 @@ class MetadataRecovery final : public TermHandler {
       : context_(context),
         cluster_(std::move(cluster)),
         revoked_serials_(decode_revoked_serials(snapshot)),
+        old_drives_(decode_drives(snapshot)),
         old_drive_uuids_(decode_drive_uuids(snapshot)) {
     cluster_.set_is_stale(true);
     for (const auto& [key, value] : snapshot) {
@@ -184,6 +185,12 @@ class MetadataRecovery final : public TermHandler {
     pb::StoredNumbers revocations;
     revocations.mutable_values()->Add(serials.begin(), serials.end());
     std::vector<Mutation> mutations = metadata.mutations;
+    // R7: the rebuilt groups lack may_lack_last_commit, which a registration sets only for a changed count.
+    for (pb::StoredDrive drive : old_drives_) {
+      if (drive.discarded_record_count() == 0) continue;
+      drive.clear_discarded_record_count();
+      mutations.push_back(encode_drive(drive));
+    }
     for (const pb::StoredDrive& drive : evidence.list_original_drives(shards_)) {
       // An existing record has witnesses.
       if (!old_drive_uuids_.contains(drive.uuid())) mutations.push_back(encode_drive(drive));
@@ -255,6 +262,7 @@ class MetadataRecovery final : public TermHandler {
   TermContext context_;
   pb::StoredCluster cluster_;
   std::set<uint64_t> revoked_serials_;
+  std::vector<pb::StoredDrive> old_drives_;
   std::set<std::string> old_drive_uuids_;
   std::set<std::string> old_keys_;
   bool has_unsaved_targets_ = false;

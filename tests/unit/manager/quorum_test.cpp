@@ -244,9 +244,32 @@ TEST_F(QuorumTest, SealsInABackupDoNotProveRestoredVoters) {
   expect_admin("recover_metadata {}");
   // M5: two of the restored targets may have served a later epoch.
   EXPECT_FALSE(complete_copies());
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY);
   expect_admin("confirm_metadata { accept_unproven_groups: true }");
   EXPECT_TRUE(complete_copies());
   EXPECT_EQ(&get_replica_target(0), second);
+}
+
+// The drive's record survives the recovery, but the group's record does not.
+TEST_F(QuorumTest, RecoveryFromABackupKeepsAnUnknownTail) {
+  start(5);
+  first->lose_power();
+  second->lose_power();
+  ++first->drives[0].discarded_record_count;
+  first->start();
+  simulation.run_for(5s);
+  const Snapshot backup = metadata.content;
+  create_volume("later");
+  restart_manager(backup, {});
+  ASSERT_FALSE(managers[0].manager->is_leader());
+  second->start();
+  simulation.run_for(5s);
+  expect_admin("recover_metadata {}");
+  simulation.run_for(5s);
+  const pb::GroupRecord group = get_group();
+  ASSERT_EQ(group.phase(), pb::GROUP_PHASE_MERGING);
+  for (const pb::Replica& replica : group.replicas())
+    EXPECT_EQ(replica.has_unknown_tail(), replica.target_name() == first->name);
 }
 
 TEST_F(QuorumTest, RestoredVotersWaitForATargetWithoutAVote) {
