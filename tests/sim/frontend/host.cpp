@@ -89,7 +89,9 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
         const RequestPointer current = weak_request.lock();
         if (!current || current->result) return;
         current->resolve_deferral();
-        current->is_command_deferred = is_nvme && observer.is_draining();
+        current->command_deferral_restart_count.reset();
+        if (is_nvme && observer.is_draining())
+          current->command_deferral_restart_count = link->get_restart_count();
         const int64_t time_ns = context.get_time_ns();
         ambiguous_writes.add_transmission(*current, link->shared_from_this(), tag);
         for (history::Operation* operation : current->operations) {
@@ -100,17 +102,17 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
 }
 
 void Host::observe_data(const RequestPointer& request, HostConnection& connection) {
-  connection.observe_consumption(
-      [&connection, &observer = target_.observer, weak_request = std::weak_ptr(request)] {
-        const RequestPointer current = weak_request.lock();
-        if (!current) return;
-        if (current->is_command_deferred && observer.is_draining()) {
-          current->deferring_connection = &connection;
-          current->deferring_restart_count = connection.get_restart_count();
-        } else {
-          current->was_read = true;
-        }
-      });
+  connection.observe_consumption([&connection, &observer = target_.observer,
+                                  weak_request = std::weak_ptr(request)] {
+    const RequestPointer current = weak_request.lock();
+    if (!current) return;
+    if (current->command_deferral_restart_count == connection.get_restart_count() && observer.is_draining()) {
+      current->deferring_connection = &connection;
+      current->deferring_restart_count = connection.get_restart_count();
+    } else {
+      current->was_read = true;
+    }
+  });
 }
 
 void Host::handle_connection_change() {

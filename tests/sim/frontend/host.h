@@ -29,7 +29,9 @@ struct HostRequest {
   size_t deferring_restart_count = 0;
   bool was_read = false;                                     // The daemon has read a whole transmission.
   std::vector<std::shared_ptr<HostConnection>> connections;  // One for each transmission.
-  bool is_command_deferred = false;
+  // The connection's restart count when the daemon deferred the command. The next process starts the command,
+  // and receives its data even while it is draining itself.
+  std::optional<size_t> command_deferral_restart_count;
   bool overlaps_write = false;  // Another write to one of its sectors was in flight at the same time.
   std::optional<Status> result;
 
