@@ -58,3 +58,7 @@ Seeds 209001102 (`--destroy-data`) and 216016561 returned old data at a24dcda. A
 then erased the counter, and a loss of the metadata removed the manager's knowledge of it. The drive's history now records that a
 start followed lost commits, and a metadata recovery doubts such a drive. That alone only made the groups wait: the simulated
 operator then accepted them.
+
+Seed 709018605 (`--destroy-data`) at 2a55612 had the same root. A seal erased the counter of a host that never rebooted, and the seal was
+then lost with the metadata. A restored mirror therefore proved a damaged write unacknowledged. A seal no longer erases counters; at most
+16 files of one page each remain on tmpfs for a drive.

@@ -49,12 +49,11 @@ void ShardSeal::start() {
   }
 }
 
+// The counters stay, because the seals can be lost with the metadata.
 void ShardSeal::handle_update(const pb::TargetUpdate& update) {
   if (update.is_seal_requested()) start();
   for (const std::string& uuid : update.sealed_drive_uuids()) {
-    if (unconfirmed_uuids_.erase(uuid) == 0) continue;
-    if (shard_.options.commit_counters != nullptr) shard_.options.commit_counters->erase_counters(uuid);
-    confirmations_.notify_all();
+    if (unconfirmed_uuids_.erase(uuid) > 0) confirmations_.notify_all();
   }
 }
 

@@ -16,7 +16,7 @@ Task<Status> request_planned_stop(Environment& environment, Network& control_net
 class ShardSeal {
  public:
   ShardSeal(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives)
-      : shard_(shard), drives_(drives), confirmations_(shard.environment), tasks_(shard.environment) {}
+      : drives_(drives), confirmations_(shard.environment), tasks_(shard.environment) {}
 
   // From then on, the shard must apply no group record.
   void start();
@@ -26,7 +26,6 @@ class ShardSeal {
   Task<Status> wait_for_manager(TimePoint deadline);
 
  private:
-  ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   bool is_started_ = false;
   std::set<std::string> unconfirmed_uuids_;

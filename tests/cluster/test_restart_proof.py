@@ -242,22 +242,21 @@ def test_three_of_four_sealed_targets_serve_after_a_confirmation(cluster):
         assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
 
 
-def test_sigterm_and_cluster_stop_seal_every_shard(start_cluster):
+def test_sigterm_and_cluster_stop_seal_every_shard_and_keep_the_counters(start_cluster):
     cluster = start_cluster(targets=3, drives=2, shards=2)
     with open_volume(cluster, cluster.create_volume("v")) as handle:
         handle.pwrite(NEW_BLOCK, 0)
     incarnations = {str(target["incarnation"]) for target in cluster.get_status()["targets"]}
 
-    def count_unsealed_drives():
+    def count_counters():
         return sum(path.name.split("-")[1] in incarnations for path in cluster.list_commit_counters())
 
-    assert count_unsealed_drives() == 6
+    assert count_counters() == 6
     cluster.send_signal(signal.SIGTERM, ["target-1"])
     cluster.wait_for_exit(["target-1"])
-    assert count_unsealed_drives() == 4
     assert "6 of 6 drives are sealed" in cluster.run("cluster", "stop").stdout
     assert cluster.get_target_status("target-2")["state"] == "stopped"
-    wait_until(lambda: count_unsealed_drives() == 0, "the erasure of the counters")
+    assert count_counters() == 6
 
 
 @pytest.mark.parametrize("killed_role", [None, "manager", "target"])
