@@ -39,6 +39,9 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | A listed rollback matters only while drives are missing. | A second restore erased the drive's own trace, and a merge with it proved its rebooted mirror: seed 7810310D at 46588aa | Simulator | Without a proven replica, the listed group needs an operator. |
 | One margin exceeds every unreported epoch. | Only the missing drives had the epochs of an earlier recovery: 4 of 1,040,000 seeds at 74ae06a | Simulator | An unproven group skips the margins of all earlier recoveries, and of one more. |
 | A shard's revision dates all its drives. | One of two was restored: seed 613019932D at 74ae06a | Simulator | Only for a shard with one drive. |
+| A target that restarts without one drive may have been restored. | After a mere crash, the groups on its other drive needed an operator: seed 728010639 at 2a55612 | Simulator | A recovery trusts a drive whose host has the counter of an incarnation in one of its group records. |
+| A target knows only the revisions sent to it or to its registered drives. | A rejected clone carried one to another target, and current metadata counted as stale: seed 731031359 at 2a55612 | Simulator | A revision with the current term id is known. |
+| One missing target hides nothing. | It alone stored a volume change, in an epoch with one replica. | Review | The group waits if its reporting replicas lack the last vote, or have installed an epoch beyond the next. |
 | Every fence needs a majority. | With one of two targets dead, no detach completed. | Cluster test | Every later leader hears from both, so one vote is enough for a detach. |
 | One vote of two is enough for any fence. | A backup and a restore of the survivor undid a reservation. | Simulator | Only for a detach. |
 | Epoch numbers continue after a cold start. | A backup and restored drives erased an epoch, and its number was issued again. | Simulator | A leader that counted rebooted voters skips 64 to 319 epochs. |
@@ -62,8 +65,12 @@ measured beside it.
   added since is absent. Every message then equals that of a site power loss from which all targets return, which must need no
   operator. The first added target that registers ends the term.
 - 4,000 seeds did not expose `m4` or `m1_revision_last` when disabled. The model does expose both.
-- A volume record can still go back after a forced recovery that misses one target, if that target alone stored the change,
-  in an epoch with one replica. Such an epoch acknowledges no write, so M5 lets the group serve. Argued from the code; no seed shows it.
+- A volume change that only the missed target stored, in an epoch with one replica, can still be lost without a wait: at feature level 1,
+  which has no votes, or if the evicted replica crashed between receiving the last revision and storing the group record.
+  A wait for every group of the missed target would close that, but would invite a salvage of intact data.
+  `--allow-missing-targets` names the risk instead. Argued from the code.
+- At feature level 1, revisions have no term id, so a rejected clone that carries one to a third target still ends the term.
 - Epochs can still fall if no reporting drive has any trace of an earlier recovery that itself skipped margins, or of two earlier
   recoveries. If a drive with those epochs returns after a salvage, the next recovery prefers it. Argued from the code.
+  The forced recovery has no evidence that bounds those epochs, so `--allow-missing-targets` states that the drive will not return.
 - The model has no rule M5.

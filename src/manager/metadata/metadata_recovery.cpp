@@ -174,7 +174,9 @@ class MetadataRecovery final : public TermHandler {
     if (parts.empty()) return {};
     return make_error(ErrorCode::kUnavailable,
                       "drives that may hold newer data have not reported ({}); start their targets, or pass "
-                      "--allow-missing-targets if they are lost for good",
+                      "--allow-missing-targets if they are lost for good; that accepts the loss of volume "
+                      "changes that only they stored, and states that they will not return unformatted after "
+                      "a `volume salvage`, when their data could replace later writes",
                       fmt::join(parts, ", "));
   }
 

@@ -14,14 +14,19 @@
 namespace twinblock::manager {
 namespace {
 
-// Those without a witness. Each was either absent during that vote, or has been restored since.
-std::set<std::string> list_targets_without_last_vote(const ShardInventories& shards) {
-  uint64_t voted_revision = 0;
-  std::set<std::string> names;
+uint64_t find_last_voted_revision(const ShardInventories& shards) {
+  uint64_t revision = 0;
   for (const auto& [id, shard] : shards) {
-    if (shard.volumes) voted_revision = std::max(voted_revision, shard.volumes->stored_revision());
-    names.insert(shard.peer.name);
+    if (shard.volumes) revision = std::max(revision, shard.volumes->stored_revision());
   }
+  return revision;
+}
+
+// Those without a witness. Each was either absent during that vote, or has been restored since.
+std::set<std::string> list_targets_without_last_vote(const ShardInventories& shards,
+                                                     uint64_t voted_revision) {
+  std::set<std::string> names;
+  for (const auto& [id, shard] : shards) names.insert(shard.peer.name);
   for (const auto& [id, shard] : shards) {
     if (shard.registration.highest_metadata_revision() >= voted_revision ||
         shard.registration.has_followed_leader())
@@ -56,7 +61,8 @@ bool is_readable(const pb::DriveInventory& drive) {
          drive.report().health() != pb::DRIVE_HEALTH_FAILED;
 }
 
-RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
+RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
+    : voted_revision_(find_last_voted_revision(shards)) {
   for (const auto& [id, shard] : shards) TWINBLOCK_CHECK(shard.volumes.has_value());
   choose_history(shards);
   bool has_outdated_target = false;
@@ -93,7 +99,7 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards) {
     lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
     has_unreliable_late_target_ |= shard.registration.highest_metadata_revision() < target_list_.revision();
   }
-  const std::set<std::string> lagging_targets = list_targets_without_last_vote(shards);
+  const std::set<std::string> lagging_targets = list_targets_without_last_vote(shards, voted_revision_);
   has_unreliable_late_target_ |= !lagging_targets.empty();
   // A write is on two targets. The other may be one that lags, is missing, has lost commits, or was doubted
   // by an earlier recovery.
@@ -156,6 +162,8 @@ void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredPro
       if (replica.is_serving()) serving_replicas_.emplace(replica.group_id(), drive.report().drive_uuid());
       uint32_t& epoch = installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}];
       epoch = std::max(epoch, replica.installed_epoch());
+      if (shard.registration.highest_metadata_revision() >= voted_revision_)
+        replicas_with_last_vote_.emplace(replica.group_id(), drive.report().drive_uuid());
     }
   }
 }
@@ -184,9 +192,21 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
     return entry != installed_epochs_.end() && entry->second >= record.epoch() &&
            (!doubtful_drives_.contains(replica.drive_uuid()) || serving_replicas_.contains(entry->first));
   };
+  // An unreported replica may have served alone, and be the only one to store a volume change. That epoch
+  // needed a vote, and precedes the next epoch that an evicted replica installs.
+  const auto may_have_missed_eviction = [&](const pb::Replica& replica) {
+    const std::pair key(record.group_id(), replica.drive_uuid());
+    return has_reported(replica) &&
+           (!replicas_with_last_vote_.contains(key) || installed_epochs_.at(key) > record.epoch() + 1);
+  };
   if (!is_rule_enabled(ProtocolRule::kM5)) return true;
   if (get_listed_proof(record) != pb::REQUIRED_PROOF_REPLICAS) return false;
-  return are_all_writes_reported() || std::ranges::all_of(record.replicas(), has_reported);
+  const auto reported_count = std::ranges::count_if(record.replicas(), has_reported);
+  if (reported_count == record.replicas_size()) return true;
+  // Without a reported replica, the group waits for a current copy anyway.
+  return are_all_writes_reported() &&
+         (reported_count == 0 ||
+          std::ranges::count_if(record.replicas(), may_have_missed_eviction) < reported_count);
 }
 
 pb::RequiredProof RecoveryEvidence::get_required_proof(const pb::GroupRecord& record) const {

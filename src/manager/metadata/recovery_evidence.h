@@ -28,7 +28,8 @@ class RecoveryEvidence {
 
   // The drives of the cluster that nobody has reported, by their last target.
   const auto& get_missed_targets() const { return missed_targets_; }
-  // Whether no later epoch can have acknowledged a write. `record` is the newest that was reported.
+  // Whether no later epoch can have acknowledged a write or a volume change. `record` is the newest that was
+  // reported.
   bool is_proven(const pb::GroupRecord& record) const;
   // For a record that is not proven.
   pb::RequiredProof get_required_proof(const pb::GroupRecord& record) const;
@@ -50,6 +51,7 @@ class RecoveryEvidence {
   // The doubt that an earlier leader has recorded in the target list.
   pb::RequiredProof get_listed_proof(const pb::GroupRecord& record) const;
 
+  uint64_t voted_revision_;  // The highest that a reporting drive has stored.
   pb::TargetList target_list_;
   // A target that lacks the last vote has rebooted or lost commits, so its return resolves no listed doubt.
   bool has_unreliable_late_target_ = false;
@@ -59,6 +61,7 @@ class RecoveryEvidence {
   std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
   google::protobuf::RepeatedPtrField<pb::ListedTarget> missed_targets_;
   std::set<std::pair<uint32_t, std::string>> serving_replicas_;
+  std::set<std::pair<uint32_t, std::string>> replicas_with_last_vote_;
   std::set<std::string> unreliable_targets_;                   // With a missed or a doubtful drive.
   std::map<std::string, pb::RequiredProof> doubtful_drives_;   // By UUID.
   std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.

@@ -95,7 +95,9 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
                       return recover_metadata(*options, session, global);
                     })
       .add_flag("--allow-missing-targets", options->allows_missing_targets,
-                "Proceed although some targets have not registered");
+                "Proceed without the absent drives; this accepts the loss of volume changes that only they "
+                "stored, and states that they will not return unformatted after a `volume salvage`, when "
+                "their data could replace later writes");
 
   add_admin_command(command_line, "cluster confirm-metadata",
                     "Continue without the absent targets; this states that they are lost for good, and that "

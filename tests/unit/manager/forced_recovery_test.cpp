@@ -71,6 +71,18 @@ TEST_F(ForcedRecoveryTest, MissedReplicasWithWitnessesNeedNoOperator) {
   EXPECT_EQ(show_volume("v").groups(1).last_salvage_epoch(), 0);
 }
 
+TEST_F(ForcedRecoveryTest, RefusalNamesTheRisksThatAllowMissingTargetsAccepts) {
+  start(3);
+  crash_manager(0);
+  second->crash();
+  metadata.content.clear();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(),
+              testing::AllOf(testing::HasSubstr("volume changes that only they stored"),
+                             testing::HasSubstr("their data could replace later writes")));
+}
+
 TEST_F(ForcedRecoveryTest, MissedReplicaThatHasRebootedProvesNothing) {
   StubTarget& replacement = replace_first_replica();
   force_recovery({second, &replacement});
@@ -186,6 +198,34 @@ TEST_F(ForcedRecoveryTest, NewerVolumeRecordOfAMissedReplicaProvesTheMetadataSta
   start_targets({second, &replacement});
   expect_second_recovery_to_restore_limit();
 }
+
+// The parameter says whether the evicted replica has the last vote and the install of its rejoin.
+class SingleReplicaEpochTest : public ForcedRecoveryTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SingleReplicaEpochTest, VolumeChangeThatOnlyTheMissedReplicaStoredIsKept) {
+  start(3);
+  StubTarget& voter = *std::ranges::find(targets, 0, &StubTarget::count_replicas);
+  first->crash();
+  simulation.run_for(1s);
+  expect_admin(kSetLimitCommand);
+  // The state after an epoch without a replacement replica: the third target has stored only its votes.
+  voter.drives[0].replicas.clear();
+  voter.volumes.clear();
+  second->drives[0].replicas.begin()->second.mutable_active_record()->mutable_replicas()->RemoveLast();
+  if (GetParam()) {
+    first->metadata_revision = second->metadata_revision;
+    first->drives[0].replicas.begin()->second.set_installed_epoch(get_group().epoch() + 1);
+  }
+  crash_manager(0);
+  first->start();
+  force_recovery({second});
+  EXPECT_THAT(get_status().problems(), testing::Contains(testing::Property(
+                                           &pb::Problem::wait_cause, pb::WAIT_CAUSE_INCOMPLETE_RECOVERY)));
+  start_targets({second});
+  expect_second_recovery_to_restore_limit();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachRejoinState, SingleReplicaEpochTest, testing::Bool());
 
 TEST_F(ForcedRecoveryTest, NewerReservationOfAMissedReplicaProvesTheMetadataStale) {
   StubTarget& replacement = replace_first_replica();
