@@ -79,10 +79,17 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
   }
   io_state_.written_blocks.invalidate_range(range);
   VersionedWrite write(range, data);
-  if (!has_exclusive_token())
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, range.segment));
-  write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
-  for (;;) {
+  std::optional<WriteOrder::Entry> order_entry;
+  for (bool needs_version = true;;) {
+    if (needs_version) {
+      if (!has_exclusive_token())
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, range.segment));
+      if (order_entry && order_entry->may_be_overwritten())
+        co_return Status(ErrorCode::kDataLoss,
+                         "a block was lost during overlapping writes; repeat the write");
+      order_entry.emplace(write_order_, range);
+      write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
+    }
     if (!rollback_guard_.admits_io())
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     const EpochContext context(io, *group_);
@@ -94,9 +101,16 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
       status = co_await repair_superseded_write(context, range);
     }
     if (status.is_ok()) acknowledge_write(context, write, rollback_guard_);
-    // R5: a salvage has marked a block as lost above this token, so later writes need a new one.
-    if (status.get_code() == ErrorCode::kDataLoss) last_exclusive_version_.minor = kMaxSequence;
-    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+    // R5: a lost block refuses a token of an earlier epoch, so later writes need a new one.
+    const uint64_t token = write.runs.front().version.major;
+    const bool is_token_refused =
+        status.get_code() == ErrorCode::kDataLoss && get_token_epoch(token) < context.members.epoch;
+    if (is_token_refused && token == last_exclusive_version_.major)
+      last_exclusive_version_.minor = kMaxSequence;
+    // C2: two versions of a write with none between them take effect as one. A partial write has lost its
+    // base.
+    needs_version = is_token_refused && needs_local_lock;
+    if (!needs_version && status.get_code() != ErrorCode::kStaleEpoch) co_return status;
     mark_coverage("client_write_crosses_epoch");
   }
 }

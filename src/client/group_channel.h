@@ -6,6 +6,7 @@
 #include "client/locked_writer.h"
 #include "client/read_repair.h"
 #include "client/shared_writer.h"
+#include "client/write_order.h"
 
 namespace twinblock {
 
@@ -44,6 +45,7 @@ class GroupChannel {
   AttachmentIoState& io_state_;
   std::shared_ptr<MirrorGroup> group_;
   Version last_exclusive_version_;
+  WriteOrder write_order_;
   LocalBlockLocks local_locks_;
   RollbackGuard rollback_guard_;
   TokenSource tokens_;

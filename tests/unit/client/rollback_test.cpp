@@ -41,6 +41,15 @@ class RollbackTest : public ClientTest {
     }
   }
 
+  void restore_mirrors_and_salvage() {
+    restart_mirrors({0, 1});
+    simulation_.run_for(5s);
+    pb::AdminRequest request;
+    request.mutable_salvage_volume()->set_name("data");
+    run_admin(request);
+    wait_until_healthy();
+  }
+
   ErrorCode get_read_result(Client& client, uint64_t offset_bytes = 0) {
     read_bytes(client, offset_bytes);
     return statuses_.back()->get_code();
@@ -184,15 +193,53 @@ TEST_F(RollbackTest, AcceptsRestoredMirrorsAfterASalvage) {
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
   simulation_.run_for(5s);
   client.process.pause();
-  restart_mirrors({0, 1});
-  simulation_.run_for(5s);
-  pb::AdminRequest request;
-  request.mutable_salvage_volume()->set_name("data");
-  run_admin(request);
-  wait_until_healthy();
+  restore_mirrors_and_salvage();
   client.process.resume();
   EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
   EXPECT_EQ(write_bytes(client, 0, make_bytes(3)), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(3));
+}
+
+// C2: block 0 becomes lost after a write has taken its version.
+class LostBlockWriteTest : public RollbackTest {
+ protected:
+  Client& attach_partitioned_writer() {
+    Client& client = attach(kExclusive, 10min);
+    take_images();
+    EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+    simulation_.run_for(5s);
+    for (const Target& target : targets_) fabric_.partition(client.process, target.process);
+    return client;
+  }
+
+  void lose_blocks_and_heal_partition(Client& client) {
+    simulation_.run_for(1ms);
+    client.process.pause();
+    restore_mirrors_and_salvage();
+    fabric_.heal();
+    client.process.resume();
+  }
+};
+
+TEST_F(LostBlockWriteTest, ReplacesTheBlockWithANewVersion) {
+  Client& client = attach_partitioned_writer();
+  const PendingStatus& write = start_io(client.volume->write(0, make_bytes(2)));
+  const PendingStatus& discard = start_io(client.volume->write_zeroes(kBlockSize, kBlockSize));
+  lose_blocks_and_heal_partition(client);
+  EXPECT_EQ(wait_for(write), ErrorCode::kOk);
+  EXPECT_EQ(wait_for(discard), ErrorCode::kOk);
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(2));
+  EXPECT_TRUE(read_bytes(client, kBlockSize) == make_bytes(0));
+}
+
+// A reader may have seen both writes in order, so the earlier one must not take effect again.
+TEST_F(LostBlockWriteTest, KeepsItsVersionAfterAnOverlappingWrite) {
+  Client& client = attach_partitioned_writer();
+  const PendingStatus& earlier = start_io(client.volume->write(0, make_bytes(2)));
+  const PendingStatus& later = start_io(client.volume->write(0, make_bytes(3)));
+  lose_blocks_and_heal_partition(client);
+  EXPECT_EQ(wait_for(earlier), ErrorCode::kDataLoss);
+  EXPECT_EQ(wait_for(later), ErrorCode::kOk);
   EXPECT_TRUE(read_bytes(client, 0) == make_bytes(3));
 }
 

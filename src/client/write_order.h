@@ -1,0 +1,42 @@
+#pragma once
+
+#include "client/block_write.h"
+#include "io/synchronization.h"
+
+namespace twinblock {
+
+// The writes in flight of an exclusive attachment to one group, in the order of their versions.
+class WriteOrder {
+ public:
+  // Construct it when the write takes its version.
+  class Entry : public AutoUnlinkHook {
+   public:
+    Entry(WriteOrder& order, const BlockRange& range) : order_(order), range_(range) {
+      order.entries_.push_back(*this);
+    }
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    // Writes mostly end in order, so this visits few entries.
+    ~Entry() {
+      for (auto earlier = order_.entries_.begin(); &*earlier != this; ++earlier)
+        earlier->has_ended_overwrite_ |= is_overlapping(range_, earlier->range_);
+    }
+
+    // Whether an overlapping write, ended or not, has taken a higher version.
+    bool may_be_overwritten() const {
+      return has_ended_overwrite_ ||
+             std::any_of(std::next(order_.entries_.iterator_to(*this)), order_.entries_.cend(),
+                         [this](const Entry& later) { return is_overlapping(range_, later.range_); });
+    }
+
+   private:
+    WriteOrder& order_;
+    BlockRange range_;
+    bool has_ended_overwrite_ = false;
+  };
+
+ private:
+  IntrusiveList<Entry> entries_;
+};
+
+}  // namespace twinblock
