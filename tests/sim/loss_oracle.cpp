@@ -183,9 +183,9 @@ bool LossOracle::may_fail_write(const history::Operation& operation) const {
   if (block == nullptr) return false;
   const bool reads_block = operation.sector_mask != history::kAllSectors ||
                            operation.kind == history::OperationKind::kCompareAndWrite;
-  // A lost block also refuses a whole-block write with an earlier token, and C2 forbids a new version.
-  return damage_.has_ever_lost_commits(block->segment.group_id) || may_be_unreadable(*block) ||
-         (reads_block && (may_await_repair(*block) || torn_blocks_.contains(*block)));
+  return damage_.has_ever_lost_commits(block->segment.group_id) ||
+         (reads_block &&
+          (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
 }
 
 bool LossOracle::may_be_refused(GroupId group_id) const {
@@ -264,9 +264,7 @@ bool LossOracle::has_failed(const TargetNode& target) const {
   return target.is_destroyed || damage_.has_lost_drive(target);
 }
 
-bool LossOracle::may_lack_majority() const {
-  const auto failed_count =
-      std::ranges::count_if(cluster_.targets, std::bind_front(&LossOracle::has_failed, this));
+ptrdiff_t LossOracle::get_min_voter_count() const {
   // Absent targets lose their vote, down to three voters. A recovery keeps only those that it has reached.
   const int minimum_count = damage_.is_metadata_replaced() ? 1 : 3;
   const pb::StoredVoters voters = damage_.get_stored_voters();
@@ -274,26 +272,39 @@ bool LossOracle::may_lack_majority() const {
   for (const int count : {voters.names_size(), voters.next_names_size()}) {
     if (count > 0) voter_count = std::min<ptrdiff_t>(voter_count, std::max(count, minimum_count));
   }
-  return 2 * failed_count >= voter_count;
+  return voter_count;
+}
+
+bool LossOracle::may_lack_majority() const {
+  const auto failed_count =
+      std::ranges::count_if(cluster_.targets, std::bind_front(&LossOracle::has_failed, this));
+  return 2 * failed_count >= get_min_voter_count();
 }
 
 bool LossOracle::may_doubt_metadata() const {
-  const auto has_only_lost_power = [this](const TargetNode& target) {
-    return damage_.has_lost_power(target) && !has_failed(target);
-  };
   // The target of a clone that the manager has accepted has lost a drive too, once the clone is removed.
-  const auto is_removed_clone = [this](const auto& entry) {
-    if (!entry.first.starts_with("drive/")) return false;
-    const pb::StoredDrive drive = damage_.get_stored_drive(entry.first.substr(entry.first.find('/') + 1));
-    const TargetNode& target = *std::ranges::find(cluster_.targets, drive.target_name(), &Node::get_name);
-    return std::ranges::count(target.disks, drive.path(), &Disk::get_path) == 0;
+  const auto has_accepted_clone = [this](const TargetNode& target) {
+    return std::ranges::any_of(cluster_.metadata.content, [&](const auto& entry) {
+      if (!entry.first.starts_with("drive/")) return false;
+      const pb::StoredDrive drive = damage_.get_stored_drive(entry.first.substr(entry.first.find('/') + 1));
+      return drive.target_name() == target.get_name() &&
+             std::ranges::count(target.disks, drive.path(), &Disk::get_path) == 0;
+    });
   };
-  if (std::ranges::any_of(cluster_.metadata.content, is_removed_clone) &&
-      std::ranges::any_of(cluster_.targets, std::bind_front(&DamageLog::has_lost_power, &damage_)))
-    return true;
-  return may_lack_majority() ||
-         (std::ranges::any_of(cluster_.targets, std::bind_front(&LossOracle::has_failed, this)) &&
-          std::ranges::any_of(cluster_.targets, has_only_lost_power));
+  if (may_lack_majority()) return true;
+  ptrdiff_t failed_count = 0;
+  bool has_intact_target_lost_power = false;
+  for (const TargetNode& target : cluster_.targets) {
+    if (has_failed(target) || (!target.extra_disk && has_accepted_clone(target))) {
+      ++failed_count;
+    } else {
+      has_intact_target_lost_power |= damage_.has_lost_power(target);
+    }
+  }
+  // A reboot of the failed targets alone explains the wait only if the others are no majority.
+  return (failed_count > 0 && has_intact_target_lost_power) ||
+         (2 * failed_count >= get_min_voter_count() &&
+          std::ranges::any_of(cluster_.targets, std::bind_front(&DamageLog::has_lost_power, &damage_)));
 }
 
 bool LossOracle::may_doubt_proposal() const {

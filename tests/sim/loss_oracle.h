@@ -15,8 +15,8 @@ class LossOracle {
   void inspect_groups();
 
   bool may_be_unreadable(const BlockRange& block) const;
-  // The block may be lost, or the write needs content that may be unreadable now, or its attachment may
-  // refuse the group because a replica has lost commits (C5).
+  // The write needs the content of a block that may be unreadable now, or its attachment may refuse the group
+  // because a replica has lost commits (C5).
   bool may_fail_write(const history::Operation& operation) const;
   // C5: a replica has gone backwards, and its merge source may have been damaged.
   bool may_be_refused(GroupId group_id) const;
@@ -79,6 +79,7 @@ class LossOracle {
   std::vector<pb::Replica> list_past_replicas(GroupId group_id) const;
   bool is_damaged_or_destroyed(const std::string& drive_uuid) const;
   bool has_failed(const TargetNode& target) const;
+  ptrdiff_t get_min_voter_count() const;
   const Disk* find_disk(const pb::Replica& replica);
   bool is_missing(GroupId group_id, const pb::Replica& replica);
   bool has_witnesses(GroupId group_id, const pb::Replica& replica) const;
