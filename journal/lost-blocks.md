@@ -60,3 +60,12 @@ finished. One `in_sync` copy now suffices.
 A write that an `in_sync` replica supersedes must repair its block if a `syncing` replica applied it, or salvage takes the
 lower version for current. The check trusted "superseded" from the `syncing` replica, which also answers that to a resend of
 the version that it has just applied. A review found it. The write now repairs whenever a replica is `syncing`.
+
+## An exclusive write with an old token
+
+The first whole-block write to a block with damaged metadata failed, because its token was older than the mark. The oracle
+briefly allowed that. The write now takes a new token and version, unless an overlapping write of its attachment has a higher
+one. No other attachment writes, so no version lies between the two. With such a write, a reader may have seen both in order,
+and a new version would bring the first back. A shared writer cannot rule that out, so it still fails.
+
+Renewing the token in every epoch was tried too. It misses writes in flight, and adds a round trip after each merge.

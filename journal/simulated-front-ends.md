@@ -75,6 +75,7 @@ The first row cannot be fixed completely; see [resent-writes.md](resent-writes.m
 - `f4_abort_on_failure` and `f3_socket_owner` changed none of 1,200 seeds when disabled. Other rules cover them, except for a kernel
   device and for a second state directory. With those simulated, 10 and 29 of 1,500 seeds fail.
 - A draining daemon consumes NVMe commands but only saves their bytes. Counting those as read gave three false reservation violations.
+  The next process does read the data of such a command, even while it drains too. Missing that gave a false G2 violation.
 - G5 first seemed inapplicable to hosts, whose requests wait for reconnects. Subtracting only that time found the 52 s stall.
 
 ## Sources and limits

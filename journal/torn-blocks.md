@@ -95,6 +95,11 @@ and causes no refusal. Marking each source that registered a torn block was too 
 6,891 seeds with last-commit faults, although the block had stayed listed. The mark now needs a reported rollback, an
 interrupted merge or a damaged map.
 
+## An unknown tail after a metadata recovery
+
+A recovery from a backup rebuilds the groups but keeps the drive records. The stored count of discarded commits then matched the
+drive's, so the replica lost its unknown tail and disproved an acknowledged write. The recovery now clears that count.
+
 ## Not solved
 
 
