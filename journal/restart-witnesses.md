@@ -62,3 +62,13 @@ operator then accepted them.
 Seed 709018605 (`--destroy-data`) at 2a55612 had the same root. A seal erased the counter of a host that never rebooted, and the seal was
 then lost with the metadata. A restored mirror therefore proved a damaged write unacknowledged. A seal no longer erases counters; at most
 16 files of one page each remain on tmpfs for a drive.
+
+## A rolled-back mirror as a source
+
+In seed 705015297 (`--destroy-data`) at 2a55612, commits were zeroed on both mirrors. The operator confirmed the one without a counter.
+The other, which its counter exposed, rejoined and dropped the only copy of an acknowledged write. The first change only withdrew that
+confirmation in the simulator. A rolled-back member is now a `syncing` source of a merge in which no member has a witness.
+
+The highest intact version is not always safe: an image from before the active epoch may hold a version that E5 has dropped, so it is
+no source. The group record marks the member, so that an interrupted merge or a salvage does not take it for complete. If it becomes
+unreachable, the confirmed drive serves alone, as it would if the mirror had been absent at the confirmation.

@@ -425,22 +425,13 @@ bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange&
   return true;
 }
 
-// Its own witness exposes lost commits, so it is no source for a replica that an operator has confirmed.
-bool DamageLog::is_rejected(const pb::Replica& replica, const BlockRange& block) const {
-  const GroupId group_id = block.segment.group_id;
-  const bool is_witnessed = has_witness(group_id, replica.drive_uuid());
-  return std::ranges::any_of(list_open_events(group_id, replica.drive_uuid()), [&](const Event* event) {
-    return event->has_lost_commits && (is_witnessed || event->witnessed_incarnation);
-  });
-}
-
 // Searches the epochs since the group was last whole, because the manager deletes the replicas of earlier
 // ones.
-bool DamageLog::has_former_copy(const BlockRange& block, bool is_operator_deciding) {
+bool DamageLog::has_former_copy(const BlockRange& block) {
   for (const auto& [epoch, record] : records_.at(block.segment.group_id) | std::views::reverse) {
     for (pb::Replica replica : record.replicas()) {
       replica.set_state(pb::REPLICA_STATE_SYNCING);  // It has missed the later writes.
-      if (!get_target(replica).is_destroyed && !(is_operator_deciding && is_rejected(replica, block)) &&
+      if (!get_target(replica).is_destroyed &&
           get_copy_state(replica.drive_uuid(), block) == CopyState::kCurrent &&
           has_newest_version(replica, block))
         return true;
@@ -459,7 +450,7 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
     if (is_operator_deciding && get_target(replica).is_destroyed) return false;
     const CopyState state = get_copy_state(replica.drive_uuid(), block);
     // The witness of another drive only makes the group wait, and the operator's command ends that wait.
-    if (is_operator_deciding && (state != CopyState::kCurrent || is_rejected(replica, block))) return false;
+    if (is_operator_deciding && state != CopyState::kCurrent) return false;
     const bool has_version =
         state == CopyState::kCurrent ||
         (state == CopyState::kDamaged && has_witnessed_version(replica.drive_uuid(), block));
@@ -468,7 +459,7 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
   const auto records = records_.find(block.segment.group_id);
   return records != records_.end() && std::ranges::any_of(reverted_uuids, hides_version) &&
          std::ranges::none_of(records->second.rbegin()->second.replicas(), has_copy_or_witness) &&
-         !has_former_copy(block, is_operator_deciding);
+         !has_former_copy(block);
 }
 
 std::set<std::string> DamageLog::list_undetectable_drives() {

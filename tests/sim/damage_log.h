@@ -134,8 +134,7 @@ class DamageLog {
   bool has_newest_version(const pb::Replica& replica, const BlockRange& block);
   bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
                         bool is_operator_deciding = false);
-  bool is_rejected(const pb::Replica& replica, const BlockRange& block) const;
-  bool has_former_copy(const BlockRange& block, bool is_operator_deciding);
+  bool has_former_copy(const BlockRange& block);
   bool is_metadata_change_lost();
   bool try_change(const std::function<void()>& change, const std::function<void()>& undo);
 

@@ -168,18 +168,43 @@ class EpochPlanner {
           add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
       }
     }
+    const bool is_member_absent = members_.size() < current_assignments_.size();
+    add_rolled_back_sources();
     if (members_.size() == 1) return record_.set_phase(pb::GROUP_PHASE_SERVING);
     for (pb::Replica& replica : *record_.mutable_replicas()) {
+      if (replica.is_rolled_back()) continue;
       const ReplicaAssignment& assignment = *group_.find_assignment(replica.drive_uuid());
       add_merge_source(assignment);
       // An unproven replica may have lost a write of which only an absent member has an intact copy.
-      const bool is_member_absent = members_.size() < current_assignments_.size();
       replica.set_has_unknown_tail(is_member_absent ? !is_proven(group_, assignment)
                                                     : has_unknown_tail(group_, assignment));
       replica.set_is_unproven(!is_proven(group_, assignment));
       replica.set_has_damaged_map(
           assignment.stored->is_damaged() ||
           (assignment.replica->has_damaged_map() && !assignment.stored->is_copy_complete()));
+    }
+  }
+
+  // E4: a member without a witness may have lost a write that a rolled-back one has retained. An image from
+  // before the active epoch is no source: it has no such write, and may hold versions that were dropped
+  // since.
+  void add_rolled_back_sources() {
+    const auto is_witnessed_member = [&](const Drive* drive) {
+      return is_witnessed(*drive,
+                          get_serving_incarnation(group_, *group_.find_assignment(drive->get_uuid())));
+    };
+    if (group_.get_active().phase() == pb::GROUP_PHASE_SALVAGING ||
+        std::ranges::any_of(members_, is_witnessed_member))
+      return;
+    for (const ReplicaAssignment* assignment : current_assignments_) {
+      if (!assignment->has_lost_commits() || assignment->lacks_install_record ||
+          assignment->stored->is_damaged() || !assignment->drive->is_reachable())
+        continue;
+      pb::Replica* replica = add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
+      if (replica == nullptr) continue;
+      replica->set_is_rolled_back(true);
+      replica->set_has_unknown_tail(true);
+      replica->set_is_unproven(true);
     }
   }
 
@@ -287,7 +312,7 @@ class EpochPlanner {
   void describe_returned_replicas() {
     for (pb::Replica& replica : *record_.mutable_replicas()) {
       const ReplicaAssignment* assignment = group_.find_assignment(replica.drive_uuid());
-      if (is_in_sync(replica) || assignment == nullptr || assignment->stored->is_rolled_back() ||
+      if (is_in_sync(replica) || assignment == nullptr || assignment->has_lost_commits() ||
           get_missing_proof(group_, *assignment) != pb::WAIT_CAUSE_NONE) {
         continue;
       }
@@ -371,7 +396,7 @@ class EpochPlanner {
     source.set_complete_through_epoch(get_trust(group_, assignment) == Trust::kComplete
                                           ? record_.epoch() - 1
                                           : assignment.stored->complete_through_epoch());
-    if (assignment.stored->is_rolled_back() || assignment.stored->is_damaged()) return;
+    if (assignment.has_lost_commits() || assignment.stored->is_damaged()) return;
     if (assignment.replica == nullptr) {
       // An epoch with one replica has no write to receive. It may drop an unsettled version, so it does not
       // count towards `complete_through_epoch`.

@@ -276,9 +276,10 @@ void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& in
     }
     state_.wake_group(*group);
     if (!is_rule_enabled(ProtocolRule::kE4Rollback)) continue;
+    assignment.lacks_install_record = lacks_active_epoch(*group, reports);
     const bool is_rolled_back =
         assignment.replica != nullptr &&
-        (lacks_active_epoch(*group, reports) ||
+        (assignment.lacks_install_record ||
          (!group->is_served_alone() &&
           has_reverted_commits(*group, assignment, get_serving_incarnation(*group, assignment))));
     rolled_back_count += is_rolled_back ? 1 : 0;

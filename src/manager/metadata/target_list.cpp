@@ -15,7 +15,7 @@ pb::RequiredProof get_required_proof(const Group& group) {
   bool has_rolled_back_replica = false;
   pb::RequiredProof proof = pb::REQUIRED_PROOF_SALVAGE;
   for (const ReplicaAssignment& assignment : group.assignments) {
-    has_rolled_back_replica |= assignment.stored->is_rolled_back();
+    has_rolled_back_replica |= assignment.has_lost_commits();
     if (!group.is_eligible(assignment)) continue;
     // A merge with the rolled-back replica must not prove this one.
     proof = std::min(

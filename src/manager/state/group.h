@@ -33,6 +33,7 @@ struct ReplicaAssignment {
   // R8: it left as a complete, running member that the group did not need, so it can repair nothing more.
   bool is_superfluous = false;
   bool has_displaced_member = false;  // It joined in place of another drive of its target.
+  bool lacks_install_record = false;  // Of the epoch that was active at its last registration.
 
   // It is reachable and has stayed up since the active epoch named it.
   bool is_running() const {
@@ -40,9 +41,13 @@ struct ReplicaAssignment {
            drive->stored->incarnation() == replica->incarnation() && !stored->is_damaged() &&
            !stored->is_rolled_back();
   }
+  // It has lost commits, in the active epoch or before the active merge epoch.
+  bool has_lost_commits() const {
+    return stored->is_rolled_back() || (replica != nullptr && replica->is_rolled_back());
+  }
   // It has received every write of the active epoch, and can supply them in a merge.
   bool is_merge_source() const {
-    return replica != nullptr && !stored->is_rolled_back() && (is_in_sync(*replica) || !stored->is_damaged());
+    return replica != nullptr && !has_lost_commits() && (is_in_sync(*replica) || !stored->is_damaged());
   }
 };
 

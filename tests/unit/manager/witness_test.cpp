@@ -326,6 +326,35 @@ TEST_F(WitnessTest, RollbackStaysKnownWhenItsIncarnationLeavesTheHistory) {
   EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
 }
 
+TEST_F(WitnessTest, ConfirmedReplicaMergesFromItsRolledBackMirror) {
+  start_copies();
+  const uint32_t join_epoch = get_group().replicas(1).join_epoch();
+  const StubDrive image = second->drives[0];
+  stop_replicas(&StubTarget::crash, 2);
+  first->lose_power();
+  second->drives[0] = image;
+  first->start();
+  second->start();
+  ASSERT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  expect_admin("confirm_drives {}");
+  for (const bool is_interrupted : {false, true}) {
+    if (is_interrupted) {
+      stop_replicas(&StubTarget::crash);
+      first->start();
+      second->start();
+    }
+    simulation.run_for(20s);
+    const pb::GroupRecord group = get_group();
+    ASSERT_EQ(group.phase(), pb::GROUP_PHASE_MERGING) << is_interrupted;
+    EXPECT_EQ(group.replicas(1).target_name(), second->name);
+    EXPECT_EQ(group.replicas(1).state(), pb::REPLICA_STATE_SYNCING);
+    EXPECT_EQ(group.replicas(1).join_epoch(), join_epoch);
+    EXPECT_TRUE(group.replicas(1).has_unknown_tail());
+  }
+  EXPECT_TRUE(complete_copies());
+  EXPECT_GT(get_group().replicas(1).join_epoch(), join_epoch);
+}
+
 TEST_F(WitnessTest, RegistrationExposesALaterRestore) {
   start_copies();
   const StubDrive image = first->drives[0];
