@@ -116,20 +116,30 @@ bool LossOracle::lacks_mirrored_data(const BlockRange& block) {
 
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
   const GroupId group_id{record.group_id()};
+  if (record.phase() == pb::GROUP_PHASE_MERGING) {
+    merge_end_times_ns_[group_id] = history::kNever;
+  } else if (const auto entry = merge_end_times_ns_.find(group_id); entry != merge_end_times_ns_.end()) {
+    entry->second = std::min(entry->second, context_.get_time_ns());
+  }
   std::vector<const Disk*> disks;
   bool are_all_damaged = true;
+  bool has_faultless_drive = false;
   for (const pb::Replica& replica : record.replicas()) {
     if (!is_in_sync(replica) || is_missing(group_id, replica)) continue;
     const Disk* disk = find_disk(replica);
     const bool is_damaged = damage_.has_damage(replica.drive_uuid());
-    if (!is_damaged && disk->statistics.torn_write_count == 0 && !may_have_omitted_blocks(group_id, replica))
-      return;
+    if (!is_damaged && disk->statistics.torn_write_count == 0) {
+      if (!may_have_omitted_blocks(group_id, replica)) return;
+      has_faultless_drive = true;
+    }
     if (has_unknown_tail(group_id, replica) && is_damaged) continue;
     are_all_damaged &= is_damaged;
     disks.push_back(disk);
   }
   if (disks.empty()) return record_group_loss(group_id);
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
+    // Corruption explains only the block that it hit.
+    if (has_faultless_drive && !scenario_.has_small_drives && !damage_.was_corrupted(block)) continue;
     std::set<std::optional<Version>> damaged_versions;
     size_t intact_count = 0;
     bool has_reliable_copy = false;
@@ -188,12 +198,26 @@ bool LossOracle::may_fail_write(const history::Operation& operation) const {
           (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
 }
 
-bool LossOracle::may_be_refused(GroupId group_id) const {
+bool LossOracle::may_be_refused(const history::Operation& operation, GroupId group_id) const {
+  const auto merge_time = merge_end_times_ns_.find(group_id);
+  if (merge_time == merge_end_times_ns_.end()) return false;
+  // A later attachment has seen no commit that the merge lost.
+  const auto precedes_merge = [&](const history::Operation& other) {
+    return other.volume_id == operation.volume_id && other.attachment_id == operation.attachment_id &&
+           other.invoke_ns < merge_time->second;
+  };
+  const pb::GroupRecord record = get_record(group_id);
+  const auto is_damaged_source = [&](const pb::Replica& replica) {
+    return damage_.has_damage(replica.drive_uuid()) &&
+           std::ranges::any_of(record.recent_merge_sources(), [&](const pb::MergeSource& source) {
+             return source.damaged_commit_sequence() != 0 && source.incarnation() == replica.incarnation();
+           });
+  };
   return damage_.has_ever_lost_commits(group_id) &&
          std::ranges::any_of(damage_.list_blocks(group_id),
                              std::bind_front(&DamageLog::was_corrupted, &damage_)) &&
-         std::ranges::any_of(get_record(group_id).recent_merge_sources(),
-                             &pb::MergeSource::damaged_commit_sequence);
+         std::ranges::any_of(list_past_replicas(group_id), is_damaged_source) &&
+         std::ranges::any_of(context_.get_operations(), precedes_merge);
 }
 
 bool LossOracle::may_hide_epoch(GroupId group_id) {

@@ -8,8 +8,8 @@ namespace twinblock::sim {
 // operator. It never excuses wrong data.
 class LossOracle {
  public:
-  LossOracle(Cluster& cluster, DamageLog& damage, const Scenario& scenario)
-      : cluster_(cluster), damage_(damage), scenario_(scenario) {}
+  LossOracle(RunContext& context, Cluster& cluster, DamageLog& damage, const Scenario& scenario)
+      : context_(context), cluster_(cluster), damage_(damage), scenario_(scenario) {}
 
   // Notes the blocks that no in_sync replica holds intact. Call it after each damage and each new epoch.
   void inspect_groups();
@@ -18,8 +18,9 @@ class LossOracle {
   // The write needs the content of a block that may be unreadable now, or its attachment may refuse the group
   // because a replica has lost commits (C5).
   bool may_fail_write(const history::Operation& operation) const;
-  // C5: a replica has gone backwards, and its merge source may have been damaged.
-  bool may_be_refused(GroupId group_id) const;
+  // C5: a replica has gone backwards, a fault has damaged a merge source, and the attachment predates the
+  // merge.
+  bool may_be_refused(const history::Operation& operation, GroupId group_id) const;
   // Only a former replica may have it intact.
   bool may_await_repair(const BlockRange& block) const { return damaged_blocks_.contains(block); }
   // The members hold different data, and one of them is damaged or restored.
@@ -90,6 +91,7 @@ class LossOracle {
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
   void inspect_group(const pb::GroupRecord& record);
 
+  RunContext& context_;
   Cluster& cluster_;
   DamageLog& damage_;
   const Scenario& scenario_;
@@ -100,6 +102,7 @@ class LossOracle {
   // For each damaged version, the other drives that held it intact and settled, and can therefore repair it.
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
   std::set<BlockRange> torn_blocks_;
+  std::map<GroupId, int64_t> merge_end_times_ns_;  // Of the last merge; history::kNever until it ends.
   bool are_torn_blocks_allowed_ = false;
 };
 

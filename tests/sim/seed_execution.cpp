@@ -199,7 +199,7 @@ class SeedExecution {
       if (operation.outcome != history::Outcome::kFailed || operation.response_ns < start_ns) continue;
       const BlockRange* block = damage_.find_block(operation);
       if (block != nullptr &&
-          (oracle_.may_be_unreadable(*block) || oracle_.may_be_refused(block->segment.group_id)))
+          (oracle_.may_be_unreadable(*block) || oracle_.may_be_refused(operation, block->segment.group_id)))
         invoke_times.insert(operation.invoke_ns);
     }
     return invoke_times.size();
@@ -417,7 +417,7 @@ class SeedExecution {
   Cluster cluster_{context_};
   ActiveRecords active_records_;
   DamageLog damage_{context_, cluster_, active_records_};
-  LossOracle oracle_{cluster_, damage_, scenario_};
+  LossOracle oracle_{context_, cluster_, damage_, scenario_};
   SimulatedOperator operator_{context_, cluster_, damage_, oracle_};
   WriteAudit audit_{context_, cluster_, active_records_, damage_};
   WireMonitor monitor_{context_, audit_};
