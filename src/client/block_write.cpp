@@ -39,6 +39,11 @@ Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& bl
   return apply_update(update, block) ? ErrorCode::kOk : ErrorCode::kMiscompare;
 }
 
+bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base) {
+  return (base.runs.empty() || !base.runs.front().has_data()) &&
+         std::ranges::equal(update.expected, update.data);
+}
+
 Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range) {
   mark_coverage("client_superseded_write_repair");
   const Status status = co_await repair_blocks(context, range, false);

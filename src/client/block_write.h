@@ -32,6 +32,9 @@ struct BlockUpdate {
 bool apply_update(const BlockUpdate& update, MutableByteSpan block);
 // Sets `block` to `base` with the update applied. Fails with kMiscompare or kDataLoss.
 Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& block);
+// Whether a compare-and-write that has matched `base` would only allocate a block for its zeros. It then
+// needs no write: the grant of its read already stops earlier failed writes (T6).
+bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base);
 
 // Whether an in_sync replica may hold a higher version than the one that a syncing replica has just applied.
 // Salvage would take the lower one for current (R5), so the write must first repair its range.

@@ -130,6 +130,7 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
     RunBuffer base;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, update.range, kind, base));
     TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
+    if (is_redundant_zero_update(update, base)) co_return Status();
   } else {
     mark_coverage("client_cached_base");
   }

@@ -162,6 +162,7 @@ Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& 
       if (sent) mark_coverage("l4_redo");
       sent = {base_version, {base_version.major, read.token}};  // L2
       TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
+      if (is_redundant_zero_update(update, read.content)) co_return Status();
     }
 
     VersionedWrite write(update.range, sent->block);

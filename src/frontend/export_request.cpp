@@ -31,6 +31,7 @@ using Kind = WriteRecord::Kind;
 using Operation = OperationGate::Operation;
 
 constexpr Duration kTimeoutTick = 250ms;
+constexpr size_t kRewriteBatchBlockCount = 256;
 
 ByteSpan get_zeros(size_t size_bytes) {
   static const std::vector<std::byte> kZeros(ExportRequest::kZeroChunkBytes);
@@ -56,6 +57,10 @@ uint32_t ExportRequest::Write::compute_checksum(const ByteRange& part) const {
   const uint32_t data_checksum =
       hash_bytes(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
   return expected.empty() ? data_checksum : data_checksum ^ std::rotl(hash_bytes(expected), 1);
+}
+
+ByteSpan ExportRequest::Write::get_content(uint64_t position, size_t size_bytes) const {
+  return data.empty() ? get_zeros(size_bytes) : data.subspan(position, size_bytes);
 }
 
 ExportRequest::ExportRequest(ExportSession& session, uint64_t tag)
@@ -278,6 +283,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
     }
   } else if (is_compared) {
     status = co_await compare_content(write);
+    if (status.is_ok()) status = co_await rewrite_equal_content(write);
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
@@ -322,11 +328,32 @@ Task<Status> ExportRequest::compare_content(const Write& write) {
     stored.resize(std::min(write.range.size_bytes - position, kZeroChunkBytes));
     TWINBLOCK_CO_RETURN_IF_ERROR(
         co_await export_.attachment_->read(write.range.offset_bytes + position, stored));
-    const ByteSpan expected =
-        write.data.empty() ? get_zeros(stored.size()) : write.data.subspan(position, stored.size());
-    if (!std::ranges::equal(stored, expected)) co_return ErrorCode::kMiscompare;
+    if (!std::ranges::equal(stored, write.get_content(position, stored.size())))
+      co_return ErrorCode::kMiscompare;
   }
   co_return {};
+}
+
+// A read cannot acknowledge a write: it stops no failed write that is still in the network (T6), and needs no
+// write access. An unconditional write could replace another node's data, so each block is a
+// compare-and-write.
+Task<Status> ExportRequest::rewrite_equal_content(const Write& write) {
+  const ByteRange& range = write.range;
+  Status first_error;
+  TaskScope tasks(export_.environment_);
+  for (uint64_t position = 0; position < range.size_bytes && first_error.is_ok();) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(range));
+    for (size_t count = 0; count < kRewriteBatchBlockCount && position < range.size_bytes; ++count) {
+      const uint64_t offset_bytes = range.offset_bytes + position;
+      const size_t size_bytes = std::min(range.size_bytes - position, kBlockSize - offset_bytes % kBlockSize);
+      const ByteSpan content = write.get_content(position, size_bytes);
+      tasks.spawn(store_first_error(export_.attachment_->compare_and_write(offset_bytes, content, content),
+                                    first_error));
+      position += size_bytes;
+    }
+    co_await tasks.wait_for_all();
+  }
+  co_return first_error;
 }
 
 // A resend on one NBD connection can be read before the end of the connection that has its original.

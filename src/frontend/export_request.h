@@ -49,6 +49,8 @@ class ExportRequest {
 
     // Precondition: `range` contains `part`.
     uint32_t compute_checksum(const ByteRange& part) const;
+    // `position` is relative to `range`. Precondition: size_bytes <= kZeroChunkBytes.
+    ByteSpan get_content(uint64_t position, size_t size_bytes) const;
   };
 
   Status check_write(const ByteRange& range) const;
@@ -64,6 +66,7 @@ class ExportRequest {
   Task<Status> apply_write(const Write& write);
   Task<Status> write_zero_chunks(ByteRange range);
   Task<Status> compare_content(const Write& write);
+  Task<Status> rewrite_equal_content(const Write& write);
 
   void close_lost_sessions(const Write& write) const;
   WriteTable::Entries find_originals(const Write& write) const;

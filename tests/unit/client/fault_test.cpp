@@ -63,6 +63,28 @@ TEST_F(ClientTest, FailedWriteInTheNetworkDoesNotOverwriteALaterPartialWrite) {
   EXPECT_TRUE(read_bytes(fast, 0, kSectorSize) == make_bytes(2, kSectorSize));
 }
 
+// F5 acknowledges a repeated discard in this way.
+TEST_F(ClientTest, CompareAndWriteOfZerosStopsAFailedWriteAndAllocatesNothing) {
+  Client& slow = attach(kShared, 50ms);
+  Client& fast = attach(kShared);
+  const PendingStatus& status = start_io(slow.volume->write(0, make_bytes(1)));
+  simulation_.run_until([this] { return count_requests(Opcode::kWrite) == 2; });
+  for (const Target& target : targets_) fabric_.stall_connections(slow.process, target.process, 200ms);
+  ASSERT_EQ(wait_for(status), ErrorCode::kTimeout);
+  const std::vector<std::byte> zeros(kBlockSize);
+  ASSERT_EQ(wait_for(start_io(fast.volume->compare_and_write(0, zeros, zeros))), ErrorCode::kOk);
+  simulation_.run_for(3s);
+  EXPECT_TRUE(std::ranges::equal(read_bytes(fast, 0, kBlockSize), zeros));
+  EXPECT_EQ(count_requests(Opcode::kLockedWrite), 0);
+}
+
+TEST_F(ClientTest, ExclusiveCompareAndWriteOfZerosAllocatesNothing) {
+  Client& client = attach(kExclusive);
+  const std::vector<std::byte> zeros(kBlockSize);
+  EXPECT_EQ(wait_for(start_io(client.volume->compare_and_write(0, zeros, zeros))), ErrorCode::kOk);
+  EXPECT_EQ(count_requests(Opcode::kWrite), 0);
+}
+
 // R5: salvage would take the lower version for current if it stayed on the syncing replica.
 TEST_F(ClientTest, ResentWriteThatIsSupersededEverywhereRepairsASyncingReplica) {
   Target& survivor = get_replica_target(0);

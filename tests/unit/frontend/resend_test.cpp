@@ -386,10 +386,38 @@ TEST_F(ResendTest, ResendToASharedVolumeSucceedsOnlyIfItChangesNothing) {
   write_bytes(*first, old_block);
   reconnect();
   EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kOk);
+  EXPECT_EQ(volume->started_write_count, 2);
   reconnect();
   std::ranges::copy(new_block, volume->content.begin());
   expect_refused_write();
-  EXPECT_EQ(volume->started_write_count, 1);
+  EXPECT_EQ(volume->started_write_count, 2);
+}
+
+TEST_F(ResendTest, EqualWriteFailsIfAccessEndsDuringItsComparison) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  reconnect();
+  write_bytes(*first, old_block);
+  reconnect();
+  volume->latency = 1s;
+  std::optional<ErrorCode> result;
+  TaskScope resend(process);
+  resend.spawn(store_value(start_write(*first, old_block), result));
+  simulation.run_for(500ms);
+  ++volume->access_generation;
+  run(resend.wait_for_all());
+  EXPECT_EQ(result, ErrorCode::kReservationConflict);
+}
+
+TEST_F(ResendTest, UnalignedEqualWriteRewritesEachOfItsBlocks) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  reconnect();
+  const std::vector<std::byte> data = make_random_bytes(2 * kBlockSize);
+  write_bytes(*first, data, kSectorSize);
+  reconnect();
+  volume->started_write_count = 0;
+  EXPECT_EQ(write_bytes(*first, data, kSectorSize), ErrorCode::kOk);
+  EXPECT_EQ(volume->started_write_count, 3);
+  EXPECT_TRUE(contains_bytes(kSectorSize, data));
 }
 
 TEST_F(ResendTest, EqualWriteThatChangesNothingLeavesTheRecordForTheResend) {
