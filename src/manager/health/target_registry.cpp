@@ -247,6 +247,10 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   outbox_.get_update(shard);
   outbox_.send_revocations(shard);
   detector_.handle_registration(shard);
+  // may_originals_serve() also depends on the addresses of shards that hold no replica of the group.
+  for (const GroupId group_id : state_.incomplete_groups) {
+    if (Group& group = state_.groups.at(group_id); group.may_serve_elsewhere) state_.wake_group(group);
+  }
 }
 
 void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& registration) {

@@ -203,6 +203,23 @@ TEST_F(WitnessTest, RebootedMirrorsThatExchangedTheirAddressesMerge) {
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(WitnessTest, MovedMirrorsMergeWhenAnotherTargetRegistersAtAPreviousAddress) {
+  start_copies();
+  StubTarget& other = *std::ranges::find_if(
+      targets, [this](const StubTarget& target) { return &target != first && &target != second; });
+  stop_replicas(&StubTarget::lose_power);
+  other.crash();
+  other.drives.clear();  // The return of a drive would wake the group.
+  other.address = std::exchange(first->address, "moved-" + first->address);
+  second->address = "moved-" + second->address;
+  first->start();
+  second->start();
+  ASSERT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  other.start();
+  simulation.run_for(5s);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+}
+
 TEST_F(WitnessTest, CloneOfAnEmptyDriveDoesNotRegisterFirstAfterAMetadataRecovery) {
   start_cluster(4);
   StubTarget& original = targets[0];
