@@ -95,6 +95,9 @@ and causes no refusal. Marking each source that registered a torn block was too 
 6,891 seeds with last-commit faults, although the block had stayed listed. The mark now needs a reported rollback, an
 interrupted merge or a damaged map.
 
+A mark on an incarnation that kept running was inherited by its next merge, so a client that had attached in between refused
+an intact group (1 seed). A completed merge now keeps its own entry, and clients ignore merges before their accepted epoch.
+
 ## An unknown tail after a metadata recovery
 
 A recovery from a backup rebuilds the groups but keeps the drive records. The stored count of discarded commits then matched the

@@ -148,7 +148,9 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
 void RollbackGuard::check_merge_sources() {
   for (KnownReplica& known : known_replicas_) {
     for (const pb::MergeSource& source : group_.get_recent_merge_sources()) {
-      if (source.incarnation() != known.history.incarnation) continue;
+      // A merge before accepted_epoch_ cannot have dropped a write that this node has seen since.
+      if (source.incarnation() != known.history.incarnation || Epoch{source.merge_epoch()} < accepted_epoch_)
+        continue;
       known.has_merged_intact = source.retained_commit_sequence() >= known.history.commit_sequence;
       known.has_gone_back |= !known.has_merged_intact;
       known.has_merged_damaged |= source.damaged_commit_sequence() != 0 &&

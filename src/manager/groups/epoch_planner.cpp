@@ -212,10 +212,16 @@ class EpochPlanner {
   void add_merge_source(const ReplicaAssignment& assignment) {
     auto& sources = *record_.mutable_recent_merge_sources();
     const uint64_t incarnation = get_serving_incarnation(group_, assignment);
-    // An interrupted merge is repeated.
-    const auto repeated = std::ranges::find(sources, incarnation, &pb::MergeSource::incarnation);
-    const uint64_t damaged_sequence = repeated == sources.end() ? 0 : repeated->damaged_commit_sequence();
-    if (repeated != sources.end()) sources.erase(repeated);
+    // A repeated merge inherits the damage of the interrupted one. The damage of a completed merge keeps its
+    // own entry, because it concerns only clients that have accepted no later epoch.
+    const auto previous =
+        std::ranges::find(sources.rbegin(), sources.rend(), incarnation, &pb::MergeSource::incarnation);
+    const bool is_first_attempt = group_.get_active().phase() == pb::GROUP_PHASE_SERVING;
+    uint64_t damaged_sequence = 0;
+    if (previous != sources.rend() && (!is_first_attempt || previous->damaged_commit_sequence() == 0)) {
+      damaged_sequence = previous->damaged_commit_sequence();
+      sources.erase(std::prev(previous.base()));
+    }
     if (sources.size() >= kMaxRecentMergeSourceCount) {
       record_.set_last_unlisted_merge_epoch(sources.begin()->merge_epoch());
       sources.erase(sources.begin());

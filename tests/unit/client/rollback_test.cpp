@@ -1,4 +1,5 @@
 // C5: an attachment refuses replicas that have gone backwards, also when the manager cannot know.
+#include "manager/metadata.pb.h"
 #include "unit/client/client_fixture.h"
 
 namespace twinblock {
@@ -170,6 +171,41 @@ TEST_P(DamagedSourceTest, RefusesARestoredMirrorThatHasMergedWithADamagedSource)
 }
 
 INSTANTIATE_TEST_SUITE_P(Commits, DamagedSourceTest, testing::Bool());
+
+// The record lists the running incarnation of mirror 1 as a damaged source of another merge.
+class EarlierDamageTest : public RollbackTest {
+ protected:
+  // `epoch_offset` is the epoch of that merge, relative to the one that the client has accepted.
+  ErrorCode read_after_restoring_mirror(int epoch_offset) {
+    restart_mirrors({});
+    simulation_.run_for(5s);
+    wait_until_healthy();
+    Client& client = attach(kExclusive);
+    stop_manager_and_take_images();
+    std::string& encoded_group = metadata_.content.at("group/1");
+    pb::StoredGroup group;
+    EXPECT_TRUE(group.ParseFromString(encoded_group));
+    pb::MergeSource& source = *group.mutable_active()->add_recent_merge_sources();
+    source.set_incarnation(std::ranges::find(group.active().replicas(), mirrors_[1]->process.get_name(),
+                                             &pb::Replica::target_name)
+                               ->incarnation());
+    source.set_retained_commit_sequence(UINT64_MAX);
+    source.set_merge_epoch(group.active().epoch() + epoch_offset);
+    source.set_damaged_commit_sequence(1);
+    encoded_group = group.SerializeAsString();
+    EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+    restart_mirrors({0});
+    return get_read_result(client);
+  }
+};
+
+TEST_F(EarlierDamageTest, IgnoresAMergeBeforeTheAcceptedEpoch) {
+  EXPECT_EQ(read_after_restoring_mirror(-1), ErrorCode::kOk);
+}
+
+TEST_F(EarlierDamageTest, RefusesAfterAMergeThatTheClientHasMissed) {
+  EXPECT_EQ(read_after_restoring_mirror(1), ErrorCode::kDataLoss);
+}
 
 TEST_F(RollbackTest, AcceptsARestoredMirrorWhoseMergeSourceHasLeft) {
   Client& reader = attach(kReadOnly);
