@@ -152,6 +152,15 @@ parsed leaves none: one that is still in the socket, an NBD write with an incomp
 A write that an ending export refused had no record either. Its error was lost, and its resend reached the next export after another node's
 reservation. It now has the record of a cancelled write.
 
+## NVMe shutdowns
+
+A shutdown removes the records of its controller, which were found by controller id. In seed 812021350 (`--destroy-data`) at 6d93495, a
+controller that a daemon restart had kept was lost, and its successor got the same id. The successor's shutdown removed the original of a
+resent discard that waited behind a read, and the discard was then applied over a later write.
+
+Records now carry a counter of the process. That alone is not enough: after a controller reset, the original and its resend belong to one
+controller. A shutdown therefore also closes the IO queues before it removes any record.
+
 ## Proxies
 
 On an exclusive export, a proxy that reads a reply and drops it makes the daemon forget the write, and reads can then return A, B, A. The daemon's socket

@@ -46,7 +46,11 @@ enum Feature : uint8_t {
 
 NvmeController::NvmeController(NvmeServer& server, std::shared_ptr<Export> exported,
                                pb::NvmeControllerState state)
-    : server_(server), export_(std::move(exported)), state_(std::move(state)), keep_alive_expiry_([this] {
+    : server_(server),
+      export_(std::move(exported)),
+      state_(std::move(state)),
+      client_id_(server.allocate_client_id()),
+      keep_alive_expiry_([this] {
         spdlog::warn("NVMe controller {}: the keep-alive timeout of {} ms expired", get_id(),
                      state_.keep_alive_timeout_ms());
         close_queues();
@@ -136,10 +140,10 @@ CommandResult NvmeController::access_property(const nvme::Command& command) {
 void NvmeController::set_configuration(uint32_t configuration) {
   state_.set_configuration(configuration);
   if ((configuration & kConfigurationShutdown) != 0 && export_ != nullptr) {
-    // Linux closes its IO queues before it sends the shutdown notification.
+    // A resend that is still queued or unread must not start after the removal of its original.
+    close_queues(1);
     export_->get_write_table().remove_abandoned_entries(
-        [&](const WriteTable::Entry& entry) { return entry.client_id == get_id(); });
-    for (const auto& [queue_id, queue] : queues_) queue->confirm_replies();
+        [&](const WriteTable::Entry& entry) { return entry.client_id == client_id_; });
   }
   if (is_enabled()) return;
   close_queues(1);

@@ -25,6 +25,8 @@ class NvmeController {
   const std::shared_ptr<Export>& get_export() const { return export_; }
   const pb::NvmeControllerState& get_state() const { return state_; }
   uint16_t get_id() const { return state_.controller_id(); }
+  // Identifies its write records. They outlive it, and a later controller can get the same controller id.
+  uint32_t get_client_id() const { return client_id_; }
   bool is_enabled() const;
   nvme::IoContext get_io_context(ExportRequest& request) const {
     return {request, state_.host_id(), get_id()};
@@ -53,6 +55,7 @@ class NvmeController {
   NvmeServer& server_;
   std::shared_ptr<Export> export_;
   pb::NvmeControllerState state_;
+  uint32_t client_id_;
   // A closed queue stays here until its commands have completed, so that its id cannot be reused before.
   std::map<uint16_t, NvmeQueue*> queues_;
   Callback keep_alive_expiry_;

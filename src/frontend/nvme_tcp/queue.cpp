@@ -71,7 +71,7 @@ void NvmeQueue::bind_controller(std::shared_ptr<NvmeController> controller) {
   controller_->add_queue(queue_id_, *this);
   if (queue_id_ != 0)
     open_session(controller_->get_export(), WriteRecord::Protocol::kNvme, entry_count_,
-                 controller_->get_id());
+                 controller_->get_client_id());
   complete_handshake();
 }
 

@@ -38,6 +38,7 @@ class NvmeServer {
   }
   void end_resumption() { resuming_controller_ids_.reset(); }
   void report_events();
+  uint32_t allocate_client_id() { return ++last_client_id_; }
 
   // Executes a Connect command.
   Task<ConnectResult> connect_queue(nvme::Command command, const nvme::ConnectData& data);
@@ -57,6 +58,7 @@ class NvmeServer {
   std::map<uint16_t, std::weak_ptr<NvmeController>> controllers_;
   std::optional<std::set<uint16_t>> resuming_controller_ids_;
   uint16_t last_controller_id_ = 0;
+  uint32_t last_client_id_ = 0;
   ConnectionSet connections_;
 };
 

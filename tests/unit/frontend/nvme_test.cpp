@@ -367,6 +367,25 @@ TEST_F(NvmeSharedWriteTest, ShutdownConfirmsAllResponses) {
   expect_applied_write();
 }
 
+TEST_F(NvmeSharedWriteTest, ShutdownKeepsTheRecordsOfAnEarlierControllerWithTheSameId) {
+  close_queue(host.admin);
+  std::set<uint16_t> reserved_ids;
+  for (uint16_t controller_id = 2; controller_id < UINT16_MAX; ++controller_id)
+    reserved_ids.insert(controller_id);
+  server.begin_resumption(reserved_ids);  // Each new controller gets id 1 again.
+  host = connect();
+  execute_admin_command(make_shutdown_command());
+  close_queue(host.admin);
+  expect_refused_resend(*connect().io);
+}
+
+TEST_F(NvmeSharedWriteTest, ResendThatAShutdownHasOvertakenDoesNotStart) {
+  overwrite_from_other_node();
+  execute_admin_command(make_shutdown_command());
+  EXPECT_EQ(run(host.io->write(0, block)), kConnectionLost);
+  EXPECT_TRUE(is_volume_zero());
+}
+
 TEST_F(NvmeTest, WriteThatWaitsForItsDataIsAbortedByALossOfAccess) {
   NvmeConnectOptions options = make_options();
   options.max_capsule_data_bytes = 0;
