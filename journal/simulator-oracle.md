@@ -92,6 +92,7 @@ Most old data came from metadata recovery beside restored drives, which the old 
 | 2dfe9f3 | 117013597 | A host's late reply was audited against the next epoch. |
 | bdfaf03 | 10226 D, six fault kinds | A running target had cached a map page that the image showed as damaged. |
 | 194a995 | 301002835 D | The G3 audit compared the previous contents of a block that was torn on all replicas. |
+| 2a55612 | 9301222 D, eight fault kinds | A lagging clone registered but never served, and its original then counted as a restored drive with a witness. That admitted the excluded case: a damaged map page beside a mirror that was restored without a witness. |
 
 Wrong guesses:
 

@@ -145,9 +145,11 @@ std::optional<uint64_t> DamageLog::find_witnessed_incarnation(const Event& event
   return stored.incarnation();
 }
 
-void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
+void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk,
+                              const TargetNode* clone_target) {
   Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
   event.disk = &disk;
+  event.clone_target = clone_target;
   for (const auto& [group_id, records] : records_) event.epochs[group_id] = records.rbegin()->first;
   for (const auto& [key, value] : cluster_.metadata.content) {
     if (!key.starts_with("group/")) continue;
@@ -374,13 +376,18 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
     return image.can_open && image.is_intact(block) ? CopyState::kCurrent : CopyState::kDamaged;
   const GroupId group_id = block.segment.group_id;
   const std::string& drive_uuid = get_drive_uuid(disk);
-  if (!is_reverted(group_id, drive_uuid)) return CopyState::kDamaged;
   const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
+  bool has_reverted = false;
   bool is_witnessed = false;
   for (const Event* event : list_open_events(group_id, drive_uuid)) {
-    if (event->has_lost_commits)
-      is_witnessed = replica != nullptr && event->witnessed_incarnation == replica->incarnation();
+    // A clone that has not served the group does not make its original an old image.
+    const bool is_unused_clone =
+        event->clone_target != nullptr && replica != nullptr && event->clone_target != &get_target(*replica);
+    if (!event->has_lost_commits || is_unused_clone) continue;
+    has_reverted |= can_revert(event->kind);
+    is_witnessed = replica != nullptr && event->witnessed_incarnation == replica->incarnation();
   }
+  if (!has_reverted) return CopyState::kDamaged;
   return is_witnessed || has_witness(group_id, drive_uuid) ? CopyState::kRevertedWithWitness
                                                            : CopyState::kReverted;
 }

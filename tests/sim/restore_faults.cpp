@@ -107,7 +107,7 @@ void FaultInjector::record_copy_loss(const DriveCopy& copy) {
                copy.disk->get_path());
   const bool has_old_image = damage_.get_drive_uuid(*copy.original) == damage_.get_drive_uuid(*copy.disk);
   damage_.record_damage(has_old_image ? DamageKind::kRestore : DamageKind::kErasure, *copy.disk,
-                        *copy.original);
+                        *copy.original, copy.host);
   oracle_.inspect_groups();
 }
 
@@ -122,7 +122,7 @@ void FaultInjector::observe_metadata() {
       context_.report_violation("clone",
                                 "a clone has displaced its running original " + copy.disk->get_path());
     if (damage_.get_drive_uuid(*copy.original) == drive_uuid)
-      damage_.record_damage(DamageKind::kRestore, *copy.original, *copy.disk);
+      damage_.record_damage(DamageKind::kRestore, *copy.original, *copy.disk, copy.host);
     if (copy.host->extra_disk != copy.disk) record_copy_loss(copy);
   }
 }
