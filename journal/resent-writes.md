@@ -167,3 +167,17 @@ On an exclusive export, a proxy that reads a reply and drops it makes the daemon
 is in the same state as for a direct client that has the reply and later writes A again. Ignoring the socket for all clients would fail that client with no
 fault at all. It is now ignored once an NBD connection has reused a cookie, because that client confirms its replies itself. This covers QEMU from its
 first reused cookie, and not Linux behind a proxy.
+
+## A repeat whose data is already there
+
+Such a write was acknowledged after a read alone. Two seeds showed that a read is not enough. It stops no failed write that is still in the network, which
+later replaced an acknowledged discard. It also needs no write access, so a stalled one acknowledged a discard that a reservation had aborted.
+
+| After the comparison | Result |
+|---|---|
+| An ordinary write | Not built: another node can write B in between, and reads return A, B, A. |
+| Always fail | Not built: every resend of a completed write would fail beside another writer. |
+| A compare-and-write of each block (chosen) | Its lock grant stops the failed write (T6), and needs write access. |
+
+A compare-and-write of zeros over an unallocated block writes nothing, or a repeated discard would allocate its range. The cost is a lock for each
+block, 256 at a time, and one operation of the IOPS limit. A very large repeated discard reaches its timeout sooner; that size was not measured.
