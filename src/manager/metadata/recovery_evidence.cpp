@@ -114,6 +114,8 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
       proof = pb::REQUIRED_PROOF_OPERATOR;
     }
     add_replicas(shard, proof);
+    if (shard.registration.highest_metadata_revision() >= voted_revision_)
+      targets_with_last_vote_.insert(shard.peer.name);
   }
 }
 
@@ -192,8 +194,9 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
     return entry != installed_epochs_.end() && entry->second >= record.epoch() &&
            (!doubtful_drives_.contains(replica.drive_uuid()) || serving_replicas_.contains(entry->first));
   };
-  // An unreported replica may have served alone, and be the only one to store a volume change. That epoch
-  // needed a vote, and precedes the next epoch that an evicted replica installs.
+  // An unreported replica may have served alone, and be the only one to store a volume change or a write that
+  // a read has returned. With three or more voters that epoch needed a vote. It precedes the next epoch that
+  // an evicted replica installs.
   const auto may_have_missed_eviction = [&](const pb::Replica& replica) {
     const std::pair key(record.group_id(), replica.drive_uuid());
     return has_reported(replica) &&
@@ -203,10 +206,19 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
   if (get_listed_proof(record) != pb::REQUIRED_PROOF_REPLICAS) return false;
   const auto reported_count = std::ranges::count_if(record.replicas(), has_reported);
   if (reported_count == record.replicas_size()) return true;
+  if (!are_all_writes_reported()) return false;
   // Without a reported replica, the group waits for a current copy anyway.
-  return are_all_writes_reported() &&
-         (reported_count == 0 ||
-          std::ranges::count_if(record.replicas(), may_have_missed_eviction) < reported_count);
+  if (reported_count == 0) return true;
+  // An evicted replica can crash between the last revision and its group record. Only
+  // --allow-missing-targets accepts that risk, and it does not cover a drive that is present.
+  const auto may_have_lost_epoch = [&](const pb::Replica& replica) {
+    return !has_reported(replica) && doubtful_drives_.contains(replica.drive_uuid());
+  };
+  // Fewer than two do not rule out that there were only two voters.
+  const auto reliable_vote_count = std::ranges::count_if(
+      targets_with_last_vote_, [&](const std::string& name) { return !unreliable_targets_.contains(name); });
+  return reliable_vote_count >= 2 && std::ranges::none_of(record.replicas(), may_have_lost_epoch) &&
+         std::ranges::count_if(record.replicas(), may_have_missed_eviction) < reported_count;
 }
 
 pb::RequiredProof RecoveryEvidence::get_required_proof(const pb::GroupRecord& record) const {

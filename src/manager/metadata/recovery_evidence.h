@@ -28,8 +28,8 @@ class RecoveryEvidence {
 
   // The drives of the cluster that nobody has reported, by their last target.
   const auto& get_missed_targets() const { return missed_targets_; }
-  // Whether no later epoch can have acknowledged a write or a volume change. `record` is the newest that was
-  // reported.
+  // Whether no later epoch can have acknowledged a write or a volume change, or returned an unmirrored
+  // write. `record` is the newest that was reported.
   bool is_proven(const pb::GroupRecord& record) const;
   // For a record that is not proven.
   pb::RequiredProof get_required_proof(const pb::GroupRecord& record) const;
@@ -62,6 +62,7 @@ class RecoveryEvidence {
   google::protobuf::RepeatedPtrField<pb::ListedTarget> missed_targets_;
   std::set<std::pair<uint32_t, std::string>> serving_replicas_;
   std::set<std::pair<uint32_t, std::string>> replicas_with_last_vote_;
+  std::set<std::string> targets_with_last_vote_;
   std::set<std::string> unreliable_targets_;                   // With a missed or a doubtful drive.
   std::map<std::string, pb::RequiredProof> doubtful_drives_;   // By UUID.
   std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.

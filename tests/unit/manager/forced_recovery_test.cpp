@@ -227,6 +227,32 @@ TEST_P(SingleReplicaEpochTest, VolumeChangeThatOnlyTheMissedReplicaStoredIsKept)
 
 INSTANTIATE_TEST_SUITE_P(EachRejoinState, SingleReplicaEpochTest, testing::Bool());
 
+// It may have served alone, and returned a write that its mirror lacks.
+TEST_F(ForcedRecoveryTest, MajorityDoesNotProveTheMirrorOfAReplicaWithLostCommits) {
+  start(3);
+  crash_manager(0);
+  for (StubTarget* target : {first, second}) target->crash();
+  --first->drives[0].commit_sequence;
+  start_targets({first, second});
+  force_recovery({});
+  expect_wait_for_operator();
+}
+
+// The replicas may have been the only two voters, so that an eviction needed no vote.
+TEST_F(ForcedRecoveryTest, OnlyTargetWithTheLastVoteWaitsForItsMissedMirror) {
+  start(3);
+  crash_manager(0);
+  force_recovery({first});
+  ASSERT_TRUE(complete_copies());
+  crash_manager(0);
+  first->start();
+  force_recovery({second});
+  EXPECT_THAT(get_status().problems(), testing::Contains(testing::Property(
+                                           &pb::Problem::wait_cause, pb::WAIT_CAUSE_INCOMPLETE_RECOVERY)));
+  start_targets({second});
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(ForcedRecoveryTest, NewerReservationOfAMissedReplicaProvesTheMetadataStale) {
   StubTarget& replacement = replace_first_replica();
   pb::VolumeState& state = second->volumes.begin()->second;
