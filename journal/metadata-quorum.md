@@ -42,6 +42,7 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | A target that restarts without one drive may have been restored. | After a mere crash, the groups on its other drive needed an operator: seed 728010639 at 2a55612 | Simulator | A recovery trusts a drive whose host has the counter of an incarnation in one of its group records. |
 | A target knows only the revisions sent to it or to its registered drives. | A rejected clone carried one to another target, and current metadata counted as stale: seed 731031359 at 2a55612 | Simulator | A revision with the current term id is known. |
 | One missing target hides nothing. | It alone stored a volume change, in an epoch with one replica. | Review | The group waits if its reporting replicas lack the last vote, or have installed an epoch beyond the next. |
+| An epoch with one replica leaves a vote on a third target. | A forced recovery had left two voters among three targets. One served alone and was rolled back, and the next recovery undid a read: seed 809022235D at 6d93495 | Simulator | The group waits if a replica has lost commits, or if only one reliable target has the last vote. The target list names no voters, so this also waits with three voters of which one lags. |
 | Every fence needs a majority. | With one of two targets dead, no detach completed. | Cluster test | Every later leader hears from both, so one vote is enough for a detach. |
 | One vote of two is enough for any fence. | A backup and a restore of the survivor undid a reservation. | Simulator | Only for a detach. |
 | Epoch numbers continue after a cold start. | A backup and restored drives erased an epoch, and its number was issued again. | Simulator | A leader that counted rebooted voters skips 64 to 319 epochs. |
