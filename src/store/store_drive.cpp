@@ -7,6 +7,10 @@ namespace twinblock::store {
 // This many different unreadable blocks in a row mean a failed drive, whose data must not be recorded as
 // damaged.
 constexpr uint32_t kMaxUnreadableCount = 4;
+// A block that stays unreadable is recorded as damaged, and may be the last copy. Each retry of a bad sector
+// can take seconds, so only quick failures are retried more than once.
+constexpr uint32_t kMaxReadRetryCount = 4;
+constexpr Duration kMaxReadRetryTime = 100ms;
 
 struct StoreDrive::ReadBatch {
   ReadBatch(Environment& environment, size_t size_bytes) : data(size_bytes), completion(environment) {}
@@ -36,15 +40,24 @@ Task<Buffer> StoreDrive::read_blocks(SectorList sectors) {
   co_return std::move(batch->data);
 }
 
+Task<Status> StoreDrive::retry_read(uint64_t offset_bytes, MutableByteSpan block) {
+  const TimePoint deadline = environment_.get_time() + kMaxReadRetryTime;
+  for (uint32_t retry_count = 1;; ++retry_count) {
+    Status status = co_await drive_.read(offset_bytes, block);
+    if (status.is_ok() || retry_count == kMaxReadRetryCount || environment_.get_time() >= deadline)
+      co_return status;
+  }
+}
+
 Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data) {
   const OutstandingIo io(*this);
   ++counters_.read_count;
   counters_.read_bytes += data.size();
   if (!(co_await drive_.read(get_offset_bytes(sector), data)).is_ok()) {
-    // One retry per block, so that a bad sector or a transient error does not damage its neighbours.
+    // Each block is retried alone, so that a bad sector or a transient error does not damage its neighbours.
     for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
       const MutableByteSpan block = data.subspan(offset, kBlockSize);
-      const Status status = co_await drive_.read(get_offset_bytes(sector) + offset, block);
+      const Status status = co_await retry_read(get_offset_bytes(sector) + offset, block);
       if (status.is_ok()) continue;
       spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
                    status);

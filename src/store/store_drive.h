@@ -58,6 +58,7 @@ class StoreDrive {
   };
   struct ReadBatch;
 
+  Task<Status> retry_read(uint64_t offset_bytes, MutableByteSpan block);
   Task<> read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data);
   Task<Status> track_io(Task<Status> io);
 

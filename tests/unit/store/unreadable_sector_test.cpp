@@ -35,6 +35,12 @@ TEST_F(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
   EXPECT_TRUE(has_block(1, 2));
 }
 
+TEST_F(UnreadableSectorTest, RepeatedTransientErrorsDamageNoBlock) {
+  ASSERT_TRUE(open().is_ok());
+  disk->faults.failing_read_count = 3;
+  EXPECT_TRUE(has_block(0, 1));
+}
+
 TEST_F(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
   ASSERT_TRUE(open().is_ok());
   write({2, 1, 3});
