@@ -119,6 +119,19 @@ opens keeps running, so no image shows what it has stored since. Four more in th
 last commit, or lost the proving replica later. G7 beside any damage was a wrong guess too: in 2 seeds the scrub
 found a damaged map page during the outage.
 
+## A write that a former replica holds but did not acknowledge
+
+In seed 810014564 D at 6d93495, a write reached only one replica, which was then evicted. The next epoch acknowledged the resend.
+All hosts lost power, and both members of that epoch were rolled back by that commit. The injector kept the fault, because the former
+replica had the write intact. The writer's attachment refused the group (C5), and a later attachment read old data.
+
+The drives equal those after a plain site power loss with that write unacknowledged, which must need no operator. So a wait was rejected.
+So was a repair: no member has a version to match, and the same state can hold a fenced client's write.
+The copies in the definition of the excluded case are those that acknowledged the write. Both went back, and no witness survived.
+
+The injector therefore withdraws more faults than before. It ignores a former replica's version only if it is unsettled, and an `in_sync`
+replica of its epoch has installed a later epoch without it. A write that its own epoch acknowledged still counts, settled or not.
+
 ## What the oracle still accepts
 
 - The limits in the table of `docs/testing.md`.

@@ -432,6 +432,23 @@ bool DamageLog::has_newest_version(const pb::Replica& replica, const BlockRange&
   return true;
 }
 
+// The drive's version of `block` is unsettled, and an in_sync replica of `record` has installed a later epoch
+// without it. So the epoch of `record` did not acknowledge that version, and E5 drops it at a rejoin.
+bool DamageLog::has_unacknowledged_version(const pb::GroupRecord& record, const std::string& drive_uuid,
+                                           const BlockRange& block) {
+  const DriveImage& image = get_image(*find_disks(drive_uuid).front().disk);
+  if (!image.is_intact(block) || !image.runs.at(block).has_flag(kRunUnsettled)) return false;
+  const auto lacks_version = [&](const AttachedDisk& attached_disk) {
+    const DriveImage& other_image = get_image(*attached_disk.disk);
+    const auto installed_epoch = other_image.installed_epochs.find(block.segment.group_id);
+    return installed_epoch != other_image.installed_epochs.end() &&
+           installed_epoch->second > Epoch{record.epoch()} && shows_older_version(other_image, image, block);
+  };
+  return std::ranges::any_of(record.replicas(), [&](const pb::Replica& replica) {
+    return is_in_sync(replica) && std::ranges::any_of(find_disks(replica.drive_uuid()), lacks_version);
+  });
+}
+
 // Searches the epochs since the group was last whole, because the manager deletes the replicas of earlier
 // ones.
 bool DamageLog::has_former_copy(const BlockRange& block) {
@@ -440,7 +457,8 @@ bool DamageLog::has_former_copy(const BlockRange& block) {
       replica.set_state(pb::REPLICA_STATE_SYNCING);  // It has missed the later writes.
       if (!get_target(replica).is_destroyed &&
           get_copy_state(replica.drive_uuid(), block) == CopyState::kCurrent &&
-          has_newest_version(replica, block))
+          has_newest_version(replica, block) &&
+          !has_unacknowledged_version(record, replica.drive_uuid(), block))
         return true;
     }
     if (std::ranges::count_if(record.replicas(), is_in_sync) >= record.copy_count()) break;

@@ -137,6 +137,8 @@ class DamageLog {
   bool has_newest_version(const pb::Replica& replica, const BlockRange& block);
   bool is_excluded_case(const BlockRange& block, const std::set<std::string>& reverted_uuids,
                         bool is_operator_deciding = false);
+  bool has_unacknowledged_version(const pb::GroupRecord& record, const std::string& drive_uuid,
+                                  const BlockRange& block);
   bool has_former_copy(const BlockRange& block);
   bool is_metadata_change_lost();
   bool try_change(const std::function<void()>& change, const std::function<void()>& undo);

@@ -47,6 +47,8 @@ class Inspection {
     DriveImage image{true, statistics.commit_sequence, records->highest_metadata_revision.number,
                      statistics.discarded_record_count,
                      manager::get_history_id(records->highest_metadata_revision.term_id)};
+    for (const StoredReplica& replica : records->replicas)
+      image.installed_epochs[GroupId{replica.report.group_id()}] = Epoch{replica.report.installed_epoch()};
     RunBuffer content;
     for (const BlockRange& block : blocks) {
       if (!(co_await (*store)->read(block, ReadMode::kData, content)).is_ok()) co_return DriveImage();

@@ -12,6 +12,7 @@ struct DriveImage {
   uint64_t discarded_record_count = 0;
   uint32_t history_id = 0;
   std::map<BlockRange, BlockRun> runs;  // By single block. A block whose state is unknown is absent.
+  std::map<GroupId, Epoch> installed_epochs;
 
   // Empty if the metadata of `block` is unreadable.
   std::optional<Version> find_version(const BlockRange& block) const;
