@@ -53,14 +53,21 @@ bool agrees_with_witness(const Drive& drive, uint64_t incarnation) {
              : count_missing_commits(drive, incarnation) == 0;
 }
 
-// Whether the reachable members supply every write of the last serving epoch to an unproven replica. A proven
-// in_sync member does not count: it serves by itself, as one that stayed up does, and the others rejoin.
+// An operator cannot know of a zeroed commit, so any other member may have the only copy of a write.
+bool is_complete_only_by_confirmation(const Group& group, const ReplicaAssignment& member) {
+  const uint64_t incarnation = get_serving_incarnation(group, member);
+  return is_proven(group, member) && is_confirmed(*member.drive, incarnation) &&
+         !is_witnessed(*member.drive, incarnation) && !member.stored->is_damaged();
+}
+
+// Whether the reachable members supply every write of the last serving epoch to an unproven replica. An
+// in_sync member with a witness does not count: it serves by itself, and the others rejoin.
 bool are_merge_sources_complete(const Group& group) {
   if (group.may_serve_elsewhere) return false;
   boost::container::flat_set<const Target*> targets;
   int source_count = 0;
   bool has_known_tail = false;
-  bool has_proven_syncing_source = false;
+  bool has_proven_source = false;
   for (const ReplicaAssignment& member : group.assignments) {
     if (!member.is_merge_source() || !member.drive->is_reachable()) continue;
     // A record cannot name two drives of one target.
@@ -69,14 +76,14 @@ bool are_merge_sources_complete(const Group& group) {
         !may_be_remote_clone(group, member))
       ++source_count;
     has_known_tail |= !has_unknown_tail(group, member) && !member.stored->is_damaged();
-    has_proven_syncing_source |= !is_in_sync(*member.replica) && is_proven(group, member);
+    has_proven_source |= is_in_sync(*member.replica) ? is_complete_only_by_confirmation(group, member)
+                                                     : is_proven(group, member);
   }
   const bool is_any_tail_unknown = std::ranges::any_of(
       group.assignments, [&](const ReplicaAssignment& member) { return has_unknown_tail(group, member); });
   const int required_count =
       is_rule_enabled(ProtocolRule::kE6AllMembers) ? group.get_active().replicas_size() : 2;
-  return has_proven_syncing_source ||
-         (source_count >= required_count && (has_known_tail || !is_any_tail_unknown));
+  return has_proven_source || (source_count >= required_count && (has_known_tail || !is_any_tail_unknown));
 }
 
 bool is_waiting_for_space(const Group& group) {
@@ -144,10 +151,13 @@ bool may_originals_serve(const ClusterState& state, const Group& group) {
 
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment) {
   if (!group.is_eligible(assignment) || !assignment.drive->is_reachable()) return Trust::kNone;
+  const bool is_salvaging = group.get_active().phase() == pb::GROUP_PHASE_SALVAGING;
+  if (!is_salvaging && is_complete_only_by_confirmation(group, assignment) &&
+      are_merge_sources_complete(group))
+    return Trust::kInMerge;
   if (is_proven(group, assignment)) return Trust::kComplete;
   // The install record precedes a copy or salvage of the same epoch, and does not prove it.
-  if (!is_in_sync(*assignment.replica) || group.get_active().phase() == pb::GROUP_PHASE_SALVAGING)
-    return Trust::kNone;
+  if (!is_in_sync(*assignment.replica) || is_salvaging) return Trust::kNone;
   return are_merge_sources_complete(group) ? Trust::kInMerge : Trust::kNone;
 }
 

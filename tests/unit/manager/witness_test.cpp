@@ -372,6 +372,28 @@ TEST_F(WitnessTest, ConfirmedReplicaMergesFromItsRolledBackMirror) {
   EXPECT_GT(get_group().replicas(1).join_epoch(), join_epoch);
 }
 
+TEST_F(WitnessTest, ConfirmedReplicaMergesWithAMirrorThatHasAnUnknownTail) {
+  start_copies(3);
+  stop_replicas(&StubTarget::lose_power);
+  ++second->drives[0].discarded_record_count;
+  first->start();
+  second->start();
+  ASSERT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  expect_admin("confirm_drives {}");
+  simulation.run_for(20s);
+  const pb::GroupRecord group = get_group();
+  ASSERT_EQ(group.phase(), pb::GROUP_PHASE_MERGING);
+  ASSERT_EQ(group.replicas_size(), 2);
+  EXPECT_FALSE(group.replicas(0).has_unknown_tail());
+  EXPECT_EQ(group.replicas(1).target_name(), second->name);
+  EXPECT_TRUE(group.replicas(1).has_unknown_tail());
+  // The incomplete merge does not prove `second`.
+  first->crash();
+  EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNKNOWN_TAIL);
+  first->start();
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(WitnessTest, RegistrationExposesALaterRestore) {
   start_copies();
   const StubDrive image = first->drives[0];
