@@ -72,3 +72,12 @@ confirmation in the simulator. A rolled-back member is now a `syncing` source of
 The highest intact version is not always safe: an image from before the active epoch may hold a version that E5 has dropped, so it is
 no source. The group record marks the member, so that an interrupted merge or a salvage does not take it for complete. If it becomes
 unreachable, the confirmed drive serves alone, as it would if the mirror had been absent at the confirmation.
+
+## A mirror with an unknown tail as a source
+
+In seed 902021871 (`--destroy-data`) at 0b70241, one of three replicas never returned. The operator confirmed a second, whose last commit
+was zeroed, and it served without a merge. The third had the write intact but an unknown tail, so it rejoined and dropped the write.
+
+A replica whose only proof is a confirmation now merges with every reachable member, as a proven `syncing` one does. Marking the mirror
+as rolled back was rejected: that omits one with a damaged map, and weakens it in a salvage. The cost is that a reachable but partitioned
+member delays the merge. The model does not cover this rule.
