@@ -65,6 +65,7 @@ These counts predate the rule for an ordinary detach, so they overstate `export_
 | The client library acknowledged an aborted write as superseded. | 1 in 15,000 |
 | An equal discard used up the record of an aborted one, which was then applied. | One seed |
 | Each chunk of a write-zeroes had its own IO timeout. | One seed |
+| A fenced read-only export left its NBD name writable, although a writer of the export before it had reconnected to it. | One seed |
 
 The first row cannot be fixed completely; see [resent-writes.md](resent-writes.md).
 

@@ -31,12 +31,9 @@ std::string NbdNames::select_name(const pb::ExportRecord& record) {
 void NbdNames::restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor) {
   if (!is_allowed(name, record) || !is_rule_enabled(ProtocolRule::kF3ExportName)) return;
   pb::NbdNameRestriction& restriction = restrictions_[name];
-  // The clients of a read-only export have no writes, but those of an export before it may have.
-  if (record.mode() != pb::ATTACHMENT_MODE_READ_ONLY) {
-    restriction.set_allows_writes(successor == Successor::kSameVolume);
-  } else if (restriction.volume_uuid().empty()) {
-    restriction.set_allows_writes(true);
-  }
+  // The mode of `record` is irrelevant: a client of an earlier export may have reconnected with its writes.
+  const bool allowed_writes = restriction.volume_uuid().empty() || restriction.allows_writes();
+  restriction.set_allows_writes(allowed_writes && successor == Successor::kSameVolume);
   restriction.set_volume_uuid(record.volume_uuid());
 }
 
