@@ -269,12 +269,15 @@ class SeedExecution {
     if (std::ranges::any_of(active_records_, has_damaged_member)) return;
     count_burst_errors();
     const size_t attachment_count = count_live_attachments();
+    // F5: a suspected resend waits up to 5 s for a manager, so a host with a shorter timeout gets no reply.
+    context_.min_nbd_request_timeout = context_.min_nvme_request_timeout = kMaxIoLatency;
     spdlog::info("all managers stop");
     for (ManagerNode& manager : cluster_.managers) manager.crash();
     for (int round = 0; round < 3; ++round) {
       simulation_.run_for(5s);
       expect_no_burst_errors("G7", "while the managers are down");
     }
+    context_.min_nbd_request_timeout = context_.min_nvme_request_timeout = {};
     for (ManagerNode& manager : cluster_.managers) manager.start();
     simulation_.run_for(20s);
     expect_no_burst_errors("G7", "after the managers have returned");

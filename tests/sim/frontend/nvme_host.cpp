@@ -162,7 +162,7 @@ class NvmeHost final : public Host {
       queue.initiator->close();
     });
     Timer timer(expiry);
-    process_.arm_timer(timer, process_.get_time() + timeout);
+    process_.arm_timer(timer, process_.get_time() + std::max(timeout, context_.min_nvme_request_timeout));
     co_return (co_await queue.initiator->execute_command(command, output, input)).status;
   }
 
