@@ -27,6 +27,12 @@ class SimulatedNbdDevice final : public KernelDevice {
     return create(std::move(exported));
   }
 
+  // Only the next process replaces a connection that the drain timeout closes.
+  Task<> drain() override {
+    listener_.reset();
+    co_return;
+  }
+
   // The kernel fails its requests before the netlink call returns.
   Task<Status> remove() override {
     listener_.reset();
