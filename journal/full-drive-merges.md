@@ -44,6 +44,7 @@ rejected: a former replica could then prove a write unacknowledged that a read h
 | 194a995: 312003541D | A torn write was proven unacknowledged, but the mirror's lower version did not fit. | That version is stored without data. |
 | 194a995: 307002620D | A group that a metadata recovery doubted had all its replicas running, so the status named no wait. | Such a group is unavailable. |
 | 04ede08: 308516D with only small drives and selected faults | A proven replica omitted blocks under a damaged map page that the manager did not know of, and then marked them as lost. | The state of the block decides, not the record's flag. |
+| 0b70241: 929004676 | A resolved torn block stayed in the status until the end of a pass over all torn blocks. Those that awaited space made the pass longer than the 7.5 s between the operator's confirmations, each of which restarted it. | The list is refreshed after each resolved block and at the start of an epoch. Blocks that await space go last. |
 
 Two defects were found by reading. A replica with a damaged map marked its blocks as lost after a merge with a mirror that had
 an unknown tail, although the merge had made that mirror complete; it now rejoins. A rejoin stopped at the first block whose

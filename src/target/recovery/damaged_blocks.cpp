@@ -248,6 +248,18 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
   co_return true;
 }
 
+// A pass can take many seconds, and each epoch restarts it, so blocks that await space go last.
+std::vector<TornBlock> list_torn_blocks_by_priority(const ReplicaContext& context) {
+  std::vector<TornBlock> blocks;
+  for (const bool awaits_space : {false, true}) {
+    for (const TornBlock& torn : context.store.list_torn_blocks(context.get_group_id())) {
+      if (context.unreadable_blocks.is_awaiting_space(torn.get_range()) == awaits_space)
+        blocks.push_back(torn);
+    }
+  }
+  return blocks;
+}
+
 }  // namespace
 
 bool may_omit_data(const ReplicaContext& context, const BlockRun& run) {
@@ -301,13 +313,16 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
 Task<Status> resolve_torn_blocks(ReplicaContext& context) {
   // A decision can uncover or add a lower torn version of its block.
   for (bool has_progress = true; std::exchange(has_progress, false);) {
-    for (const TornBlock& torn : context.store.list_torn_blocks(context.get_group_id())) {
+    for (const TornBlock& torn : list_torn_blocks_by_priority(context)) {
       if (context.is_deleted(torn.segment)) continue;
       const Result<bool> is_resolved = co_await resolve_torn_block(context, torn);
       // A full drive must not keep its group unavailable.
       if (is_resolved.get_code() == ErrorCode::kNoSpace) continue;
       if (!is_resolved.is_ok()) co_return is_resolved.get_status();
-      has_progress |= *is_resolved;
+      if (!*is_resolved) continue;
+      has_progress = true;
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await context.unreadable_blocks.refresh_block(context.store, torn.get_range()));
     }
   }
   co_return Status();

@@ -198,6 +198,8 @@ Task<> ReplicaRepair::watch_unreadable_blocks() {
   Environment& environment = context_.agent.environment;
   UnreadableBlockList& unreadable_blocks = context_.unreadable_blocks;
   const GroupId group_id = context_.get_group_id();
+  // The previous epoch may have ended before its pass did.
+  co_await unreadable_blocks.erase_readable_blocks(context_.store);
   // Only a new member can repair a settled block, so those are tried once in each epoch.
   for (uint32_t retried_flags = 0;
        !unreadable_blocks.is_empty() || !context_.store.list_torn_blocks(group_id).empty();

@@ -33,6 +33,11 @@ void UnreadableBlockList::set_awaits_space(const BlockRange& block, bool awaits_
     entry->second.awaits_space = awaits_space;
 }
 
+bool UnreadableBlockList::is_awaiting_space(const BlockRange& block) const {
+  const auto entry = blocks_.find(block);
+  return entry != blocks_.end() && entry->second.awaits_space;
+}
+
 void UnreadableBlockList::clear() {
   blocks_.clear();
   is_complete_ = true;
@@ -46,15 +51,21 @@ std::vector<BlockRange> UnreadableBlockList::list_blocks(uint32_t flags) const {
   return ranges;
 }
 
+Task<Status> UnreadableBlockList::refresh_block(BlockStore& store, BlockRange block) {
+  if (!blocks_.contains(block)) co_return Status();
+  RunBuffer content;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(block, ReadMode::kMetadata, content));
+  if (const BlockRun run = get_block_state(content, block.first_block); run.has_flag(kRunDamaged)) {
+    blocks_[block].run = run;
+  } else {
+    blocks_.erase(block);
+  }
+  co_return Status();
+}
+
 Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store) {
   for (const BlockRange& block : list_blocks()) {
-    RunBuffer content;
-    if (!(co_await store.read(block, ReadMode::kMetadata, content)).is_ok()) co_return;
-    if (const BlockRun run = get_block_state(content, block.first_block); run.has_flag(kRunDamaged)) {
-      blocks_[block].run = run;
-    } else {
-      blocks_.erase(block);
-    }
+    if (!(co_await refresh_block(store, block)).is_ok()) co_return;
   }
 }
 

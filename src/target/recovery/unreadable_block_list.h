@@ -26,9 +26,12 @@ class UnreadableBlockList {
   bool insert(const SegmentId& segment, const BlockRun& run);
   // A block that has an intact copy, and lacks only the space for it, stays listed but is not counted.
   void set_awaits_space(const BlockRange& block, bool awaits_space);
+  bool is_awaiting_space(const BlockRange& block) const;
   void clear();
   // Those whose runs have all of `flags`.
   std::vector<BlockRange> list_blocks(uint32_t flags = 0) const;
+  // Updates the run of a listed block, or erases the block if it is readable.
+  Task<Status> refresh_block(BlockStore& store, BlockRange block);
   Task<> erase_readable_blocks(BlockStore& store);
   // Without the ids of the group and the drive.
   pb::UnreadableBlocks make_report(const VolumeCatalog& volumes) const;

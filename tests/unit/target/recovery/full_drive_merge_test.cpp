@@ -116,5 +116,28 @@ TEST_F(FullDriveMergeTest, OmittedBlockNeedsNoOperatorOnceItsMirrorReturns) {
   EXPECT_EQ(read_block(1, kLastMissingBlock), "n");
 }
 
+TEST_F(FullDriveMergeTest, BlocksThatAwaitSpaceDoNotDelayTheAcceptanceOfATornBlock) {
+  const auto count_torn_blocks = [&] {
+    const auto& reports = targets[0]->heartbeat.unreadable_blocks();
+    return reports.empty() ? 0 : reports[0].torn_block_count();
+  };
+  activate_epoch({{0}, {1}, {2}});
+  write_to_mirror(false);
+  write({2}, make_write(kLastMissingBlock + 1, take_version(), 'x'), false);
+  for (const int source_index : {1, 2}) {
+    activate_epoch({{.target_index = 0, .is_unproven = true}, {source_index}}, pb::GROUP_PHASE_MERGING);
+    ASSERT_TRUE(wait_for_copy(0));
+  }
+  const std::vector<Member> members{{0}, {.target_index = 1, .has_unknown_tail = true}};
+  activate_epoch(members);
+  simulation.run_for(3s);
+  ASSERT_EQ(count_torn_blocks(), 1);
+  simulation.get_fabric().options.delay = 50ms;
+  accept_torn_blocks(members);
+  simulation.run_for(1s);
+  EXPECT_EQ(count_torn_blocks(), 0);
+  EXPECT_EQ(read_block(0, kLastMissingBlock + 1), "unwritten");
+}
+
 }  // namespace
 }  // namespace twinblock::test
