@@ -125,13 +125,16 @@ TEST_F(FullDriveMergeTest, BlocksThatAwaitSpaceDoNotDelayTheAcceptanceOfATornBlo
   write_to_mirror(false);
   write({2}, make_write(kLastMissingBlock + 1, take_version(), 'x'), false);
   for (const int source_index : {1, 2}) {
-    activate_epoch({{.target_index = 0, .is_unproven = true}, {source_index}}, pb::GROUP_PHASE_MERGING);
+    activate_epoch(
+        {{.target_index = 0, .is_unproven = true}, {.target_index = source_index, .has_unknown_tail = true}},
+        pb::GROUP_PHASE_MERGING);
     ASSERT_TRUE(wait_for_copy(0));
   }
   const std::vector<Member> members{{0}, {.target_index = 1, .has_unknown_tail = true}};
   activate_epoch(members);
   simulation.run_for(3s);
   ASSERT_EQ(count_torn_blocks(), 1);
+  ASSERT_EQ(read_block(0, kLastMissingBlock), "torn");
   simulation.get_fabric().options.delay = 50ms;
   accept_torn_blocks(members);
   simulation.run_for(1s);
