@@ -93,9 +93,12 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
     unreliable_targets_.insert(target.name());
     missed_targets_.Add(std::move(missed));
   }
+  find_rolled_back_targets(shards);
   uint64_t lost_revision = 0;  // No commit that a drive is known to have lost had a higher one.
   for (const auto& [id, shard] : shards) {
-    if (std::ranges::none_of(shard.registration.drives(), has_lost_commits)) continue;
+    if (!rolled_back_targets_.contains(shard.peer.name) ||
+        std::ranges::none_of(shard.registration.drives(), has_lost_commits))
+      continue;
     lost_revision = std::max(lost_revision, shard.registration.highest_metadata_revision());
     has_unreliable_late_target_ |= shard.registration.highest_metadata_revision() < target_list_.revision();
   }
@@ -116,6 +119,27 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
     add_replicas(shard, proof);
     if (shard.registration.highest_metadata_revision() >= voted_revision_)
       targets_with_last_vote_.insert(shard.peer.name);
+  }
+}
+
+// A second clone of a drive lacks the commits of the first, which its host has counted. No epoch depended on
+// them: the host's own drives, if they are intact, would have a target list that assigns the drive to it.
+void RecoveryEvidence::find_rolled_back_targets(const ShardInventories& shards) {
+  std::map<uint32_t, std::set<std::string_view>> listed_targets;  // By drive checksum.
+  std::set<std::string_view> complete_targets;
+  for (const pb::ListedTarget& target : target_list_.targets()) {
+    complete_targets.insert(target.name());
+    for (const uint32_t checksum : target.drive_checksums()) listed_targets[checksum].insert(target.name());
+  }
+  for (const pb::ListedTarget& target : missed_targets_) complete_targets.erase(target.name());
+  for (const auto& [id, shard] : shards) {
+    for (const pb::DriveInventory& drive : shard.registration.drives()) {
+      const auto listed = listed_targets.find(compute_drive_checksum(drive.report().drive_uuid()));
+      const bool is_unused_clone = complete_targets.contains(shard.peer.name) &&
+                                   listed != listed_targets.end() &&
+                                   !listed->second.contains(shard.peer.name);
+      if (has_lost_commits(drive) && !is_unused_clone) rolled_back_targets_.insert(shard.peer.name);
+    }
   }
 }
 
@@ -155,7 +179,8 @@ void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredPro
     auto proof = has_followed_leader ? pb::REQUIRED_PROOF_REPLICAS : proof_after_reboot;
     if (missed_drive_checksums_.contains(compute_drive_checksum(drive.report().drive_uuid())))
       proof = std::max(proof, pb::REQUIRED_PROOF_MISSED_DRIVES);
-    if (has_lost_commits(drive)) proof = pb::REQUIRED_PROOF_OPERATOR;
+    if (rolled_back_targets_.contains(shard.peer.name) && has_lost_commits(drive))
+      proof = pb::REQUIRED_PROOF_OPERATOR;
     if (proof != pb::REQUIRED_PROOF_REPLICAS) {
       unreliable_targets_.insert(shard.peer.name);
       doubtful_drives_[drive.report().drive_uuid()] = proof;

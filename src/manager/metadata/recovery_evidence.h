@@ -47,6 +47,8 @@ class RecoveryEvidence {
 
  private:
   void choose_history(const ShardInventories& shards);
+  // Precondition: `target_list_` and `missed_targets_` are set.
+  void find_rolled_back_targets(const ShardInventories& shards);
   void add_replicas(const ShardInventory& shard, pb::RequiredProof proof_after_reboot);
   // The doubt that an earlier leader has recorded in the target list.
   pb::RequiredProof get_listed_proof(const pb::GroupRecord& record) const;
@@ -63,7 +65,8 @@ class RecoveryEvidence {
   std::set<std::pair<uint32_t, std::string>> serving_replicas_;
   std::set<std::pair<uint32_t, std::string>> replicas_with_last_vote_;
   std::set<std::string> targets_with_last_vote_;
-  std::set<std::string> unreliable_targets_;                   // With a missed or a doubtful drive.
+  std::set<std::string> rolled_back_targets_;  // With lost commits, except those of an unused clone.
+  std::set<std::string> unreliable_targets_;   // With a missed or a doubtful drive.
   std::map<std::string, pb::RequiredProof> doubtful_drives_;   // By UUID.
   std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.
   uint32_t history_id_ = 0;

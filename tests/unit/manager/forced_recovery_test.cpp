@@ -35,6 +35,16 @@ class ForcedRecoveryTest : public MirrorFixture {
     for (StubTarget* target : absent_targets) target->start();
     simulation.run_for(10s);
   }
+  // Stops the manager. `second` gets a clone of the drive of `first`, and after a crash a second clone.
+  void clone_drive_twice() {
+    start(3);
+    crash_manager(0);
+    second->crash();
+    second->drives.push_back(first->drives[0]);
+    second->start();
+    second->crash();
+    second->drives[1] = first->drives[0];
+  }
   // The first of the two steps of a resize.
   static void add_unfinished_extent(StubTarget& target) {
     pb::VolumeRecord& record = *target.volumes.begin()->second.mutable_volume();
@@ -189,6 +199,36 @@ TEST_F(ForcedRecoveryTest, FailedSiblingDriveDoesNotMakeAWitnessedReplicaUnprove
   second->has_followed_leader = true;
   start_targets({second});
   EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(ForcedRecoveryTest, LostCommitsOfAnUnusedCloneDoNotMakeItsOriginalUnproven) {
+  clone_drive_twice();
+  second->start();
+  first->crash();
+  first->start();
+  force_recovery({});
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(ForcedRecoveryTest, LostCommitsOfAnUnusedCloneLeaveItsMissedOriginalAsAProof) {
+  clone_drive_twice();
+  second->start();
+  force_recovery({first});
+  EXPECT_FALSE(complete_copies());
+  start_targets({first});
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(ForcedRecoveryTest, LostCommitsOfACloneCountIfItsTargetMayLackTheTargetList) {
+  clone_drive_twice();
+  second->drives[0].health = pb::DRIVE_HEALTH_FAILED;
+  second->start();
+  force_recovery({first});
+  second->crash();
+  second->drives.pop_back();
+  second->drives[0].health = pb::DRIVE_HEALTH_OK;
+  start_targets({first, second});
+  expect_wait_for_operator();
 }
 
 TEST_F(ForcedRecoveryTest, NewerVolumeRecordOfAMissedReplicaProvesTheMetadataStale) {
