@@ -84,6 +84,10 @@ sector, after the running target had passed that step. Both hosts had lost power
 In seed 601023240 at 74ae06a, two of three replicas rejoined in turn to drop a damaged half-write, and each copied it back from the
 other over its suspect block: 40 epochs in 25 ms. A copy now waits for the source to drop it, as it already did for other blocks.
 
+In seed 1010017028 at 2091dfe, one replica had a corrupted half-write, and its mirror listed that version as torn over the previous
+content. A third replica copied the version from the first, so the previous content had one copy in a complete group, and was lost
+with that drive. A copy now prefers the source that lists the version as torn.
+
 ## A client as the last witness
 
 If all hosts have rebooted, a restored mirror still disproves a damaged unsettled write. An attachment that had seen the write then

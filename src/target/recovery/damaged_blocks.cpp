@@ -143,12 +143,26 @@ Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_ind
   co_return true;
 }
 
+// Only a replica that lists the damaged version as torn still has the previous content. A new member needs
+// that content too, because the replica may leave the group.
+int select_copy_source(const pb::GroupRecord& group, const BlockStates& states, int source_index) {
+  const BlockRun& damaged = states[source_index];
+  if (damaged.flags != (kRunDamaged | kRunUnsettled)) return source_index;
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    if (is_in_sync(group.replicas(index)) && states[index].has_flag(kRunTorn) &&
+        states[index].version == damaged.version)
+      return index;
+  }
+  return source_index;
+}
+
 // For a block of which this replica has a lower version, and no replica an intact copy.
 Task<Status> record_damaged_version(ReplicaContext& context, int source_index, BlockRange block,
                                     const BlockStates& states) {
   if (!is_rule_enabled(ProtocolRule::kR8CopyVersion)) co_return Status();
-  BlockRun damaged = states[source_index];
   const pb::Replica& replica = context.get_own_replica();
+  if (!is_in_sync(replica)) source_index = select_copy_source(context.group, states, source_index);
+  BlockRun damaged = states[source_index];
   const bool is_proof = proves_unacknowledged(context.group, states, context.replica_index, damaged);
   if (is_proof) note_disproved_write(context, source_index, damaged);
   const bool is_suspect = states[context.replica_index].has_flag(kRunSuspect);

@@ -166,6 +166,18 @@ TEST_F(DamagedBlocksTest, UnprovenMirrorKeepsItsContentUnderADamagedHalfWrite) {
   expect_state(1, "a");
 }
 
+TEST_F(DamagedBlocksTest, RebuildFromADamagedSourceCopiesThePreviousContentOfItsMirror) {
+  write_unsettled({0}, 1, 'h');
+  write({0, 1}, make_write(2, take_version(), 'b'));
+  corrupt_blocks(0, 'h');
+  merge_with_unproven_mirror(false);
+  activate_epoch({{1}, {0}, {2, record.epoch() + 1}});  // This order makes target 0 the source.
+  copy_replica(2);
+  expect_state(1, "torn", {2});
+  accept_torn_blocks({{2}});
+  expect_state(1, "a", {2});
+}
+
 TEST_F(DamagedBlocksTest, RejoinDoesNotCopyTheDamagedHalfWriteThatItDrops) {
   activate_epoch({{0}, {1}, {2}});
   write_unsettled({0, 2}, 1, 'h');
