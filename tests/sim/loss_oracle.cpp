@@ -114,6 +114,20 @@ bool LossOracle::lacks_mirrored_data(const BlockRange& block) {
   return has_damaged_member && intact_versions.size() > 1;
 }
 
+// The former replicas that have repaired a block are deleted, so they cannot repair it a second time.
+void LossOracle::record_repaired_blocks(const pb::GroupRecord& record) {
+  for (const auto& [block, versions] : damaged_blocks_) {
+    if (block.segment.group_id != GroupId{record.group_id()}) continue;
+    for (const pb::Replica& replica : record.replicas()) {
+      const Disk* disk = is_in_sync(replica) ? find_disk(replica) : nullptr;
+      if (disk == nullptr) continue;
+      const DriveImage& image = damage_.get_image(*disk);
+      if (image.is_intact(block) && versions.contains(image.find_version(block)))
+        repaired_blocks_.insert(block);
+    }
+  }
+}
+
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
   const GroupId group_id{record.group_id()};
   if (record.phase() == pb::GROUP_PHASE_MERGING) {
@@ -121,6 +135,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
   } else if (const auto entry = merge_end_times_ns_.find(group_id); entry != merge_end_times_ns_.end()) {
     entry->second = std::min(entry->second, context_.get_time_ns());
   }
+  record_repaired_blocks(record);
   std::vector<const Disk*> disks;
   bool are_all_damaged = true;
   bool has_faultless_drive = false;
@@ -160,7 +175,8 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     const std::optional<Version> version =
         damaged_versions.size() == 1 ? *damaged_versions.begin() : std::nullopt;
     const auto [entry, is_new] = damaged_blocks_[block].try_emplace(version);
-    if (is_new && version) entry->second = find_settled_copies(block, *version);
+    const bool was_repaired = repaired_blocks_.erase(block) > 0;
+    if ((is_new || was_repaired) && version) entry->second = find_settled_copies(block, *version);
   }
 }
 

@@ -89,6 +89,7 @@ class LossOracle {
   bool is_complete(GroupId group_id, const pb::Replica& replica);
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
+  void record_repaired_blocks(const pb::GroupRecord& record);
   void inspect_group(const pb::GroupRecord& record);
 
   RunContext& context_;
@@ -101,6 +102,7 @@ class LossOracle {
   std::map<BlockRange, bool> salvaged_blocks_;  // The working set of `lost_groups_`; true if it may be lost.
   // For each damaged version, the other drives that held it intact and settled, and can therefore repair it.
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
+  std::set<BlockRange> repaired_blocks_;  // Of `damaged_blocks_`: intact on an in_sync replica since then.
   std::set<BlockRange> torn_blocks_;
   std::map<GroupId, int64_t> merge_end_times_ns_;  // Of the last merge; history::kNever until it ends.
   bool are_torn_blocks_allowed_ = false;
