@@ -81,16 +81,19 @@ std::vector<history::RecordedAttachment*> ClientMachine::list_attachments() cons
   return attachments;
 }
 
-Duration ClientMachine::get_excluded_time(Duration start_time, Duration end_time) const {
+Duration ClientMachine::get_excluded_time(Duration start_time, Duration end_time,
+                                          AttachmentId attachment_id) const {
   Duration total{};
   auto intervals = excluded_times_;
-  std::erase_if(intervals, [&](const auto& interval) {
-    return interval.second <= start_time || interval.first >= end_time;
+  std::erase_if(intervals, [&](const ExcludedInterval& interval) {
+    return interval.end_time <= start_time || interval.start_time >= end_time ||
+           interval.attachment_id.value_or(attachment_id) != attachment_id;
   });
-  std::ranges::sort(intervals);
-  for (const auto& [start, end] : intervals) {
-    total += std::max(Duration::zero(), std::min(end, end_time) - std::max(start, start_time));
-    start_time = std::max(start_time, end);  // Overlapping intervals count once.
+  std::ranges::sort(intervals, {}, &ExcludedInterval::start_time);
+  for (const ExcludedInterval& interval : intervals) {
+    total += std::max(Duration::zero(),
+                      std::min(interval.end_time, end_time) - std::max(interval.start_time, start_time));
+    start_time = std::max(start_time, interval.end_time);  // Overlapping intervals count once.
   }
   return total;
 }

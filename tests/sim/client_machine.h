@@ -40,13 +40,21 @@ class ClientMachine final : public Node {
   }
   std::vector<history::RecordedAttachment*> list_attachments() const;
 
-  // G5 does not count time in which the process was paused or its clock was slow.
-  void add_excluded_time(Duration start_time, Duration end_time) {
-    excluded_times_.emplace_back(start_time, end_time);
+  // G5 does not count time in which the process was paused or its clock was slow. Without
+  // `attachment_id`, the interval applies to all attachments.
+  void add_excluded_time(Duration start_time, Duration end_time,
+                         std::optional<AttachmentId> attachment_id = {}) {
+    excluded_times_.push_back({start_time, end_time, attachment_id});
   }
-  Duration get_excluded_time(Duration start_time, Duration end_time) const;
+  Duration get_excluded_time(Duration start_time, Duration end_time, AttachmentId attachment_id) const;
 
  private:
+  struct ExcludedInterval {
+    Duration start_time;
+    Duration end_time;
+    std::optional<AttachmentId> attachment_id;
+  };
+
   struct Session {
     const VolumeScenario* volume = nullptr;
     std::unique_ptr<history::RecordedAttachment> attachment;
@@ -66,7 +74,7 @@ class ClientMachine final : public Node {
   ClientProgram* program_ = nullptr;
   bool is_holding_ = false;
   size_t activity_count_ = 0;  // Bursts, and calls to the manager.
-  std::vector<std::pair<Duration, Duration>> excluded_times_;
+  std::vector<ExcludedInterval> excluded_times_;
   std::unique_ptr<ClientNode> client_;
   std::vector<Session> sessions_;
   std::vector<std::weak_ptr<history::StopSignal>> burst_completions_;

@@ -408,8 +408,9 @@ class SeedExecution {
         continue;
       const Duration start_time(operation.invoke_ns);
       const Duration end_time(operation.response_ns);
-      const Duration latency =
-          end_time - start_time - owners[operation.attachment_id]->get_excluded_time(start_time, end_time);
+      const Duration excluded_time = owners[operation.attachment_id]->get_excluded_time(
+          start_time, end_time, AttachmentId{operation.attachment_id});
+      const Duration latency = end_time - start_time - excluded_time;
       if (latency > kMaxIoLatency) context_.report_violation("G5", format_operation(operation));
     }
   }

@@ -97,7 +97,8 @@ void FrontEndMachine::start_burst() {
 void FrontEndMachine::hold_attachments() { is_holding_ = true; }
 
 bool FrontEndMachine::is_idle() const {
-  return commands_.is_empty() && std::ranges::all_of(sessions_, &HostSession::is_idle) &&
+  return commands_.is_empty() && resumptions_.is_empty() &&
+         std::ranges::all_of(sessions_, &HostSession::is_idle) &&
          (daemon_.get_state() == State::kReady || daemon_.get_state() == State::kExited);
 }
 
@@ -288,8 +289,29 @@ bool FrontEndMachine::is_export_working(uint64_t instance_id) const {
   });
 }
 
+bool FrontEndMachine::is_export_resuming(const std::string& volume_name) const {
+  const pb::DaemonReply status = daemon_.describe_exports();
+  return std::ranges::any_of(status.exports(), [&](const pb::ExportDescription& description) {
+    return description.volume_name() == volume_name && description.is_resuming();
+  });
+}
+
+// The planned restart of an export whose volume is unavailable ends later than that of the daemon.
+Task<> FrontEndMachine::observe_resumption(std::string volume_name, AttachmentId attachment_id) {
+  context_.count_event("front_end.delayed_resumption");
+  const Duration start_time = context_.get_elapsed_time();
+  while (is_export_resuming(volume_name)) co_await sleep_for(host_process_, 10ms);
+  client_.add_excluded_time(start_time, context_.get_elapsed_time(), attachment_id);
+}
+
 void FrontEndMachine::handle_daemon_start(int64_t start_ns) {
-  if (restart_time_) exclude_time_since(*std::exchange(restart_time_, std::nullopt));
+  if (restart_time_) {
+    exclude_time_since(*std::exchange(restart_time_, std::nullopt));
+    for (const pb::ExportRecord& record : daemon_.get_saved_state().exports()) {
+      if (is_export_resuming(record.volume_name()))
+        resumptions_.spawn(observe_resumption(record.volume_name(), identify_export(record).attachment_id));
+    }
+  }
   // A crash can interrupt a detach, and the export then resumes.
   std::erase_if(detached_instance_ids_,
                 [this](uint64_t instance_id) { return is_export_working(instance_id); });

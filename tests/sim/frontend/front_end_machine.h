@@ -58,6 +58,8 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   ExportIdentity identify_export(const pb::ExportRecord& record);
   bool was_fenced(AttachmentId attachment_id) const;
   Task<> observe_planned_end(ExportIdentity identity);
+  bool is_export_resuming(const std::string& volume_name) const;
+  Task<> observe_resumption(std::string volume_name, AttachmentId attachment_id);
   void handle_daemon_start(int64_t start_ns);
   void handle_device_removal(uint64_t instance_id);
   void connect_new_exports(int64_t invoke_ns);
@@ -82,6 +84,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   AmbiguousWrites ambiguous_writes_{context_};
   std::vector<std::shared_ptr<HostSession>> sessions_;
   TaskScope commands_{host_process_};
+  TaskScope resumptions_{host_process_};
   TaskScope tasks_{host_process_};
 };
 
