@@ -84,3 +84,7 @@ Writing the old content under a higher version is unsafe: a slower write between
 superseded, and lost. E5 is the one checked way to go back, so the holder asks to rejoin when an `in_sync` replica lacks
 the damaged version. If only a `syncing` replica lacks it, or the damage is found in a merge, the write may have been
 acknowledged, and the block stays unreadable as R4 says.
+
+Until the rejoin, reads and partial writes of such a block failed, although a mirror had its current data (seed 1016008744 at 2091dfe).
+The client now sees the same proof in its replies, and repeats the read every 50 ms until its timeout. Returning the mirror's data at once was
+rejected, because a partial write on that base could get a version below the damaged one. Waiting for the next epoch would miss an overwrite by another node.

@@ -7,6 +7,7 @@ namespace twinblock {
 namespace {
 
 constexpr uint32_t kMinLargeReadBlockCount = 16;
+constexpr Duration kRejoinPollInterval = 50ms;
 
 // Small reads of one stripe unit go to the same replica, so that the caches hold different blocks. A large
 // read prefers the shortest queue: a scan is striped evenly, so the slowest target would limit all the
@@ -112,10 +113,23 @@ Task<Status> write_parts(const EpochContext& context, BlockRange range, const Re
   co_return co_await write_batch(context, range, batch);
 }
 
+// Does not wait for the next epoch, because an overwrite can make the rejoin unnecessary.
+Task<Status> delay_read_retry(const EpochContext& context) {
+  mark_coverage("client_awaits_rejoin");
+  Environment& environment = context.io.get_environment();
+  const TimePoint time = context.io.get_clock().observe_time();
+  if (!context.io.has_expired(time))
+    co_await sleep_for(environment, std::min(time + kRejoinPollInterval, context.io.get_deadline()) - time);
+  if (!context.io.has_expired()) co_return ErrorCode::kStaleEpoch;
+  co_return context.group.make_timeout_error(
+      "a replica must rejoin to drop a damaged write, which needs a manager");
+}
+
 Task<Status> repair_for_read(const EpochContext& context, BlockRange range, ReplicaViews& views,
                              ResolvedParts& parts, RunBuffer& result) {
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fetch_missing_data(context, range, true, views, parts));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_parts(context, range, parts, false));
+  if (std::ranges::any_of(parts, &ResolvedPart::awaits_rejoin)) co_return co_await delay_read_retry(context);
   result = {.covered_block_count = range.block_count};
   for (const ResolvedPart& part : parts) {
     result.runs.push_back(part.run);

@@ -18,6 +18,7 @@ enum class ReadKind : uint8_t {
 Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind kind, RunBuffer& result);
 
 // Completes a read whose first fan-out has filled `views`: fetches the highest versions and repairs.
+// While a part awaits a rejoin, it returns kStaleEpoch after a delay, so that the caller repeats the read.
 Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReplicaViews& views,
                            RunBuffer& result);
 

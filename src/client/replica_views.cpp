@@ -3,6 +3,19 @@
 namespace twinblock {
 namespace {
 
+// Implies the condition on which the holder of `run` requests a rejoin. Precondition: no view is a probe.
+bool is_damaged_half_write(const ViewScanner& scanner, const Membership& members, const BlockRun& run) {
+  if (run.flags != (kRunDamaged | kRunUnsettled)) return false;
+  for (int index = 0; index < members.get_replica_count(); ++index) {
+    const BlockRun& other = scanner.get_state(index).run;
+    if (has_replica(members.in_sync, index) && other.version < run.version &&
+        (other.flags & (kRunDamaged | kRunSuspect | kRunLost)) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 ResolvedPart resolve_part(const ViewScanner& scanner, const ReplicaViews& views, const Membership& members,
                           bool needs_data) {
   const int replica_count = members.get_replica_count();
@@ -38,6 +51,7 @@ ResolvedPart resolve_part(const ViewScanner& scanner, const ReplicaViews& views,
   if (!part.is_readable()) {
     part.data = {};
     part.fetch_mask = members.all & ~data_mask;  // R4
+    part.awaits_rejoin = part.fetch_mask == 0 && is_damaged_half_write(scanner, members, part.run);
     return part;
   }
 

@@ -64,6 +64,8 @@ struct ResolvedPart {
   ReplicaMask fetch_mask = 0;    // Replicas whose data must be read before the part is resolved.
   ReplicaMask lagging_mask = 0;  // Replicas that may hold less than `run`.
   bool is_unsettled = false;     // On any replica.
+  bool awaits_rejoin =
+      false;  // R4: it is a damaged write that was never acknowledged, so its holder drops it.
 
   bool is_readable() const { return !run.has_flag(kRunDamaged) && !run.has_flag(kRunSuspect); }
 };

@@ -30,6 +30,29 @@ TEST_P(HalfWrittenBlockTest, ValueThatWasReadSurvivesTheLossOfItsReplica) {
   EXPECT_TRUE(read_bytes(reader, 0) == make_bytes(2));
 }
 
+TEST_P(HalfWrittenBlockTest, IoWaitsUntilADamagedUnacknowledgedWriteIsDropped) {
+  const auto [mode, holder_index] = GetParam();
+  Client& client = attach(mode);
+  for (const bool is_partial_write : {false, mode == kShared}) {
+    wait_until_healthy();
+    Client& writer = attach(kShared, 50ms);
+    Target& holder = get_replica_target(holder_index);
+    Target& other = get_replica_target(1 - holder_index);
+    ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+    requests_.clear();
+    const PendingStatus& status = start_io(writer.volume->write(0, make_bytes(2)));
+    simulation_.run_until([this] { return count_requests(Opcode::kWrite) == 2; });
+    fabric_.stall_connections(writer.process, other.process, 1h);
+    ASSERT_EQ(wait_for(status), ErrorCode::kTimeout);
+    damage_blocks(holder, 2);
+
+    if (is_partial_write) {
+      EXPECT_EQ(write_bytes(client, 0, make_bytes(1, kSectorSize)), ErrorCode::kOk);
+    }
+    EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Readers, HalfWrittenBlockTest,
                          testing::Combine(testing::Values(kShared, pb::ATTACHMENT_MODE_READ_ONLY),
                                           testing::Values(0, 1)));
