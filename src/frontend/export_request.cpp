@@ -260,7 +260,10 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
       std::ranges::any_of(originals, std::bind_front(&ExportRequest::is_visible, this))
           ? *unknown_flags | flags
           : 0;
-  if (possible_flags == kConflictFlags) flags = kConflictFlags;
+  if (possible_flags == kConflictFlags && flags != kConflictFlags) {
+    mark_coverage("f5_attachment_assumed");
+    flags = kConflictFlags;
+  }
   const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ExportRequest::was_aborted, this));
   const Result<Entry*> entry = record_write_start(write, flags, originals);
   if (!entry.is_ok()) co_return entry.get_status();

@@ -80,6 +80,11 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
         return attach.attachment_id == original.attachment_id && attach.mode == history::AccessMode::kShared;
       });
   bool was_overwritten = was_read && (was_shared || host.get_mode() == pb::ATTACHMENT_MODE_SHARED);
+  // Without an answer from a manager, the daemon must assume another attachment.
+  if (context_.counters.contains("f5_attachment_assumed")) {
+    was_read = true;
+    was_overwritten |= was_shared || host.get_mode() == pb::ATTACHMENT_MODE_SHARED;
+  }
   // An exclusive export excludes other writers, but not in the time between two exports.
   was_overwritten |= original.attachment_id != to_integer(host.get_id()) &&
                      std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
