@@ -175,6 +175,7 @@ def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon,
     # Each write waits for about 0.1 s, and a planned restart drains for 15 s.
     write_count = 200 if ending == "drain limit" else 80
     cookies = [start_write(handle, OLD_BLOCK[:512], index * 4096) for index in reversed(range(write_count))]
+    handle.flush()  # libnbd queues the writes that exceed the socket buffer. The daemon has now read all.
     wait_for_unread_reply(handle)
     if ending != "SIGTERM":
         arguments = ["detach", "volume"] if ending == "detach" else ["daemon", "restart"]
