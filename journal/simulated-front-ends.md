@@ -78,6 +78,9 @@ The first row cannot be fixed completely; see [resent-writes.md](resent-writes.m
 - A draining daemon consumes NVMe commands but only saves their bytes. Counting those as read gave three false reservation violations.
   The next process does read the data of such a command, even while it drains too. Missing that gave a false G2 violation.
 - G5 first seemed inapplicable to hosts, whose requests wait for reconnects. Subtracting only that time found the 52 s stall.
+- A planned restart does not end when the daemon is ready: an export whose volume is unavailable resumes later, after 16 s in seed
+  1013028576 at 2091dfe. G5 subtracts that time for that export alone, and the resumption must end. Closing its connections after 10 s
+  was rejected, because the hosts would reconnect and wait as long.
 
 ## Sources and limits
 
