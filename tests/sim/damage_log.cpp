@@ -358,9 +358,12 @@ std::optional<Version> DamageLog::find_highest_version(const BlockRange& block) 
 
 bool DamageLog::was_corrupted(const BlockRange& block) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
+    // The image omits a commit whose log entries were hit, but a running target can still checkpoint them.
+    const bool is_commit_damaged =
+        event.kind != DamageKind::kRestore && shows_older_version(event.image, event.previous_image, block);
     return event.kind != DamageKind::kErasure &&
            find_serving_replica(block.segment.group_id, event.drive_uuid) != nullptr &&
-           (!event.image.can_open || !event.image.is_intact(block));
+           (!event.image.can_open || !event.image.is_intact(block) || is_commit_damaged);
   });
 }
 
