@@ -358,9 +358,16 @@ bool LossOracle::may_doubt_proposal() const {
 
 bool LossOracle::may_be_forgotten(const pb::VolumeRecord& volume) {
   const VolumeLayout layout(volume);
-  return damage_.is_metadata_replaced() && std::ranges::all_of(layout.get_group_ids(), [this](GroupId id) {
-           return lost_groups_.contains(id);
-         });
+  const auto is_lost = [this](GroupId group_id) {
+    // Not get_record(): the metadata of a second history may reuse the group id.
+    const auto records = damage_.get_active_records().find(group_id);
+    return lost_groups_.contains(group_id) ||
+           (records != damage_.get_active_records().end() &&
+            std::ranges::all_of(records->second.rbegin()->second.replicas(), [&](const pb::Replica& replica) {
+              return !is_in_sync(replica) || is_missing(group_id, replica);
+            }));
+  };
+  return damage_.is_metadata_replaced() && std::ranges::all_of(layout.get_group_ids(), is_lost);
 }
 
 bool LossOracle::has_missing_drive(GroupId group_id) {
