@@ -86,6 +86,7 @@ bool may_have_unrecorded_epoch(const Group& group) {
 void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
   if (!group.pending && (group.volumes.empty() || std::ranges::none_of(group.assignments, is_absent_member) ||
                          std::ranges::any_of(group.assignments, is_continuous_member))) {
+    if (has_inherited_proposal(group)) ++state.drive_set_version;  // The target list may name the group.
     store_proposal(state, group);
   }
   if (!group.stored->is_unproven) return;

@@ -47,6 +47,10 @@ bool has_served_since_boot(const pb::DriveInventory& drive) {
   });
 }
 
+bool covers_record(const pb::UnprovenGroup& entry, const pb::GroupRecord& record) {
+  return entry.group_id() == record.group_id() && entry.epoch() >= record.epoch();
+}
+
 }  // namespace
 
 bool has_lost_commits(const pb::DriveInventory& drive) {
@@ -201,7 +205,7 @@ pb::RequiredProof RecoveryEvidence::get_listed_proof(const pb::GroupRecord& reco
   if (entries.size() >= kMaxUnprovenGroupCount && record.group_id() > entries.rbegin()->group_id())
     return pb::REQUIRED_PROOF_OPERATOR;
   for (const pb::UnprovenGroup& entry : entries) {
-    if (entry.group_id() != record.group_id() || entry.epoch() < record.epoch()) continue;
+    if (!covers_record(entry, record) || entry.required_proof() == pb::REQUIRED_PROOF_REPLICAS) continue;
     if (has_unreliable_late_target_) return std::max(entry.required_proof(), pb::REQUIRED_PROOF_OPERATOR);
     if (!missed_targets_.empty() || entry.required_proof() >= pb::REQUIRED_PROOF_OPERATOR)
       return entry.required_proof();
@@ -234,6 +238,9 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
   if (!are_all_writes_reported()) return false;
   // Without a reported replica, the group waits for a current copy anyway.
   if (reported_count == 0) return true;
+  if (std::ranges::any_of(target_list_.unproven_groups(),
+                          [&](const pb::UnprovenGroup& entry) { return covers_record(entry, record); }))
+    return false;
   // An evicted replica can crash between the last revision and its group record. Only
   // --allow-missing-targets accepts that risk, and it does not cover a drive that is present.
   const auto may_have_lost_epoch = [&](const pb::Replica& replica) {

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/unrecorded_epochs.h"
 
 namespace twinblock::manager {
 namespace {
@@ -44,7 +45,10 @@ pb::TargetList make_target_list(const ClusterState& state) {
   bool awaits_missed_drives = false;
   for (const auto& [id, group] : state.groups) {
     const pb::RequiredProof proof = get_required_proof(group);
-    if (proof == pb::REQUIRED_PROOF_REPLICAS) continue;
+    // A replica votes without knowing that an unrecorded epoch has evicted it, so a recovery needs all
+    // replicas. An incomplete list already requires that for every group.
+    if (proof == pb::REQUIRED_PROOF_REPLICAS && (!may_have_unrecorded_epoch(group) || list.is_incomplete()))
+      continue;
     awaits_missed_drives |= proof == pb::REQUIRED_PROOF_MISSED_DRIVES;
     if (list.unproven_groups_size() == kMaxUnprovenGroupCount) continue;
     pb::UnprovenGroup& entry = *list.add_unproven_groups();

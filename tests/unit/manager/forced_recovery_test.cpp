@@ -129,6 +129,32 @@ TEST_P(SecondRecoveryTest, MissedTargetThatHasRebootedProvesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(EachMissedTarget, SecondRecoveryTest, testing::Bool());
 
+TEST_F(ForcedRecoveryTest, VoteOfAFormerReplicaDoesNotRuleOutAProposedEpoch) {
+  start(5);
+  second->is_holding_updates = true;
+  first->crash();
+  simulation.run_for(500ms);
+  crash_manager(0);
+  StubTarget& replacement = *std::ranges::find_if(targets, [&](const StubTarget& target) {
+    return target.count_replicas() > 0 && &target != first && &target != second;
+  });
+  // This equals a backup of the proposal, and a replacement that was restored after the epoch had served.
+  second->crash();
+  replacement.lose_power();
+  replacement.drives[0].replicas.clear();
+  start_manager_process(0);
+  start_targets({first, &replacement});
+  for (int recovery_count = 1; recovery_count <= 2; ++recovery_count) {
+    crash_manager(0);
+    force_recovery({});
+    simulation.run_for(70s);
+    ASSERT_EQ(get_group().epoch(), 1) << "recovery_count=" << recovery_count;
+  }
+  second->is_holding_updates = false;
+  start_targets({second});
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(ForcedRecoveryTest, GroupThatAFullTargetListOmitsStaysUnproven) {
   start();
   crash_manager(0);
