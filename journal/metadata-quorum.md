@@ -53,6 +53,7 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | Any unregistered drive may hide a vote. | It had failed before the recorded incarnation, or was a clone that had registered in this term and was then removed: 65 of 1,040,000 seeds did not heal. | Simulator | Neither makes a target count as restarted. |
 | Only a group with a restarted replica must skip epochs. | The only replica never opened again, and a salvage reissued its epoch: seed 502006517 with `--destroy-data` | Simulator | Every group skips. |
 | The history id keeps two histories apart. | Data requests do not carry it. Both issued volume 1, epoch 1 and attachment 1, so a partitioned client of the first could pass admission in the second. | Review of the simulator's E1 limit | The first attachment id of a history is random too, out of 2^24. |
+| A replica with the last vote knows of its eviction. | A backup had only the proposal, so its leader had no eviction to send. With the survivor lost and the replacement restored, a forced recovery served the former replica: seed 1107024351 at 2091dfe with `--destroy-data` | Simulator | The target list names each group that waits by M4 or M5, and a recovery needs all its replicas. |
 
 ## Cost
 
