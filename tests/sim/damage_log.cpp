@@ -277,6 +277,19 @@ bool DamageLog::has_witness(const pb::Replica& replica) const {
           !has_started_since(seal->second));
 }
 
+// An incarnation that has rejoined after `event` never had the lost commits, so its witness does not count.
+bool DamageLog::has_witness(const Event& event, GroupId group_id) const {
+  if (!records_.contains(group_id)) return false;
+  for (const auto& [epoch, record] : records_.at(group_id) | std::views::reverse) {
+    const pb::Replica* replica = find_replica(record, event.drive_uuid);
+    if (replica == nullptr || record.phase() != pb::GROUP_PHASE_SERVING) continue;
+    const TargetNode& target = get_target(*replica);
+    if (!target.has_started_since(event.get_start_count(target), replica->incarnation()))
+      return event.witnessed_incarnation == replica->incarnation() || has_witness(*replica);
+  }
+  return has_witness(group_id, event.drive_uuid);
+}
+
 // The drive has been in_sync in a later incarnation, or the group has been whole without it.
 bool DamageLog::has_caught_up(const Event& event, GroupId group_id) const {
   if (!event.epochs.contains(group_id)) return true;
@@ -388,11 +401,10 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
         event->clone_target != nullptr && replica != nullptr && event->clone_target != &get_target(*replica);
     if (!event->has_lost_commits || is_unused_clone) continue;
     has_reverted |= can_revert(event->kind);
-    is_witnessed = replica != nullptr && event->witnessed_incarnation == replica->incarnation();
+    is_witnessed = has_witness(*event, group_id);
   }
   if (!has_reverted) return CopyState::kDamaged;
-  return is_witnessed || has_witness(group_id, drive_uuid) ? CopyState::kRevertedWithWitness
-                                                           : CopyState::kReverted;
+  return is_witnessed ? CopyState::kRevertedWithWitness : CopyState::kReverted;
 }
 
 // A clone is a copy only while the manager uses it. One that lacks the write hides nothing (E7).

@@ -129,6 +129,7 @@ class DamageLog {
   uint64_t get_stored_revision() const;
   std::optional<uint64_t> find_witnessed_incarnation(const Event& event) const;
   bool has_kept_counter(const Event& event) const;
+  bool has_witness(const Event& event, GroupId group_id) const;
   bool has_caught_up(const Event& event, GroupId group_id) const;
   std::vector<const Event*> list_open_events(GroupId group_id, const std::string& drive_uuid) const;
   CopyState get_disk_state(const Disk& disk, const BlockRange& block);
