@@ -28,7 +28,9 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
   }
   // Only the metadata records until when a former replica was complete.
   if (damage_.is_metadata_replaced()) return sources;
-  const std::vector<pb::Replica> past_replicas = list_past_replicas(group_id);
+  std::vector<pb::Replica> past_replicas = list_past_replicas(group_id);
+  // The last epoch may have reached no replica.
+  past_replicas.insert(past_replicas.end(), last_record.replicas().begin(), last_record.replicas().end());
   // A salvage reads one drive of each target.
   const auto shares_target = [&](const pb::Replica& replica) {
     return std::ranges::any_of(past_replicas, [&](const pb::Replica& other) {
