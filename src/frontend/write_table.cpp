@@ -54,6 +54,7 @@ Result<WriteTable::Entry*> WriteTable::add_entry(const WriteRecord& record) {
   }
   Entry& entry = unused_entries_.front();
   get_record(entry) = record;
+  get_record(entry).ends_with_export = is_inheritance_disabled_ ? 1 : 0;
   // The process can be killed between two stores, and this record may be about to replace another.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   index_entry(entry);
@@ -97,6 +98,7 @@ void WriteTable::remove_abandoned_entries(const std::function<bool(const Entry&)
 }
 
 void WriteTable::inherit_entries(uint32_t attach_count) {
+  remove_abandoned_entries([this](const Entry& entry) { return get_record(entry).ends_with_export != 0; });
   for (const Entry& entry : abandoned_entries_) {
     WriteRecord& record = get_record(entry);
     // An attachment between the two may have done anything.

@@ -47,7 +47,7 @@ struct WriteRecord {
   Kind kind = Kind::kUnused;
   uint8_t flags = 0;
   Protocol protocol = Protocol::kNbd;
-  uint8_t reserved = 0;
+  uint8_t ends_with_export = 0;  // 1 if its client cannot reach a later export.
   uint32_t access_generation = 0;
 
   bool operator==(const WriteRecord& other) const = default;
@@ -134,6 +134,8 @@ class WriteTable {
   // Undoes abandon_entry(). Returns null if the record at `index` is not an abandoned write.
   Entry* adopt_entry(uint32_t index);
   void remove_abandoned_entries(const std::function<bool(const Entry&)>& is_obsolete);
+  // For an export without an NBD name: no later export inherits the records that are added from now on.
+  void disable_inheritance() { is_inheritance_disabled_ = true; }
   // Takes over the abandoned writes of an earlier export, for the attachment that made `attach_count`.
   void inherit_entries(uint32_t attach_count);
 
@@ -174,6 +176,7 @@ class WriteTable {
   EntryList abandoned_entries_;  // Oldest first.
   size_t abandoned_count_ = 0;
   uint64_t abandon_sequence_ = 0;
+  bool is_inheritance_disabled_ = false;
   Index<OverlapHook, SizeClassAndOffset> overlap_index_;
   Index<ResendHook, OffsetAndChecksum> content_index_;
   Index<ResendHook, Offset> abandoned_index_;

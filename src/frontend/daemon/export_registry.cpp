@@ -131,6 +131,8 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
       contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
     entry.record.set_nbd_export_name(nbd_names_.select_name(entry.record));
   }
+  if (!contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD))
+    entry.exported->get_write_table().disable_inheritance();
   if (is_new_export) {
     remove_unreachable_writes(entry.record, *entry.exported);
     entry.exported->get_write_table().inherit_entries(volume.attach_count());

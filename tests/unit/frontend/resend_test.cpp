@@ -185,6 +185,20 @@ TEST_F(ResendTest, UnstartedWriteDoesNotOutlastAnAttachmentBetweenTwoExports) {
   }
 }
 
+TEST_F(ResendTest, ExportWithoutNbdNamePassesOnOnlyInheritedRecords) {
+  for (const bool is_inherited : {false, true}) {
+    replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
+    reconnect();
+    if (is_inherited) write_bytes(*first, old_block);
+    exports["volume"]->get_write_table().disable_inheritance();
+    if (!is_inherited) write_bytes(*first, old_block);
+    std::ranges::copy(new_block, volume->content.begin());
+    crash_daemon();
+    exports["volume"]->get_write_table().inherit_entries(2);
+    EXPECT_EQ(write_bytes(*first, old_block), is_inherited ? ErrorCode::kIoError : ErrorCode::kOk);
+  }
+}
+
 TEST_F(ResendTest, WritesWaitOnlyAtTheStartOfAManagerOutage) {
   write_bytes(*first, old_block);
   write_bytes(*second, new_block);
