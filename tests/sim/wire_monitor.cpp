@@ -114,8 +114,9 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
   if (!update.activations().empty()) context_.fire_trigger(Trigger::kActivation, &destination);
   if (!update.volumes().empty() || !update.repairs().empty())
     context_.fire_trigger(Trigger::kRevocation, &destination);
-  for (const pb::GroupRecord& record : update.activations())
-    audit_.observe_active_record(record, update.metadata_term_id() >> 32);
+  const uint32_t history_id = update.metadata_term_id() >> 32;
+  if (!update.installs().empty()) audit_.observe_install(history_id);
+  for (const pb::GroupRecord& record : update.activations()) audit_.observe_active_record(record, history_id);
 }
 
 void WireMonitor::observe_request(const Process& destination, const DataRequest& request) {

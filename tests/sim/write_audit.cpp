@@ -33,6 +33,11 @@ WriteAudit::~WriteAudit() {
   context_.fence_observer = nullptr;
 }
 
+// An install creates a replica, even if its epoch is never activated.
+void WriteAudit::observe_install(uint32_t history_id) {
+  if (history_id != first_history_id_.value_or(history_id)) damage_.second_history_ids.insert(history_id);
+}
+
 void WriteAudit::observe_active_record(const pb::GroupRecord& record, uint32_t history_id) {
   if (!first_history_id_) first_history_id_ = history_id;
   const bool is_first_history = history_id == *first_history_id_;

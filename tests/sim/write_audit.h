@@ -17,6 +17,7 @@ class WriteAudit {
   WriteAudit(RunContext& context, Cluster& cluster, ActiveRecords& active_records, DamageLog& damage);
   ~WriteAudit();
 
+  void observe_install(uint32_t history_id);
   void observe_active_record(const pb::GroupRecord& record, uint32_t history_id);
   void observe_write(const DataRequest& request);
   void observe_lock(const RequestHeader& header);
