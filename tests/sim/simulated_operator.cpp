@@ -27,10 +27,10 @@ const pb::Problem* find_problem(const pb::ClusterStatus& status, pb::WaitCause c
   return problem == status.problems().end() ? nullptr : &*problem;
 }
 
-bool has_failed_drive(const pb::ClusterStatus& status) {
-  return std::ranges::any_of(status.targets(), [](const pb::TargetStatus& target) {
+bool has_drive_in_state(const pb::ClusterStatus& status, std::string_view state) {
+  return std::ranges::any_of(status.targets(), [&](const pb::TargetStatus& target) {
     return target.state() != "down" &&
-           std::ranges::count(target.drives(), "failed", &pb::DriveStatus::state) > 0;
+           std::ranges::count(target.drives(), state, &pb::DriveStatus::state) > 0;
   });
 }
 
@@ -383,8 +383,10 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
 // A manager that has lost its metadata sees a healthy, empty cluster until a target connects.
 Status SimulatedOperator::wait_for_availability() {
   return wait_for_status([this](const pb::ClusterStatus& status) {
-    return status.health() != "unavailable" && !has_failed_drive(status) && !is_any_group_recovering() &&
-           find_problem(status, pb::WAIT_CAUSE_NO_TARGET_MAJORITY) == nullptr &&
+    // The discards that free space need two replicas, and the old image of a moved drive holds none.
+    if (context_.scenario.has_small_drives && has_drive_in_state(status, "duplicate")) return false;
+    return status.health() != "unavailable" && !has_drive_in_state(status, "failed") &&
+           !is_any_group_recovering() && find_problem(status, pb::WAIT_CAUSE_NO_TARGET_MAJORITY) == nullptr &&
            status.targets_size() >= std::ranges::count(cluster_.targets, false, &Node::is_destroyed);
   });
 }
