@@ -159,7 +159,11 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   }
   for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
   const DriveImage& image = event.image = get_image(disk);
-  event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||
+  // A zeroed header can hide the unknown tail that an earlier fault has left.
+  const bool hides_unknown_tail = kind == DamageKind::kZeroing && has_damage(event.drive_uuid) &&
+                                  image.discarded_record_count < event.previous_image.discarded_record_count;
+  event.has_lost_commits = kind == DamageKind::kRestore || hides_unknown_tail ||
+                           !event.previous_image.can_open ||
                            image.commit_sequence < event.previous_image.commit_sequence;
   event.witnessed_incarnation = find_witnessed_incarnation(event);
   spdlog::info("the commit sequence of {} ({}) changes from {} to {}{}", disk.get_path(), event.drive_uuid,
