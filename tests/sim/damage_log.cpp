@@ -17,6 +17,11 @@ bool shows_older_version(const DriveImage& image, const DriveImage& previous_ima
   return version && (!previous_version || *version < *previous_version);
 }
 
+bool shows_older_epoch(const DriveImage& image, const DriveImage& previous_image, GroupId group_id) {
+  return image.installed_epochs.contains(group_id) && previous_image.installed_epochs.contains(group_id) &&
+         image.installed_epochs.at(group_id) < previous_image.installed_epochs.at(group_id);
+}
+
 // An absent key yields an empty record.
 template <typename Record>
 Record parse_record(const MetadataContent& content, const std::string& key) {
@@ -392,10 +397,16 @@ bool DamageLog::was_map_corrupted(const std::string& drive_uuid, const BlockRang
 
 DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRange& block) {
   const DriveImage& image = get_image(disk);
-  if (!has_lost_version(disk, block))
-    return image.can_open && image.is_intact(block) ? CopyState::kCurrent : CopyState::kDamaged;
   const GroupId group_id = block.segment.group_id;
   const std::string& drive_uuid = get_drive_uuid(disk);
+  // A damaged map shows no version. If the last epoch is lost too, an evicted mirror supplies an old one.
+  const auto hides_epoch = [&](const Event* event) {
+    return event->kind == DamageKind::kRestore && !event->image.find_version(block) &&
+           shows_older_epoch(event->image, event->previous_image, group_id);
+  };
+  if (!has_lost_version(disk, block) &&
+      !(is_metadata_replaced() && std::ranges::any_of(list_open_events(group_id, drive_uuid), hides_epoch)))
+    return image.can_open && image.is_intact(block) ? CopyState::kCurrent : CopyState::kDamaged;
   const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
   bool has_reverted = false;
   bool is_witnessed = false;
