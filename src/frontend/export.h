@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "client/attachment.h"
 #include "frontend/operation_gate.h"
@@ -37,7 +38,13 @@ class Export {
   const Attachment& get_attachment() const { return *attachment_; }
   // Whether an NBD client has selected the export without naming it.
   bool was_selected_as_default() const { return was_selected_as_default_; }
-  void mark_selected_as_default() { was_selected_as_default_ = true; }
+  void mark_selected_as_default() {
+    if (!std::exchange(was_selected_as_default_, true) && default_selection_callback_)
+      default_selection_callback_();
+  }
+  void set_default_selection_callback(std::function<void()> callback) {
+    default_selection_callback_ = std::move(callback);
+  }
   WriteTable& get_write_table() { return writes_; }
 
   // Fails all started and future IO. Only the first `cause` is kept.
@@ -88,6 +95,7 @@ class Export {
   std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
   bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;
+  std::function<void()> default_selection_callback_;
   WriteTable writes_;
   OperationGate gate_;
   IntrusiveList<AutoUnlinkHook> sessions_;

@@ -18,9 +18,9 @@ def socket_path(work_directory):
     return work_directory / "sockets" / "nbd.sock"
 
 
-def start_server(cluster, socket_path, *arguments):
+def start_server(cluster, socket_path, *arguments, volume_name="volume"):
     """Returns the process and the endpoints that it printed."""
-    server = cluster.spawn("serve", [TWINBLOCK, "serve", "volume", "--nbd", socket_path, *arguments])
+    server = cluster.spawn("serve", [TWINBLOCK, "serve", volume_name, "--nbd", socket_path, *arguments])
     output = wait_until(lambda: server.assert_running() or server.stdout_path.read_text(), "the endpoints")
     return server, output.splitlines()
 
@@ -43,6 +43,23 @@ def test_exclusive_volume_resumes_after_a_crash(cluster, socket_path):
     handle.shutdown()
     assert server.terminate() == 0
     assert list(socket_path.parent.iterdir()) == []
+
+
+def test_empty_name_selects_no_other_volume_after_a_crash_and_a_stop(cluster, socket_path):
+    for name in ("volume", "other"):
+        cluster.create_volume(name)
+    default_uri = f"nbd+unix:///?socket={socket_path}"
+    server, _ = start_server(cluster, socket_path)
+    handle = connect_nbd(default_uri)
+    server.kill()
+    del handle
+    assert start_server(cluster, socket_path)[0].terminate() == 0
+    server, _ = start_server(cluster, socket_path, volume_name="other")
+    with pytest.raises(nbd.Error):
+        connect_nbd(default_uri)
+    assert server.terminate() == 0
+    start_server(cluster, socket_path)
+    connect_nbd(default_uri).pwrite(BLOCK, 0)
 
 
 def test_client_that_outlives_a_stop_does_not_reach_a_new_volume_of_the_same_name(cluster, socket_path):

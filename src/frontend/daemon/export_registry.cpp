@@ -127,6 +127,7 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
   entry.exported = std::make_shared<Export>(environment_, std::move(*attachment), entry.record.instance_id(),
                                             std::move(*storage));
   if (entry.record.was_selected_as_default()) entry.exported->mark_selected_as_default();
+  entry.exported->set_default_selection_callback([this] { std::ignore = save_state_(); });
   if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
       contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
     entry.record.set_nbd_export_name(nbd_names_.select_name(entry.record));
@@ -246,7 +247,8 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   } else if (has_clients) {
     constexpr auto kSuccessor = NbdNames::Successor::kSameVolume;
     if (has_volume_name) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
-    // A crash loses the first of these facts. This restriction makes a stopping daemon leave its socket file.
+    // The first of these facts is lost if its save failed. This restriction makes a stopping daemon leave its
+    // socket file.
     if (exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {
       nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
     }
@@ -360,6 +362,10 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
       entry.record.failure().empty()) {
     entry.record.set_failure("the daemon crashed, and a shared volume does not resume");
   }
+  // A client of the crashed process may reconnect only after this export has ended.
+  if (!is_planned_restart && entry.record.was_selected_as_default() &&
+      !entry.record.nbd_export_name().empty())
+    nbd_names_.restrict_name(NbdNames::kDefaultName, entry.record, NbdNames::Successor::kSameVolume);
   // The attachment of a failed export is resumed too, because only its holder can detach it.
   const Status status = co_await recover_export(entry, is_planned_restart);
   if (status.is_ok()) {
