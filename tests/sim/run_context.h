@@ -68,6 +68,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   // Linux resends an NBD request after each timeout without limit. While IO can only time out, it therefore
   // sees a reply only if its own timeout exceeds that of the daemon.
   Duration min_nbd_request_timeout{};
+  std::map<std::string, uint32_t> target_history_ids;  // From the last update to each target, by its name.
   Duration min_nvme_request_timeout{};
   std::function<void(const history::FenceEvent&)> fence_observer;
   // Sees each data request other than a probe or settle, just before it is sent.

@@ -133,7 +133,11 @@ std::set<std::string> SimulatedOperator::list_drives_of_second_history() {
   std::set<std::string> drive_uuids;
   for (const TargetNode& target : cluster_.targets) {
     for (const std::shared_ptr<Disk>& disk : target.disks) {
-      if (!target.is_destroyed && damage_.second_history_ids.contains(read_drive_image(*disk, {}).history_id))
+      // A running target still reports a drive that would not open again.
+      const DriveImage image = read_drive_image(*disk, {});
+      const uint32_t history_id =
+          image.can_open ? image.history_id : context_.target_history_ids[target.get_name()];
+      if (!target.is_destroyed && damage_.second_history_ids.contains(history_id))
         drive_uuids.insert(damage_.get_drive_uuid(*disk));
     }
   }

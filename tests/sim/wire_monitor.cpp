@@ -115,6 +115,7 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
   if (!update.volumes().empty() || !update.repairs().empty())
     context_.fire_trigger(Trigger::kRevocation, &destination);
   const uint32_t history_id = update.metadata_term_id() >> 32;
+  if (history_id != 0) context_.target_history_ids[destination.get_name()] = history_id;
   if (!update.installs().empty()) audit_.observe_install(history_id);
   for (const pb::GroupRecord& record : update.activations()) audit_.observe_active_record(record, history_id);
 }
