@@ -99,6 +99,7 @@ const DriveImage& DamageLog::get_image(const Disk& disk) {
   CachedImage& entry = images_[disk.shared_from_this()];
   if (std::exchange(entry.change_count, disk.get_change_count()) == disk.get_change_count())
     return entry.image;
+  entry.durable_image.reset();
   entry.image = read_drive_image(disk, get_working_set());
   if (!entry.image.can_open) {
     // A power loss can still take the unsynced successor of a damaged log record, and the store then opens.
@@ -347,11 +348,17 @@ bool DamageLog::is_reverted(GroupId group_id, const std::string& drive_uuid) con
 }
 
 bool DamageLog::has_lost_version(const Disk& disk, const BlockRange& block) {
+  const pb::Replica* replica = find_serving_replica(block.segment.group_id, get_drive_uuid(disk));
+  const bool is_syncing = replica != nullptr && !is_in_sync(*replica);
   return std::ranges::any_of(
       list_open_events(block.segment.group_id, get_drive_uuid(disk)),
       [&](const Event* event) {  // A running target may have cached a map page that was damaged later.
         const bool is_known = get_image(disk).find_version(block).has_value() || event->disk != &disk;
-        return shows_older_version(is_known ? get_image(disk) : event->image, event->previous_image, block);
+        const DriveImage& image = is_known ? get_image(disk) : event->image;
+        // The lost commit has replaced the mark of a rejoin (E5).
+        const bool is_suspect_again = is_syncing && event->has_lost_commits && image.can_open &&
+                                      !image.find_version(block) && event->previous_image.find_version(block);
+        return is_suspect_again || shows_older_version(image, event->previous_image, block);
       });
 }
 
@@ -389,10 +396,28 @@ bool DamageLog::was_corrupted(const BlockRange& block) const {
   });
 }
 
+bool DamageLog::was_data_corrupted(const std::string& drive_uuid, const BlockRange& block,
+                                   Version version) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return event.drive_uuid == drive_uuid && event.previous_image.is_intact(block) &&
+           !event.image.is_intact(block) && event.image.find_version(block) == version;
+  });
+}
+
 bool DamageLog::was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
     return event.drive_uuid == drive_uuid && !event.image.find_version(block);
   });
+}
+
+// An unsynced write hides the damage of the acknowledged version only until a power loss.
+bool DamageLog::is_durable_version_damaged(const Disk& disk, const BlockRange& block) {
+  if (!has_damage(get_drive_uuid(disk))) return false;
+  const std::optional<Version> newest_version = get_image(disk).find_version(block);
+  std::optional<DriveImage>& image = images_.at(disk.shared_from_this()).durable_image;
+  if (!image) image = read_drive_image(disk, working_set_, Disk::PowerLoss::kLoseAll);
+  const std::optional<Version> version = image->find_version(block);
+  return version && version < newest_version && !image->is_intact(block);
 }
 
 DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRange& block) {
@@ -406,7 +431,9 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
   };
   if (!has_lost_version(disk, block) &&
       !(is_metadata_replaced() && std::ranges::any_of(list_open_events(group_id, drive_uuid), hides_epoch)))
-    return image.can_open && image.is_intact(block) ? CopyState::kCurrent : CopyState::kDamaged;
+    return image.can_open && image.is_intact(block) && !is_durable_version_damaged(disk, block)
+               ? CopyState::kCurrent
+               : CopyState::kDamaged;
   const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
   bool has_reverted = false;
   bool is_witnessed = false;

@@ -96,6 +96,8 @@ class DamageLog {
   std::optional<Version> find_highest_version(const BlockRange& block);
   // A fault has corrupted a copy of `block`, at any time.
   bool was_corrupted(const BlockRange& block) const;
+  // A fault has corrupted the drive's intact data of `version`, at any time.
+  bool was_data_corrupted(const std::string& drive_uuid, const BlockRange& block, Version version) const;
   // A fault has left the drive without the version of `block`, at any time.
   bool was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const;
 
@@ -120,6 +122,7 @@ class DamageLog {
   struct CachedImage {
     uint64_t change_count = UINT64_MAX;
     DriveImage image;
+    std::optional<DriveImage> durable_image;  // Without the unsynced writes. Read on demand.
   };
   // Ordered by how much a copy can mislead.
   enum class CopyState : uint8_t { kCurrent, kDamaged, kRevertedWithWitness, kReverted };
@@ -132,6 +135,7 @@ class DamageLog {
   bool has_witness(const Event& event, GroupId group_id) const;
   bool has_caught_up(const Event& event, GroupId group_id) const;
   std::vector<const Event*> list_open_events(GroupId group_id, const std::string& drive_uuid) const;
+  bool is_durable_version_damaged(const Disk& disk, const BlockRange& block);
   CopyState get_disk_state(const Disk& disk, const BlockRange& block);
   CopyState get_copy_state(const std::string& drive_uuid, const BlockRange& block);
   bool has_witnessed_version(const std::string& drive_uuid, const BlockRange& block);

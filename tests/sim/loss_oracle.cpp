@@ -128,6 +128,15 @@ void LossOracle::record_repaired_blocks(const pb::GroupRecord& record) {
   }
 }
 
+// A copy reads no block whose version the destination has (R2). If each member's own data is corrupted, the
+// group can therefore become whole and lose its former replicas before any target finds the damage.
+bool LossOracle::may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block,
+                                            Version version) const {
+  return std::ranges::count_if(record.replicas(), [&](const pb::Replica& replica) {
+           return is_in_sync(replica) && damage_.was_data_corrupted(replica.drive_uuid(), block, version);
+         }) >= record.copy_count();
+}
+
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
   const GroupId group_id{record.group_id()};
   if (record.phase() == pb::GROUP_PHASE_MERGING) {
@@ -176,7 +185,8 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
         damaged_versions.size() == 1 ? *damaged_versions.begin() : std::nullopt;
     const auto [entry, is_new] = damaged_blocks_[block].try_emplace(version);
     const bool was_repaired = repaired_blocks_.erase(block) > 0;
-    if ((is_new || was_repaired) && version) entry->second = find_settled_copies(block, *version);
+    if (version && (is_new || was_repaired || may_have_undetected_damage(record, block, *version)))
+      entry->second = find_settled_copies(block, *version);
   }
 }
 

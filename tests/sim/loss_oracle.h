@@ -90,6 +90,8 @@ class LossOracle {
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
   void record_repaired_blocks(const pb::GroupRecord& record);
+  bool may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block,
+                                  Version version) const;
   void inspect_group(const pb::GroupRecord& record);
 
   RunContext& context_;
