@@ -445,8 +445,8 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
     has_reverted |= can_revert(event->kind);
     is_witnessed = has_witness(*event, group_id);
   }
-  if (!has_reverted) return CopyState::kDamaged;
-  return is_witnessed ? CopyState::kRevertedWithWitness : CopyState::kReverted;
+  if (is_witnessed) return CopyState::kLostWithWitness;
+  return has_reverted ? CopyState::kReverted : CopyState::kDamaged;
 }
 
 // A clone is a copy only while the manager uses it. One that lacks the write hides nothing (E7).
@@ -536,7 +536,7 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
     const bool has_version =
         state == CopyState::kCurrent ||
         (state == CopyState::kDamaged && has_witnessed_version(replica.drive_uuid(), block));
-    return state == CopyState::kRevertedWithWitness || (has_version && has_newest_version(replica, block));
+    return state == CopyState::kLostWithWitness || (has_version && has_newest_version(replica, block));
   };
   const auto records = records_.find(block.segment.group_id);
   return records != records_.end() && std::ranges::any_of(reverted_uuids, hides_version) &&

@@ -125,7 +125,7 @@ class DamageLog {
     std::optional<DriveImage> durable_image;  // Without the unsynced writes. Read on demand.
   };
   // Ordered by how much a copy can mislead.
-  enum class CopyState : uint8_t { kCurrent, kDamaged, kRevertedWithWitness, kReverted };
+  enum class CopyState : uint8_t { kCurrent, kDamaged, kLostWithWitness, kReverted };
 
   const TargetNode& get_target(const pb::Replica& replica) const;
   void add_to_working_set(const pb::VolumeRecord& volume);
