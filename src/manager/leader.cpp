@@ -66,6 +66,9 @@ class Leader final : public TermHandler {
         registration_end_.notify_all();
       }
       if (!state_.quorum.is_metadata_verified) {
+        // The next term loads the location of the original again.
+        if (targets_.has_lost_accepted_clone())
+          co_return Status(ErrorCode::kUnavailable, "a moved drive is gone, and its original has returned");
         admit_waiting_requests();
         for (auto& [callback, reply] : outbox_.take_replies()) callback(std::move(reply));
         co_await sleep_for(context_.environment, Duration::zero());
@@ -166,7 +169,10 @@ class Leader final : public TermHandler {
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
       if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
-      if (!state_.quorum.is_metadata_verified) continue;
+      if (!state_.quorum.is_metadata_verified) {
+        if (targets_.has_lost_accepted_clone()) state_.request_round();
+        continue;
+      }
       if (tick % 2 == 0) maintenance_.start_moves();
       if (tick % 2 == 1) attachments_.fence_silent_attachments();
       if (tick % 5 == 0) raise_feature_level(state_);

@@ -193,8 +193,27 @@ std::vector<Drive*> DriveRegistry::resolve_moved_drives(bool is_confirmed) {
   return registered_drives;
 }
 
+bool DriveRegistry::has_lost_accepted_clone() const {
+  for (const auto& [uuid, target_name] : committed_target_names_) {
+    const Drive* drive = state_.find_drive(uuid);
+    const auto target = state_.targets.find(target_name);
+    if (drive == nullptr || target == state_.targets.end() || drive->target == &target->second ||
+        (drive->shard != nullptr && !drive->shard->is_silent))
+      continue;
+    for (const auto& [index, shard] : target->second.shards) {
+      for (const pb::DriveStatus& status : shard->rejected_drives) {
+        if (status.uuid() == uuid && status.state() != "failed") return true;
+      }
+    }
+  }
+  return false;
+}
+
 Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inventory) {
-  const bool is_known = state_.drives.contains(inventory.report().drive_uuid());
+  const Drive* known_drive = state_.find_drive(inventory.report().drive_uuid());
+  const bool is_known = known_drive != nullptr;
+  if (is_known && known_drive->target != shard.target && !state_.quorum.is_metadata_verified)
+    committed_target_names_.emplace(known_drive->get_uuid(), known_drive->target->get_name());
   Drive& drive = state_.add_drive(inventory.report().drive_uuid(), *shard.target);
   const bool is_drive_behind = is_behind(drive, inventory, shard.incarnation);
   drive.shard = &shard;

@@ -25,6 +25,9 @@ class DriveRegistry {
   void resolve_moved_drives() { resolve_moved_drives(false); }
   // Takes an operator's word that no unreachable original is running. Returns the drives that it registers.
   std::vector<Drive*> confirm_moved_drives() { return resolve_moved_drives(true); }
+  // Whether a clone that this term has accepted is gone, and its original is refused because of it.
+  // Precondition: the metadata is not verified, so that this term has committed nothing.
+  bool has_lost_accepted_clone() const;
   // Saves a bounded number of them.
   void save_commit_sequences();
 
@@ -46,6 +49,8 @@ class DriveRegistry {
   std::set<std::string> unconfirmed_uuids_;  // The drives with is_move_unconfirmed.
   std::set<std::string> advanced_drives_;    // Whose commit sequence is unsaved.
   std::string last_saved_uuid_;
+  // By UUID of a drive that has moved while the metadata was not verified.
+  std::map<std::string, std::string> committed_target_names_;
   std::map<std::string, uint64_t> suspected_incarnations_;  // By UUID of a drive that seems rolled back.
 };
 

@@ -51,6 +51,21 @@ Duration get_backoff(uint32_t exponent) {
   return std::min<Duration>(1s * (1 << std::min(exponent, 8U)), kMaxBackoff);
 }
 
+// A group that cannot change its epoch keeps the previous address, at which no node reaches the target.
+bool has_outdated_address(const Target& target) {
+  const auto is_current = [&](const pb::Replica& replica) {
+    return std::ranges::any_of(target.shards,
+                               [&](const auto& entry) { return entry.second->address == replica.address(); });
+  };
+  for (const auto& [uuid, drive] : target.drives) {
+    for (const auto& [id, group] : drive->groups) {
+      const pb::Replica* replica = group->find_assignment(uuid)->replica;
+      if (replica != nullptr && !group->volumes.empty() && !is_current(*replica)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 FailureDetector::FailureDetector(ClusterState& state, Duration startup_timeout)
@@ -213,7 +228,8 @@ void FailureDetector::check_unreachable_reports() {
   for (Target* target : suspects) {
     const size_t report_count = target->unreachable_reports.size();
     if (report_count < std::max(kMinReporterCount, state_.nodes.size() / kNodesPerRequiredReport) ||
-        now < std::max(target->registration_time, target->excluded_until) + kReportHoldOff) {
+        now < std::max(target->registration_time, target->excluded_until) + kReportHoldOff ||
+        has_outdated_address(*target)) {
       continue;
     }
     mark_coverage("manager_unreachable_target");

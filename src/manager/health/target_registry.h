@@ -22,6 +22,7 @@ class TargetRegistry {
   // Call every few seconds. Saves some commit sequences, and tells all shards the metadata revision, so that
   // any of them can expose an old backup.
   void save_progress();
+  bool has_lost_accepted_clone() const { return drives_.has_lost_accepted_clone(); }
 
  private:
   // Returns what the shard knows and the metadata lacks, or an empty string.

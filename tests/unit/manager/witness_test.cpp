@@ -248,6 +248,41 @@ TEST_F(WitnessTest, CloneThatAppearsAfterAMetadataRecoveryDoesNotRegisterFirst) 
   expect_late_original_to_register();
 }
 
+TEST_F(WitnessTest, OriginalReplacesACloneThatAnUnverifiedLeaderAcceptedAndLost) {
+  start_copies();
+  crash_manager(0);
+  for (StubTarget& target : targets) target.crash();
+  second->drives.push_back(first->drives[0]);
+  first->drives[0].health = pb::DRIVE_HEALTH_FAILED;
+  start_manager_process(0);
+  for (StubTarget* target : {first, second}) target->start();
+  ASSERT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+  for (StubTarget* target : {first, second}) target->crash();
+  first->drives[0].health = pb::DRIVE_HEALTH_OK;
+  first->start();
+  simulation.run_for(10s);
+  for (StubTarget& target : targets) {
+    if (&target != first && &target != second) target.start();
+  }
+  expect_serving(*first);
+}
+
+TEST_F(WitnessTest, ReportsAboutThePreviousAddressInAWaitingGroupExcludeNoTarget) {
+  start(5);
+  add_node("node-1");
+  add_node("node-2");
+  crash_manager(0);
+  for (StubTarget* target : {first, second}) target->lose_power();
+  first->address = "new-" + first->address;
+  first->start();
+  start_manager_process(0);
+  simulation.run_for(30s);
+  ASSERT_EQ(get_group().epoch(), 1);
+  for (const StubNode& node : nodes) node.report_unreachable({first->name});
+  simulation.run_for(1s);
+  EXPECT_EQ(get_target_state(first->name), "up");
+}
+
 TEST_F(WitnessTest, OperatorCanContinueWithOnlyAMovedDrive) {
   start_copies(2, 2);
   stop_replicas(&StubTarget::lose_power);
