@@ -65,3 +65,5 @@ They are never removed, and a list of 1,024 stands for every volume. Feature lev
 | 2dfe9f3 with other commits, 14566, `--destroy-data` | The oracle missed the incarnation that had completed an earlier merge epoch. | In the oracle. |
 | a24dcda, 203010446, 206001767, 208001506 and 213010014, `--destroy-data` | The counter that had exposed a rollback was gone when the metadata was lost. `--accept-unproven-groups` then merged the restored replicas, and gave old data. | The drive history keeps that counter as a lower bound. |
 | 2091dfe, 3400001796 and 3400005122, `--destroy-data` with 9 clone and metadata faults | A second clone on one host lacked the commits of the first. A recovery attributed that rollback to the intact original. | The recovery ignores it if the target list assigns the drive elsewhere and the host's own drives are intact. Without the second condition the list may be stale, and the counter the last witness of a moved drive. |
+| 2091dfe, 1108014154 and 1111032577, `--destroy-data` | A leader with unverified metadata accepted a clone in memory, lost it, and refused the original. | It ends its term. Deferring the acceptance was rejected, because M2 can need the moved drive. |
+| 2091dfe, 1103008381, `--destroy-data` | Nodes reported a target as unreachable at the previous address in a waiting group, so it was excluded for ever. | Reports name no address, so all are ignored while a group has an outdated one for that target. |
