@@ -22,7 +22,7 @@ constexpr uint64_t kMinCounterMargin = uint64_t{1} << (kGenerationShift - 1);
 constexpr uint32_t kMinEpochMargin = 1024;
 // Random, so that two recoveries from the same drives are unlikely to issue the same epoch.
 constexpr uint32_t kMaxExtraEpochMargin = 16384;
-constexpr uint32_t kGroupIdMargin = 1 << 20;
+constexpr uint32_t kGroupIdsPerGeneration = 1 << 20;
 
 // The missed drives may have the epochs of every earlier recovery, and of one that no reporting drive has
 // seen.
@@ -30,6 +30,18 @@ uint32_t estimate_unreported_epoch(uint32_t reported_epoch, uint64_t generation)
   constexpr uint32_t kMaxEpochMargin = kMinEpochMargin + kMaxExtraEpochMargin;
   const uint64_t generation_epoch = std::min<uint64_t>((2 * generation - 1) * kMaxEpochMargin, kMaxEpoch / 2);
   return std::max(reported_epoch + kMaxEpochMargin, static_cast<uint32_t>(generation_epoch));
+}
+
+// Only missed drives may have the groups of an earlier generation, so each generation has its own range of
+// ids. The random `epoch_margin` selects the start in its first half, because a missed recovery may share
+// that range.
+uint32_t skip_group_ids(uint32_t last_group_id, uint64_t generation, uint32_t epoch_margin) {
+  constexpr uint32_t kMaxGeneration = UINT32_MAX / kGroupIdsPerGeneration / 2;
+  const uint32_t range_index =
+      std::max((last_group_id + kGroupIdsPerGeneration / 4) / kGroupIdsPerGeneration + 1,
+               static_cast<uint32_t>(std::min<uint64_t>(generation, kMaxGeneration)));
+  return range_index * kGroupIdsPerGeneration +
+         (epoch_margin - kMinEpochMargin) * (kGroupIdsPerGeneration / 2 / kMaxExtraEpochMargin);
 }
 
 // A merge that was interrupted may not have supplied what these replicas lack.
@@ -84,7 +96,8 @@ class MetadataBuilder {
       restore_unknown_tails(group);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
-    cluster_.set_last_group_id(cluster_.last_group_id() + kGroupIdMargin);
+    cluster_.set_last_group_id(
+        skip_group_ids(cluster_.last_group_id(), base >> kGenerationShift, epoch_margin));
     cluster_.set_revision(base);
     cluster_.set_last_volume_id(base);
     cluster_.set_last_attachment_id(base);

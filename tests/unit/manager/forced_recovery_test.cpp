@@ -194,6 +194,19 @@ TEST_F(ForcedRecoveryTest, SalvageExceedsTheEpochsThatAnEarlierRecoveryGaveTheMi
   EXPECT_GT(salvage_epoch, unreported_epoch + 17408);
 }
 
+TEST_F(ForcedRecoveryTest, GroupIdsExceedThoseThatAnEarlierRecoveryMayHaveIssued) {
+  const auto recover_last_group_id = [this] {
+    crash_manager(0);
+    force_recovery({});
+    pb::StoredCluster cluster;
+    EXPECT_TRUE(cluster.ParseFromString(metadata.content.at("cluster")));
+    return cluster.last_group_id();
+  };
+  start();
+  const uint32_t first_id = recover_last_group_id();
+  EXPECT_GT(recover_last_group_id(), first_id + (1 << 19));
+}
+
 TEST_F(ForcedRecoveryTest, RevisionOfASiblingDriveDoesNotProveARebootedReplica) {
   start(3);
   crash_manager(0);
