@@ -88,6 +88,9 @@ In seed 1010017028 at 2091dfe, one replica had a corrupted half-write, and its m
 content. A third replica copied the version from the first, so the previous content had one copy in a complete group, and was lost
 with that drive. A copy now prefers the source that lists the version as torn.
 
+A settled block without an intact copy was retried only once in each epoch, on the wrong assumption that only a new member can bring
+one. In seed 1510018846 at 6cf8a0b a resent write repaired one replica, and the other stayed damaged. The retry now runs about every 10 s.
+
 ## A client as the last witness
 
 If all hosts have rebooted, a restored mirror still disproves a damaged unsettled write. An attachment that had seen the write then

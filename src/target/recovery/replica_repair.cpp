@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kUnsettledTimeout = 1s;
 constexpr Duration kSearchInterval = 500ms;
+// Within an epoch, a settled block regains an intact copy only if a late write of its version arrives.
+constexpr size_t kPassesPerSettledRetry = 20;
 constexpr size_t kMaxSearchedRangeCount = 4096;
 constexpr size_t kVolumesPerSlice = 16;
 constexpr size_t kWorkerCount = 8;
@@ -200,10 +202,8 @@ Task<> ReplicaRepair::watch_unreadable_blocks() {
   const GroupId group_id = context_.get_group_id();
   // The previous epoch may have ended before its pass did.
   co_await unreadable_blocks.erase_readable_blocks(context_.store);
-  // Only a new member can repair a settled block, so those are tried once in each epoch.
-  for (uint32_t retried_flags = 0;
-       !unreadable_blocks.is_empty() || !context_.store.list_torn_blocks(group_id).empty();
-       retried_flags = kRunUnsettled) {
+  for (size_t pass_index = 0;
+       !unreadable_blocks.is_empty() || !context_.store.list_torn_blocks(group_id).empty(); ++pass_index) {
     if (unreadable_blocks.needs_scan()) {
       const Status status = co_await scan_metadata(environment, context_.store, group_id,
                                                    std::bind_front(report_damaged_runs, std::ref(context_)));
@@ -211,6 +211,7 @@ Task<> ReplicaRepair::watch_unreadable_blocks() {
     }
     std::ignore = co_await resolve_torn_blocks(context_);  // The next iteration retries.
     co_await unreadable_blocks.erase_readable_blocks(context_.store);
+    const uint32_t retried_flags = pass_index % kPassesPerSettledRetry == 0 ? 0U : uint32_t{kRunUnsettled};
     queue_damaged_blocks(unreadable_blocks.list_blocks(retried_flags));
     co_await sleep_for(environment, environment.get_random().add_jitter(kSearchInterval));
   }

@@ -259,6 +259,19 @@ TEST_F(DamagedBlocksTest, FormerReplicaRepairsOnlyTheVersionsThatMatch) {
   for (const int index : {0, 2}) EXPECT_THAT(read_blocks(index, {1, 2, 3}), ElementsAre("s", "u", "damaged"));
 }
 
+TEST_F(DamagedBlocksTest, ResentWriteOnOneReplicaRepairsTheOther) {
+  const RawRequest request = make_write(1, take_version(), 'r');
+  write({0, 1}, request);
+  simulation.run_for(3s);
+  for (const int index : {0, 1}) corrupt_blocks(index, 'r');
+  expect_state(1, "damaged");
+  simulation.run_for(3s);
+  write({0}, request);
+  simulation.run_for(20s);
+  expect_state(1, "r");
+  EXPECT_TRUE(get_reports(0).empty() && get_reports(1).empty());
+}
+
 TEST_F(DamagedBlocksTest, SameVersionWithAnotherChecksumRepairsNothing) {
   const Version version = take_version();
   write({0}, make_write(1, version, 's'));
