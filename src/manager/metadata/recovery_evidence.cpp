@@ -235,7 +235,14 @@ bool RecoveryEvidence::is_proven(const pb::GroupRecord& record) const {
   if (get_listed_proof(record) != pb::REQUIRED_PROOF_REPLICAS) return false;
   const auto reported_count = std::ranges::count_if(record.replicas(), has_reported);
   if (reported_count == record.replicas_size()) return true;
-  if (!are_all_writes_reported()) return false;
+  // A target list that lacks a replica's drive is older than the record, and hides which drives are missing.
+  const auto is_listed = [&](const pb::Replica& replica) {
+    const uint32_t checksum = compute_drive_checksum(replica.drive_uuid());
+    return std::ranges::any_of(target_list_.targets(), [&](const pb::ListedTarget& target) {
+      return std::ranges::count(target.drive_checksums(), checksum) > 0;
+    });
+  };
+  if (!are_all_writes_reported() || !std::ranges::all_of(record.replicas(), is_listed)) return false;
   // Without a reported replica, the group waits for a current copy anyway.
   if (reported_count == 0) return true;
   if (std::ranges::any_of(target_list_.unproven_groups(),

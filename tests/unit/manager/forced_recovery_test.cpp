@@ -391,5 +391,19 @@ TEST_F(ForcedRecoveryTest, BlankDrivesNeitherCompleteARecoveryNorLowerTheFeature
   EXPECT_EQ(get_status().feature_level(), 2);
 }
 
+TEST_F(ForcedRecoveryTest, TargetListThatLacksAReplicaProvesNoRecord) {
+  start_with_one_group();
+  StubTarget& absent_target = get_replica_target(0);
+  const std::string absent_name = get_group().replicas(0).target_name();
+  crash_manager(0);
+  for (StubTarget& target : targets) {
+    auto& listed_targets = *target.target_list.mutable_targets();
+    listed_targets.erase(std::ranges::find(listed_targets, absent_name, &pb::ListedTarget::name));
+  }
+  force_recovery({&absent_target});
+  simulation.run_for(90s);
+  EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("WAIT_CAUSE_INCOMPLETE_RECOVERY"));
+}
+
 }  // namespace
 }  // namespace twinblock::manager
