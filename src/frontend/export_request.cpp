@@ -449,6 +449,11 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
   for (const Entry* other : find_overlapping_writes(write.range)) {
     if (write.kind == Kind::kZeroes && export_.writes_.get_record(*other).kind == Kind::kZeroes) continue;
     if (write.kind == Kind::kData && std::ranges::count(originals, other) > 0) continue;
+    // A resend on one connection can be read before its original on another.
+    if (const WriteRecord& record = export_.writes_.get_record(*other);
+        write.kind == Kind::kData && record.kind == Kind::kData && record.range == write.range &&
+        record.checksum == write.checksum)
+      continue;
     // With both flags a repeat would fail. A client that waits for each reply has read this one by now.
     if (other->session != nullptr && other->reply_number != WriteTable::kNever &&
         (get_flags(*other) | read_flag) == WriteRecord::kObserved) {

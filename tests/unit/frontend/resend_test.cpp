@@ -108,6 +108,17 @@ TEST_F(ResendTest, WriteThatWasReadAndOverwrittenFailsUntilTheClientHasTheError)
   expect_applied_write();
 }
 
+TEST_F(ResendTest, TransmissionsOnTwoOpenConnectionsDoNotOverwriteEachOther) {
+  write_bytes(*first, old_block);
+  read_block(*second);
+  write_bytes(*second, old_block);
+  for (const WriteRecord& record : exports["volume"]->get_write_table().get_records())
+    EXPECT_EQ(record.flags & WriteRecord::kOverwritten, 0);
+  read_and_overwrite();
+  reconnect();
+  expect_refused_write();
+}
+
 TEST_F(ResendTest, RefusedEqualWriteLeavesTheRecordUntilTheResendWindowEnds) {
   write_bytes(*first, old_block);
   read_and_overwrite();
