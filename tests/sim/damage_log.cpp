@@ -254,6 +254,13 @@ bool DamageLog::has_damage(const std::string& drive_uuid) const {
   return std::ranges::count(events_, drive_uuid, &Event::drive_uuid) > 0;
 }
 
+bool DamageLog::was_log_truncated(const std::string& drive_uuid, uint64_t commit_sequence) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return event.drive_uuid == drive_uuid && event.kind == DamageKind::kZeroing && event.has_lost_commits &&
+           event.image.commit_sequence == commit_sequence;
+  });
+}
+
 bool DamageLog::has_lost_drive(const TargetNode& target) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
     return (event.has_lost_commits || event.kind == DamageKind::kErasure) && has_disk(target, event.disk);

@@ -51,6 +51,9 @@ class DamageLog {
 
   bool has_damage() const { return !events_.empty(); }
   bool has_damage(const std::string& drive_uuid) const;
+  // A fault has cut the drive's log after `commit_sequence`. What its running process appends is unreachable
+  // too.
+  bool was_log_truncated(const std::string& drive_uuid, uint64_t commit_sequence) const;
   // One of its drives has been erased, restored or made unusable.
   bool has_lost_drive(const TargetNode& target) const;
   bool has_lost_power(const TargetNode& target) const { return power_loss_start_counts_.contains(&target); }

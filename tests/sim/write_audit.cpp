@@ -189,6 +189,9 @@ Task<WriteAudit::RecoveredBlock> WriteAudit::recover_block(const Sample& sample)
     const auto store = co_await open_block_store(cluster_.get_administrator(), *drive, {});
     // A later write to the block may have been torn. That of the sample then has to be its previous content.
     if (!store.is_ok()) continue;
+    if (damage_.was_log_truncated(replica->drive_uuid(), (*store)->get_statistics().commit_sequence) &&
+        sample.damaged_targets.contains(target_name))
+      continue;
     RunBuffer content;
     std::ignore = co_await (*store)->read(sample.write.range, ReadMode::kMetadata, content);
     const bool is_torn = !content.runs.empty() && content.runs.front().has_flag(kRunTorn);
