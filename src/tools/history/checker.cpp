@@ -131,6 +131,10 @@ std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> op
 // The cost of a search depends heavily on its order, so several short ones precede the long one.
 std::pair<Verdict, Anomaly> decide_block(std::span<const TimedOperation> operations,
                                          const CheckOptions& options) {
+  auto deadline_result =
+      check_constraints(operations, AmbiguousObservations::kInclude,
+                        {.backtrack_limit = kQuickBacktrackLimit, .tries_earliest_deadline_first = true});
+  if (deadline_result.first != Verdict::kUndecided) return deadline_result;
   for (const bool is_greedy : {false, true}) {
     for (const bool tries_failed_writes_first : {false, true}) {
       auto result = check_constraints(operations, AmbiguousObservations::kInclude,

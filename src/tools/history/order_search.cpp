@@ -259,7 +259,8 @@ class OrderSearch {
     }
     std::ranges::sort(alternatives, std::greater{}, [this](StepIndex index) {
       const Step& step = steps_[index];
-      return std::tuple(step.is_optional != options_.tries_failed_writes_first, step.is_discard,
+      return std::tuple(step.is_optional != options_.tries_failed_writes_first,
+                        options_.tries_earliest_deadline_first ? step.deadline_ns : 0, step.is_discard,
                         step.required_zero_mask == 0, step.has_readers || step.is_ambiguous_source,
                         step.deadline_ns);
     });

@@ -20,6 +20,7 @@ struct SearchOptions {
   bool tries_failed_writes_first = false;
   bool is_greedy =
       false;  // Reconsiders only choices that involve discards and failed writes; cannot prove a violation.
+  bool tries_earliest_deadline_first = false;  // Suits many writes that waited for one lock.
 };
 
 SearchResult search_order(const BlockConstraints& constraints, const SearchOptions& options);

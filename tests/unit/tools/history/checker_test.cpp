@@ -107,6 +107,18 @@ TEST_F(CheckerTest, RejectsTwoCompareAndWritesOnOneBase) {
   EXPECT_EQ(get_verdict(), Verdict::kOk);
 }
 
+TEST_F(CheckerTest, DecidesManyPartialWritesThatWaitedForOneLock) {
+  add_write(0, 2000, 1, 1);  // Only this write explains the miscompare, so it follows the read.
+  for (uint8_t index = 1; index <= 60; ++index)
+    add_write(index, 2000 + index, 1 + index, static_cast<uint8_t>(index << 1));
+  add_operation(OperationKind::kDiscard, 100, 110);
+  add_read(1000, 1010, kZeroValue);
+  Operation& comparison = add_compare_and_write(1500, 3000, kZeroValue, 100);
+  comparison.sector_mask = 1;
+  comparison.outcome = Outcome::kMiscompare;
+  EXPECT_EQ(get_verdict({.backtrack_limit = 1000}), Verdict::kOk);
+}
+
 TEST_F(CheckerTest, RejectsMiscompareThatNoWriteExplains) {
   add_write(0, 10, 1);
   add_compare_and_write(20, 30, 1, 2).outcome = Outcome::kMiscompare;
