@@ -41,7 +41,7 @@ class MirrorClient {
   // For a range of any length: reads the exact versions from every replica, writes the highest of each block
   // to all that lack it, and settles it. With `verify_data`, every replica reads its data too, so that
   // damaged blocks are restored (R4); fails with kDataLoss, after repairing the rest, if one has no intact
-  // copy.
+  // copy. Without `verify_data`, it fails with kRetry instead if a rejoin will drop the damaged version.
   virtual Task<Status> repair_range(BlockRange range, Epoch epoch, bool verify_data, TimePoint deadline) = 0;
 
   // Reads the data of a prefix of `range` from every replica, and repairs nothing. Unlike the other calls, it

@@ -149,9 +149,18 @@ Task<Status> read_through_agent(const EpochContext& context, BlockRange range, R
   co_return Status();
 }
 
+bool is_agent(const EpochContext& context) {
+  return context.io.get_requester().attachment_id == AttachmentId{};
+}
+
+struct UnreadableParts {
+  uint32_t block_count = 0;
+  bool awaits_rejoin = false;
+};
+
 // Repairs a prefix of `range`, and shortens `range` to it.
 Task<Status> repair_prefix(const EpochContext& context, BlockRange& range, ReadMode mode,
-                           uint32_t& unreadable_block_count) {
+                           UnreadableParts& unreadable) {
   ReplicaViews views;
   {
     ReplicaFanOut fan_out(context, range, &views);
@@ -169,13 +178,14 @@ Task<Status> repair_prefix(const EpochContext& context, BlockRange& range, ReadM
   BlockRange window{range.segment, range.first_block, 0};
   for (const ResolvedPart& part : parts) {
     if (part.fetch_mask == 0) {
-      if (!part.is_readable()) unreadable_block_count += part.run.block_count;
+      if (!part.is_readable()) unreadable.block_count += part.run.block_count;
+      unreadable.awaits_rejoin |= part.awaits_rejoin;
       continue;
     }
     while (window.get_end_block() < part.run.get_end_block()) {
       window.first_block = std::max(window.get_end_block(), part.run.first_block);
       window.block_count = std::min(kMaxDataBlockCount, range.get_end_block() - window.first_block);
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_prefix(context, window, mode, unreadable_block_count));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_prefix(context, window, mode, unreadable));
     }
   }
   co_return Status();
@@ -205,8 +215,7 @@ Task<Status> resolve_views(const EpochContext& context, BlockRange range, Replic
 }
 
 Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind kind, RunBuffer& result) {
-  const bool is_agent = context.io.get_requester().attachment_id == AttachmentId{};
-  if (is_agent ? context.members.in_sync == 0 : !context.members.is_serving) {
+  if (is_agent(context) ? context.members.in_sync == 0 : !context.members.is_serving) {
     co_return co_await wait_for_next_epoch(context, range);
   }
   const ReplicaMask primary = to_mask(choose_primary(context, range));
@@ -232,19 +241,25 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
 
 Task<Status> repair_blocks(const EpochContext& context, BlockRange range, bool verify_data) {
   if (context.members.in_sync == 0) co_return co_await wait_for_next_epoch(context, range);
-  uint32_t unreadable_block_count = 0;
+  UnreadableParts unreadable;
   for (BlockRange rest = range; rest.block_count > 0;) {
     BlockRange prefix = rest;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_prefix(
-        context, prefix, verify_data ? ReadMode::kData : ReadMode::kMetadata, unreadable_block_count));
+        context, prefix, verify_data ? ReadMode::kData : ReadMode::kMetadata, unreadable));
     rest.first_block += prefix.block_count;
     rest.block_count -= prefix.block_count;
   }
-  if (unreadable_block_count == 0) co_return Status();
+  if (unreadable.block_count == 0) co_return Status();
+  // F1: the rejoin can uncover a lower version that only some replicas have.
+  if (unreadable.awaits_rejoin && !verify_data && is_agent(context)) {
+    co_return make_error(
+        ErrorCode::kRetry, "a damaged block in [{}, {}) of segment {} in group {} awaits a rejoin",
+        range.first_block, range.get_end_block(), range.segment.index, to_integer(range.segment.group_id));
+  }
   mark_coverage("client_no_intact_copy");
   co_return make_error(ErrorCode::kDataLoss,
                        "{} blocks in [{}, {}) of segment {} in group {} have no intact copy",
-                       unreadable_block_count, range.first_block, range.get_end_block(), range.segment.index,
+                       unreadable.block_count, range.first_block, range.get_end_block(), range.segment.index,
                        to_integer(range.segment.group_id));
 }
 

@@ -79,6 +79,26 @@ TEST_F(RepairTest, RejoinDropsHalfWrittenBlockWhoseOnlyCopyIsDamaged) {
   EXPECT_EQ(read_block(0, 0), "o");
 }
 
+TEST_F(RepairTest, FenceRepairWaitsForTheRejoinThatUncoversAHalfWrittenBlock) {
+  activate_epoch({{0}, {1}, {2}});
+  write({0, 1, 2}, make_write(0, take_version(), 'o'));
+  write({1}, make_write(0, take_version(), 'f'), false);
+  write({2}, make_write(0, take_version(), 'r'), false);
+  simulation.run_for(300ms);
+  corrupt_blocks(2, 'r');
+  const auto& results = targets[1]->results.repairs();
+  request_repair(1, 7);
+  simulation.run_for(300ms);
+  EXPECT_TRUE(results.empty());
+
+  activate_epoch({{0}, {1}, {2, 3}});
+  request_repair(1, 8);
+  ASSERT_EQ(results.size(), 2);
+  EXPECT_FALSE(results[0].is_complete());
+  EXPECT_TRUE(results[1].is_complete());
+  EXPECT_EQ(read_block(0, 0), "f");
+}
+
 TEST_F(RepairTest, CopyDoesNotMarkADamagedHalfWrittenBlockAsLost) {
   write({0, 1}, make_write(0, take_version(), 'o'));
   write({1}, make_write(0, take_version(), 'r'), false);
