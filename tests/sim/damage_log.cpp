@@ -171,6 +171,11 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   event.has_lost_commits = kind == DamageKind::kRestore || hides_unknown_tail ||
                            !event.previous_image.can_open ||
                            image.commit_sequence < event.previous_image.commit_sequence;
+  // A checkpoint that is not yet durable can hide a zeroed log header.
+  if (kind == DamageKind::kZeroing && !event.has_lost_commits) {
+    event.has_lost_commits = read_drive_image(disk, {}, Disk::PowerLoss::kLoseAll).commit_sequence <
+                             read_drive_image(previous_disk, {}, Disk::PowerLoss::kLoseAll).commit_sequence;
+  }
   event.witnessed_incarnation = find_witnessed_incarnation(event);
   spdlog::info("the commit sequence of {} ({}) changes from {} to {}{}", disk.get_path(), event.drive_uuid,
                event.previous_image.commit_sequence, image.commit_sequence,
