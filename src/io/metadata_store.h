@@ -52,6 +52,8 @@ class MetadataStore {
   virtual Task<Status> commit(std::vector<Mutation> mutations) = 0;
   // Describes each configured member of a replicated store that does not belong with the others.
   virtual std::vector<std::string> list_foreign_members() const { return {}; }
+  // Has a value while writes take long enough to delay a failover.
+  virtual std::optional<std::string> describe_slow_writes() const { return std::nullopt; }
 };
 
 }  // namespace twinblock

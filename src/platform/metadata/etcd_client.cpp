@@ -98,12 +98,23 @@ EtcdClient::EtcdClient(EtcdConfig config) : config_(std::move(config)) {}
 
 EtcdClient::~EtcdClient() = default;
 
-Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt) {
+void EtcdClient::record_write_latency(Duration latency) {
+  *write_latency_ = std::clamp(latency, write_latency_->load() / 2, kMaxEtcdWriteLatency);
+}
+
+Duration EtcdClient::get_timeout_extension() const {
+  const Duration latency = *write_latency_;
+  return latency < kSlowEtcdWriteLatency ? Duration::zero() : kEtcdTimeoutExtensionFactor * latency;
+}
+
+Status EtcdClient::retry_call(const std::stop_token& stop,
+                              const std::function<Status(Duration timeout)>& attempt) const {
   const TimePoint start_time = std::chrono::steady_clock::now();
   const auto get_elapsed_time = [&] { return std::chrono::steady_clock::now() - start_time; };
   while (!stop.stop_requested()) {
-    Status status = attempt(std::max(kFirstAttemptTimeout, get_elapsed_time() / 2));
-    if (status.get_code() != ErrorCode::kUnavailable || get_elapsed_time() > kEtcdUnreachableTimeout)
+    Status status = attempt(std::max(kFirstAttemptTimeout + get_timeout_extension(), get_elapsed_time() / 2));
+    if (status.get_code() != ErrorCode::kUnavailable ||
+        get_elapsed_time() > kEtcdUnreachableTimeout + get_timeout_extension())
       return status;
     std::this_thread::sleep_for(kRetryInterval);
   }
@@ -126,7 +137,7 @@ Result<json> EtcdClient::send_request(const std::string& method, const json& req
 Result<json> EtcdClient::send_with_retries(const std::string& method, const json& request,
                                            const std::stop_token& stop) {
   Result<json> reply = json();
-  TWINBLOCK_RETURN_IF_ERROR(retry_etcd_call(stop, [&](Duration timeout) {
+  TWINBLOCK_RETURN_IF_ERROR(retry_call(stop, [&](Duration timeout) {
     reply = send_request(method, request, timeout);
     return reply.get_status();
   }));

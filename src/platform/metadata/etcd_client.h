@@ -20,9 +20,10 @@ enum class Error;
 namespace twinblock {
 
 constexpr Duration kEtcdUnreachableTimeout = 5s;
-
-// Calls `attempt` with growing timeouts while it fails with kUnavailable, for up to kEtcdUnreachableTimeout.
-Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt);
+constexpr Duration kSlowEtcdWriteLatency = 250ms;
+// etcd itself fails a request after about this time.
+constexpr Duration kMaxEtcdWriteLatency = 5s;
+constexpr int kEtcdTimeoutExtensionFactor = 3;
 
 // A blocking client of etcd's JSON gateway, with one persistent connection per member. It uses only the
 // members that EtcdEndpoints accepts. After a failed request it loads its certificate, key and authority
@@ -38,7 +39,17 @@ class EtcdClient {
   void share_member_choice(const EtcdClient& other) {
     current_index_ = other.current_index_;
     endpoints_ = other.endpoints_;
+    write_latency_ = other.write_latency_;
   }
+  // A maximum that decays with each sample, shared like the member choice.
+  void record_write_latency(Duration latency);
+  std::shared_ptr<const std::atomic<Duration>> get_write_latency() const { return write_latency_; }
+  // To add to each timeout. Zero unless etcd is slow.
+  Duration get_timeout_extension() const;
+  // Calls `attempt` with growing timeouts while it fails with kUnavailable, for up to the extended
+  // kEtcdUnreachableTimeout.
+  Status retry_call(const std::stop_token& stop,
+                    const std::function<Status(Duration timeout)>& attempt) const;
   std::shared_ptr<const EtcdEndpoints> get_endpoints() const { return endpoints_; }
   // Asks every member for its identity.
   void identify_members();
@@ -48,7 +59,7 @@ class EtcdClient {
   Result<nlohmann::json> send_request(const std::string& method, const nlohmann::json& request,
                                       Duration timeout);
 
-  // As send_request(), for an idempotent request, with retry_etcd_call().
+  // As send_request(), for an idempotent request, with retry_call().
   Result<nlohmann::json> send_with_retries(const std::string& method, const nlohmann::json& request,
                                            const std::stop_token& stop);
   // Passes each message of a streamed reply to `handle_message` until that returns false. `timeout` limits
@@ -81,6 +92,7 @@ class EtcdClient {
   std::optional<size_t> verified_index_;  // Reset by a failure, during which the member may be replaced.
   std::vector<std::unique_ptr<httplib::Client>> clients_;
   std::shared_ptr<std::atomic<size_t>> current_index_ = std::make_shared<std::atomic<size_t>>();
+  std::shared_ptr<std::atomic<Duration>> write_latency_ = std::make_shared<std::atomic<Duration>>();
 };
 
 // The gateway writes bytes in base64 and 64-bit integers as strings, and omits default values. These

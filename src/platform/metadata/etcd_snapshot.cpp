@@ -90,7 +90,7 @@ Status EtcdSnapshot::replay_changes(EtcdClient& client, const std::stop_token& s
     }
     return !is_cancelled && position_.revision < last_revision;
   };
-  TWINBLOCK_RETURN_IF_ERROR(retry_etcd_call(stop, [&](Duration timeout) {
+  TWINBLOCK_RETURN_IF_ERROR(client.retry_call(stop, [&](Duration timeout) {
     if (position_.revision >= last_revision) return Status();
     const json watch = {{"key", encode_base64(prefix_)},
                         {"range_end", encode_base64(get_prefix_end(prefix_))},

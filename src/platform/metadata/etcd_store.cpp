@@ -1,7 +1,8 @@
 // Keys below the prefix:
 //
 //   leader     "<term> <manager name> <random number>", written by a takeover
-//   heartbeat  rewritten by the leader five times a second, on condition that `leader` is its own
+//   heartbeat  rewritten by the leader five times a second, on condition that `leader` is its own, with
+//              the milliseconds by which a slow etcd extends the timeouts
 //   sequence   "<value of leader> <transaction count>"
 //   format     the version of this layout
 //   data/...   the keys of the manager
@@ -108,7 +109,8 @@ class Election {
     const json reads = {make_etcd_local_get(prefix_ + "leader"), make_etcd_local_get(prefix_ + "heartbeat"),
                         make_etcd_local_get(prefix_ + "format"),
                         make_etcd_local_get(prefix_ + "data/" + kMetadataOwnerKey)};
-    const Result<json> reply = client_.send_request("kv/txn", {{"success", reads}}, kHeartbeatTimeout);
+    const Result<json> reply = client_.send_request("kv/txn", {{"success", reads}},
+                                                    kHeartbeatTimeout + client_.get_timeout_extension());
     if (!reply.is_ok()) return reply.get_status();
     const std::string leader_value = get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value");
     const uint64_t revision = get_etcd_integer(*reply, "/responses/1/response_range/kvs/0/mod_revision");
@@ -119,13 +121,16 @@ class Election {
     }
     const std::string owner_id = get_etcd_bytes(*reply, "/responses/3/response_range/kvs/0/value");
     if (!owner_id.empty()) TWINBLOCK_RETURN_IF_ERROR(check_metadata_owner(owner_id, cluster_id_));
+    const std::string heartbeat = get_etcd_bytes(*reply, "/responses/1/response_range/kvs/0/value");
+    if (std::exchange(heartbeat_revision_, revision) != revision) record_heartbeat(heartbeat);
     // An earlier takeover succeeded although its reply was lost.
     if (!leader_value.empty() && leader_value == leadership.leader_value) return true;
-    if (std::exchange(heartbeat_revision_, revision) != revision) heartbeat_time_ = Clock::now();
     leadership.is_predecessor_late = poll_time - heartbeat_time_ >= kLateLeaderTime;
     const bool is_owner = owner_id == cluster_id_;
     const bool is_vacant = revision == 0 || (is_owner && leader_value == held_leader_value_);
-    if (!is_vacant && poll_time - heartbeat_time_ < (is_owner ? kTakeoverDelay : kUnownedTakeoverDelay))
+    const Duration extension = client_.get_timeout_extension();
+    if (!is_vacant &&
+        poll_time - heartbeat_time_ < extension + (is_owner ? kTakeoverDelay : kUnownedTakeoverDelay))
       return false;
 
     leadership.term = std::max<uint64_t>(std::strtoull(leader_value.c_str(), nullptr, 10) + 1, minimum_term_);
@@ -135,13 +140,24 @@ class Election {
                              {"result", "EQUAL"},
                              {"mod_revision", std::to_string(revision)}};
     const json writes = {make_etcd_put(prefix_ + "leader", leadership.leader_value),
-                         make_etcd_put(prefix_ + "heartbeat", ""),
+                         make_etcd_put(prefix_ + "heartbeat", heartbeat),
                          make_etcd_put(prefix_ + "sequence", leadership.format_sequence(0)),
                          make_etcd_put(prefix_ + "format", kFormatVersion)};
     const Result<json> takeover = client_.send_request(
         "kv/txn", {{"compare", json::array({comparison})}, {"success", writes}}, kTakeoverTimeout);
-    if (!takeover.is_ok()) return takeover.get_status();
-    return get_etcd_boolean(*takeover, "/succeeded");
+    if (takeover.is_ok()) return get_etcd_boolean(*takeover, "/succeeded");
+    if (!unanswered_takeover_time_) unanswered_takeover_time_ = poll_time;
+    return takeover.get_status();
+  }
+
+  void record_heartbeat(const std::string& value) {
+    heartbeat_time_ = Clock::now();
+    // Release 1.0.0 writes an empty value.
+    const std::chrono::milliseconds extension(
+        std::min<uint64_t>(std::strtoull(value.c_str(), nullptr, 10), UINT32_MAX));
+    const TimePoint takeover_time = std::exchange(unanswered_takeover_time_, {}).value_or(heartbeat_time_);
+    client_.record_write_latency(
+        std::max<Duration>(extension / kEtcdTimeoutExtensionFactor, heartbeat_time_ - takeover_time));
   }
 
   EtcdClient& client_;
@@ -151,39 +167,70 @@ class Election {
   uint64_t minimum_term_;
   std::string held_leader_value_;  // Of this manager's previous term, which it may replace at once.
   uint64_t heartbeat_revision_ = 0;
-  TimePoint heartbeat_time_;  // When that revision was first read.
+  TimePoint heartbeat_time_;                           // When that revision was first read.
+  std::optional<TimePoint> unanswered_takeover_time_;  // Of the first one since then.
 };
+
+// Returns 0 if the read fails, or another manager leads.
+uint64_t read_heartbeat_revision(const std::string& prefix, const Leadership& leadership, EtcdClient& client,
+                                 Duration timeout) {
+  const json reads = {make_etcd_local_get(prefix + "leader"), make_etcd_local_get(prefix + "heartbeat")};
+  const Result<json> reply = client.send_request("kv/txn", {{"success", reads}}, timeout);
+  if (!reply.is_ok() ||
+      get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value") != leadership.leader_value)
+    return 0;
+  return get_etcd_integer(*reply, "/responses/1/response_range/kvs/0/mod_revision");
+}
 
 // Returns why the term ended.
 Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadership>& leadership,
                        EtcdClient& client, const std::stop_token& stop) {
-  const json heartbeat = {
-      {"compare", json::array({make_etcd_value_comparison(prefix + "leader", leadership->leader_value)})},
-      {"success", json::array({make_etcd_put(prefix + "heartbeat", "")})}};
   TimePoint success_time = Clock::now();
   TimePoint compaction_time = Clock::now();
   uint64_t compaction_revision = 0;
+  uint64_t known_revision = 0;
+  const auto is_loop_hung = [&] {
+    return success_time - leadership->loop_activity_time.load() > kHungLoopTimeout;
+  };
   while (!stop.stop_requested() && !leadership->is_abandoned) {
-    const Result<json> reply = client.send_request("kv/txn", heartbeat, kHeartbeatTimeout);
+    const Duration extension = client.get_timeout_extension();
+    const json heartbeat = {
+        {"compare", json::array({make_etcd_value_comparison(prefix + "leader", leadership->leader_value)})},
+        {"success", json::array({make_etcd_put(prefix + "heartbeat", std::to_string(extension / 1ms))})}};
+    const TimePoint start_time = Clock::now();
+    const Result<json> reply = client.send_request("kv/txn", heartbeat, kHeartbeatTimeout + extension);
     if (!reply.is_ok()) {
-      if (Clock::now() - success_time > kEtcdUnreachableTimeout) return reply.get_status();
+      // A heartbeat that was applied after its timeout shows that etcd is slow, and not unreachable. Even a
+      // local read can wait for two syncs.
+      const Duration read_timeout = std::max(
+          kHeartbeatTimeout, (success_time + kEtcdUnreachableTimeout + extension - Clock::now()) * 3 / 4);
+      if (const uint64_t revision = read_heartbeat_revision(prefix, *leadership, client, read_timeout);
+          revision > known_revision) {
+        known_revision = revision;
+        client.record_write_latency(Clock::now() - success_time);
+        success_time = Clock::now();
+      }
+      if (Clock::now() - success_time > kEtcdUnreachableTimeout + extension) return reply.get_status();
       std::this_thread::sleep_for(kRetryInterval);
+      if (is_loop_hung()) break;
       continue;
     }
     if (!get_etcd_boolean(*reply, "/succeeded"))
       return {ErrorCode::kNotLeader, "another manager has taken over"};
     success_time = Clock::now();
-    std::this_thread::sleep_for(kHeartbeatInterval);
-    if (success_time - leadership->loop_activity_time.load() > kHungLoopTimeout)
-      return {ErrorCode::kTimeout, "the event loop is not running"};
+    known_revision = get_etcd_integer(*reply, "/header/revision");
+    client.record_write_latency(success_time - start_time);
+    std::this_thread::sleep_until(start_time + kHeartbeatInterval);
+    if (is_loop_hung()) break;
     if (success_time - compaction_time < kCompactionInterval) continue;
     // A failure is harmless: etcd may have compacted by itself, and the next interval tries again.
     if (compaction_revision != 0)
       (void)client.send_request("kv/compaction", {{"revision", std::to_string(compaction_revision)}},
-                                kHeartbeatInterval);
+                                kHeartbeatInterval + extension / 2);
     compaction_time = success_time;
-    compaction_revision = get_etcd_integer(*reply, "/header/revision");
+    compaction_revision = known_revision;
   }
+  if (is_loop_hung()) return {ErrorCode::kTimeout, "the event loop is not running"};
   return {ErrorCode::kNotLeader, "the manager stepped down"};
 }
 
@@ -252,6 +299,7 @@ class EtcdStore final : public MetadataStore {
         prefix_(std::move(prefix)),
         candidate_(std::move(candidate)),
         endpoints_(clients.election->get_endpoints()),
+        write_latency_(clients.election->get_write_latency()),
         election_worker_(environment, std::move(clients.election)),
         data_worker_(environment, std::move(clients.data)),
         member_check_worker_(environment, std::move(clients.member_check)) {
@@ -302,6 +350,13 @@ class EtcdStore final : public MetadataStore {
     return endpoints_->list_foreign_members();
   }
 
+  std::optional<std::string> describe_slow_writes() const override {
+    const Duration latency = *write_latency_;
+    if (latency < kSlowEtcdWriteLatency) return std::nullopt;
+    return fmt::format("etcd is slow: a write takes up to {} ms, which delays failovers and commands",
+                       latency / 1ms);
+  }
+
  private:
   // The other clients contact a member only when they need it.
   Task<> check_members() {
@@ -342,8 +397,12 @@ class EtcdStore final : public MetadataStore {
   }
 
   Task<> report_loop_activity() {
-    while (!leadership_->is_abandoned) {
+    for (TimePoint next_log_time; !leadership_->is_abandoned;) {
       leadership_->loop_activity_time = Clock::now();
+      if (const auto description = describe_slow_writes(); description && Clock::now() >= next_log_time) {
+        spdlog::warn("{}", *description);
+        next_log_time = Clock::now() + kErrorLogInterval;
+      }
       co_await sleep_for(environment_, 1s);
     }
   }
@@ -360,6 +419,7 @@ class EtcdStore final : public MetadataStore {
   std::string prefix_;
   EtcdCandidate candidate_;
   std::shared_ptr<const EtcdEndpoints> endpoints_;
+  std::shared_ptr<const std::atomic<Duration>> write_latency_;
   std::shared_ptr<Leadership> leadership_ = std::make_shared<Leadership>();
   std::shared_ptr<EtcdSnapshot> snapshot_ =
       std::make_shared<EtcdSnapshot>(prefix_);  // Changed by the data worker only.

@@ -123,6 +123,8 @@ class LocalEtcd {
         "--pre-vote",
         // As in docs/deployment.md: etcd replaces its leader before a standby manager takes over.
         "--heartbeat-interval=50", "--election-timeout=500",
+        // etcd keeps this many requests in memory. Its default is 100,000.
+        "--snapshot-count=5000",
         // Members connect from 127.0.0.1, which their certificates do not name.
         "--experimental-peer-skip-client-san-verification",
         // start_members() has checked the quorum; etcd would also wait until the members are 5 s old.
