@@ -29,6 +29,7 @@ class Attachment {
 
   virtual AttachmentId get_id() const = 0;
   virtual pb::AttachmentMode get_mode() const = 0;
+  // It may lack the registrants, and the attachments of other nodes.
   virtual const pb::VolumeState& get_volume_state() const = 0;
   virtual bool is_fenced() const = 0;
   // Called after a resize, a reservation change or the fence. It must not destroy the attachment.

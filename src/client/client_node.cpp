@@ -68,6 +68,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void apply_delta(const pb::TopologyDelta& delta);
   void run_tick();
   void report_unreachable_targets();
+  void report_activity();
   void handle_pause(Duration gap);
   Task<> release_attachment(AttachmentId attachment_id, VolumeId volume_id);
 
@@ -156,12 +157,14 @@ void Node::register_node() {
   pb::ControlMessage message;
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name_);
+  *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
     if (attachment->is_fenced()) continue;
     pb::HeldAttachment& held = *registration.add_attachments();
     held.set_attachment_id(to_integer(id));
     held.set_volume_id(to_integer(attachment->get_volume_id()));
     held.set_state_version(attachment->get_volume_state().state_version());
+    held.set_is_idle(attachment->is_idle());
   }
   for (const MirrorGroup* group : groups_.list_groups()) {
     pb::GroupEpoch& known = *registration.add_groups();
@@ -177,10 +180,7 @@ void Node::on_leader_message(pb::ControlMessage& message) {
   const std::shared_ptr<const pb::TopologyDelta> delta(message.release_topology_delta());
   for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);
   apply_delta(*delta);
-  if (delta->has_revocations()) {
-    const auto& serials = delta->revocations().certificate_serials();
-    connections_.set_revoked_serials({serials.begin(), serials.end()});
-  }
+  if (delta->has_revocations()) connections_.update_revoked_serials(delta->revocations());
 }
 
 void Node::apply_delta(const pb::TopologyDelta& delta) {
@@ -195,12 +195,17 @@ void Node::apply_delta(const pb::TopologyDelta& delta) {
         attachment->update_state(state);
     }
   }
+  for (const pb::LimitShare& share : delta.limit_shares()) {
+    const auto entry = attachments_.find(AttachmentId{share.attachment_id()});
+    if (entry != attachments_.end()) entry->second->set_limit_share_count(share.share_count());
+  }
   for (const pb::GroupRecord& group : delta.groups()) groups_.update_group(group);
 }
 
 void Node::run_tick() {
   connections_.run_tick();
   report_unreachable_targets();
+  report_activity();
   if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
   uint64_t phase = ++tick_count_;  // Spreads the attachments over the ticks.
   for (const auto& [id, attachment] : attachments_) {
@@ -218,6 +223,20 @@ void Node::report_unreachable_targets() {
   pb::ControlMessage message;
   message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
   send_to_manager(message);
+}
+
+void Node::report_activity() {
+  pb::ControlMessage message;
+  const TimePoint now = environment_.get_time();
+  for (const auto& [id, attachment] : attachments_) {
+    if (!attachment->update_activity(now)) continue;
+    pb::AttachmentActivity& activity = *message.mutable_activity_report()->add_attachments();
+    activity.set_attachment_id(to_integer(id));
+    activity.set_is_idle(attachment->is_idle());
+  }
+  // A manager of release 1.0.0 would close the connection.
+  if (message.has_activity_report() && manager_.get_leader_protocol_version() > kControlProtocolVersion)
+    send_to_manager(message);
 }
 
 void Node::handle_pause(Duration gap) {

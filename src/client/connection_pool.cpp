@@ -3,6 +3,7 @@
 // Only if that handshake is fast does it probe all connections, idle ones too, and replace the silent ones
 // together.
 #include "client/connection_pool.h"
+#include "protocol/manager_connection.h"
 
 namespace twinblock {
 namespace {
@@ -31,8 +32,8 @@ Task<Result<std::unique_ptr<Stream>>> ConnectionPool::connect(const std::string&
   return network_.connect(address, deadline);
 }
 
-void ConnectionPool::set_revoked_serials(std::set<uint64_t> certificate_serials) {
-  revoked_serials_ = std::move(certificate_serials);
+void ConnectionPool::update_revoked_serials(const pb::CredentialRevocations& revocations) {
+  apply_revocations(revocations, revoked_serials_);
   request_expiry_checks();
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/target_connection.h"
+#include "protocol/topology.pb.h"
 
 namespace twinblock {
 
@@ -32,7 +33,7 @@ class ConnectionPool {
     dead_connection_callback_ = std::move(callback);
   }
   // Closes and refuses the connections to targets with these certificates.
-  void set_revoked_serials(std::set<uint64_t> certificate_serials);
+  void update_revoked_serials(const pb::CredentialRevocations& revocations);
 
   // Targets that have left requests unanswered for over a second. Sorted and distinct.
   std::vector<std::string> list_unreachable_targets() const;

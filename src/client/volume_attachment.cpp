@@ -18,6 +18,7 @@ constexpr uint64_t kSharedWriteWindowSize = 4;
 constexpr size_t kMaxSmallIoBytes = 32 << 10;
 constexpr Duration kSmallIoWindow = 10ms;
 constexpr Duration kContactTimeout = 1s;
+constexpr Duration kIdleDelay = 2s;
 constexpr Duration kFenceQueryDelay = 1s;
 constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 
@@ -78,7 +79,13 @@ class VolumeAttachment::Io {
   bool is_throttled() const { return start_time_ > submission_time_; }
   // The timeout starts afterwards: a limit slows IO down and does not fail it.
   Task<> wait_for_limits() {
-    co_await attachment_.fence_notification_.wait(start_time_);
+    for (double share_count = attachment_.limit_share_count_;;) {
+      const bool is_notified = co_await attachment_.throttled_io_.wait(start_time_);
+      if (!is_notified || attachment_.is_fenced()) break;
+      start_time_ = RateLimiter::scale_start_time(attachment_.environment_.get_time(), start_time_,
+                                                  attachment_.limit_share_count_ / share_count);
+      share_count = attachment_.limit_share_count_;
+    }
     context.set_deadline(attachment_.io_state_.clock.observe_time() + attachment_.io_state_.io_timeout);
   }
 
@@ -122,6 +129,7 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
   io_state_.requester.attachment_id = AttachmentId{reply.attachment_id()};
   io_state_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
   io_state_.requester.on_fenced_by_target = [this] { fence("was fenced: a target rejects it"); };
+  set_limit_share_count(reply.volume().total_attachment_count());
   update_state(reply.volume());
   change_notification_.unlink();
 }
@@ -134,9 +142,9 @@ VolumeAttachment::~VolumeAttachment() {
 void VolumeAttachment::update_state(const pb::VolumeState& state) {
   if (layout_ && state.state_version() <= state_.state_version()) return;
   const pb::VolumeRecord& volume = state.volume();
-  const bool has_changed =
-      volume.size_bytes() != state_.volume().size_bytes() ||
-      state.reservation().SerializeAsString() != state_.reservation().SerializeAsString();
+  const bool has_changed = volume.size_bytes() != state_.volume().size_bytes() ||
+                           state.reservation().type() != state_.reservation().type() ||
+                           state.reservation().generation() != state_.reservation().generation();
   if (has_changed) environment_.schedule(change_notification_);
   state_ = state;
   if (is_fenced()) return;
@@ -149,9 +157,10 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
       channel = std::make_unique<GroupChannel>(io_state_, node_.get_groups().acquire_group(group_id),
                                                get_volume_id());
   }
-  const double share = 1.0 / std::max(1, state.attachments_size());
-  operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()) * share);
-  byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()) * share);
+  operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()));
+  byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()));
+  // A manager of release 1.0.0 lists all attachments, and sends no LimitShare.
+  if (state.total_attachment_count() == 0) set_limit_share_count(state.attachments_size());
 
   const auto record =
       std::ranges::find(state.attachments(), to_integer(get_id()), &pb::AttachmentRecord::attachment_id);
@@ -163,12 +172,28 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   }
 }
 
+void VolumeAttachment::set_limit_share_count(uint32_t share_count) {
+  share_count = std::max(share_count, 1U);
+  if (std::exchange(limit_share_count_, share_count) == share_count) return;
+  const TimePoint now = environment_.get_time();
+  operation_limiter_.set_share_count(now, share_count);
+  byte_limiter_.set_share_count(now, share_count);
+  throttled_io_.notify_all();
+}
+
+bool VolumeAttachment::update_activity(TimePoint now) {
+  const bool is_idle = !operation_limiter_.has_units_after(now - kIdleDelay) &&
+                       !byte_limiter_.has_units_after(now - kIdleDelay);
+  return std::exchange(is_idle_, is_idle) != is_idle;
+}
+
 void VolumeAttachment::stop_io(std::string_view reason) {
   io_state_.requester.fence_status =
       make_error(ErrorCode::kFenced, "attachment {} of volume {} {}", to_integer(get_id()),
                  state_.volume().name(), is_detaching_ ? "is detached" : reason);
   for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(io_state_.requester);
   fence_notification_.notify_all();
+  throttled_io_.notify_all();
   environment_.schedule(group_release_);
 }
 

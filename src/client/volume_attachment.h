@@ -41,6 +41,12 @@ class VolumeAttachment final : public Attachment {
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
   // Ignores a state that is not newer.
   void update_state(const pb::VolumeState& state);
+  // See LimitShare. It also applies to the IO that waits for the limits.
+  void set_limit_share_count(uint32_t share_count);
+  // See AttachmentActivity.
+  bool is_idle() const { return is_idle_; }
+  // Returns whether is_idle() has changed.
+  bool update_activity(TimePoint now);
   // Fails all started and future IO (C2).
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
@@ -81,10 +87,13 @@ class VolumeAttachment final : public Attachment {
   FenceProgress fence_progress_ = FenceProgress::kUnknown;
   size_t started_io_count_ = 0;
   size_t keepalive_count_ = 0;
+  bool is_idle_ = true;
+  uint32_t limit_share_count_ = 1;
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
   Semaphore chunk_window_;
   WaitQueue fence_notification_;
+  WaitQueue throttled_io_{environment_};  // Notified by a fence and by a new limit share.
   WaitQueue idle_notification_;
   std::optional<VolumeLayout> layout_;
   boost::container::small_flat_map<GroupId, std::unique_ptr<GroupChannel>, kTypicalGroupCount> channels_;

@@ -116,7 +116,8 @@ Task<Status> Export::refresh_volume_state(Duration timeout) {
 
 uint8_t Export::get_foreign_flags(uint32_t attach_count) const {
   const pb::VolumeState& volume = attachment_->get_volume_state();
-  const bool was_alone = volume.attachments_size() <= 1 && volume.attach_count() == attach_count;
+  const bool was_alone = volume.attachments_size() <= 1 && volume.total_attachment_count() <= 1 &&
+                         volume.attach_count() == attach_count;
   if (!is_shared()) return was_alone ? 0 : WriteRecord::kObserved;
   // The count stays 0 under a manager of release 1.0.0.
   return was_alone && attach_count != 0 ? 0 : kConflictFlags;

@@ -43,6 +43,7 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
                               fmt::format("act as node {:?}", name.substr(0, 256)));
     }
     case pb::ControlMessage::kNodeReport:
+    case pb::ControlMessage::kActivityReport:
     case pb::ControlMessage::kAttachRequest:
     case pb::ControlMessage::kDetachRequest:
     case pb::ControlMessage::kReservationRequest:

@@ -11,6 +11,7 @@
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
+#include "manager/query_pacer.h"
 #include "manager/target_set.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
@@ -24,7 +25,6 @@ namespace {
 constexpr int kMaxRequestsPerRound = 256;
 constexpr size_t kMaxOutstandingRequestCount = 1 << 18;
 constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
-constexpr int kMaxRevokedSerialCount = 50000;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
 constexpr Duration kRegistrationBatchTime = 2s;
@@ -50,10 +50,7 @@ DriveList list_drives(ClusterState& state) {
 class Leader final : public TermHandler {
  public:
   Leader(const TermContext& context, std::unique_ptr<ClusterState> state)
-      : context_(context),
-        owned_state_(std::move(state)),
-        state_(*owned_state_),
-        revoked_serials_(state_.revoked_serials->values().begin(), state_.revoked_serials->values().end()) {}
+      : context_(context), owned_state_(std::move(state)), state_(*owned_state_) {}
 
   Task<Status> run() override {
     tasks_.spawn(run_ticks());
@@ -96,7 +93,7 @@ class Leader final : public TermHandler {
   bool is_leading() const override { return true; }
   uint64_t get_command_sequence() const override { return state_.commands.get_committed_sequence(); }
   bool is_revoked(const PeerIdentity& peer) const override {
-    return revoked_serials_.contains(peer.certificate_serial);
+    return state_.revoked_serials->contains(peer.certificate_serial);
   }
 
   Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
@@ -123,8 +120,13 @@ class Leader final : public TermHandler {
                             ReplyCallback callback) override {
     RequestKind kind = is_query(request) ? RequestKind::kQuery : RequestKind::kChange;
     if (request.has_get_status()) kind = RequestKind::kStatus;
-    tasks_.spawn(serve_request(format_principal(peer), kind, answer_admin_request(peer, std::move(request)),
-                               std::move(callback)));
+    QueryPacer& pacer =
+        kind == RequestKind::kStatus && request.is_health_query() ? health_query_pacer_ : query_pacer_;
+    auto answer = answer_admin_request(peer, std::move(request));
+    tasks_.spawn(
+        serve_request(format_principal(peer), kind,
+                      kind == RequestKind::kChange ? std::move(answer) : pacer.run_query(std::move(answer)),
+                      std::move(callback)));
   }
 
   void handle_close(SessionId id, bool is_closed_by_peer) override {
@@ -198,6 +200,8 @@ class Leader final : public TermHandler {
     };
     if (message.has_node_report()) {
       detector_.handle_unreachable_report(node, message.node_report().unreachable_targets());
+    } else if (message.has_activity_report()) {
+      attachments_.handle_activity_report(node, message.activity_report());
     } else if (message.has_attach_request()) {
       serve(node_service_.attach_volume(node.id, message.attach_request()));
     } else if (message.has_detach_request()) {
@@ -316,6 +320,7 @@ class Leader final : public TermHandler {
     if (request.has_recover_metadata()) co_return co_await recover_if_unverified(request);
     if (request.has_list_volumes()) co_return volume_service_.list_volumes();
     if (request.has_show_volume()) co_return volume_service_.show_volume(request.show_volume().name());
+    if (request.is_health_query()) co_return get_health();
     co_return get_status();
   }
 
@@ -356,12 +361,23 @@ class Leader final : public TermHandler {
     }
   }
 
+  pb::AdminReply get_health() const {
+    pb::AdminReply reply;
+    *reply.mutable_status() = build_health_summary(state_);
+    return reply;
+  }
+
   pb::AdminReply get_status() const {
     pb::AdminReply reply;
     *reply.mutable_status() = build_cluster_status(state_);
     reply.mutable_status()->set_pending_move_count(maintenance_.count_pending_moves());
     reply.mutable_status()->set_target_set_id(build_target_set().compute_id());
     add_unknown_volume_problem(state_, *reply.mutable_status());
+    if (const auto description = context_.store.describe_slow_writes()) {
+      pb::Problem& problem = *reply.mutable_status()->add_problems();
+      problem.set_description(*description);
+      problem.set_action("check the drives and the network of the etcd members");
+    }
     for (const std::string& description : context_.store.list_foreign_members()) {
       pb::Problem& problem = *reply.mutable_status()->add_problems();
       problem.set_description(description + ", and is not used");
@@ -382,17 +398,18 @@ class Leader final : public TermHandler {
           "it with a new credential",
           state_.options.manager_name, serial);
     }
-    if (state_.revoked_serials->values_size() >= kMaxRevokedSerialCount) {
-      return make_error(ErrorCode::kNoSpace, "the limit of {} revoked credentials is reached",
-                        kMaxRevokedSerialCount);
-    }
-    if (revoked_serials_.insert(serial).second) {
-      state_.edit_revoked_serials().add_values(serial);
-      for (auto& [id, shard] : state_.shards) outbox_.send_revocations(shard);
-      for (auto& [id, node] : state_.nodes) {
-        node.needs_revocations = true;
-        outbox_.send_delta(node);
+    if (!state_.revoked_serials->contains(serial)) {
+      const size_t max_count = state_.get_feature_level() < FeatureLevel::kLevel2
+                                   ? kMaxLevel1RevokedSerialCount
+                                   : kMaxRevokedSerialCount;
+      if (state_.revoked_serials->get_count() >= max_count) {
+        return make_error(ErrorCode::kNoSpace,
+                          "the limit of {} revoked credentials at feature level {} is reached", max_count,
+                          to_integer(state_.get_feature_level()));
       }
+      state_.edit_revoked_serials().add_serial(serial);
+      for (auto& [id, shard] : state_.shards) outbox_.send_revocations(shard);
+      for (auto& [id, node] : state_.nodes) outbox_.send_delta(node);
     }
     pb::AdminReply reply;
     reply.set_message("the credential is revoked");
@@ -447,7 +464,6 @@ class Leader final : public TermHandler {
   TermContext context_;
   std::unique_ptr<ClusterState> owned_state_;
   ClusterState& state_;
-  std::set<uint64_t> revoked_serials_;
   TimePoint start_time_ = context_.environment.get_time();
   Outbox outbox_{state_};
   RevisionQuorum quorum_{state_, outbox_};
@@ -465,6 +481,8 @@ class Leader final : public TermHandler {
 
   WaitQueue registration_end_{context_.environment};
   WaitQueue admission_{context_.environment};
+  QueryPacer query_pacer_{context_.environment};
+  QueryPacer health_query_pacer_{context_.environment};
   int admitted_count_ = 0;
   size_t outstanding_request_count_ = 0;
   std::map<std::string, size_t> request_counts_;  // By principal.

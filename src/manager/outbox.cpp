@@ -4,6 +4,9 @@
 
 #include <array>
 
+#include "base/simulation_hooks.h"
+#include "protocol/byte_patch.h"
+
 namespace twinblock::manager {
 namespace {
 
@@ -31,10 +34,31 @@ void add_body_fields(pb::ControlMessage& message, int body_field_number, std::st
       body_field_number) = std::move(fields);
 }
 
-const std::string& get_encoded_state(Volume& volume) {
-  if (std::exchange(volume.encoded_version, volume.get_version()) != volume.get_version())
-    volume.encoded_state = volume.get_state().SerializeAsString();
-  return volume.encoded_state;
+std::string encode_state_patch(const Volume& volume, std::string_view base) {
+  pb::VolumeStatePatch patch;
+  patch.set_volume_id(to_integer(volume.get_id()));
+  *patch.mutable_patch() = compute_patch(base, volume.encoded_state);
+  return patch.SerializeAsString();
+}
+
+void update_encoded_state(Volume& volume) {
+  if (volume.encoded_version == volume.get_version()) return;
+  volume.patch_base_version = std::exchange(volume.encoded_version, volume.get_version());
+  const std::string base = std::exchange(volume.encoded_state, volume.get_state().SerializeAsString());
+  if (volume.encoded_state.size() >= kMinPatchedRecordBytes ||
+      should_inject_fault("manager_small_volume_patch"))
+    volume.is_sent_as_patch = true;
+  if (volume.is_sent_as_patch) volume.encoded_patch = encode_state_patch(volume, base);
+}
+
+// `peer` is a Shard or a Node.
+void take_revocations(const RevokedSerials& list, auto& peer, pb::CredentialRevocations& revocations) {
+  size_t first_index = std::exchange(peer.known_revocation_count, list.get_count());
+  if (peer.protocol_version < kDeltaProtocolVersion) first_index = 0;
+  const auto serials = list.get_serials().subspan(first_index);
+  revocations.mutable_certificate_serials()->Add(serials.begin(), serials.end());
+  revocations.set_is_addition(first_index > 0);
+  *revocations.mutable_cursor() = list.get_cursor();
 }
 
 void add_standby_shards(const Volume& volume, pb::AttachReply& reply) {
@@ -56,13 +80,14 @@ void add_standby_shards(const Volume& volume, pb::AttachReply& reply) {
 
 }  // namespace
 
-pb::ControlMessage make_attach_reply(AttachmentId id, Volume& volume) {
+pb::ControlMessage make_attach_reply(const Attachment& attachment) {
+  const Volume& volume = *attachment.volume;
   std::string fields;
-  append_field(fields, pb::AttachReply::kVolumeFieldNumber, get_encoded_state(volume));
   for (const Group* group : volume.groups)
     append_field(fields, pb::AttachReply::kGroupsFieldNumber, group->encoded_active);
   pb::ControlMessage reply;
-  reply.mutable_attach_reply()->set_attachment_id(to_integer(id));
+  reply.mutable_attach_reply()->set_attachment_id(to_integer(attachment.id));
+  *reply.mutable_attach_reply()->mutable_volume() = build_node_view(attachment);
   add_standby_shards(volume, *reply.mutable_attach_reply());
   add_body_fields(reply, pb::ControlMessage::kAttachReplyFieldNumber, std::move(fields));
   return reply;
@@ -76,19 +101,24 @@ pb::TargetUpdate& Outbox::get_update(Shard& shard) {
 
 void Outbox::send_volume(Shard& shard, Volume& volume) {
   if (volume.stored->is_being_created()) return;
-  uint64_t& sent_version = state_.get_shard_versions(volume, shard.id).sent;
-  if (sent_version == volume.get_version()) return;
-  sent_version = volume.get_version();
+  Volume::ShardVersions& versions = state_.get_shard_versions(volume, shard.id);
+  if (std::exchange(versions.sent, volume.get_version()) == volume.get_version()) return;
   get_update(shard);
-  append_field(shard.encoded_volumes, pb::TargetUpdate::kVolumesFieldNumber, get_encoded_state(volume));
+  update_encoded_state(volume);
+  if (!volume.is_sent_as_patch || shard.protocol_version < kDeltaProtocolVersion)
+    return append_field(shard.encoded_volumes, pb::TargetUpdate::kVolumesFieldNumber, volume.encoded_state);
+  const bool has_base = std::exchange(versions.patch_base, volume.get_version()) == volume.patch_base_version;
+  append_field(shard.encoded_volumes, pb::TargetUpdate::kVolumePatchesFieldNumber,
+               has_base ? volume.encoded_patch : encode_state_patch(volume, {}));
 }
 
 void Outbox::send_revocations(Shard& shard) {
-  if (!state_.revoked_serials->values().empty()) fill_revocations(*get_update(shard).mutable_revocations());
+  if (shard.known_revocation_count < state_.revoked_serials->get_count()) get_update(shard);
 }
 
-void Outbox::fill_revocations(pb::CredentialRevocations& revocations) const {
-  *revocations.mutable_certificate_serials() = state_.revoked_serials->values();
+void Outbox::defer_delta(const Node& node) {
+  if (deferred_nodes_.empty()) deferral_deadline_ = state_.get_time() + kDeferralTime;
+  deferred_nodes_.insert(node.id);
 }
 
 void Outbox::send_delta(Node& node) {
@@ -97,7 +127,6 @@ void Outbox::send_delta(Node& node) {
 }
 
 void Outbox::notify_subscribers(const Group& group, bool is_urgent) {
-  if (deferred_nodes_.empty()) deferral_deadline_ = state_.get_time() + kDeferralTime;
   for (const auto& [id, volume] : group.volumes) {
     for (const Attachment* attachment : volume->attachments) {
       Node* node = attachment->node;
@@ -106,7 +135,7 @@ void Outbox::notify_subscribers(const Group& group, bool is_urgent) {
       if (is_urgent) {
         send_delta(*node);
       } else {
-        deferred_nodes_.insert(node->id);
+        defer_delta(*node);
       }
     }
   }
@@ -118,6 +147,41 @@ void Outbox::notify_subscribers(Volume& volume) {
     Node* node = attachment->node;
     if (node != nullptr && node->changed_volumes.insert(volume.get_id()).second) send_delta(*node);
   }
+  update_limit_shares(volume);
+}
+
+void Outbox::notify_attachment_count(Volume& volume) {
+  if (!volume.has_limits()) return;
+  update_limit_shares(volume);
+  for (const Attachment* attachment : volume.attachments) {
+    Node* node = attachment->node;
+    if (node != nullptr && node->protocol_version >= kDeltaProtocolVersion) continue;
+    state_.edit_volume(volume).set_announced_version(volume.get_version());
+    if (node != nullptr && node->changed_volumes.insert(volume.get_id()).second) send_delta(*node);
+  }
+}
+
+void Outbox::update_limit_shares(const Volume& volume) {
+  if (!volume.has_limits()) return;
+  volumes_with_changed_shares_.insert(volume.get_id());
+  state_.request_round();
+}
+
+// An idle attachment gets the share that it would have if all were active, to start with.
+void Outbox::send_limit_shares(const Volume& volume) {
+  const size_t active_count = std::ranges::count(volume.attachments, false, &Attachment::is_idle);
+  for (Attachment* attachment : volume.attachments) {
+    Node* node = attachment->node;
+    if (node == nullptr || node->protocol_version < kDeltaProtocolVersion) continue;
+    const uint32_t share_count = attachment->is_idle ? volume.attachments.size() : active_count;
+    if (std::exchange(attachment->limit_share_count, share_count) == share_count) continue;
+    node->changed_limit_shares.insert(attachment->id);
+    if (attachment->is_idle) {
+      defer_delta(*node);
+    } else {
+      pending_nodes_.insert(node->id);
+    }
+  }
 }
 
 void Outbox::send_reply(ReplyCallback callback, pb::ControlMessage reply) {
@@ -125,7 +189,7 @@ void Outbox::send_reply(ReplyCallback callback, pb::ControlMessage reply) {
   state_.request_round();
 }
 
-pb::ControlMessage Outbox::take_delta(Node& node) {
+pb::ControlMessage Outbox::take_delta(Node& node, std::map<VolumeId, NodeViewBuilder>& view_builders) {
   pb::ControlMessage message;
   pb::TopologyDelta& delta = *message.mutable_topology_delta();
   std::string fields;
@@ -134,12 +198,23 @@ pb::ControlMessage Outbox::take_delta(Node& node) {
       append_field(fields, pb::TopologyDelta::kGroupsFieldNumber, group.encoded_active);
   }
   for (const VolumeId id : std::exchange(node.changed_volumes, {})) {
-    if (const Volume* volume = state_.find_volume(to_integer(id))) *delta.add_volumes() = volume->get_state();
+    const Volume* volume = state_.find_volume(to_integer(id));
+    if (volume == nullptr) continue;
+    const NodeViewBuilder& builder = view_builders.try_emplace(id, *volume).first->second;
+    *delta.add_volumes() = builder.build_view(node.name, node.protocol_version);
+  }
+  for (const AttachmentId id : std::exchange(node.changed_limit_shares, {})) {
+    const Attachment* attachment = state_.find_attachment(to_integer(id));
+    if (attachment == nullptr || attachment->node != &node) continue;
+    pb::LimitShare& share = *delta.add_limit_shares();
+    share.set_attachment_id(to_integer(id));
+    share.set_share_count(attachment->limit_share_count);
   }
   for (const AttachmentId id : std::exchange(node.fenced_attachments, {})) {
     delta.add_fenced_attachment_ids(to_integer(id));
   }
-  if (std::exchange(node.needs_revocations, false)) fill_revocations(*delta.mutable_revocations());
+  if (node.known_revocation_count < state_.revoked_serials->get_count())
+    take_revocations(*state_.revoked_serials, node, *delta.mutable_revocations());
   add_body_fields(message, pb::ControlMessage::kTopologyDeltaFieldNumber, std::move(fields));
   return message;
 }
@@ -165,6 +240,8 @@ void Outbox::hold_deletions() {
 
 pb::ControlMessage& Outbox::add_update_to_batch(Shard& shard, pb::TargetUpdate& update) {
   const uint64_t revision = state_.cluster->revision();
+  if (shard.known_revocation_count < state_.revoked_serials->get_count())
+    take_revocations(*state_.revoked_serials, shard, *update.mutable_revocations());
   update.set_metadata_revision(revision);
   update.set_metadata_term_id(state_.term_id);
   shard.sent_revision = shard.target->sent_revision = revision;
@@ -189,6 +266,10 @@ MessageBatch Outbox::take_batch() {
     add_body_fields(add_update_to_batch(shard, shard.update), pb::ControlMessage::kTargetUpdateFieldNumber,
                     std::exchange(shard.encoded_volumes, {}));
   }
+  for (const VolumeId id : std::exchange(volumes_with_changed_shares_, {})) {
+    if (const Volume* volume = state_.find_volume(to_integer(id))) send_limit_shares(*volume);
+  }
+  std::map<VolumeId, NodeViewBuilder> view_builders;
   const TimePoint now = state_.get_time();
   if (now >= deferral_deadline_) pending_nodes_.merge(std::exchange(deferred_nodes_, {}));
   std::erase_if(pending_nodes_, [&](SessionId id) {
@@ -199,7 +280,7 @@ MessageBatch Outbox::take_batch() {
     deferred_nodes_.erase(id);
     node.rate_limit_time =
         std::max(node.rate_limit_time, now - (kDeltaBurstCount - 1) * kDeltaInterval) + kDeltaInterval;
-    batch_.messages.emplace_back(id, take_delta(node));
+    batch_.messages.emplace_back(id, take_delta(node, view_builders));
     return true;
   });
   return std::exchange(batch_, {});

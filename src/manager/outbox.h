@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "manager/state/cluster_state.h"
+#include "manager/volumes/node_view.h"
 
 namespace twinblock::manager {
 
@@ -19,8 +20,8 @@ struct MessageBatch {
   bool needs_leadership_check = false;
 };
 
-// Only for sending: the volume's state and groups appear in the reply once it has been serialized and parsed.
-pb::ControlMessage make_attach_reply(AttachmentId id, Volume& volume);
+// Only for sending: the volume's groups appear in the reply once it has been serialized and parsed.
+pb::ControlMessage make_attach_reply(const Attachment& attachment);
 
 class Outbox {
  public:
@@ -29,6 +30,7 @@ class Outbox {
   pb::TargetUpdate& get_update(Shard& shard);
   // Does nothing if the shard has been sent this version, or the volume is still being created.
   void send_volume(Shard& shard, Volume& volume);
+  // Sends those that the shard lacks.
   void send_revocations(Shard& shard);
 
   // Call after a change to the unsent delta of `node`.
@@ -37,6 +39,10 @@ class Outbox {
   void notify_subscribers(const Group& group, bool is_urgent);
   // Call after ClusterState::publish_volume().
   void notify_subscribers(Volume& volume);
+  // Call after an attachment has been added or removed, and the volume published.
+  void notify_attachment_count(Volume& volume);
+  // Call after a change to the session or the activity of one of its attachments.
+  void update_limit_shares(const Volume& volume);
   bool has_delayed_deltas() const { return !pending_nodes_.empty() || !deferred_nodes_.empty(); }
 
   void send_reply(ReplyCallback callback, pb::ControlMessage reply);
@@ -58,8 +64,9 @@ class Outbox {
   };
 
   pb::ControlMessage& add_update_to_batch(Shard& shard, pb::TargetUpdate& update);
-  pb::ControlMessage take_delta(Node& node);
-  void fill_revocations(pb::CredentialRevocations& revocations) const;
+  pb::ControlMessage take_delta(Node& node, std::map<VolumeId, NodeViewBuilder>& view_builders);
+  void defer_delta(const Node& node);
+  void send_limit_shares(const Volume& volume);
 
   ClusterState& state_;
   std::set<SessionId> pending_shards_;
@@ -67,6 +74,7 @@ class Outbox {
   std::set<SessionId> pending_nodes_;
   std::set<SessionId> deferred_nodes_;
   TimePoint deferral_deadline_;
+  std::set<VolumeId> volumes_with_changed_shares_;
   MessageBatch batch_;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/task_scope.h"
+#include "protocol/byte_patch.h"
 
 namespace twinblock {
 namespace {
@@ -16,6 +17,11 @@ constexpr Duration kMinimumBackoff = 20ms;
 constexpr Duration kMaximumBackoff = 500ms;
 
 }  // namespace
+
+void apply_revocations(const pb::CredentialRevocations& revocations, std::set<uint64_t>& serials) {
+  if (!revocations.is_addition()) serials.clear();
+  serials.insert(revocations.certificate_serials().begin(), revocations.certificate_serials().end());
+}
 
 // The connection to one manager.
 class ManagerConnection::Link final : private ControlChannel::Handler {
@@ -82,6 +88,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
 
   Task<> run_session(std::unique_ptr<Stream> stream) {
     last_error_ = {};
+    patch_bases_.clear();
     unanswered_ping_count_ = 0;
     ControlChannel::Handler& handler = *this;
     channel_ = std::make_unique<ControlChannel>(owner_.environment_, std::move(stream), handler);
@@ -109,7 +116,24 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
     }
     if (message.has_leadership()) protocol_version_ = message.leadership().protocol_version();
     if (message.has_ping()) backoff_ = kMinimumBackoff;
+    if (message.has_target_update() && !expand_volume_patches(*message.mutable_target_update())) {
+      spdlog::error("manager {} sent a volume state patch that does not match its base", address_);
+      on_close({ErrorCode::kUnavailable, "a volume state patch does not match its base"});
+      return;
+    }
     owner_.handle_message(*this, message);
+  }
+
+  bool expand_volume_patches(pb::TargetUpdate& update) {
+    for (const pb::VolumeStatePatch& entry : update.volume_patches()) {
+      std::string& base = patch_bases_[entry.volume_id()];
+      std::optional<std::string> encoded_state = apply_patch(base, entry.patch());
+      if (!encoded_state || !update.add_volumes()->ParseFromString(*encoded_state)) return false;
+      base = std::move(*encoded_state);
+    }
+    update.clear_volume_patches();
+    for (const uint64_t volume_id : update.deleted_volume_ids()) patch_bases_.erase(volume_id);
+    return true;
   }
 
   void on_close(const Status& status) override {
@@ -126,6 +150,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   uint32_t protocol_version_ = 0;  // Of the last session.
   int unanswered_ping_count_ = 0;
   uint64_t reported_term_ = 0;
+  std::map<uint64_t, std::string> patch_bases_;  // By volume id.
   std::unique_ptr<ControlChannel> channel_;
   WaitQueue closure_;
   TaskScope tasks_;
@@ -226,12 +251,14 @@ void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) 
 }
 
 void ManagerConnection::record_revocations(const pb::ControlMessage& message) {
-  const auto& serials = message.has_target_update()
-                            ? message.target_update().revocations().certificate_serials()
-                            : message.topology_delta().revocations().certificate_serials();
+  const pb::CredentialRevocations& revocations = message.has_target_update()
+                                                     ? message.target_update().revocations()
+                                                     : message.topology_delta().revocations();
+  const auto& serials = revocations.certificate_serials();
   if (serials.empty()) return;
+  revocation_cursor_ = revocations.cursor();
   revoked_serials_.insert(serials.begin(), serials.end());
-  network_.save_revoked_serials(revoked_serials_);
+  network_.save_revoked_serials({serials.begin(), serials.end()});
   // A leader refuses to revoke its own credential.
   for (const auto& link : links_) {
     if (link.get() != leader_) link->close_if_revoked();

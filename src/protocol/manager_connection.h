@@ -14,6 +14,9 @@
 
 namespace twinblock {
 
+// Replaces or extends `serials`, as `revocations` says.
+void apply_revocations(const pb::CredentialRevocations& revocations, std::set<uint64_t>& serials);
+
 // Keeps a connection to every manager, with pings and jittered reconnects, and presents the one to the
 // leader. Used by client nodes, target shards and administrative commands. See control.proto.
 // It refuses a manager whose certificate is in a revocation list that any leader has sent on it, or that
@@ -47,6 +50,8 @@ class ManagerConnection {
   std::vector<std::string> list_outdated_managers() const;
   // When the leader last sent anything, or the time of construction. Pings are answered every second.
   TimePoint get_last_contact_time() const { return last_contact_time_; }
+  // For a registration. The handler has received all revocations up to it.
+  const pb::RevocationCursor& get_revocation_cursor() const { return revocation_cursor_; }
   // Reconnects where a ping has been unanswered for a second, for a caller that has lost other connections.
   void replace_silent_links();
   // Drops the message if there is no leader.
@@ -87,6 +92,7 @@ class ManagerConnection {
   TimePoint last_contact_time_;
   std::map<uint64_t, PendingCall*> pending_calls_;
   std::set<uint64_t> revoked_serials_;
+  pb::RevocationCursor revocation_cursor_;
   std::vector<std::unique_ptr<Link>> links_;
 };
 

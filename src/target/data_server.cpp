@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/control_channel.h"
+#include "protocol/manager_connection.h"
 #include "target/data_connection.h"
 
 namespace twinblock {
@@ -64,8 +65,8 @@ std::optional<TimePoint> DataServer::find_last_request_time(uint64_t connection_
   return std::nullopt;
 }
 
-void DataServer::set_revoked_serials(std::set<uint64_t> certificate_serials) {
-  revoked_serials_ = std::move(certificate_serials);
+void DataServer::update_revoked_serials(const pb::CredentialRevocations& revocations) {
+  apply_revocations(revocations, revoked_serials_);
   for (const auto& [connection_id, connection] : connections_) {
     if (revoked_serials_.contains(connection->get_peer().identity.certificate_serial)) connection->close();
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/connection_budget.h"
+#include "protocol/topology.pb.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -24,7 +25,7 @@ class DataServer {
   Status listen(Network& network);
   std::string get_address() const { return listener_->get_address(); }
   // Closes the connections that used one of these certificates, and refuses new ones.
-  void set_revoked_serials(std::set<uint64_t> certificate_serials);
+  void update_revoked_serials(const pb::CredentialRevocations& revocations);
   // After a change of a drive's health, which changes what counts against the limit of a connection.
   void resume_connections();
   // F2. Empty for an unknown connection, or one that closed long ago.

@@ -1,8 +1,8 @@
 #include "target/drive_records.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstddef>
-#include <set>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -87,7 +87,7 @@ std::vector<std::pair<std::string, std::string>> encode_added_revocations(
     MetadataRevision revision) {
   auto serials = decode_revocations(records).certificate_serials();
   const int stored_count = serials.size();
-  std::set<uint64_t> known_serials(serials.begin(), serials.end());
+  boost::unordered_flat_set<uint64_t> known_serials(serials.begin(), serials.end());
   for (const uint64_t serial : revocations.certificate_serials()) {
     if (known_serials.insert(serial).second) serials.Add(serial);
   }

@@ -70,6 +70,7 @@ void ManagerSession::send_registration() {
   const TargetShardOptions& options = shard_.options;
   pb::ControlMessage message;
   pb::RegisterShard& registration = *message.mutable_register_shard();
+  *registration.mutable_revocation_cursor() = connection_->get_revocation_cursor();
   registration.set_incarnation(options.incarnation);
   registration.set_shard_index(options.shard_index);
   registration.set_shard_count(options.shard_count);

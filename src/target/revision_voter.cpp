@@ -58,7 +58,8 @@ void RevisionVoter::adopt_revision(const pb::TargetUpdate& update) {
 
 void RevisionVoter::start_vote(const pb::TargetUpdate& update) {
   if (update.has_revocations()) {
-    revocations_ = update.revocations();
+    if (!update.revocations().is_addition()) revocations_.Clear();
+    revocations_.mutable_certificate_serials()->MergeFrom(update.revocations().certificate_serials());
     ++content_version_;
   }
   if (!update.has_vote_request()) return;

@@ -10,10 +10,7 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   deletion_records_.apply_update(update);
   voter_.adopt_revision(update);
   seal_.handle_update(update);
-  if (update.has_revocations()) {
-    const auto& serials = update.revocations().certificate_serials();
-    server_.set_revoked_serials({serials.begin(), serials.end()});
-  }
+  if (update.has_revocations()) server_.update_revoked_serials(update.revocations());
   // All states of the update share one drain of each drive.
   const uint64_t drain_id = ++last_drain_id_;
   for (const pb::VolumeState& state : update.volumes()) apply_volume_state(state);

@@ -1,4 +1,4 @@
-"""The loss of a server that runs both the leading manager and an etcd member."""
+"""A slow etcd, and the loss of a server that runs both the leading manager and an etcd member."""
 
 import json
 import subprocess
@@ -7,7 +7,8 @@ import tomllib
 
 import pytest
 
-from harness.machine import get_stall_limit_seconds
+from harness.history import History
+from harness.machine import get_stall_limit_seconds, wait_until
 
 
 def find_etcd_leader(cluster):
@@ -43,3 +44,49 @@ def test_standby_takes_over_when_an_etcd_member_freezes_with_the_leader(start_cl
     elapsed_seconds = time.monotonic() - start_time
     print(f"the next commit took {elapsed_seconds:.2f} s")
     assert cluster.get_leader() != old_leader and elapsed_seconds < get_stall_limit_seconds(3)
+
+
+def test_target_and_manager_fail_over_with_300_ms_per_etcd_sync(start_cluster):
+    cluster = start_cluster(managers=3, targets=4)
+    history = History(cluster, cluster.create_volume("data"))
+    recorder = history.start_recorder("writer")
+
+    def count_terms():
+        return sum(
+            cluster.read_log(name).count("begins term") for name in cluster.list_process_ids("manager")
+        )
+
+    def is_etcd_reported_slow():
+        return any("etcd is slow" in problem["description"] for problem in cluster.get_status()["problems"])
+
+    expected_term_count = count_terms()
+    command = [
+        "strace",
+        "-f",
+        "--output=/dev/null",
+        "-e",
+        "trace=fdatasync",
+        "-e",
+        "inject=fdatasync:delay_enter=300000",
+        "-p",
+    ]
+    tracers = [
+        cluster.spawn("strace", [*command, cluster.get_pid(name)])
+        for name in cluster.list_process_ids("etcd")
+    ]
+    wait_until(is_etcd_reported_slow, "the report of the slow etcd")
+    target_id = cluster.get_replica_targets("data")[0]
+    cluster.kill(target_id)
+    cluster.wait_until_removed(target_id, "data")
+    cluster.wait_until_healthy()
+    assert count_terms() == expected_term_count
+
+    cluster.kill(cluster.get_leader())
+    cluster.run("volume", "update", "data", iops_limit=0)
+    assert count_terms() == expected_term_count + 1
+
+    for tracer in tracers:
+        tracer.terminate()
+    wait_until(lambda: not is_etcd_reported_slow(), "the end of the report")
+    recorder.stop_without_errors()
+    history.check()

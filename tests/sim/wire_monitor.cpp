@@ -112,7 +112,7 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
   const pb::TargetUpdate& update = message.target_update();
   if (!update.installs().empty()) context_.fire_trigger(Trigger::kInstall, &destination);
   if (!update.activations().empty()) context_.fire_trigger(Trigger::kActivation, &destination);
-  if (!update.volumes().empty() || !update.repairs().empty())
+  if (!update.volumes().empty() || !update.volume_patches().empty() || !update.repairs().empty())
     context_.fire_trigger(Trigger::kRevocation, &destination);
   for (const pb::GroupRecord& record : update.activations())
     audit_.observe_active_record(record, update.metadata_term_id() >> 32);

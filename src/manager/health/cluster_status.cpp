@@ -56,13 +56,26 @@ std::string get_target_state(const Target& target, TimePoint now) {
                                                                                               : "drained";
 }
 
+// The health does not account for a stop of the cluster.
+pb::ClusterStatus build_status_header(const ClusterState& state) {
+  Health health = Health::kOk;
+  for (const GroupId id : state.incomplete_groups) health = std::max(health, state.groups.at(id).health);
+  // With two voters, the remaining target keeps serving reads.
+  if ((!state.quorum.is_metadata_verified || state.voters->names_size() > 2) && find_quorum_problem(state))
+    health = Health::kUnavailable;
+  pb::ClusterStatus status;
+  status.set_health(get_health_name(health));
+  status.set_leader(state.options.manager_name);
+  status.set_feature_level(to_integer(state.get_feature_level()));
+  status.set_shard_count(state.shards.size());
+  return status;
+}
+
 class StatusBuilder {
  public:
-  explicit StatusBuilder(const ClusterState& state) : state_(state) {}
+  explicit StatusBuilder(const ClusterState& state) : state_(state), status_(build_status_header(state)) {}
 
   pb::ClusterStatus build() {
-    status_.set_leader(state_.options.manager_name);
-    status_.set_feature_level(to_integer(state_.get_feature_level()));
     status_.set_volume_count(state_.volumes.size());
     status_.set_group_count(state_.groups.size());
     status_.set_node_count(state_.nodes.size());
@@ -73,9 +86,6 @@ class StatusBuilder {
     add_groups();
     add_unreadable_blocks(true);
     add_unreadable_blocks(false);
-    // With two voters, the remaining target keeps serving reads.
-    if (quorum_problem && (!state_.quorum.is_metadata_verified || state_.voters->names_size() > 2))
-      status_.set_health(get_health_name(Health::kUnavailable));
     for (const auto& [name, target] : state_.targets) add_target(target);
     if (is_cluster_stopped()) report_cluster_stop();
     if (state_.is_suspicious()) {
@@ -210,9 +220,6 @@ class StatusBuilder {
       }
     }
     status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + copying_groups.size());
-    status_.set_health(get_health_name(status_.unavailable_group_count() > 0 ? Health::kUnavailable
-                                       : status_.degraded_group_count() > 0  ? Health::kDegraded
-                                                                             : Health::kOk));
     if (const uint32_t count = status_.rebuild().group_count(); count > 0) {
       status_.mutable_rebuild()->set_completed_fraction(completed_sum_ / count);
     }
@@ -367,6 +374,16 @@ std::string get_health_name(Health health) {
 }
 
 pb::ClusterStatus build_cluster_status(const ClusterState& state) { return StatusBuilder(state).build(); }
+
+pb::ClusterStatus build_health_summary(const ClusterState& state) {
+  pb::ClusterStatus status = build_status_header(state);
+  const bool may_be_stopped = std::ranges::all_of(state.targets, [&](const auto& entry) {
+    const std::string target_state = get_target_state(entry.second, state.get_time());
+    return target_state == "stopped" || target_state == "down";
+  });
+  if (may_be_stopped) status.set_health(build_cluster_status(state).health());
+  return status;
+}
 
 void collect_cluster_metrics(const ClusterState& state, MetricsSink& sink) {
   const pb::ClusterStatus status = build_cluster_status(state);

@@ -245,7 +245,8 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   register_volumes(shard, registration);
   // Even an empty update acknowledges the registration.
   outbox_.get_update(shard);
-  outbox_.send_revocations(shard);
+  shard.known_revocation_count =
+      state_.revoked_serials->count_known_serials(registration.revocation_cursor());
   detector_.handle_registration(shard);
   // may_originals_serve() also depends on the addresses of shards that hold no replica of the group.
   for (const GroupId group_id : state_.incomplete_groups) {

@@ -4,17 +4,18 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/metadata/history_id.h"
+#include "manager/metadata/volume_records.h"
 
 namespace twinblock::manager {
 namespace {
 
 constexpr std::string_view kClusterKey = "cluster";
 constexpr std::string_view kVotersKey = "voters";
-constexpr std::string_view kRevocationsKey = "revocations";
 constexpr std::string_view kDeletionsKey = "deletions";
 constexpr std::string_view kTargetPrefix = "target/";
 constexpr std::string_view kDrivePrefix = "drive/";
 constexpr size_t kMaxStoredTermCount = 32;
+constexpr size_t kSerialsPerRecord = 256;
 
 std::string make_key(std::string_view prefix, const auto& id) { return fmt::format("{}{}", prefix, id); }
 
@@ -34,6 +35,13 @@ Status decode_records(const MetadataSnapshot& snapshot, std::string_view prefix,
 Status decode_numbers(const MetadataSnapshot& snapshot, std::string_view key, pb::StoredNumbers& numbers) {
   return decode_records<pb::StoredNumbers>(snapshot, key, [&](pb::StoredNumbers& record) {
     numbers = std::move(record);
+    return true;
+  });
+}
+
+Status load_revoked_serials(const MetadataSnapshot& snapshot, RevokedSerials& serials) {
+  return decode_records<pb::StoredNumbers>(snapshot, kRevocationsKey, [&](const pb::StoredNumbers& record) {
+    for (const uint64_t serial : record.values()) serials.add_serial(serial);
     return true;
   });
 }
@@ -74,7 +82,9 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   state.wake_group(group);
 }
 
-bool load_volume(pb::StoredVolume& record, ClusterState& state) {
+bool load_volume(const MetadataSnapshot& snapshot, pb::StoredVolume& record, ClusterState& state) {
+  const Result<bool> has_patch = apply_stored_patch(snapshot, record);
+  if (!has_patch.is_ok()) return false;
   if (record.attachment_keys_size() != record.state().attachments_size()) return false;
   for (const pb::VolumeExtent& extent : record.state().volume().extents()) {
     for (const uint32_t group_id : extent.group_ids()) {
@@ -87,6 +97,7 @@ bool load_volume(pb::StoredVolume& record, ClusterState& state) {
   if (const VolumeId id{record.state().volume().volume_id()}; state.deleted_volume_ids->contains(id))
     state.edit_deleted_volume_ids().remove_id(id);
   Volume& volume = state.add_volume(std::move(record));
+  volume.stored_base.has_patch = *has_patch;
   if (volume.stored->fence_version() != 0 || volume.stored->is_being_created()) state.wake_volume(volume);
   return true;
 }
@@ -193,9 +204,23 @@ Mutation encode_voters(const pb::StoredVoters& voters) {
   return {std::string(kVotersKey), voters.SerializeAsString()};
 }
 
-Mutation encode_revoked_serials(const pb::StoredNumbers& serials) {
-  return {std::string(kRevocationsKey), serials.SerializeAsString()};
+void encode_revoked_serials(const RevokedSerials& serials, size_t first_index, FeatureLevel level,
+                            std::vector<Mutation>& mutations) {
+  const auto add_record = [&](std::string key, std::span<const uint64_t> values) {
+    pb::StoredNumbers record;
+    record.mutable_values()->Add(values.begin(), values.end());
+    mutations.push_back({std::move(key), record.SerializeAsString()});
+  };
+  if (level < FeatureLevel::kLevel2) return add_record(std::string(kRevocationsKey), serials.get_serials());
+  for (size_t number = first_index / kSerialsPerRecord; number * kSerialsPerRecord < serials.get_count();
+       ++number) {
+    const auto values = serials.get_serials().subspan(number * kSerialsPerRecord);
+    add_record(fmt::format("{}/{:06}", kRevocationsKey, number),
+               values.first(std::min(values.size(), kSerialsPerRecord)));
+  }
 }
+
+std::string make_volume_key(VolumeId id) { return make_key(kVolumePrefix, to_integer(id)); }
 
 Mutation encode_group(const pb::StoredGroup& group) {
   return {make_key(kGroupPrefix, group.active().group_id()), group.SerializeAsString()};
@@ -220,10 +245,10 @@ Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot) {
   return cluster;
 }
 
-std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot) {
-  pb::StoredNumbers serials;
-  if (!decode_numbers(snapshot, kRevocationsKey, serials).is_ok()) return {};
-  return {serials.values().begin(), serials.values().end()};
+RevokedSerials decode_revoked_serials(const MetadataSnapshot& snapshot) {
+  RevokedSerials serials;
+  (void)load_revoked_serials(snapshot, serials);
+  return serials;
 }
 
 std::vector<pb::StoredDrive> decode_drives(const MetadataSnapshot& snapshot) {
@@ -250,7 +275,7 @@ Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
   if (!cluster.is_ok()) return cluster.get_status();
   state.edit_cluster() = *cluster;
   TWINBLOCK_RETURN_IF_ERROR(load_revision(snapshot, state));
-  TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kRevocationsKey, state.edit_revoked_serials()));
+  TWINBLOCK_RETURN_IF_ERROR(load_revoked_serials(snapshot, state.edit_revoked_serials()));
   TWINBLOCK_RETURN_IF_ERROR(decode_numbers(snapshot, kDeletionsKey, state.edit_deletion_keys()));
   TWINBLOCK_RETURN_IF_ERROR(state.edit_deleted_volume_ids().load_records(snapshot));
   TWINBLOCK_RETURN_IF_ERROR(load_commands(snapshot, state));
@@ -270,7 +295,8 @@ Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
         return true;
       }));
   TWINBLOCK_RETURN_IF_ERROR(decode_records<pb::StoredVolume>(
-      snapshot, kVolumePrefix, [&](pb::StoredVolume& record) { return load_volume(record, state); }));
+      snapshot, kVolumePrefix,
+      [&](pb::StoredVolume& record) { return load_volume(snapshot, record, state); }));
   state.take_changes();  // The store has these records already.
   return {};
 }
@@ -279,7 +305,10 @@ std::vector<Mutation> take_mutations(ClusterState& state) {
   const ChangeSet changes = state.take_changes();
   std::vector<Mutation> mutations;
   if (changes.has_voters) mutations.push_back(encode_voters(*state.voters));
-  if (changes.has_revocations) mutations.push_back(encode_revoked_serials(*state.revoked_serials));
+  if (changes.first_revocation_index) {
+    encode_revoked_serials(*state.revoked_serials, *changes.first_revocation_index, state.get_feature_level(),
+                           mutations);
+  }
   if (changes.has_deletion_keys) {
     mutations.push_back({std::string(kDeletionsKey), state.deletion_keys->SerializeAsString()});
   }
@@ -288,11 +317,11 @@ std::vector<Mutation> take_mutations(ClusterState& state) {
     if (!state.volumes.contains(id))
       mutations.push_back({make_key(kVolumePrefix, to_integer(id)), std::nullopt});
   }
+  for (const VolumeId id : changes.erased_volume_patches) mutations.push_back(make_patch_erasure(id));
   for (const GroupId id : changes.groups)
     mutations.push_back(encode_group(make_stored_group(state.groups.at(id))));
   for (const VolumeId id : changes.volumes) {
-    if (const Volume* volume = state.find_volume(to_integer(id)))
-      mutations.push_back(encode_volume(*volume->stored));
+    if (Volume* volume = state.find_volume(to_integer(id))) add_volume_mutations(state, *volume, mutations);
   }
   encode_named_records(kTargetPrefix, changes.targets, state.targets, mutations);
   const bool needs_revision = changes.needs_revision || changes.has_cluster || !mutations.empty();

@@ -5,7 +5,7 @@
 //      "command/<number>" precedes the effects of its command, and "deleted-volumes/<number>" the erasure.
 //   2. Erasures of "volume/<id>": a group is treated as empty only after its volumes are gone.
 //   3. "group/<id>": a group exists before a volume refers to it.
-//   4. "volume/<id>".
+//   4. "volume/<id>", "volume-patch/<id>": see volume_records.h.
 //   5. "target/<name>", "drive/<uuid>": a drive's groups record a rollback before its commit sequence is
 //   reset.
 //   6. "revision", from feature level 2 on: a store that has a revision has all of its changes.
@@ -28,21 +28,27 @@ constexpr uint32_t kMetadataFormatVersion = 2;
 constexpr std::string_view kRevisionKey = "revision";
 constexpr std::string_view kGroupPrefix = "group/";
 constexpr std::string_view kVolumePrefix = "volume/";
+constexpr std::string_view kVolumePatchPrefix = "volume-patch/";
+// The list is this record and then "revocations/<number>", without repetitions.
+constexpr std::string_view kRevocationsKey = "revocations";
 
+std::string make_volume_key(VolumeId id);
 // Writes the cluster record alone.
 Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster);
 Mutation encode_voters(const pb::StoredVoters& voters);
-Mutation encode_revoked_serials(const pb::StoredNumbers& serials);
+// Adds the records that hold the serials from `first_index` on.
+void encode_revoked_serials(const RevokedSerials& serials, size_t first_index, FeatureLevel level,
+                            std::vector<Mutation>& mutations);
 Mutation encode_drive(const pb::StoredDrive& drive);
 Mutation encode_group(const pb::StoredGroup& group);
 Mutation encode_volume(const pb::StoredVolume& volume);
 
 // Fails with kUnsupportedVersion or kDataLoss. An empty store yields a new cluster.
 Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot);
-// Yields an empty set if the record is damaged.
-std::set<uint64_t> decode_revoked_serials(const MetadataSnapshot& snapshot);
 // As far as the records are intact.
 std::vector<pb::StoredDrive> decode_drives(const MetadataSnapshot& snapshot);
+// Stops at a damaged record.
+RevokedSerials decode_revoked_serials(const MetadataSnapshot& snapshot);
 // Of the drive and group records, as far as they are intact.
 std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot);
 // Fills an empty state. Fails as decode_cluster does.

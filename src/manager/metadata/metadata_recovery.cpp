@@ -30,8 +30,10 @@ class MetadataRecovery final : public TermHandler {
         old_drive_uuids_(decode_drive_uuids(snapshot)) {
     cluster_.set_is_stale(true);
     for (const auto& [key, value] : snapshot) {
+      if (key.starts_with(kRevocationsKey)) old_revocation_keys_.push_back(key);
       if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix) ||
-          key.starts_with(VolumeIdSet::kKeyPrefix) || key == kRevisionKey)
+          key.starts_with(kVolumePatchPrefix) || key.starts_with(VolumeIdSet::kKeyPrefix) ||
+          key == kRevisionKey)
         old_keys_.insert(key);
     }
   }
@@ -180,12 +182,22 @@ class MetadataRecovery final : public TermHandler {
                       fmt::join(parts, ", "));
   }
 
+  void add_revocations(const RecoveryEvidence& evidence, std::vector<Mutation>& mutations) const {
+    RevokedSerials serials = revoked_serials_;
+    for (const uint64_t serial : evidence.get_revoked_serials()) serials.add_serial(serial);
+    // Every level reads the record of level 1.
+    const bool fits_one_record = serials.get_count() <= kMaxLevel1RevokedSerialCount;
+    std::vector<Mutation> records;
+    encode_revoked_serials(serials, 0, fits_one_record ? FeatureLevel::kLevel1 : FeatureLevel::kLevel2,
+                           records);
+    for (const std::string& key : old_revocation_keys_) {
+      if (std::ranges::count(records, key, &Mutation::key) == 0) records.push_back({key, std::nullopt});
+    }
+    std::ranges::move(records, std::back_inserter(mutations));
+  }
+
   std::vector<Mutation> encode_records(const RecoveryEvidence& evidence,
                                        const RecoveredMetadata& metadata) const {
-    std::set<uint64_t> serials = evidence.get_revoked_serials();
-    serials.insert(revoked_serials_.begin(), revoked_serials_.end());
-    pb::StoredNumbers revocations;
-    revocations.mutable_values()->Add(serials.begin(), serials.end());
     std::vector<Mutation> mutations = metadata.mutations;
     // R7: the rebuilt groups lack may_lack_last_commit, which a registration sets only for a changed count.
     for (pb::StoredDrive drive : old_drives_) {
@@ -197,7 +209,7 @@ class MetadataRecovery final : public TermHandler {
       // An existing record has witnesses.
       if (!old_drive_uuids_.contains(drive.uuid())) mutations.push_back(encode_drive(drive));
     }
-    mutations.push_back(encode_revoked_serials(revocations));
+    add_revocations(evidence, mutations);
     mutations.push_back(encode_voters(evidence.make_voters()));
     return mutations;
   }
@@ -263,8 +275,9 @@ class MetadataRecovery final : public TermHandler {
 
   TermContext context_;
   pb::StoredCluster cluster_;
-  std::set<uint64_t> revoked_serials_;
+  RevokedSerials revoked_serials_;
   std::vector<pb::StoredDrive> old_drives_;
+  std::vector<std::string> old_revocation_keys_;
   std::set<std::string> old_drive_uuids_;
   std::set<std::string> old_keys_;
   bool has_unsaved_targets_ = false;

@@ -258,6 +258,7 @@ void ClusterState::remove_volume(Volume& volume) {
     if (group->volumes.empty()) wake_group(*group);
   }
   edit_volume(volume);
+  if (volume.stored_base.has_patch) changes_.erased_volume_patches.insert(volume.get_id());
   volume.is_deleted = true;
   volume.changes.notify_all();
   volumes_by_name.erase(volume.get_name());
@@ -312,8 +313,8 @@ pb::StoredVoters& ClusterState::edit_voters() {
   return voters.record_;
 }
 
-pb::StoredNumbers& ClusterState::edit_revoked_serials() {
-  changes_.has_revocations = true;
+RevokedSerials& ClusterState::edit_revoked_serials() {
+  if (!changes_.first_revocation_index) changes_.first_revocation_index = revoked_serials->get_count();
   request_round();
   return revoked_serials.record_;
 }

@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_map.hpp>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -18,6 +19,7 @@
 #include "manager/command_log.h"
 #include "manager/manager.h"
 #include "manager/state/quorum.h"
+#include "manager/state/revoked_serials.h"
 #include "manager/state/running_clock.h"
 #include "manager/state/volume.h"
 #include "protocol/feature_level.h"
@@ -30,9 +32,10 @@ struct ChangeSet {
   bool needs_revision = false;  // Even if no record other than those of drives has changed.
   bool has_cluster = false;
   bool has_voters = false;
-  bool has_revocations = false;
+  std::optional<size_t> first_revocation_index;
   bool has_deletion_keys = false;
   std::set<VolumeId> volumes;
+  std::set<VolumeId> erased_volume_patches;
   std::set<GroupId> groups;
   std::set<std::string> targets;
   std::set<std::string> drives;
@@ -84,7 +87,7 @@ struct ClusterState {
   // Each of these marks a record for the next commit. The reference must not be kept across a co_await.
   pb::StoredCluster& edit_cluster();
   pb::StoredVoters& edit_voters();
-  pb::StoredNumbers& edit_revoked_serials();
+  RevokedSerials& edit_revoked_serials();
   pb::StoredNumbers& edit_deletion_keys();
   VolumeIdSet& edit_deleted_volume_ids();
   pb::StoredTarget& edit_target(Target& target);
@@ -131,7 +134,7 @@ struct ClusterState {
   Durable<pb::StoredCluster> cluster;
   Durable<pb::StoredVoters> voters;
   std::vector<pb::StoredTerm> terms;  // See StoredRevision. Only the encoder changes them.
-  Durable<pb::StoredNumbers> revoked_serials;
+  Durable<RevokedSerials> revoked_serials;
   Durable<pb::StoredNumbers> deletion_keys;  // Idempotency keys of recent volume deletions.
   Durable<VolumeIdSet> deleted_volume_ids;
   CommandLog commands{environment};

@@ -13,6 +13,9 @@ namespace twinblock::manager {
 // Nodes ping every second.
 constexpr Duration kNodeSilenceThreshold = 2s;
 
+// The control protocol version that has patches, added revocations and limit shares.
+constexpr uint32_t kDeltaProtocolVersion = 2;
+
 struct Volume;
 struct Node;
 
@@ -27,7 +30,9 @@ struct Attachment {
   TimePoint last_outage_time;
   TimePoint last_target_contact_time;
   TimePoint last_query_time;
-  uint32_t query_count = 0;  // Since its node became silent.
+  uint32_t query_count = 0;        // Since its node became silent.
+  bool is_idle = false;            // See AttachmentActivity. False unless its node has said so.
+  uint32_t limit_share_count = 0;  // The last that was queued for its node's session.
 };
 
 // One registration of a client node.
@@ -46,7 +51,8 @@ struct Node {
   boost::container::flat_set<GroupId> changed_groups;
   boost::container::flat_set<VolumeId> changed_volumes;
   std::vector<AttachmentId> fenced_attachments;
-  bool needs_revocations = false;
+  boost::container::flat_set<AttachmentId> changed_limit_shares;
+  size_t known_revocation_count = 0;
   TimePoint rate_limit_time;
 };
 

@@ -52,6 +52,7 @@ struct Shard {
   pb::ShardHeartbeat rate_sample;
   TimePoint rate_sample_time;
   uint64_t sent_revision = 0;
+  size_t known_revocation_count = 0;
   pb::TargetUpdate update;      // Unsent.
   std::string encoded_volumes;  // Further fields of `update`.
 };

@@ -26,15 +26,25 @@ struct GroupFence {
   bool is_complete = false;
 };
 
+// What the metadata store holds of a volume. See metadata/volume_records.h.
+struct StoredVolumeBase {
+  std::string record;  // Empty unless this term has written it, and it may get a patch.
+  uint64_t id = 0;
+  size_t written_patch_bytes = 0;
+  bool has_patch = false;
+};
+
 struct Volume : std::enable_shared_from_this<Volume> {
   struct ShardVersions {
     uint64_t sent = 0;
     uint64_t confirmed = 0;
+    uint64_t patch_base = 0;  // The last that was sent as a patch.
   };
 
   explicit Volume(Environment& environment) : changes(environment) {}
 
   Durable<pb::StoredVolume> stored;
+  StoredVolumeBase stored_base;
   std::vector<Group*> groups;
   std::vector<Attachment*> attachments;  // Parallel to stored.state.attachments.
   bool is_deleted = false;
@@ -42,6 +52,9 @@ struct Volume : std::enable_shared_from_this<Volume> {
   boost::container::flat_map<SessionId, ShardVersions> shard_versions;
   std::string encoded_state;
   uint64_t encoded_version = 0;
+  bool is_sent_as_patch = false;  // Never reset, so that the states in one update stay in order.
+  std::string encoded_patch;      // A VolumeStatePatch from patch_base_version to encoded_version.
+  uint64_t patch_base_version = 0;
   bool needs_reconciliation = false;
   uint64_t distributed_version = 0;  // Confirmed by every running replica.
   uint64_t layout_revision = 0;      // Includes the volume and all its extents.
@@ -57,6 +70,9 @@ struct Volume : std::enable_shared_from_this<Volume> {
   const std::string& get_name() const { return get_record().name(); }
   VolumeId get_id() const { return VolumeId{get_record().volume_id()}; }
   uint64_t get_version() const { return stored->state().state_version(); }
+  bool has_limits() const {
+    return get_record().iops_limit() != 0 || get_record().bytes_per_second_limit() != 0;
+  }
   // Precondition: the attachment belongs to this volume.
   int get_attachment_index(const Attachment& attachment) const;
   const pb::AttachmentRecord& get_attachment_record(const Attachment& attachment) const {

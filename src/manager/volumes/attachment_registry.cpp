@@ -113,6 +113,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
         std::max(node.last_outage_time, attachment->node != nullptr ? attachment->node->last_outage_time
                                                                     : attachment->last_outage_time);
     bind_attachment(*attachment, node);
+    attachment->is_idle = held.is_idle();
     const Volume& volume = *attachment->volume;
     if (held.state_version() < volume.stored->announced_version())
       node.changed_volumes.insert(volume.get_id());
@@ -121,7 +122,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
         node.changed_groups.insert(group->get_id());
     }
   }
-  node.needs_revocations = !state_.revoked_serials->values().empty();
+  node.known_revocation_count = state_.revoked_serials->count_known_serials(registration.revocation_cursor());
   outbox_.send_delta(node);
   return {};
 }
@@ -144,6 +145,8 @@ void AttachmentRegistry::bind_attachment(Attachment& attachment, Node& node) {
   attachment.node = &node;
   attachment.was_disconnected = false;
   node.attachments.insert(attachment.id);
+  attachment.limit_share_count = 0;
+  outbox_.update_limit_shares(*attachment.volume);
 }
 
 void AttachmentRegistry::unbind_attachment(Attachment& attachment) {
@@ -164,9 +167,10 @@ Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const
   update_access(volume_state.reservation(), record);
   state_.edit_volume(volume).add_attachment_keys()->set_attach_key(request.idempotency_key());
   state_.publish_volume(volume);
-  notify_if_limited(volume);
+  outbox_.notify_attachment_count(volume);
   Attachment& attachment = state_.index_attachment(volume, record);
   bind_attachment(attachment, node);
+  attachment.is_idle = node.protocol_version >= kDeltaProtocolVersion;
   attachments_by_node_name_[node.name].ids.insert(attachment.id);
   return attachment;
 }
@@ -200,13 +204,16 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment, FenceKind kin
   unbound_attachments_.erase(id);
   state_.attachments.erase(id);
   reconciler_.start_fence(volume, is_reader ? FenceKind::kReader : kind);
-  notify_if_limited(volume);
+  outbox_.notify_attachment_count(volume);
 }
 
-// The attachments share the limits equally.
-void AttachmentRegistry::notify_if_limited(Volume& volume) {
-  if (volume.get_record().iops_limit() != 0 || volume.get_record().bytes_per_second_limit() != 0) {
-    outbox_.notify_subscribers(volume);
+void AttachmentRegistry::handle_activity_report(Node& node, const pb::ActivityReport& report) {
+  for (const pb::AttachmentActivity& activity : report.attachments()) {
+    Attachment* attachment = state_.find_attachment(activity.attachment_id());
+    if (attachment == nullptr || attachment->node != &node) continue;
+    attachment->is_idle = activity.is_idle();
+    outbox_.update_limit_shares(*attachment->volume);
+    outbox_.send_delta(node);
   }
 }
 

@@ -34,6 +34,7 @@ class AttachmentRegistry {
   bool poll_conflicting_holder(Attachment& holder, const Node& requester);
   // For the next second, the volume's readers are fenced after kAttachmentSilenceLimit.
   void request_reader_eviction(const Volume& volume);
+  void handle_activity_report(Node& node, const pb::ActivityReport& report);
   void handle_update_result(const pb::TargetUpdateResult& result);
   void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
   // Call about twice a second.
@@ -49,7 +50,6 @@ class AttachmentRegistry {
   bool poll_silence(Attachment& attachment, Duration limit, Duration query_interval);
   void reject_unknown_attachments(Node& node);
   void unbind_attachment(Attachment& attachment);
-  void notify_if_limited(Volume& volume);
   // Returns whether any of the queried shards has been heard from since the previous query.
   bool query_targets(Attachment& attachment);
 

@@ -98,6 +98,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
   TWINBLOCK_RETURN_IF_ERROR(validate_request(volume, node, request));
   if (Attachment* attachment = find_earlier_result(volume, node, request.idempotency_key())) {
     registry_.bind_attachment(*attachment, node);
+    attachment->is_idle = node.protocol_version >= kDeltaProtocolVersion;
     return AttachAttempt{attachment};
   }
   if (contains_key(volume.stored->preemption_keys(), request.idempotency_key())) {
@@ -229,7 +230,7 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
     }
     co_return status;
   }
-  co_return make_attach_reply(attachment->id, *volume);
+  co_return make_attach_reply(*attachment);
 }
 
 Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id, pb::DetachRequest request) {
@@ -286,7 +287,8 @@ Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId sessi
   }
   // A report waits too: it must not show a reservation that the targets do not enforce yet.
   pb::ControlMessage reply;
-  *reply.mutable_reservation_reply() = volume->get_state();
+  *reply.mutable_reservation_reply() = build_node_view(attachment);
+  *reply.mutable_reservation_reply()->mutable_reservation() = volume_state.reservation();
   TWINBLOCK_CO_RETURN_IF_ERROR(
       co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kRequestTimeout));
   co_return reply;

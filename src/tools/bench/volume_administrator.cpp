@@ -27,10 +27,12 @@ class VolumeAdministrator {
         mirror_client_(create_mirror_client(environment, networks.data)) {}
 
   Task<Result<size_t>> create_volumes() {
-    const auto reply = co_await get_cluster_status(kFirstCallTimeout);
+    const auto reply = co_await get_cluster_health(kFirstCallTimeout);
     if (!reply.is_ok()) co_return reply.get_status();
     TWINBLOCK_CO_RETURN_IF_ERROR(
         co_await visit_volumes(kCallConcurrency, &VolumeAdministrator::create_volume));
+    if (reply->status().shard_count() != 0) co_return manager_count_ + reply->status().shard_count();
+    // A manager of release 1.0.0 lists the targets instead.
     size_t connection_count = manager_count_;
     for (const pb::TargetStatus& target : reply->status().targets())
       connection_count += std::max(1, target.addresses_size());
@@ -39,7 +41,7 @@ class VolumeAdministrator {
 
   Task<Result<VerificationReport>> compare_copies() {
     for (const TimePoint deadline = environment_.get_time() + kRebuildTimeout;;) {
-      const auto reply = co_await get_cluster_status(kCallTimeout);
+      const auto reply = co_await get_cluster_health(kCallTimeout);
       if (!reply.is_ok()) co_return reply.get_status();
       if (reply->status().health() == "ok") break;
       TWINBLOCK_CO_RETURN_IF_ERROR(check_interruption());
@@ -55,7 +57,7 @@ class VolumeAdministrator {
   }
 
   Task<Status> delete_volumes() {
-    TWINBLOCK_CO_RETURN_IF_ERROR((co_await get_cluster_status(kFirstCallTimeout)).get_status());
+    TWINBLOCK_CO_RETURN_IF_ERROR((co_await get_cluster_health(kFirstCallTimeout)).get_status());
     co_return co_await visit_volumes(kCallConcurrency, &VolumeAdministrator::delete_volume);
   }
 
@@ -69,9 +71,10 @@ class VolumeAdministrator {
   Task<Result<pb::AdminReply>> call(pb::AdminRequest request, Duration timeout = kCallTimeout) {
     return manager_.call_admin(std::move(request), environment_.get_time() + timeout);
   }
-  Task<Result<pb::AdminReply>> get_cluster_status(Duration timeout) {
+  Task<Result<pb::AdminReply>> get_cluster_health(Duration timeout) {
     pb::AdminRequest request;
     request.mutable_get_status();
+    request.set_is_health_query(true);
     return call(std::move(request), timeout);
   }
   Task<Result<pb::AdminReply>> show_volume(const std::string& name) {

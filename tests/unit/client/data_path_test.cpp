@@ -198,16 +198,34 @@ TEST_F(ClientTest, FollowsAResize) {
 
 TEST_F(ClientTest, AttachmentsShareTheIopsLimit) {
   Client& client = attach(kShared);
-  attach(kShared);
+  Client& other_client = attach(kShared);
   pb::UpdateVolume update;
   update.set_iops_limit(20);
   update_volume(update);
   const Duration start_time = simulation_.get_elapsed_time();
-  for (uint64_t block = 0; block < 150; ++block)
+  for (uint64_t block = 0; block < 150; ++block) {
     start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
+    start_io(other_client.volume->write((150 + block) * kBlockSize, make_bytes(1)));
+  }
   // Longer than the IO timeout, which must not count the wait.
   for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
   EXPECT_NEAR((simulation_.get_elapsed_time() - start_time) / 1.0s, 15, 0.3);
+}
+
+TEST_F(ClientTest, IdleAttachmentsTakeNoShareOfTheIopsLimit) {
+  for (int count = 0; count < 4; ++count) attach(kShared);
+  pb::UpdateVolume update;
+  update.set_iops_limit(20);
+  update_volume(update);
+  for (const Client& client : clients_) {
+    const Duration start_time = simulation_.get_elapsed_time();
+    for (uint64_t block = 0; block < 200; ++block)
+      start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
+    for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+    EXPECT_NEAR((simulation_.get_elapsed_time() - start_time) / 1.0s, 10, 0.3);
+    if (&client == &clients_[1]) restart_manager();
+    simulation_.run_for(5s);
+  }
 }
 
 TEST_F(ClientTest, CancelledIoDoesNotCountForTheLimit) {

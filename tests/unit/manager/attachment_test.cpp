@@ -270,9 +270,10 @@ TEST_F(AttachmentTest, LimitedVolumeAnnouncesAttachmentCount) {
   ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
   expect_admin("update_volume { name: 'v' iops_limit: 100 }");
   ASSERT_TRUE(attach(*node_b, "SHARED").is_ok());
-  simulation.run_for(1s);
+  simulation.run_for(2200ms);
   EXPECT_EQ(node_a->volumes.begin()->second.volume().iops_limit(), 100);
-  EXPECT_EQ(node_a->volumes.begin()->second.attachments_size(), 2);
+  EXPECT_EQ(node_a->limit_share_count, 2);
+  EXPECT_EQ(node_b->volumes.begin()->second.total_attachment_count(), 2);
 }
 
 TEST_F(AttachmentTest, ReservationIsEnforcedBeforeReplyAndSurvivesRestart) {

@@ -75,6 +75,7 @@ size_t StubTarget::count_replicas() const {
 void StubTarget::on_leader_connected() {
   pb::ControlMessage message;
   pb::RegisterShard& registration = *message.mutable_register_shard();
+  *registration.mutable_revocation_cursor() = connection_->get_revocation_cursor();
   registration.set_incarnation(incarnation_);
   registration.set_address(address);
   registration.set_rack(rack);
@@ -181,7 +182,8 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   store_revision(update, result);
   if (update.is_seal_requested()) seal();
   if (update.has_revocations()) {
-    revoked_serials.assign(update.revocations().certificate_serials().begin(),
+    if (!update.revocations().is_addition()) revoked_serials.clear();
+    revoked_serials.insert(revoked_serials.end(), update.revocations().certificate_serials().begin(),
                            update.revocations().certificate_serials().end());
   }
   for (const pb::VolumeState& state : update.volumes()) {
@@ -307,6 +309,7 @@ void StubNode::on_leader_connected() {
   pb::ControlMessage message;
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name);
+  *registration.mutable_revocation_cursor() = connection->get_revocation_cursor();
   for (const auto& [attachment_id, volume_id] : attachments) {
     pb::HeldAttachment& held = *registration.add_attachments();
     held.set_attachment_id(attachment_id);
@@ -326,6 +329,8 @@ void StubNode::on_leader_message(pb::ControlMessage& message) {
   const pb::TopologyDelta& delta = message.topology_delta();
   for (const pb::GroupRecord& group : delta.groups()) epochs[group.group_id()] = group.epoch();
   for (const pb::VolumeState& state : delta.volumes()) volumes[state.volume().volume_id()] = state;
+  for (const pb::LimitShare& share : delta.limit_shares()) limit_share_count = share.share_count();
+  if (delta.has_revocations()) apply_revocations(delta.revocations(), revoked_serials);
   fenced_attachments.insert(delta.fenced_attachment_ids().begin(), delta.fenced_attachment_ids().end());
 }
 

@@ -120,6 +120,8 @@ class StubNode final : private ManagerConnection::Handler {
   std::map<uint64_t, pb::VolumeState> volumes;
   std::map<uint32_t, uint32_t> epochs;
   std::set<uint64_t> fenced_attachments;
+  std::set<uint64_t> revoked_serials;
+  uint32_t limit_share_count = 0;
   size_t delta_count = 0;
   std::unique_ptr<ManagerConnection> connection;  // Resetting it is a crash.
 
