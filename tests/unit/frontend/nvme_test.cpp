@@ -56,6 +56,18 @@ class NvmeTest : public FrontendFixture {
 
 using StatusPair = std::pair<uint32_t, uint32_t>;
 
+TEST_F(NvmeTest, ControllerIdsWrapAndSkipThoseInUse) {
+  constexpr uint32_t kMaxControllerId = 0xffef;
+  const Host host = connect();
+  const auto connect_controller = [&] {
+    return run(open_connection<NvmeInitiator>()->connect_queue(make_options())).value;
+  };
+  for (uint32_t expected_id = 2; expected_id <= kMaxControllerId; ++expected_id)
+    ASSERT_EQ(connect_controller(), expected_id);
+  EXPECT_EQ(connect_controller(), 2);
+  EXPECT_EQ(run(host.io->write(0, block)), nvme::kSuccess);
+}
+
 TEST_F(NvmeTest, TransfersDataInEveryFraming) {
   NvmeConnectOptions options = make_options();
   for (options.digest_flags = 0; options.digest_flags < 4; ++options.digest_flags) {

@@ -41,6 +41,15 @@ TEST_F(CounterLimitTest, LargeAttachmentIdGetsNoRangeLockAtFeatureLevel1) {
   EXPECT_FALSE(is_range_lock_granted(AttachmentId{kTagGenerationUnit}));
 }
 
+TEST_F(CounterLimitTest, LockIdsWorkNearTheirLimit) {
+  for (const uint64_t lock_id : {UINT64_MAX - 3, UINT64_MAX - 1, UINT64_MAX - 2}) {
+    EXPECT_EQ(get_code(1, make_lock_request(Opcode::kLock, kWriter, lock_id)), ErrorCode::kOk);
+    EXPECT_EQ(get_code(1, make_lock_request(Opcode::kLock, kSecondWriter, lock_id)), ErrorCode::kLockBusy);
+    EXPECT_EQ(get_code(1, make_lock_request(Opcode::kUnlock, kWriter, lock_id)), ErrorCode::kOk);
+    EXPECT_NE(get_code(1, make_lock_request(Opcode::kLock, kWriter, lock_id)), ErrorCode::kOk);
+  }
+}
+
 TEST_F(CounterLimitTest, TokenCounterAsksForAnEpochAndNeverCarriesIntoIt) {
   constexpr uint64_t kBatchSize = uint64_t{1} << 30;
   LockTable locks(client_process);
