@@ -24,8 +24,8 @@ struct HardwareIds {
 
 // A file or block device. Offsets, sizes and buffer addresses are multiples of get_alignment_bytes().
 // Concurrent operations are unordered. A power loss keeps any subset of the 512-byte sectors that are not yet
-// durable. Buffers stay valid until completion; cancelling an operation blocks until the kernel releases
-// them.
+// durable. Buffers stay valid until completion or cancellation. Cancellation never blocks: the operation may
+// still take effect, but only before those that start later.
 class Drive {
  public:
   virtual ~Drive() = default;
@@ -35,6 +35,8 @@ class Drive {
   virtual HardwareIds get_hardware_ids() const = 0;
   // 512 or 4,096.
   virtual uint32_t get_alignment_bytes() const = 0;
+  // The smallest write that needs no read-modify-write in the device. At least get_alignment_bytes().
+  virtual uint32_t get_preferred_write_bytes() const { return get_alignment_bytes(); }
   // Whether IO is a copy on the calling thread, so that a large operation delays every other task.
   virtual bool is_inline() const { return false; }
   // Whether the first write to a range may also change file system metadata, which makes it slower.

@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <array>
 #include <cerrno>
 #include <fstream>
 
@@ -20,6 +21,7 @@ namespace twinblock {
 namespace {
 
 constexpr uint64_t kMaxRequestsInFlight = 128;
+constexpr size_t kMaxRequestBytes = 2 << 20;
 // By how much inline reads may exceed inline writes between two polls of the loop. It bounds the delay that a
 // scan adds to other requests, and lets reclaim keep up with the log. Writes have no limit: deferring one
 // would only let the loop receive more, and checkpoints pace themselves.
@@ -27,10 +29,12 @@ constexpr size_t kInlineBudgetBytes = 256 << 10;
 constexpr size_t kMinAllocationStepBytes = 16 << 10;
 constexpr size_t kMaxAllocationStepBytes = 1 << 20;
 constexpr Duration kMaxAllocationDeferral = 100us;
+constexpr Duration kCancelledRequestPollInterval = 10ms;
 
 struct DriveProperties {
   uint64_t size_bytes = 0;
   uint32_t alignment_bytes = kSectorSize;
+  uint32_t preferred_write_bytes = 0;
   bool is_block_device = false;
   // io_uring hands all tmpfs IO to a worker thread, and that wake-up costs far more than the copy. Such a
   // file cannot hang, so the loop's thread does the IO (journal/io-submission.md).
@@ -40,15 +44,24 @@ struct DriveProperties {
   HardwareIds hardware_ids;
 };
 
-// Awaits one request that refers to the caller's memory.
+// What the kernel refers to during one request. A drive cannot be forced to release memory, so a request
+// never uses the caller's, and a cancelled one keeps these until it completes.
+struct RequestResources {
+  std::shared_ptr<const FileDescriptor> file;
+  Buffer buffer;
+  int result = 0;
+};
+
+// Awaits one request.
 class FileOperation final : private Ring::Operation, private Runnable {
  public:
-  FileOperation(LoopContext& context, const io_uring_sqe& request)
-      : Operation(context.ring), environment_(context.environment) {
+  FileOperation(LoopContext& context, const io_uring_sqe& request,
+                std::shared_ptr<RequestResources> resources)
+      : Operation(context.ring), environment_(context.environment), resources_(std::move(resources)) {
     submit(request);
   }
   ~FileOperation() override {
-    while (is_pending()) get_ring().enter(1s);
+    if (is_pending()) detach(std::move(resources_));
   }
 
   bool await_ready() const { return false; }
@@ -63,8 +76,30 @@ class FileOperation final : private Ring::Operation, private Runnable {
   void run() override { handle_.resume(); }
 
   Environment& environment_;
+  std::shared_ptr<RequestResources> resources_;
   std::coroutine_handle<> handle_;
   int result_ = 0;
+};
+
+// An element expires when its request completes.
+using CancelledRequests = std::vector<std::weak_ptr<RequestResources>>;
+
+// Lists a request as cancelled unless dismiss() is called.
+class CancellationGuard {
+ public:
+  CancellationGuard(CancelledRequests& requests, const std::shared_ptr<RequestResources>& resources)
+      : requests_(requests), resources_(resources) {}
+  CancellationGuard(const CancellationGuard&) = delete;
+  CancellationGuard& operator=(const CancellationGuard&) = delete;
+  ~CancellationGuard() {
+    if (!resources_.expired()) requests_.push_back(resources_);
+  }
+
+  void dismiss() { resources_.reset(); }
+
+ private:
+  CancelledRequests& requests_;
+  std::weak_ptr<RequestResources> resources_;
 };
 
 // Lets the other ready tasks run between two inline operations.
@@ -86,12 +121,18 @@ class RunQueueYield final : private Runnable, public std::suspend_always {
 class FileDrive final : public Drive {
  public:
   FileDrive(LoopContext& context, std::string path, FileDescriptor file, DriveProperties properties)
-      : context_(context), path_(std::move(path)), file_(std::move(file)), properties_(properties) {}
+      : context_(context),
+        path_(std::move(path)),
+        file_(std::make_shared<FileDescriptor>(std::move(file))),
+        properties_(properties) {}
 
   const std::string& get_path() const override { return path_; }
   uint64_t get_size_bytes() const override { return properties_.size_bytes; }
   HardwareIds get_hardware_ids() const override { return properties_.hardware_ids; }
   uint32_t get_alignment_bytes() const override { return properties_.alignment_bytes; }
+  uint32_t get_preferred_write_bytes() const override {
+    return std::max(properties_.preferred_write_bytes, properties_.alignment_bytes);
+  }
   bool is_inline() const override { return properties_.is_in_memory; }
   bool has_unwritten_extents() const override { return properties_.has_unwritten_extents; }
   bool is_preallocated() const override { return properties_.is_preallocated; }
@@ -121,8 +162,8 @@ class FileDrive final : public Drive {
       co_return Status();
     }
     io_uring_sqe request{};
-    io_uring_prep_fsync(&request, file_.get(), IORING_FSYNC_DATASYNC);
-    const int result = co_await execute(request);
+    io_uring_prep_fsync(&request, file_->get(), IORING_FSYNC_DATASYNC);
+    const int result = co_await execute(request, create_resources());
     co_return result < 0 ? make_system_error(-result, "sync " + path_) : Status();
   }
 
@@ -131,8 +172,9 @@ class FileDrive final : public Drive {
     co_return co_await change_allocation("allocate", FALLOC_FL_KEEP_SIZE, offset_bytes, size_bytes);
   }
   Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes) override {
-    if (properties_.is_preallocated && !properties_.is_block_device) co_return Status();
-    properties_.has_unwritten_extents = !properties_.is_block_device && !properties_.is_in_memory;
+    if (properties_.is_block_device) co_return co_await discard_range(offset_bytes, size_bytes);
+    if (properties_.is_preallocated) co_return Status();
+    properties_.has_unwritten_extents = !properties_.is_in_memory;
     co_return co_await change_allocation("deallocate", FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
                                          offset_bytes, size_bytes);
   }
@@ -140,13 +182,49 @@ class FileDrive final : public Drive {
  private:
   enum class Transfer : uint8_t { kRead, kWrite, kDurableWrite };
 
-  Task<int> execute(io_uring_sqe request) {
+  std::shared_ptr<RequestResources> create_resources(Buffer buffer = {}) const {
+    return std::make_shared<RequestResources>(RequestResources{file_, std::move(buffer)});
+  }
+
+  // A cancelled write or discard must not overtake a later write. Waiting also bounds cancelled requests.
+  Task<> wait_for_cancelled_requests() {
+    while (!cancelled_requests_.empty()) {
+      if (cancelled_requests_.back().expired()) {
+        cancelled_requests_.pop_back();
+      } else {
+        co_await sleep_for(context_.environment, kCancelledRequestPollInterval);
+      }
+    }
+  }
+
+  Task<int> execute(io_uring_sqe request, std::shared_ptr<RequestResources> resources) {
     const Semaphore::Permit permit = co_await request_permits_.acquire();
+    co_await wait_for_cancelled_requests();
+    CancellationGuard guard(cancelled_requests_, resources);
     int result = 0;
     do {
-      result = co_await FileOperation(context_, request);
+      result = co_await FileOperation(context_, request, resources);
     } while (result == -EINTR || result == -EAGAIN);
+    guard.dismiss();
     co_return result;
+  }
+
+  // On a block device, fallocate() sends Write Zeroes. io_uring has no discard before Linux 6.12.
+  Task<Status> discard_range(uint64_t offset_bytes, uint64_t size_bytes) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_range("discard", offset_bytes, size_bytes));
+    if (size_bytes == 0 || !supports_discard_) co_return Status();
+    const Semaphore::Permit permit = co_await request_permits_.acquire();
+    co_await wait_for_cancelled_requests();
+    const auto resources = create_resources();
+    CancellationGuard guard(cancelled_requests_, resources);
+    const auto send_discard = [resources, range = std::array{offset_bytes, size_bytes}] {
+      resources->result = ioctl(resources->file->get(), BLKDISCARD, range.data()) == 0 ? 0 : -errno;
+    };
+    co_await run_on_thread(context_, send_discard, OnCancel::kDetach, kNoDeadline);
+    guard.dismiss();
+    supports_discard_ = resources->result != -EOPNOTSUPP;
+    if (resources->result == 0 || !supports_discard_) co_return Status();
+    co_return make_system_error(-resources->result, describe_operation("discard", offset_bytes, size_bytes));
   }
 
   Task<> write_remaining(std::span<const DriveWrite>& writes, Status& status) {
@@ -176,19 +254,24 @@ class FileDrive final : public Drive {
         const size_t size_bytes = is_read ? std::min(data.size(), kInlineBudgetBytes) : data.size();
         context_.inline_read_excess_bytes += (is_read ? 1 : -1) * static_cast<int64_t>(size_bytes);
         if (!is_read) inline_written_bytes_ += size_bytes;
-        result = is_read ? pread(file_.get(), address, size_bytes, offset_bytes)
-                         : pwrite(file_.get(), address, size_bytes, offset_bytes);
+        result = is_read ? pread(file_->get(), address, size_bytes, offset_bytes)
+                         : pwrite(file_->get(), address, size_bytes, offset_bytes);
         if (result < 0) result = -errno;
       } else {
+        const ByteSpan part = data.first(std::min(data.size(), kMaxRequestBytes));
+        // A smaller Buffer is not aligned for direct IO.
+        const auto resources = create_resources(Buffer(std::max<size_t>(part.size(), kBlockSize)));
+        if (type != Transfer::kRead) std::ranges::copy(part, resources->buffer.data());
         io_uring_sqe request{};
-        io_uring_prep_rw(type == Transfer::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request, file_.get(),
-                         address, std::min<size_t>(data.size(), 1 << 30), offset_bytes);
+        io_uring_prep_rw(type == Transfer::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request, file_->get(),
+                         resources->buffer.data(), part.size(), offset_bytes);
         std::optional<CountedScope> durable_write;
         if (type == Transfer::kDurableWrite) {
           request.rw_flags = RWF_DSYNC;
           durable_write.emplace(context_.durable_write_count);
         }
-        result = co_await execute(request);
+        result = co_await execute(request, resources);
+        if (type == Transfer::kRead && result > 0) std::copy_n(resources->buffer.data(), result, address);
       }
       if (result <= 0) {
         const std::string operation = describe_operation(verb, offset_bytes, data.size());
@@ -216,14 +299,14 @@ class FileDrive final : public Drive {
                                 kMinAllocationStepBytes, kMaxAllocationStepBytes);
         step_bytes = std::min(step_bytes, size_bytes - done_bytes);
         do {
-          result = fallocate(file_.get(), mode, offset_bytes + done_bytes, step_bytes) == 0 ? 0 : -errno;
+          result = fallocate(file_->get(), mode, offset_bytes + done_bytes, step_bytes) == 0 ? 0 : -errno;
         } while (result == -EINTR);
       }
     } else if (size_bytes > 0) {
       io_uring_sqe request{};
-      io_uring_prep_fallocate(&request, file_.get(), mode, static_cast<off_t>(offset_bytes),
+      io_uring_prep_fallocate(&request, file_->get(), mode, static_cast<off_t>(offset_bytes),
                               static_cast<off_t>(size_bytes));
-      result = co_await execute(request);
+      result = co_await execute(request, create_resources());
     }
     if (result >= 0 || result == -EOPNOTSUPP) co_return Status();
     co_return make_system_error(-result, describe_operation(verb, offset_bytes, size_bytes));
@@ -241,17 +324,22 @@ class FileDrive final : public Drive {
 
   LoopContext& context_;
   std::string path_;
-  FileDescriptor file_;
+  std::shared_ptr<const FileDescriptor> file_;
   DriveProperties properties_;
+  bool supports_discard_ = true;
+  CancelledRequests cancelled_requests_;
   uint64_t inline_written_bytes_ = 0;
   Semaphore request_permits_{context_.environment, kMaxRequestsInFlight};
 };
 
-// A device rewrites a whole physical sector, so a torn write of a part could damage acknowledged neighbours.
-uint32_t read_physical_sector_bytes(uint32_t device_major, uint32_t device_minor) {
+// Reads a limit of the device, or of the device that holds the file. Returns kBlockSize if it is unknown.
+uint32_t read_queue_limit_bytes(const struct statx& status, const char* attribute_name) {
+  const bool is_block_device = S_ISBLK(status.stx_mode);
+  const uint32_t device_major = is_block_device ? status.stx_rdev_major : status.stx_dev_major;
+  const uint32_t device_minor = is_block_device ? status.stx_rdev_minor : status.stx_dev_minor;
   for (const char* queue_path : {"queue", "../queue"}) {  // The second is for a partition.
     std::ifstream file(
-        fmt::format("/sys/dev/block/{}:{}/{}/physical_block_size", device_major, device_minor, queue_path));
+        fmt::format("/sys/dev/block/{}:{}/{}/{}", device_major, device_minor, queue_path, attribute_name));
     if (uint32_t size_bytes = 0; file >> size_bytes) return size_bytes;
   }
   return kBlockSize;
@@ -289,14 +377,22 @@ Result<DriveProperties> get_properties(int file, const std::string& path) {
                       properties.alignment_bytes, kBlockSize);
   }
   if (!properties.is_in_memory) {
-    const uint32_t physical_bytes =
-        properties.is_block_device ? read_physical_sector_bytes(status.stx_rdev_major, status.stx_rdev_minor)
-                                   : read_physical_sector_bytes(status.stx_dev_major, status.stx_dev_minor);
-    properties.alignment_bytes = std::max(properties.alignment_bytes, physical_bytes);
+    // A device rewrites a whole physical sector, so a torn write of a part could damage acknowledged data.
+    properties.alignment_bytes =
+        std::max(properties.alignment_bytes, read_queue_limit_bytes(status, "physical_block_size"));
+    // Linux reports the preferred write granularity of an NVMe namespace here.
+    properties.preferred_write_bytes = read_queue_limit_bytes(status, "minimum_io_size");
   }
   properties.alignment_bytes = properties.alignment_bytes > kSectorSize ? kBlockSize : kSectorSize;
   properties.size_bytes -= properties.size_bytes % properties.alignment_bytes;
   return properties;
+}
+
+Status make_open_error(int error_number, const std::string& path) {
+  if (error_number != EWOULDBLOCK && error_number != EBUSY)
+    return make_system_error(error_number, "open " + path);
+  return make_error(ErrorCode::kBusy, "{} is in use by another process{}", path,
+                    error_number == EBUSY ? ", a mount or a stacked device" : "");
 }
 
 }  // namespace
@@ -305,15 +401,12 @@ Result<std::unique_ptr<Drive>> open_file_drive(LoopContext& context, const std::
                                                DriveOpenOptions options) {
   // O_EXCL refuses a block device that is mounted or claimed, and has no effect on a regular file.
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_EXCL));
-  const bool is_locked = file.is_valid() && flock(file.get(), LOCK_EX | LOCK_NB) == 0;
-  if (!is_locked) {
-    const int error_number = errno;
-    if (error_number == EWOULDBLOCK)
-      return make_error(ErrorCode::kBusy, "{} is in use by another process", path);
-    return make_system_error(error_number, "open " + path);
-  }
+  if (!file.is_valid()) return make_open_error(errno, path);
   const auto properties = get_properties(file.get(), path);
   if (!properties.is_ok()) return properties.get_status();
+  // udev processes no event of a block device while another process holds a flock on it.
+  if (!properties->is_block_device && flock(file.get(), LOCK_EX | LOCK_NB) != 0)
+    return make_open_error(errno, path);
   // A file system without direct IO refuses the flag. Buffered IO gives the same guarantees there.
   if (!options.is_buffered && !properties->is_in_memory) fcntl(file.get(), F_SETFL, O_DIRECT);
   return std::make_unique<FileDrive>(context, path, std::move(file), *properties);

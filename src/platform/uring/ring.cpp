@@ -3,6 +3,8 @@
 #include <array>
 #include <cerrno>
 #include <system_error>
+#include <tuple>
+#include <utility>
 
 namespace twinblock {
 namespace {
@@ -11,6 +13,7 @@ constexpr unsigned kSubmissionEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 8192;
 // Above the sum of the per-drive limits, so that hung drives cannot occupy every kernel worker.
 constexpr unsigned kMaxKernelWorkerCount = 4096;
+constexpr Duration kDetachedRequestTimeout = 1s;
 
 bool is_expected_result(int result) {
   return result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN || result == -EBUSY ||
@@ -29,8 +32,14 @@ void Ring::Operation::cancel() {
   if (!is_pending()) return;
   io_uring_sqe request{};
   io_uring_prep_cancel64(&request, id_, 0);
-  ring_.free_slot(*this);
+  ring_.free_slot(std::exchange(id_, 0));
   ring_.enqueue(request, 0);
+}
+
+void Ring::Operation::detach(std::shared_ptr<void> resources) {
+  TWINBLOCK_CHECK(is_pending());
+  ring_.detached_resources_.emplace(id_, std::move(resources));
+  ring_.free_slot(std::exchange(id_, 0));
 }
 
 Result<std::unique_ptr<Ring>> Ring::create() {
@@ -55,6 +64,11 @@ Ring::~Ring() {
   if (ring_.ring_fd < 0) return;
   // The kernel tears a ring down asynchronously. Pending cancellations release their sockets now.
   enter(0ns);
+  const TimePoint deadline = std::chrono::steady_clock::now() + kDetachedRequestTimeout;
+  while (!detached_resources_.empty() && std::chrono::steady_clock::now() < deadline) enter(10ms);
+  // A hung drive may access these buffers at any later time, so they are never freed.
+  if (!detached_resources_.empty())
+    std::ignore = std::make_unique<decltype(detached_resources_)>(std::move(detached_resources_)).release();
   io_uring_queue_exit(&ring_);
 }
 
@@ -91,8 +105,8 @@ uint64_t Ring::allocate_slot(Operation& operation) {
   return uint64_t{slots_[index].generation} << 32 | index;
 }
 
-void Ring::free_slot(Operation& operation) {
-  const auto index = static_cast<uint32_t>(std::exchange(operation.id_, 0));
+void Ring::free_slot(uint64_t id) {
+  const auto index = static_cast<uint32_t>(id);
   Slot& slot = slots_[index];
   slot.operation = nullptr;
   if (++slot.generation == 0) slot.generation = 1;
@@ -107,8 +121,11 @@ void Ring::dispatch_completions() {
     ++count;
     if (completion->user_data == 0) continue;
     const Slot slot = slots_[static_cast<uint32_t>(completion->user_data)];
-    if (slot.generation != completion->user_data >> 32) continue;
-    if ((completion->flags & IORING_CQE_F_MORE) == 0) free_slot(*slot.operation);
+    if (slot.generation != completion->user_data >> 32) {
+      detached_resources_.erase(completion->user_data);
+      continue;
+    }
+    if ((completion->flags & IORING_CQE_F_MORE) == 0) free_slot(std::exchange(slot.operation->id_, 0));
     slot.operation->on_completion(completion->res);
   }
   io_uring_cq_advance(&ring_, count);

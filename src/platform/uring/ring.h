@@ -3,6 +3,7 @@
 #include <liburing.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -27,12 +28,13 @@ class Ring {
     void submit(const io_uring_sqe& request);
     // Does not wait, so the request must not refer to memory.
     void cancel();
+    // Precondition: is_pending(). Lets the request run on, and keeps `resources` until it completes.
+    void detach(std::shared_ptr<void> resources);
 
    protected:
-    // Only records the result and schedules work, because it can run inside any destructor that waits for the
-    // kernel. A multishot request stays pending until its last completion.
+    // Only records the result and schedules work, because any caller of Ring::enter() runs
+    // it. A multishot request stays pending until its last completion.
     virtual void on_completion(int result) = 0;
-    Ring& get_ring() { return ring_; }
 
    private:
     friend class Ring;
@@ -62,12 +64,13 @@ class Ring {
   Ring() = default;
   void enqueue(const io_uring_sqe& request, uint64_t id);
   uint64_t allocate_slot(Operation& operation);
-  void free_slot(Operation& operation);
+  void free_slot(uint64_t id);
   void dispatch_completions();
 
   io_uring ring_{.ring_fd = -1};
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
+  std::map<uint64_t, std::shared_ptr<void>> detached_resources_;  // By request id.
 };
 
 io_uring_sqe make_poll_request(int file_descriptor, unsigned event_mask, bool is_multishot);

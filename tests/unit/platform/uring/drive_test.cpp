@@ -1,3 +1,7 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
 #include <fstream>
 
 #include "io/task_scope.h"
@@ -112,6 +116,59 @@ INSTANTIATE_TEST_SUITE_P(Media, DriveTest,
                          testing::Values(Medium{"tmpfs", "/dev/shm", false},
                                          Medium{"direct", "/var/tmp", false},
                                          Medium{"buffered", "/var/tmp", true}),
+                         [](const auto& test) { return test.param.name; });
+
+// A read hangs because the descriptor of the drive refers to an empty pipe while it is submitted.
+class HungDriveTest : public DriveTest {
+ public:
+  void cancel_hung_read() {
+    int drive_descriptor = -1;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      if (std::error_code error; std::filesystem::equivalent(entry, path, error))
+        drive_descriptor = std::stoi(entry.path().filename());
+    }
+    const FileDescriptor file(fcntl(drive_descriptor, F_DUPFD_CLOEXEC, 0));
+    std::array<int, 2> pipe_descriptors{};
+    ASSERT_EQ(pipe2(pipe_descriptors.data(), O_CLOEXEC), 0);
+    const FileDescriptor pipe_reader(pipe_descriptors[0]);
+    pipe_writer = FileDescriptor(pipe_descriptors[1]);
+    ASSERT_GE(dup2(pipe_reader.get(), drive_descriptor), 0);
+    std::ranges::fill(result, std::byte{});
+    TaskScope scope(*loop);
+    scope.spawn(read_repeatedly(*drive, result));
+    run_for(20ms);
+    ASSERT_FALSE(scope.is_empty());
+    ASSERT_GE(dup2(file.get(), drive_descriptor), 0);
+    scope.cancel_all();
+  }
+  void complete_hung_read() { ASSERT_EQ(write(pipe_writer.get(), data.data(), 4096), 4096); }
+
+  FileDescriptor pipe_writer;
+};
+
+Task<> write_and_expect_success(Drive& drive, ByteSpan data) {
+  EXPECT_TRUE((co_await drive.write_durably(0, data)).is_ok());
+}
+
+TEST_P(HungDriveTest, CancelledRequestPrecedesLaterOnesAndLeavesTheBufferUnchanged) {
+  ASSERT_NO_FATAL_FAILURE(cancel_hung_read());
+  TaskScope scope(*loop);
+  scope.spawn(write_and_expect_success(*drive, data));
+  EXPECT_FALSE(run_until([&] { return scope.is_empty(); }, 200ms));
+  complete_hung_read();
+  EXPECT_TRUE(run_until([&] { return scope.is_empty(); }));
+  EXPECT_EQ(std::ranges::count(result, std::byte{}), std::ssize(result));
+}
+
+TEST_P(HungDriveTest, ClosedDriveStaysLockedUntilTheCancelledRequestCompletes) {
+  ASSERT_NO_FATAL_FAILURE(cancel_hung_read());
+  drive.reset();
+  EXPECT_EQ(loop->open_drive(path, {}).get_code(), ErrorCode::kBusy);
+  complete_hung_read();
+  EXPECT_TRUE(run_until([&] { return loop->open_drive(path, {}).is_ok(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Media, HungDriveTest, testing::Values(Medium{"direct", "/var/tmp", false}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace
