@@ -290,11 +290,26 @@ class LogStructuredStore final : public BlockStore {
 }  // namespace
 }  // namespace store
 
+Result<uint32_t> select_write_unit(const Drive& drive, uint64_t requested_bytes) {
+  if (requested_bytes == 0)
+    requested_bytes = drive.get_preferred_write_bytes() > kSectorSize ? kBlockSize : kSectorSize;
+  if ((requested_bytes != kSectorSize && requested_bytes != kBlockSize) ||
+      requested_bytes < drive.get_alignment_bytes()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "drive {}: the write unit must be {} or {} bytes and at least the sector size of {}, not {}",
+        drive.get_path(), kSectorSize, kBlockSize, drive.get_alignment_bytes(), requested_bytes);
+  }
+  return static_cast<uint32_t>(requested_bytes);
+}
+
 Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity identity,
                           StoreOptions options, bool overwrite) {
   using store::Superblock;
+  const Result<uint32_t> write_unit_bytes = select_write_unit(drive, options.write_unit_bytes);
+  if (!write_unit_bytes.is_ok()) co_return write_unit_bytes.get_status();
   const Result<store::Geometry> geometry =
-      store::compute_geometry(drive.get_size_bytes(), drive.get_alignment_bytes(), options.log_size_bytes);
+      store::compute_geometry(drive.get_size_bytes(), *write_unit_bytes, options.log_size_bytes);
   if (!geometry.is_ok()) {
     co_return make_error(geometry.get_code(), "drive {}: {}", drive.get_path(), geometry.get_status());
   }

@@ -33,6 +33,8 @@ struct DriveIdentity {
 struct StoreOptions {
   uint64_t log_size_bytes = 0;  // Fixed when the drive is formatted.
   uint64_t cache_size_bytes = 0;
+  // Used only by format_drive(). 0 selects it from the drive.
+  uint64_t write_unit_bytes = 0;
 };
 
 enum class WriteClass : uint8_t {
@@ -145,6 +147,9 @@ class BlockStore {
   // Called when a commit is durable, before any operation that depends on it completes.
   virtual void set_commit_callback(std::function<void(uint64_t commit_sequence)> callback) = 0;
 };
+
+// Validates `requested_bytes`, or derives the write unit from the drive if it is 0.
+Result<uint32_t> select_write_unit(const Drive& drive, uint64_t requested_bytes);
 
 // Fails with kAlreadyExists if the drive is not blank, unless `overwrite` is set.
 Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity identity,

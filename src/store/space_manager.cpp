@@ -142,6 +142,7 @@ bool SpaceManager::is_idle_checkpoint_due() const {
   const BlockMap::ChangeCounters& changes = state_.map.get_active_changes();
   const uint64_t min_count = state_.map.get_leaf_count() / 16;
   return changes.removed_block_count > min_count ||
+         merged_removed_block_count_ > min_count + state_.geometry.get_slots_per_zone() ||
          (idle_period_count_ >= kIdlePeriodCount && changes.write_count > min_count + kEntriesPerPage);
 }
 
@@ -166,6 +167,8 @@ Task<> SpaceManager::write_checkpoints() {
     is_checkpoint_requested_ = false;
     const bool is_space_short = std::exchange(is_space_short_, false);
     ++started_checkpoint_count_;
+    merged_removed_block_count_ =
+        state_.drive.is_preallocated() ? 0 : state_.map.get_active_changes().removed_block_count;
     bool has_freed_space = false;
     if (state_.budget.can_write_checkpoint()) {
       has_freed_space = co_await checkpointer_.write_next_checkpoint(is_space_short);

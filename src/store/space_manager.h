@@ -48,6 +48,8 @@ class SpaceManager {
   uint64_t ineffective_checkpoint_count_ = 0;
   bool is_checkpoint_requested_ = false;
   bool is_space_short_ = false;
+  // By the last checkpoint, on a sparse file. Only the next one can evacuate the zones that held them.
+  uint64_t merged_removed_block_count_ = 0;
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
   int idle_period_count_ = 0;

@@ -162,6 +162,21 @@ TEST(StoreSpace, SparseFileFollowsTheLiveData) {
   EXPECT_LE(harness.disk->get_allocated_bytes(), 32 * kMiB);
 }
 
+TEST(StoreSpace, SparseFileShrinksAfterScatteredDiscards) {
+  StoreHarness harness(2048 * kMiB);
+  constexpr uint32_t kBlockCount = 128 * kMiB / kBlockSize;
+  for (uint32_t block = 0; block < kBlockCount; block += 64) harness.write({block, 64, 1});
+  harness.simulation.run_for(5s);
+  for (uint32_t block = 0; block < kBlockCount; block += 256) harness.write({block, 252, 2, kRunZero});
+  harness.simulation.run_for(10s);
+  EXPECT_LE(harness.disk->get_allocated_bytes(), 48 * kMiB);
+  const uint64_t written_bytes = harness.disk->statistics.written_bytes;
+  harness.simulation.run_for(10s);
+  EXPECT_EQ(harness.disk->statistics.written_bytes, written_bytes);
+  harness.restart();
+  for (uint32_t block = 255; block < kBlockCount; block += 256) EXPECT_TRUE(harness.has_block(block, 1));
+}
+
 TEST(StoreSpace, DiscardOfTwoTerabytesReadsNothing) {
   StoreHarness harness(256 * kMiB, {.cache_size_bytes = kBlockSize});
   for (uint32_t index = 0; index < 1024; ++index) harness.write({index, 8, 1}, make_segment(index));
