@@ -5,6 +5,7 @@
 #include "config/toml_reader.h"
 #include "protocol/uuid.h"
 #include "store/block_store.h"
+#include "tools/cli/drive_signatures.h"
 #include "tools/cli/maintenance.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/provisioning.h"
@@ -13,11 +14,13 @@ namespace twinblock {
 namespace {
 
 constexpr const char* kDefaultTargetConfigPath = "/etc/twinblock/target.toml";
+constexpr uint64_t kBlankEndBytes = 1 << 20;
 
 struct DriveOptions : MaintenanceOptions {
   std::string config_path;
   std::vector<std::string> paths;
   uint64_t file_size_bytes = 0;
+  uint64_t write_unit_bytes = 0;
   bool overwrites_data = false;
   bool skips_last_copy_check = false;
 };
@@ -103,13 +106,42 @@ Status check_overwrite(UringEnvironment& environment, Drive& drive, const Target
 // format_drive() checks only the first 128 KiB. RAID members and GPT disks also have a signature at their
 // end.
 Task<Status> check_blank_ends(Drive& drive) {
-  Buffer bytes(std::min<uint64_t>(1 << 20, drive.get_size_bytes()));
+  Buffer bytes(std::min(kBlankEndBytes, drive.get_size_bytes()));
   for (const uint64_t offset_bytes : {uint64_t{0}, drive.get_size_bytes() - bytes.size()}) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive.read(offset_bytes, bytes));
     if (std::ranges::any_of(bytes, [](std::byte byte) { return byte != std::byte{}; }))
       co_return make_error(ErrorCode::kAlreadyExists, "drive {} is not blank", drive.get_path());
   }
   co_return Status();
+}
+
+Status erase_drive(UringEnvironment& environment, Drive& drive) {
+  TWINBLOCK_RETURN_IF_ERROR(erase_signatures(drive.get_path()));
+  // An interrupted format must not leave the old superblocks in front of discarded data.
+  Buffer zeros(std::min(kBlankEndBytes, drive.get_size_bytes()));
+  std::ranges::fill(zeros, std::byte{});
+  return run_task(environment, drive.write_durably(0, zeros));
+}
+
+Status format_open_drive(UringEnvironment& environment, Drive& drive, const TargetConfig& config,
+                         const DriveOptions& options, const GlobalOptions& global) {
+  const Result<uint32_t> write_unit_bytes = select_write_unit(drive, options.write_unit_bytes);
+  if (!write_unit_bytes.is_ok()) return write_unit_bytes.get_status();
+  if (options.overwrites_data) {
+    TWINBLOCK_RETURN_IF_ERROR(check_overwrite(environment, drive, config, options, global));
+    TWINBLOCK_RETURN_IF_ERROR(erase_drive(environment, drive));
+  } else {
+    TWINBLOCK_RETURN_IF_ERROR(run_task(environment, check_blank_ends(drive)));
+  }
+  if (const Status status = run_task(environment, drive.deallocate(0, drive.get_size_bytes()));
+      !status.is_ok())
+    fmt::print(stderr, "formatting without a discard: {}\n", status);
+  const DriveIdentity identity{to_string(generate_uuid(environment.get_random())),
+                               config.cluster.credential.cluster_id};
+  const StoreOptions store_options{.log_size_bytes = config.log_size_bytes,
+                                   .write_unit_bytes = *write_unit_bytes};
+  return run_task(environment,
+                  format_drive(environment, drive, identity, store_options, options.overwrites_data));
 }
 
 Status format_path(const TargetConfig& config, const std::string& path, const DriveOptions& options,
@@ -120,15 +152,7 @@ Status format_path(const TargetConfig& config, const std::string& path, const Dr
   if (!environment.is_ok()) return environment.get_status();
   auto drive = (*environment)->open_drive(path, {.is_buffered = config.is_buffered});
   if (!drive.is_ok()) return drive.get_status();
-  if (options.overwrites_data)
-    TWINBLOCK_RETURN_IF_ERROR(check_overwrite(**environment, **drive, config, options, global));
-  const DriveIdentity identity{to_string(generate_uuid((*environment)->get_random())),
-                               config.cluster.credential.cluster_id};
-  Status status = options.overwrites_data ? Status() : run_task(**environment, check_blank_ends(**drive));
-  if (status.is_ok())
-    status = run_task(**environment,
-                      format_drive(**environment, **drive, identity,
-                                   {.log_size_bytes = config.log_size_bytes}, options.overwrites_data));
+  Status status = format_open_drive(**environment, **drive, config, options, global);
   if (status.get_code() == ErrorCode::kAlreadyExists)
     return make_error(status.get_code(), "{}; --force destroys its data", status);
   if (!status.is_ok() && options.file_size_bytes != 0) std::remove(path.c_str());
@@ -266,6 +290,9 @@ void add_format_options(CLI::App& command, DriveOptions& options, const std::str
       ->required()
       ->check(make_nonempty_validator());
   add_size_option(command, "--size", options.file_size_bytes, "Create a sparse file of this size");
+  add_size_option(
+      command, "--write-unit", options.write_unit_bytes,
+      "Smallest write, 512 or 4096 bytes (default: from the drive's sector and preferred IO sizes)");
   command.add_flag("--force", options.overwrites_data,
                    "Format even if the drive holds data, which is destroyed");
   command.add_flag(
