@@ -36,17 +36,25 @@ std::string_view describe_content(const BlockRun& run) {
   return run.has_flag(kRunZero) ? "zeros" : "data";
 }
 
-// The states of all copies in one part of a range.
+// A move can start at any time, and its destination is not yet one of the volume's copies.
+ReplicaMask select_copies(const Membership& members, uint32_t copy_count) {
+  return std::cmp_greater_equal(std::popcount(members.in_sync), copy_count) ? members.in_sync : members.all;
+}
+
+// The states of the copies in one part of a range.
 struct PartSummary {
-  PartSummary(const ViewScanner& scanner, int replica_count)
-      : highest(scanner.get_state(0).run), lowest(highest) {
-    for (int index = 0; index < replica_count; ++index) {
+  PartSummary(const ViewScanner& scanner, ReplicaMask copies)
+      : highest(scanner.get_state(std::countr_zero(copies)).run), lowest(highest) {
+    const int first_index = std::countr_zero(copies);
+    for (; copies != 0; copies &= copies - 1) {
+      const int index = std::countr_zero(copies);
       const ViewScanner::State& state = scanner.get_state(index);
       if (is_newer(state.run, highest)) highest = state.run;
       if (is_newer(lowest, state.run)) lowest = state.run;
       is_unsettled |= state.run.has_flag(kRunUnsettled);
       has_data |= state.run.has_data();
-      is_identical &= is_intact(state.run) && (index == 0 || has_same_bytes(state, scanner.get_state(0)));
+      is_identical &= is_intact(state.run) &&
+                      (index == first_index || has_same_bytes(state, scanner.get_state(first_index)));
     }
   }
 
@@ -77,6 +85,7 @@ class VolumeVerifier {
         mirror_(mirror),
         layout_(topology.volume().volume()),
         block_count_(topology.volume().volume().size_bytes() / kBlockSize),
+        copy_count_(topology.volume().volume().copy_count()),
         remaining_ranges_(layout_.locate_segment_ranges(0, block_count_)),
         on_progress_(std::move(on_progress)) {
     for (const pb::GroupRecord& record : topology.groups()) mirror.update_group(record);
@@ -121,7 +130,7 @@ class VolumeVerifier {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_copies(range, snapshot));
     const TimePoint grace_end = environment_.get_time() + kUnsettledGracePeriod;
     for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range); scanner.advance();) {
-      const PartSummary part(scanner, snapshot.members.get_replica_count());
+      const PartSummary part(scanner, select_copies(snapshot.members, copy_count_));
       const BlockRange blocks{range.segment, part.highest.first_block, part.highest.block_count};
       if (part.has_data) report_.compared_block_count += blocks.block_count;
       if (is_lost(snapshot, scanner) || part.highest.has_flag(kRunDamaged)) {
@@ -146,7 +155,7 @@ class VolumeVerifier {
       bool must_wait = false;
       for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range);
            !must_wait && scanner.advance();) {
-        const PartSummary part(scanner, snapshot.members.get_replica_count());
+        const PartSummary part(scanner, select_copies(snapshot.members, copy_count_));
         const bool has_caught_up = part.has_lagging_copy() && part.lowest.version >= expected_version;
         if (!part.is_identical && !has_caught_up) {
           must_wait = part.has_lagging_copy() && part.is_unsettled && environment_.get_time() < grace_end;
@@ -184,6 +193,7 @@ class VolumeVerifier {
   MirrorClient& mirror_;
   VolumeLayout layout_;
   uint64_t block_count_;
+  uint32_t copy_count_;
   uint64_t verified_block_count_ = 0;
   std::vector<BlockRange> remaining_ranges_;
   std::function<void(double)> on_progress_;

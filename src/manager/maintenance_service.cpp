@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
+#include "base/size.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/volumes/node_service.h"
 #include "protocol/group_record.h"
@@ -13,15 +12,6 @@
 
 namespace twinblock::manager {
 namespace {
-
-constexpr uint32_t kMaxMovesPerDrive = 2;
-// Rebalancing leaves differences below this fraction of the mean load.
-constexpr double kBalanceTolerance = 0.05;
-
-bool is_named(const Group& group, const Drive& drive) {
-  return find_replica(group.get_active(), drive.get_uuid()) != nullptr ||
-         (group.pending && find_replica(*group.pending, drive.get_uuid()) != nullptr);
-}
 
 std::string describe_group(const Group& group) {
   return fmt::format("group {} (volume {})", group.get_active().group_id(),
@@ -51,17 +41,6 @@ bool is_vacated(const Drive* drive) {
     return !group.has_data() || group.health == Health::kUnavailable ||
            (!is_named(group, *drive) && group.is_serving());
   });
-}
-
-bool shares_rack_with_mirror(const Group& group, const Drive& drive) {
-  return std::ranges::any_of(group.allocations, [&](const Group::DriveAllocation& allocation) {
-    return allocation.drive != &drive && share_rack(*allocation.drive, drive);
-  });
-}
-
-uint32_t count_running_moves(const Drive& source) {
-  return std::ranges::count_if(
-      source.groups, [&](const auto& entry) { return entry.second->stored->move_source == &source; });
 }
 
 }  // namespace
@@ -162,20 +141,45 @@ Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget requ
   }
 }
 
+// The replicas of an absent drive are replaced, not moved, so its drain needs no space.
+Status MaintenanceService::check_drain_space(DriveList drives) {
+  if (std::ranges::none_of(drives, &Drive::is_reachable)) return {};
+  std::erase_if(drives, [](const Drive* drive) { return drive->stored->is_draining(); });
+  const auto set_draining = [&](bool is_draining) {
+    for (Drive* drive : drives) {
+      state_.edit_drive(*drive).set_is_draining(is_draining);
+      state_.update_placeability(*drive);
+    }
+  };
+  set_draining(true);
+  const std::vector<const Group*> groups = mover_.find_undrainable_groups();
+  set_draining(false);
+  if (groups.empty()) return {};
+  uint64_t used_bytes = 0;
+  uint64_t provisioned_bytes = 0;
+  for (const Group* group : groups) {
+    used_bytes += group->used_bytes;
+    provisioned_bytes += group->provisioned_bytes;
+  }
+  return make_error(
+      ErrorCode::kNoSpace,
+      "the other drives lack the space for {} replicas with {} used and {} provisioned, such as "
+      "that of {}; add drives or delete data first",
+      groups.size(), format_size(used_bytes), format_size(provisioned_bytes),
+      describe_group(*groups.front()));
+}
+
 Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
   std::set<std::string_view> remaining_targets;
-  double free_bytes = 0;
   for (const auto& [key, drive] : state_.placeable_drives) {
     if (std::ranges::count(drives, drive) > 0) continue;
     remaining_targets.insert(drive->target->get_name());
-    free_bytes += std::max(0.0, 1 - key.first) / get_load(*drive, 1);
   }
   uint32_t replica_count = 0;
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
       if (group->volumes.empty() || !is_named(*group, *drive)) continue;
       ++replica_count;
-      free_bytes -= static_cast<double>(group->provisioned_bytes);
       // The destination cannot be on the source's target, because both are replicas during the move.
       const auto other_target_count =
           std::ssize(remaining_targets) - remaining_targets.count(drive->target->get_name());
@@ -185,11 +189,7 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
                         describe_group(*group), group->get_copy_count(), other_target_count);
     }
   }
-  if (free_bytes < 0) {
-    return make_error(ErrorCode::kNoSpace,
-                      "the other drives lack {:.0f} MiB for these replicas; add drives first",
-                      std::ceil(-free_bytes / (1 << 20)));
-  }
+  TWINBLOCK_RETURN_IF_ERROR(check_drain_space(drives));
   for (Drive* drive : drives) {
     state_.edit_drive(*drive).set_is_draining(true);
     detector_.update_availability(*drive);
@@ -258,102 +258,6 @@ pb::AdminReply MaintenanceService::start_rebalance() {
                         ? fmt::format("moving about {} replicas", count_pending_moves())
                         : "the drives are balanced");
   return reply;
-}
-
-void MaintenanceService::start_moves() {
-  if (state_.is_starting) return;
-  for (auto& [uuid, drive] : state_.drives) {
-    if (!drive.stored->is_draining() || drive.replica_count == 0) continue;
-    move_groups(drive, [](const Group& /*group*/, const Drive& /*destination*/) { return true; });
-  }
-  if (state_.cluster->is_rebalancing() && !continue_rebalance()) {
-    state_.edit_cluster().set_is_rebalancing(false);
-  }
-}
-
-bool MaintenanceService::move_groups(
-    Drive& source, const std::function<bool(const Group&, const Drive& destination)>& is_useful) {
-  uint32_t move_count = count_running_moves(source);
-  bool is_waiting = false;
-  for (const auto& [id, group] : source.groups) {
-    if (move_count >= kMaxMovesPerDrive) break;
-    if (!group->has_data() || group->stored->move_source != nullptr ||
-        state_.incomplete_groups.contains(id) || !is_named(*group, source) || !group->is_serving()) {
-      continue;
-    }
-    Drive* destination = placement_.choose_move_destination(*group, source);
-    if (destination == nullptr || !is_useful(*group, *destination)) continue;
-    if (destination->incoming_copy_count >= kMaxMovesPerDrive) {
-      is_waiting = true;
-      continue;
-    }
-    mark_coverage("manager_move");
-    GroupMetadata& metadata = state_.edit_group(*group);
-    metadata.move_source = &source;
-    metadata.move_destination = destination;
-    state_.add_assignment(*group, *destination);
-    // Charged now, so that the next choice sees it.
-    state_.update_allocations(*group);
-    std::vector<Group::DriveAllocation> allocations = group->allocations;
-    allocations.push_back({destination, true});
-    state_.set_allocations(*group, std::move(allocations), group->provisioned_bytes);
-    state_.wake_group(*group);
-    ++move_count;
-  }
-  return is_waiting || move_count > 0;
-}
-
-double MaintenanceService::get_load(const Drive& drive, uint64_t size_bytes) const {
-  return static_cast<double>(size_bytes) /
-         (static_cast<double>(drive.stored->capacity_bytes()) * state_.options.overcommit_ratio);
-}
-
-double MaintenanceService::get_mean_load() const {
-  double total_load = 0;
-  for (const auto& [key, drive] : state_.placeable_drives) total_load += key.first;
-  return total_load / static_cast<double>(std::max<size_t>(state_.placeable_drives.size(), 1));
-}
-
-// Every move that improves the balance lowers the sum of the squared loads, so this ends.
-bool MaintenanceService::continue_rebalance() {
-  const double tolerance = kBalanceTolerance * get_mean_load();
-  DriveList sources;
-  for (const auto& [key, drive] : state_.placeable_drives) sources.push_back(drive);
-  bool is_moving = false;
-  for (auto entry = sources.rbegin(); entry != sources.rend(); ++entry) {
-    Drive& source = **entry;
-    const auto is_useful = [&](const Group& group, const Drive& destination) {
-      const double group_load =
-          std::max(get_load(source, group.provisioned_bytes), get_load(destination, group.provisioned_bytes));
-      return source.load_key->first - destination.load_key->first > std::max(1.5 * group_load, tolerance) ||
-             (shares_rack_with_mirror(group, source) &&
-              placement_.has_enough_racks(group.get_active().copy_count()));
-    };
-    const bool is_overloaded =
-        source.load_key->first - state_.placeable_drives.begin()->first.first > tolerance;
-    const bool has_rack_violation = std::ranges::any_of(
-        source.groups, [&](const auto& group) { return shares_rack_with_mirror(*group.second, source); });
-    is_moving |= is_overloaded || has_rack_violation ? move_groups(source, is_useful)
-                                                     : count_running_moves(source) > 0;
-  }
-  return is_moving;
-}
-
-uint32_t MaintenanceService::count_pending_moves() const {
-  const double mean_load = get_mean_load();
-  double move_count = 0;
-  for (const auto& [uuid, drive] : state_.drives) {
-    if (drive.stored->is_draining()) {
-      move_count += static_cast<double>(std::ranges::count_if(drive.groups, [&](const auto& entry) {
-        return !entry.second->volumes.empty() && is_named(*entry.second, drive);
-      }));
-    } else if (state_.cluster->is_rebalancing() && drive.load_key) {
-      const double load = drive.load_key->first;
-      move_count +=
-          count_running_moves(drive) + (load > mean_load ? drive.replica_count * (1 - mean_load / load) : 0);
-    }
-  }
-  return std::max<uint32_t>(static_cast<uint32_t>(move_count), state_.cluster->is_rebalancing() ? 1 : 0);
 }
 
 }  // namespace twinblock::manager

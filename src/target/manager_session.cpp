@@ -129,7 +129,7 @@ void ManagerSession::send_heartbeat() {
   pb::ShardHeartbeat& heartbeat = *message.mutable_shard_heartbeat();
   std::map<AttachmentId, TimePoint> grant_times;
   for (const auto& drive : drives_) {
-    *heartbeat.add_drives() = drive->make_report();
+    *heartbeat.add_drives() = drive->make_heartbeat_report();
     heartbeat.set_read_count(heartbeat.read_count() + drive->get_request_count(RequestKind::kRead));
     heartbeat.set_write_count(heartbeat.write_count() + drive->get_request_count(RequestKind::kWrite));
   }

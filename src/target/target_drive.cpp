@@ -15,6 +15,9 @@ namespace {
 
 // Heartbeats, not time, so that a pause of the process is not mistaken for a hung drive: about 3 s.
 constexpr int kHungCheckCount = 15;
+// The usage of the replicas is reported at this interval, and after a change by this part of the capacity.
+constexpr Duration kUsageReportInterval = 5s;
+constexpr uint64_t kUsageStepsPerDrive = 256;
 constexpr Duration kNoSpaceRetryDelay = 250ms;
 
 }  // namespace
@@ -298,9 +301,35 @@ pb::DriveReport TargetDrive::make_report() const {
   return report;
 }
 
+pb::ReplicaUsage TargetDrive::measure_replica_usage() const {
+  pb::ReplicaUsage usage;
+  for (const auto& [group_id, replica] : replicas_) {
+    uint64_t used_bytes = 0;
+    for (const SegmentId& segment : store_->list_segments(group_id))
+      used_bytes += store_->get_used_bytes(segment);
+    if (used_bytes > 0) (*usage.mutable_used_bytes())[to_integer(group_id)] = used_bytes;
+  }
+  return usage;
+}
+
+pb::DriveReport TargetDrive::make_heartbeat_report() {
+  pb::DriveReport report = make_report();
+  const TimePoint now = shard_.environment.get_time();
+  const uint64_t change_bytes = std::max(report.used_bytes(), reported_used_bytes_) -
+                                std::min(report.used_bytes(), reported_used_bytes_);
+  if (is_open() &&
+      (now >= next_usage_report_time_ || change_bytes > report.capacity_bytes() / kUsageStepsPerDrive)) {
+    *report.mutable_replica_usage() = measure_replica_usage();
+    reported_used_bytes_ = report.used_bytes();
+    next_usage_report_time_ = now + kUsageReportInterval;
+  }
+  return report;
+}
+
 pb::DriveInventory TargetDrive::make_inventory() const {
   pb::DriveInventory inventory;
   *inventory.mutable_report() = make_report();
+  if (is_open()) *inventory.mutable_report()->mutable_replica_usage() = measure_replica_usage();
   if (is_open()) inventory.set_replica_term_id(decode_replica_term_id(store_->get_records()));
   inventory.set_opened_commit_sequence(opened_commit_sequence_);
   witness_.add_to_inventory(inventory);

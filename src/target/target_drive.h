@@ -69,6 +69,8 @@ class TargetDrive {
   // Called about once a second. Adds the foreground latencies since the last call to `shard_latencies`.
   void close_latency_window(LatencyHistogram& shard_latencies);
   pb::DriveReport make_report() const;
+  // The same, with the usage of the replicas when that is due.
+  pb::DriveReport make_heartbeat_report();
   pb::DriveInventory make_inventory() const;
   void collect_metrics(MetricsSink& sink) const;
 
@@ -77,6 +79,7 @@ class TargetDrive {
   Task<> write_descriptor(VolumeId volume_id);
   Task<> write_metadata_revision();
   Task<bool> erase_descriptor(VolumeId volume_id);
+  pb::ReplicaUsage measure_replica_usage() const;
   void set_failed(const Status& reason);
 
   ShardContext& shard_;
@@ -96,6 +99,8 @@ class TargetDrive {
   Duration mean_commit_latency_{};
   std::array<LatencyHistogram, 2> window_latencies_;  // By RequestKind.
   std::array<LatencyHistogram, 2> total_latencies_;
+  TimePoint next_usage_report_time_;
+  uint64_t reported_used_bytes_ = 0;  // With the last usage of the replicas.
   DriveBudget budget_;
   uint64_t stored_revision_ = 0;
   std::set<VolumeId> described_volume_ids_;

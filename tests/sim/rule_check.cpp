@@ -118,6 +118,7 @@ std::vector<Rule> list_rules() {
       {ProtocolRule::kR1UnsettledFlag, "R1: a copy keeps its unsettled flag", {"half_copy"}},
       {ProtocolRule::kR3, "R3: background repair", {"partition", "minority", "isolation"}},
       {ProtocolRule::kR4, "R4: checksums"},
+      {ProtocolRule::kR6CopySpace, "R6: copies leave space for overwrites", {"full_pool"}},
       {ProtocolRule::kR7,
        "R7: a torn block is rolled back only with a proof",
        {"last_commit_rot"},
@@ -169,7 +170,8 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
     if (report.failures.empty()) break;
     for (const auto& [seed, check] : report.failures) {
       // A crash or a stall would not show that a check works.
-      if (!check.starts_with('G') && check != "reservation" && check != "command" && check != "read_only")
+      if (!check.starts_with('G') && check != "reservation" && check != "command" && check != "read_only" &&
+          check != "space")
         continue;
       if (run_seed(seed, intact_options).violation) continue;
       fmt::print("caught  {:<44} {:<11} --seed {}{}\n", rule.description, check, seed,

@@ -280,7 +280,7 @@ class EpochPlanner {
     if (!is_short()) {
       Drive* destination = group_.stored->move_destination;
       if (destination != nullptr && destination->is_placeable() && can_add(*destination) &&
-          std::ranges::count(members_, group_.stored->move_source) > 0) {
+          !lacks_copy_space(*destination) && std::ranges::count(members_, group_.stored->move_source) > 0) {
         add_replica(*destination, pb::REPLICA_STATE_SYNCING);
       }
       return;
@@ -302,6 +302,23 @@ class EpochPlanner {
       if (assignment->stored->was_in_sync()) --missing_count;
     }
     add_replacements(pb::REPLICA_STATE_SYNCING);
+    add_replacements_for_blocked_copies();
+  }
+
+  bool lacks_copy_space(const Drive& drive) const {
+    const ReplicaAssignment* assignment = group_.find_assignment(drive.get_uuid());
+    return assignment != nullptr && is_copy_blocked(group_, *assignment);
+  }
+
+  // R6. A replica without space for its copy stays, because it holds the writes acknowledged while degraded.
+  void add_replacements_for_blocked_copies() {
+    auto viable_count =
+        std::ranges::count_if(members_, [&](const Drive* member) { return !lacks_copy_space(*member); });
+    if (viable_count == std::ssize(members_)) return;
+    for (; viable_count < group_.get_copy_count(); ++viable_count) {
+      Drive* drive = placement_.choose_replacement_with_space(group_, members_);
+      if (drive == nullptr || add_replica(*drive, pb::REPLICA_STATE_SYNCING) == nullptr) return;
+    }
   }
 
   // R8

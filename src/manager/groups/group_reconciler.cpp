@@ -460,7 +460,12 @@ void GroupReconciler::permit_copies(Group& group) {
   std::vector<ReplicaAssignment*> syncing_assignments;
   bool is_original_stopping = false;
   for (ReplicaAssignment& assignment : group.assignments) {
-    if (assignment.is_running() && !is_in_sync(*assignment.replica))
+    if (must_stop_copy(group, assignment)) {
+      // A permission ends with its epoch.
+      group.is_epoch_requested = true;
+      return state_.wake_group(group);
+    }
+    if (assignment.is_running() && !is_in_sync(*assignment.replica) && !is_copy_blocked(group, assignment))
       syncing_assignments.push_back(&assignment);
     is_original_stopping |= assignment.replica == nullptr && assignment.stored->was_in_sync() &&
                             is_expected_back(*assignment.drive);

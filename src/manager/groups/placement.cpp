@@ -1,6 +1,6 @@
 #include "manager/groups/placement.h"
 
-#include <cmath>
+#include <limits>
 
 #include "protocol/group_record.h"
 
@@ -18,24 +18,11 @@ constexpr uint64_t kMaxColumnCount = 16384;
 constexpr int kCandidateCount = 16;
 // Scores are fractions of a drive. This is the size of one full group.
 constexpr double kGroupScore = 1.0 / kGroupsPerDrive;
-constexpr double kFullFraction = 0.95;
 // A target takes no further replacement while it has more than this multiple of the mean number of copies.
 constexpr uint64_t kCopySkewFactor = 2;
 
 uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
-}
-
-bool shares_rack_with_any(const Drive& drive, const DriveList& members) {
-  return std::ranges::any_of(members, [&](const Drive* member) { return share_rack(drive, *member); });
-}
-
-// Drives report only their total, so this assumes that their groups are equally full.
-uint64_t estimate_used_bytes(const Group& group, const Drive& member) {
-  if (member.provisioned_bytes == 0) return 0;
-  const double fraction =
-      static_cast<double>(member.report.used_bytes()) / static_cast<double>(member.provisioned_bytes);
-  return static_cast<uint64_t>(std::min(fraction, 1.0) * static_cast<double>(group.provisioned_bytes));
 }
 
 // Returns the drive with the lowest score among the least provisioned drives that `is_allowed` accepts.
@@ -54,8 +41,9 @@ Drive* choose_drive(const ClusterState& state, const auto& is_allowed, const aut
   return best_drive;
 }
 
-double get_copy_score(const Drive& drive) {
-  return drive.load_key->first + kGroupScore * drive.incoming_copy_count;
+// Without overcommit the provisioned bytes bound the used ones, and alone decide.
+double get_fill_score(const ClusterState& state, const Drive& drive) {
+  return drive.load_key->first + (state.options.overcommit_ratio > 1 ? get_projected_fraction(drive) : 0);
 }
 
 bool accepts_volumes(const Group& group) {
@@ -70,25 +58,6 @@ bool accepts_volumes(const Group& group) {
 
 }  // namespace
 
-bool share_rack(const Drive& first, const Drive& second) {
-  const std::string& rack = first.target->stored->rack();
-  return first.target == second.target || (!rack.empty() && rack == second.target->stored->rack());
-}
-
-bool has_physical_space(const Drive& drive, uint64_t size_bytes) {
-  return static_cast<double>(drive.report.used_bytes() + size_bytes) <
-         kFullFraction * static_cast<double>(drive.stored->capacity_bytes());
-}
-
-bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {
-  const auto& blocked_peers = drive.target->blocked_peers_until;
-  return std::ranges::none_of(members, [&](const Drive* member) {
-    if (member->target == drive.target) return true;
-    const auto peer = blocked_peers.find(member->target->get_name());
-    return peer != blocked_peers.end() && now < peer->second;
-  });
-}
-
 // Places the columns of one extent, and takes them back unless commit() is called.
 class Placement::ExtentBuilder {
  public:
@@ -97,6 +66,7 @@ class Placement::ExtentBuilder {
         state_(placement.state_),
         column_bytes_(column_bytes),
         copy_count_(copy_count),
+        filter_(placement.make_column_filter(column_bytes, copy_count)),
         last_group_id_(state_.cluster->last_group_id()) {}
   ExtentBuilder(const ExtentBuilder&) = delete;
   ExtentBuilder& operator=(const ExtentBuilder&) = delete;
@@ -147,14 +117,11 @@ class Placement::ExtentBuilder {
     return to_integer(group.get_id()) > state_.cluster->last_group_id();
   }
 
-  bool has_free_space(const Drive& drive) const {
-    return drive.load_key && has_physical_space(drive, 0) &&
-           drive.provisioned_bytes + column_bytes_ <= placement_.get_limit_bytes(drive, copy_count_);
-  }
+  bool has_free_space(const Drive& drive) const { return filter_.accepts_drive(drive, state_.get_time()); }
 
   // A target that already has columns of this extent counts as fuller, which spreads the volume's IO.
   double get_score(const Drive& drive) const {
-    return drive.load_key->first + kGroupScore * get_count(column_counts_, drive);
+    return get_fill_score(state_, drive) + kGroupScore * get_count(column_counts_, drive);
   }
 
   bool can_hold_column(const Group& group) const {
@@ -175,12 +142,29 @@ class Placement::ExtentBuilder {
 
   std::pair<Group*, double> choose_existing_group(const Drive& first) const {
     std::pair<Group*, double> best{nullptr, 0};
+    double best_rank = 0;
     for (const auto& [id, group] : first.groups) {
       if (!can_hold_column(*group)) continue;
-      if (const double score = get_score(*group); best.first == nullptr || score < best.second)
-        best = {group, score};
+      const double score = get_score(*group);
+      const double rank = score + std::max(get_physical_share(*group, first) - kGroupScore, 0.0);
+      if (best.first != nullptr && rank >= best_rank) continue;
+      best = {group, score};
+      best_rank = rank;
     }
     return best;
+  }
+
+  // The fraction of `drive` that the group can fill with one more column. It exceeds kGroupScore only with
+  // overcommit, or on a small drive.
+  double get_physical_share(const Group& group, const Drive& drive) const {
+    return static_cast<double>(group.provisioned_bytes + column_bytes_) /
+           static_cast<double>(drive.stored->capacity_bytes());
+  }
+
+  // Data moves in whole groups, so a drive gets kGroupsPerDrive of them before any outgrows its share.
+  bool should_reuse(const Group& group, const Drive& first) const {
+    const bool is_large = group.provisioned_bytes > 0 && get_physical_share(group, first) > kGroupScore;
+    return first.replica_count >= (is_large ? kGroupsPerDrive : kMinGroupsPerDrive);
   }
 
   // Returns null unless the least provisioned drives have at least kMaxEmptyGroupCount usable empty groups.
@@ -206,30 +190,26 @@ class Placement::ExtentBuilder {
       for (const Group::DriveAllocation& allocation : group->allocations)
         ++shared_counts[allocation.drive->target];
     }
-    const bool needs_distinct_racks = placement_.has_enough_racks(copy_count_);
-    DriveList members{&first};
-    while (members.size() < copy_count_) {
+    DestinationFilter filter = filter_;
+    filter.members = {&first};
+    while (filter.members.size() < copy_count_) {
       Drive* drive = choose_drive(
-          state_,
-          [&](const Drive& candidate) {
-            return has_free_space(candidate) && can_join(candidate, members, state_.get_time()) &&
-                   !(needs_distinct_racks && shares_rack_with_any(candidate, members));
-          },
+          state_, [&](const Drive& candidate) { return filter.accepts_drive(candidate, state_.get_time()); },
           [&](const Drive& candidate) {
             return get_score(candidate) + kGroupScore * get_count(shared_counts, candidate) +
-                   (shares_rack_with_any(candidate, members) ? 1 : 0);
+                   (filter.shares_rack(candidate) ? 1 : 0);
           });
       if (drive == nullptr) return {};
-      members.push_back(drive);
+      filter.members.push_back(drive);
     }
-    return members;
+    return filter.members;
   }
 
   // An existing group wins unless a new one would be much better balanced.
   Group* choose_group(Drive& first) {
     constexpr double kTolerance = 2 * kGroupScore;
     const auto [existing_group, existing_score] = choose_existing_group(first);
-    const bool can_reuse = existing_group != nullptr && first.replica_count >= kMinGroupsPerDrive;
+    const bool can_reuse = existing_group != nullptr && should_reuse(*existing_group, first);
     if (can_reuse && existing_score <= get_score(first) + kTolerance) return existing_group;
     const DriveList members = choose_members(first);
     if (members.empty() || (can_reuse && existing_score <= get_score(*members.back()) + kTolerance)) {
@@ -251,6 +231,7 @@ class Placement::ExtentBuilder {
   ClusterState& state_;
   uint64_t column_bytes_;
   uint32_t copy_count_;
+  DestinationFilter filter_;
   uint32_t last_group_id_;
   std::vector<Group*> columns_;
   boost::container::flat_set<GroupId> used_groups_;
@@ -295,17 +276,16 @@ uint64_t Placement::get_provisionable_bytes(const Drive& drive) const {
       static_cast<double>(drive.stored->capacity_bytes()) * state_.options.overcommit_ratio, 0x1p62));
 }
 
-uint64_t Placement::get_limit_bytes(const Drive& drive, uint32_t copy_count) {
+DestinationFilter Placement::make_column_filter(uint64_t column_bytes, uint32_t copy_count) {
   const Capacity& capacity = get_capacity();
-  const uint64_t total_bytes = get_provisionable_bytes(drive);
-  // Without a spare target there is nowhere to rebuild.
-  if (capacity.target_count <= copy_count) return total_bytes;
   // If every drive keeps the largest target's fraction of the cluster free, the others can absorb that
-  // target. One more group covers the remainder that is too small for a whole replica.
-  const uint64_t reserve_bytes =
-      static_cast<uint64_t>(capacity.largest_target_fraction * static_cast<double>(total_bytes)) +
-      capacity.group_limit_bytes;
-  return total_bytes - std::min(reserve_bytes, total_bytes);
+  // target. One more group covers the remainder that is too small for a whole replica. Without a spare target
+  // there is nowhere to rebuild.
+  const bool has_reserve = capacity.target_count > copy_count;
+  return {.needs_distinct_rack = has_enough_racks(copy_count),
+          .provisioned_bytes = column_bytes + (has_reserve ? capacity.group_limit_bytes : 0),
+          .max_provisioned_fraction =
+              state_.options.overcommit_ratio * (has_reserve ? 1 - capacity.largest_target_fraction : 1)};
 }
 
 Result<pb::VolumeExtent> Placement::allocate_extent(uint64_t size_bytes, uint32_t copy_count) {
@@ -326,10 +306,10 @@ Result<pb::VolumeExtent> Placement::allocate_extent(uint64_t size_bytes, uint32_
     if (placed_count == column_count) return builder.commit();
   }
   uint64_t free_bytes = 0;
+  const DestinationFilter filter = make_column_filter(0, copy_count);
   for (const auto& [key, drive] : state_.placeable_drives) {
-    const uint64_t limit_bytes = get_limit_bytes(*drive, copy_count);
-    if (has_physical_space(*drive, 0))
-      free_bytes += limit_bytes - std::min(limit_bytes, drive->provisioned_bytes);
+    if (filter.accepts_drive(*drive, state_.get_time()))
+      free_bytes += static_cast<uint64_t>(std::min(filter.get_provisionable_surplus(*drive), 0x1p48));
   }
   return make_error(ErrorCode::kNoSpace,
                     "no space for {} MiB with {} copies: at most {} MiB can be provisioned after the rebuild "
@@ -338,58 +318,79 @@ Result<pb::VolumeExtent> Placement::allocate_extent(uint64_t size_bytes, uint32_
                     state_.options.overcommit_ratio);
 }
 
-Drive* Placement::choose_replacement(const Group& group, const DriveList& members, uint64_t min_used_bytes) {
-  const uint64_t used_bytes =
-      std::max(min_used_bytes, members.empty() ? 0 : estimate_used_bytes(group, *members.front()));
-  const auto has_free_space = [&](const Drive& drive) {
-    return drive.provisioned_bytes + group.provisioned_bytes <= get_provisionable_bytes(drive);
-  };
-  const auto choose_among = [&](const auto& is_allowed) {
-    return choose_drive(
-        state_,
-        [&](const Drive& drive) { return is_allowed(drive) && can_join(drive, members, state_.get_time()); },
-        [&](const Drive& drive) {
-          return get_copy_score(drive) + (has_free_space(drive) ? 0 : kGroupsPerDrive);
-        });
-  };
+DestinationFilter Placement::make_copy_filter(const Group& group, DriveList members) const {
+  return {.members = std::move(members),
+          .needs_distinct_rack = true,
+          .provisioned_bytes = group.provisioned_bytes,
+          .max_provisioned_fraction = state_.options.overcommit_ratio,
+          .used_bytes = group.used_bytes};
+}
+
+DestinationFilter Placement::make_move_filter(const Group& group, const Drive& source) {
+  DestinationFilter filter = make_copy_filter(group, {});
+  for (const Group::DriveAllocation& allocation : group.allocations)
+    filter.members.push_back(allocation.drive);
+  filter.leaving_member = &source;
+  filter.needs_distinct_rack = has_enough_racks(group.get_active().copy_count());
+  return filter;
+}
+
+Drive* Placement::choose_copy_destination(const DestinationFilter& filter,
+                                          uint64_t max_target_copy_count) const {
+  return choose_drive(
+      state_,
+      [&](const Drive& drive) {
+        return drive.target->incoming_copy_count <= max_target_copy_count &&
+               filter.accepts_drive(drive, state_.get_time());
+      },
+      [&](const Drive& drive) {
+        const bool is_provisionable =
+            drive.provisioned_bytes + filter.provisioned_bytes <= get_provisionable_bytes(drive);
+        return get_fill_score(state_, drive) + kGroupScore * drive.incoming_copy_count +
+               (is_provisionable ? 0 : 1);
+      });
+}
+
+Drive* Placement::choose_replacement_with_space(const Group& group, const DriveList& members,
+                                                uint64_t min_used_bytes) {
+  DestinationFilter filter = make_copy_filter(group, members);
+  filter.used_bytes = std::max(filter.used_bytes, min_used_bytes);
   // An empty target would otherwise take all groups of a failed one, and stall them while every node connects
   // to it (journal/scale-test.md).
   const uint64_t max_copy_count =
       kCopySkewFactor * state_.incoming_copy_count / std::max<size_t>(get_capacity().target_count, 1);
-  Drive* preferred_drive = choose_among([&](const Drive& drive) {
-    return drive.target->incoming_copy_count <= max_copy_count && has_free_space(drive) &&
-           has_physical_space(drive, used_bytes) && !shares_rack_with_any(drive, members);
-  });
-  if (preferred_drive != nullptr) return preferred_drive;
-  for (const bool needs_space : {true, false}) {
-    for (const bool needs_distinct_rack : {true, false}) {
-      Drive* drive = choose_among([&](const Drive& candidate) {
-        return !(needs_space && !has_physical_space(candidate, used_bytes)) &&
-               !(needs_distinct_rack && shares_rack_with_any(candidate, members));
-      });
-      if (drive != nullptr) return drive;
-    }
-  }
-  return nullptr;
+  Drive* drive = choose_copy_destination(filter, max_copy_count);
+  return drive != nullptr ? drive : choose_fallback_destination(std::move(filter));
 }
 
-Drive* Placement::choose_move_destination(const Group& group, const Drive& source) {
-  DriveList members;
-  DriveList remaining_members;
-  for (const Group::DriveAllocation& allocation : group.allocations) {
-    members.push_back(allocation.drive);
-    if (allocation.drive != &source) remaining_members.push_back(allocation.drive);
-  }
-  const uint64_t used_bytes = estimate_used_bytes(group, source);
-  const bool needs_distinct_rack = has_enough_racks(group.get_active().copy_count());
-  return choose_drive(
-      state_,
-      [&](const Drive& candidate) {
-        return candidate.provisioned_bytes + group.provisioned_bytes <= get_provisionable_bytes(candidate) &&
-               has_physical_space(candidate, used_bytes) && can_join(candidate, members, state_.get_time()) &&
-               !(needs_distinct_rack && shares_rack_with_any(candidate, remaining_members));
-      },
-      get_copy_score);
+Drive* Placement::choose_fallback_destination(DestinationFilter filter) const {
+  filter.max_provisioned_fraction = std::numeric_limits<double>::infinity();
+  if (Drive* drive = choose_copy_destination(filter)) return drive;
+  filter.needs_distinct_rack = false;
+  return choose_copy_destination(filter);
+}
+
+Drive* Placement::choose_replacement(const Group& group, const DriveList& members, uint64_t min_used_bytes) {
+  if (Drive* drive = choose_replacement_with_space(group, members, min_used_bytes)) return drive;
+  // Its copy has to wait, but it stores the second copy of each write.
+  DestinationFilter filter = make_copy_filter(group, members);
+  filter.max_used_fraction.reset();
+  return choose_fallback_destination(std::move(filter));
+}
+
+Drive* Placement::choose_move_destination(const Group& group, const Drive& source, double max_used_fraction) {
+  DestinationFilter filter = make_move_filter(group, source);
+  filter.max_used_fraction = max_used_fraction;
+  return choose_copy_destination(filter);
+}
+
+Drive* Placement::choose_emptier_destination(const Group& group, const Drive& source,
+                                             double max_used_fraction) {
+  DestinationFilter filter = make_move_filter(group, source);
+  filter.max_used_fraction = max_used_fraction;
+  if (state_.options.overcommit_ratio > 1)
+    filter.max_provisioned_fraction = std::numeric_limits<double>::infinity();
+  return choose_copy_destination(filter);
 }
 
 }  // namespace twinblock::manager

@@ -1,20 +1,9 @@
 // Chooses groups for volumes and drives for replicas. See journal/placement.md.
 #pragma once
 
-#include <span>
-#include <vector>
-
-#include "manager/state/cluster_state.h"
+#include "manager/groups/destination_filter.h"
 
 namespace twinblock::manager {
-
-using DriveList = std::vector<Drive*>;
-
-// An unlabelled target is a rack of its own.
-bool share_rack(const Drive& first, const Drive& second);
-// Whether `drive` is on another target than all `members`, and its recovery agent can reach them.
-bool can_join(const Drive& drive, const DriveList& members, TimePoint now);
-bool has_physical_space(const Drive& drive, uint64_t size_bytes = 0);
 
 class Placement {
  public:
@@ -24,12 +13,19 @@ class Placement {
   // volume. Fails with kNoSpace or kUnavailable, and then changes nothing.
   Result<pb::VolumeExtent> allocate_extent(uint64_t size_bytes, uint32_t copy_count);
 
-  // E3: needs only physical space. Prefers a rack that `members` do not use, and spreads concurrent copies
-  // over the targets. Returns null if no target is left. The replica is assumed to take at least
+  // E3. Prefers a drive with physical space in a rack that `members` do not use, and spreads concurrent
+  // copies over the targets. Returns null if no target is left. The replica is assumed to take at least
   // `min_used_bytes`.
   Drive* choose_replacement(const Group& group, const DriveList& members, uint64_t min_used_bytes = 0);
-  // Returns a drive to take over the replica on `source` within its capacity, or null.
-  Drive* choose_move_destination(const Group& group, const Drive& source);
+  // The same, but returns null if the data of the group fits on no drive.
+  Drive* choose_replacement_with_space(const Group& group, const DriveList& members,
+                                       uint64_t min_used_bytes = 0);
+  // Returns a drive to take over the replica on `source` within its provisionable bytes and
+  // `max_used_fraction`, or null.
+  Drive* choose_move_destination(const Group& group, const Drive& source,
+                                 double max_used_fraction = kFullFraction);
+  // The same, but with overcommit the provisioned bytes set no limit.
+  Drive* choose_emptier_destination(const Group& group, const Drive& source, double max_used_fraction);
 
   uint64_t get_group_limit_bytes();
   bool has_enough_racks(uint32_t copy_count);
@@ -46,8 +42,14 @@ class Placement {
 
   const Capacity& get_capacity();
   uint64_t get_provisionable_bytes(const Drive& drive) const;
-  // The provisionable bytes less the drive's share of the rebuild reserve.
-  uint64_t get_limit_bytes(const Drive& drive, uint32_t copy_count);
+  // Accepts the drives that can take a new column and keep their share of the rebuild reserve.
+  DestinationFilter make_column_filter(uint64_t column_bytes, uint32_t copy_count);
+  DestinationFilter make_copy_filter(const Group& group, DriveList members) const;
+  DestinationFilter make_move_filter(const Group& group, const Drive& source);
+  Drive* choose_copy_destination(const DestinationFilter& filter,
+                                 uint64_t max_target_copy_count = UINT64_MAX) const;
+  // Ignores the provisioned bytes, and then the racks too.
+  Drive* choose_fallback_destination(DestinationFilter filter) const;
 
   ClusterState& state_;
   Capacity capacity_;

@@ -203,6 +203,7 @@ class StatusBuilder {
     std::map<pb::WaitCause, GroupList, std::greater<>> waiting_groups;
     GroupList unwritable_groups;
     GroupList short_groups;
+    GroupList blocked_groups;
     GroupList copying_groups;
     for (const GroupId id : state_.incomplete_groups) {
       const Group& group = state_.groups.at(id);
@@ -216,10 +217,11 @@ class StatusBuilder {
                  record.replicas_size() < group.get_copy_count()) {
         (is_writable(record) ? short_groups : unwritable_groups).push_back(&group);
       } else {
-        copying_groups.push_back(&group);
+        (is_rebuild_blocked(group) ? blocked_groups : copying_groups).push_back(&group);
       }
     }
-    status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + copying_groups.size());
+    status_.set_degraded_group_count(unwritable_groups.size() + short_groups.size() + blocked_groups.size() +
+                                     copying_groups.size());
     if (const uint32_t count = status_.rebuild().group_count(); count > 0) {
       status_.mutable_rebuild()->set_completed_fraction(completed_sum_ / count);
     }
@@ -232,6 +234,9 @@ class StatusBuilder {
     add_group_problem(unwritable_groups, "have one copy and no second target, so their writes fail",
                       "start or add a target");
     add_group_problem(short_groups, "lack a copy and have no target for it", "start or add a target");
+    add_group_problem(blocked_groups,
+                      "lack an in_sync copy, and their rebuild is blocked because no drive has space for it",
+                      "bring back the lost target, add drives, or discard or delete data");
     add_group_problem(copying_groups, "lack an in_sync copy and are being rebuilt",
                       "wait with `twinblock cluster wait`, and stop no other target");
   }
@@ -300,6 +305,13 @@ class StatusBuilder {
     }
     if (target_status.state() != "down")
       add_drive_problem(status, *drive.target, list_affected_groups({&drive}));
+    if (!drive.is_drain_blocked) return;
+    add_problem(
+        fmt::format("the drain of drive {:?} of target {} is blocked because no other target has space "
+                    "for its replicas",
+                    status.path(), drive.target->get_name()),
+        "add drives, delete data, or end the drain with `twinblock drive resume`",
+        list_affected_groups({&drive}));
   }
 
   void add_shard(const Shard& shard, pb::TargetStatus& status) {

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
+#include "manager/groups/drive_space.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
@@ -211,6 +212,7 @@ Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inv
   }
   record_commit_sequences(drive);
   register_replicas(drive, inventory, is_drive_behind);
+  record_drive_usage(state_, drive);
   return drive;
 }
 
@@ -327,6 +329,7 @@ void DriveRegistry::handle_report(Shard& shard, pb::DriveReport report) {
   Drive& drive = **entry;
   const bool is_health_changed = report.health() != drive.report.health();
   drive.report = std::move(report);
+  record_drive_usage(state_, drive);
   record_commit_sequences(drive);
   if (is_health_changed) {
     spdlog::warn("drive {:?} of target {} reports {}: {:?}", drive.report.path(), shard.target->get_name(),

@@ -199,6 +199,7 @@ void ClusterState::set_allocations(Group& group, std::vector<Group::DriveAllocat
   const auto apply_allocations = [&](int sign) {
     for (const auto [drive, is_copying] : group.allocations) {
       drive->provisioned_bytes += sign * group.provisioned_bytes;
+      drive->allocated_used_bytes += sign * group.used_bytes;
       drive->replica_count += sign;
       if (is_copying) {
         drive->incoming_copy_count += sign;
@@ -216,10 +217,17 @@ void ClusterState::set_allocations(Group& group, std::vector<Group::DriveAllocat
 
 void ClusterState::add_provisioned_bytes(Group& group, int64_t size_bytes) {
   group.provisioned_bytes += size_bytes;
+  set_used_bytes(group, std::min(group.used_bytes, group.provisioned_bytes));
   for (const Group::DriveAllocation& allocation : group.allocations) {
     allocation.drive->provisioned_bytes += size_bytes;
     reindex_drive(*this, *allocation.drive);
   }
+}
+
+void ClusterState::set_used_bytes(Group& group, uint64_t used_bytes) {
+  for (const Group::DriveAllocation& allocation : group.allocations)
+    allocation.drive->allocated_used_bytes += used_bytes - group.used_bytes;
+  group.used_bytes = used_bytes;
 }
 
 Volume& ClusterState::add_volume(pb::StoredVolume stored) {

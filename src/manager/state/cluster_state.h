@@ -70,6 +70,7 @@ struct ClusterState {
   void set_allocations(Group& group, std::vector<Group::DriveAllocation> allocations,
                        uint64_t provisioned_bytes);
   void add_provisioned_bytes(Group& group, int64_t size_bytes);
+  static void set_used_bytes(Group& group, uint64_t used_bytes);
 
   // Indexes the volume and its attachments. Its groups must exist and be charged separately.
   Volume& add_volume(pb::StoredVolume stored);

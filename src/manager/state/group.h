@@ -30,6 +30,7 @@ struct ReplicaAssignment {
   const pb::Replica* replica = nullptr;  // In the active record.
   AssignmentProgress progress;
   pb::CopyProgress copy;
+  uint64_t used_bytes = 0;
   // R8: it left as a complete, running member that the group did not need, so it can repair nothing more.
   bool is_superfluous = false;
   bool has_displaced_member = false;  // It joined in place of another drive of its target.
@@ -88,6 +89,7 @@ struct Group {
   std::string encoded_active;  // Saves a deep copy for each message that carries it.
   boost::container::flat_map<VolumeId, Volume*> volumes;
   uint64_t provisioned_bytes = 0;
+  uint64_t used_bytes = 0;                   // Of one complete replica.
   std::vector<DriveAllocation> allocations;  // The drives whose provisioned_bytes include this group.
   Health health = Health::kOk;
   // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.

@@ -19,6 +19,18 @@ pb::DriveReport make_report(const StubDrive& drive, size_t index, bool is_sealed
   return report;
 }
 
+void add_replica_usage(const StubTarget& target, const StubDrive& drive, pb::DriveReport& report) {
+  auto& usage = *report.mutable_replica_usage()->mutable_used_bytes();
+  for (const auto& [id, replica] : drive.replicas) {
+    const pb::Replica* member = find_replica(replica.active_record(), drive.uuid);
+    const bool is_copied = target.completes_copies && target.copy_epochs.contains(id);
+    if (member == nullptr || !(is_in_sync(*member) || is_copied) || !target.group_bytes->contains(id))
+      continue;
+    usage[id] = target.group_bytes->at(id);
+    report.set_used_bytes(report.used_bytes() + usage[id]);
+  }
+}
+
 }  // namespace
 
 void StubTarget::start() {
@@ -246,8 +258,10 @@ void StubTarget::send_result(pb::TargetUpdateResult result) {
 }
 
 void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
-  for (size_t index = 0; index < drives.size(); ++index)
-    *heartbeat.add_drives() = make_report(drives[index], index, is_sealed_);
+  for (size_t index = 0; index < drives.size(); ++index) {
+    pb::DriveReport& report = *heartbeat.add_drives() = make_report(drives[index], index, is_sealed_);
+    if (group_bytes != nullptr) add_replica_usage(*this, drives[index], report);
+  }
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
   heartbeat.mutable_unreadable_blocks()->Add(unreadable_blocks.begin(), unreadable_blocks.end());
   const std::vector<std::string> addresses = connection_->list_outdated_managers();

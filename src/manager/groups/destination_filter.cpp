@@ -1,0 +1,38 @@
+#include "manager/groups/destination_filter.h"
+
+namespace twinblock::manager {
+
+bool share_rack(const Drive& first, const Drive& second) {
+  const std::string& rack = first.target->stored->rack();
+  return first.target == second.target || (!rack.empty() && rack == second.target->stored->rack());
+}
+
+bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {
+  const auto& blocked_peers = drive.target->blocked_peers_until;
+  return std::ranges::none_of(members, [&](const Drive* member) {
+    if (member->target == drive.target) return true;
+    const auto peer = blocked_peers.find(member->target->get_name());
+    return peer != blocked_peers.end() && now < peer->second;
+  });
+}
+
+double DestinationFilter::get_provisionable_surplus(const Drive& drive) const {
+  return max_provisioned_fraction * static_cast<double>(drive.stored->capacity_bytes()) -
+         static_cast<double>(drive.provisioned_bytes + provisioned_bytes);
+}
+
+bool DestinationFilter::shares_rack(const Drive& drive) const {
+  return std::ranges::any_of(
+      members, [&](const Drive* member) { return member != leaving_member && share_rack(drive, *member); });
+}
+
+bool DestinationFilter::accepts_drive(const Drive& drive, TimePoint now) const {
+  if (!drive.load_key || get_provisionable_surplus(drive) < 0) return false;
+  if (max_used_fraction && (!has_physical_space(drive, used_bytes) ||
+                            get_projected_fraction(drive, used_bytes) > *max_used_fraction)) {
+    return false;
+  }
+  return !(needs_distinct_rack && shares_rack(drive)) && can_join(drive, members, now);
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,36 @@
+// The conditions on a drive that is to receive a replica. Every choice of a drive goes through this filter.
+#pragma once
+
+#include <vector>
+
+#include "manager/groups/drive_space.h"
+
+namespace twinblock::manager {
+
+using DriveList = std::vector<Drive*>;
+
+// An unlabelled target is a rack of its own.
+bool share_rack(const Drive& first, const Drive& second);
+// Whether `drive` is on another target than all `members`, and its recovery agent can reach them.
+bool can_join(const Drive& drive, const DriveList& members, TimePoint now);
+
+struct DestinationFilter {
+  DriveList members{};
+  const Drive* leaving_member = nullptr;  // The source of a move. The destination may share its rack.
+  bool needs_distinct_rack = false;
+
+  uint64_t provisioned_bytes = 0;
+  // Of the drive's capacity, after `provisioned_bytes` are added.
+  double max_provisioned_fraction = 1;
+
+  uint64_t used_bytes = 0;
+  // Of the drive's capacity, after `used_bytes` are added. A value also requires has_physical_space().
+  std::optional<double> max_used_fraction = kFullFraction;
+
+  bool accepts_drive(const Drive& drive, TimePoint now) const;
+  // In bytes. Negative if `provisioned_bytes` do not fit.
+  double get_provisionable_surplus(const Drive& drive) const;
+  bool shares_rack(const Drive& drive) const;
+};
+
+}  // namespace twinblock::manager

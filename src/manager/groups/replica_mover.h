@@ -1,0 +1,41 @@
+// Moves replicas off drives that are draining, filling or more loaded than others. A move adds its
+// destination before it drops its source.
+#pragma once
+
+#include "manager/groups/placement.h"
+
+namespace twinblock::manager {
+
+// Whether the active or pending epoch of the group names the drive.
+bool is_named(const Group& group, const Drive& drive);
+
+class ReplicaMover {
+ public:
+  ReplicaMover(ClusterState& state, Placement& placement) : state_(state), placement_(placement) {}
+
+  // Call a few times a second.
+  void start_moves();
+  // The running moves, and an estimate of those that will follow.
+  uint32_t count_pending_moves() const;
+  // Plans the moves of all draining drives, and changes nothing. Returns the groups without a destination.
+  std::vector<const Group*> find_undrainable_groups();
+
+ private:
+  using DestinationChooser = std::function<Drive*(const Group&)>;
+
+  // Starts moves from `source`, the groups with most data first. Returns whether any runs or waits for
+  // another.
+  bool move_groups(Drive& source, const DestinationChooser& choose_destination);
+  void start_move(Group& group, Drive& source, Drive& destination);
+  // The projected used fraction above which a drive gives up data.
+  double compute_fill_threshold() const;
+  bool relieve_filling_drives(double fill_threshold);
+  bool continue_rebalance(double fill_threshold);
+  double get_mean_load() const;
+  double get_load(const Drive& drive, uint64_t size_bytes) const;
+
+  ClusterState& state_;
+  Placement& placement_;
+};
+
+}  // namespace twinblock::manager

@@ -1,0 +1,55 @@
+"""Overcommitted pools that fill unevenly, or lack the space for a rebuild or drain."""
+
+from frontend_support import connect_nbd
+from harness.machine import wait_until
+from recovery_support import MIB, check_pattern, open_volume, write_pattern
+
+
+def list_used_fractions(cluster):
+    targets = [target for target in cluster.get_status()["targets"] if target["state"] == "up"]
+    return [drive["used_bytes"] / drive["capacity_bytes"] for target in targets for drive in target["drives"]]
+
+
+def is_only_blocked_rebuild_left(cluster):
+    problems = str(cluster.get_status()["problems"])
+    return "rebuild is blocked" in problems and "being rebuilt" not in problems
+
+
+def wait_for_moves(cluster, used_bytes):
+    """Unpaced writes would fill these small drives between two heartbeats."""
+    wait_until(lambda: cluster.get_status()["used_bytes"] >= used_bytes, "the usage reports")
+    wait_until(lambda: max(list_used_fractions(cluster)) < 0.83, "the moves")
+
+
+def test_blocked_rebuild_leaves_space_for_overwrites(start_cluster):
+    cluster = start_cluster(targets=3, drive_size="128M", overcommit=3)
+    cluster.create_volume("thin", size="256M")
+    with open_volume(cluster, "thin") as handle:
+        write_pattern(handle, "old", 132 * MIB)
+        wait_until(lambda: sum(list_used_fractions(cluster)) > 2.1, "the usage reports")
+        refusal = cluster.run("target", "drain", "target-1", "--no-wait", check=False)
+        assert refusal.returncode == 1 and "lack the space" in refusal.stderr
+
+        cluster.kill("target-1")
+        wait_until(lambda: is_only_blocked_rebuild_left(cluster), "the blocked rebuild")
+        write_pattern(handle, "new", 8 * MIB)
+        check_pattern(handle, "old", 124 * MIB, 8 * MIB)
+
+        cluster.start()
+        cluster.wait_until_healthy()
+        check_pattern(handle, "new", 8 * MIB)
+    cluster.verify_volume("thin")
+
+
+def test_data_moves_off_a_filling_drive(start_cluster):
+    cluster = start_cluster(targets=4, drive_size="64M", overcommit=8, groups_per_volume=1)
+    names = [cluster.create_volume(f"thin-{index}", size="8M") for index in range(20)]
+    names = [name for name in names if "target-1" in cluster.get_replica_targets(name)]
+    assert len(names) * 8 > 64
+    server = cluster.serve(*names)
+    handles = {name: connect_nbd(server.get_uri(name)) for name in names}
+    for volume_count, (name, handle) in enumerate(handles.items(), 1):
+        write_pattern(handle, name, 8 * MIB)
+        wait_for_moves(cluster, 2 * volume_count * 8 * MIB)
+    for name, handle in handles.items():
+        check_pattern(handle, name, 8 * MIB)
