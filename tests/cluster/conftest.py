@@ -1,17 +1,37 @@
 """Fixtures for tests on real processes. Set TWINBLOCK_KEEP_FILES=1 to keep the files of a test."""
 
+import contextlib
+
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.machine import create_work_directory  # noqa: E402
+from harness.media import MEDIA, replace_drives  # noqa: E402
 from harness.network import enter_mount_namespace, enter_network_namespace  # noqa: E402
 
 
 def pytest_collection_modifyitems(items):
     """A slow test that starts last would leave the other workers idle."""
     items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+
+
+def pytest_generate_tests(metafunc):
+    if metafunc.definition.get_closest_marker("all_media"):
+        metafunc.parametrize("medium", MEDIA)
+
+
+@pytest.fixture
+def medium():
+    return "tmpfs"
+
+
+@pytest.fixture
+def exit_stack():
+    """Exits its contexts after the processes of the cluster have ended."""
+    with contextlib.ExitStack() as stack:
+        yield stack
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -26,7 +46,7 @@ def work_directory():
 
 
 @pytest.fixture
-def stopped_cluster(work_directory):
+def stopped_cluster(work_directory, exit_stack):
     """The test's one cluster, not yet created, in a network namespace of its own."""
     with enter_network_namespace() as network:
         cluster = Cluster(work_directory, network)
@@ -38,11 +58,15 @@ def stopped_cluster(work_directory):
 
 
 @pytest.fixture
-def start_cluster(stopped_cluster):
+def start_cluster(stopped_cluster, medium, exit_stack):
     """Returns a function that takes the options of `cluster up`, and returns the running cluster."""
 
     def start(**options):
         stopped_cluster.start(**options)
+        if medium != "tmpfs":
+            replace_drives(stopped_cluster, medium, exit_stack)
+            stopped_cluster.start()
+            stopped_cluster.wait_until_healthy()
         return stopped_cluster
 
     return start

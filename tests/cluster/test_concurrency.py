@@ -28,6 +28,7 @@ def test_64_nodes_on_hot_blocks_are_linearizable(cluster):
 
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("mode", ["exclusive", "shared"])
+@pytest.mark.all_media
 def test_acknowledged_writes_survive_kill_of_every_process(cluster, mode):
     history = History(
         cluster, cluster.create_volume("first"), cluster.create_volume("second"), block_count=8192

@@ -18,6 +18,7 @@ MAX_REQUEST_COUNT = 512
 
 
 @pytest.mark.sanitizer
+@pytest.mark.all_media
 def test_fio_verifies_mixed_sizes_on_several_connections(cluster):
     server = cluster.serve(cluster.create_volume("volume"))
     sizes = "--bssplit=512/20:4k/50:12k/20:1m/10 --blockalign=512".split()
@@ -31,6 +32,7 @@ def test_fio_verifies_mixed_sizes_on_several_connections(cluster):
     assert cluster.show_volume("volume")["attachments"] == []
 
 
+@pytest.mark.all_media
 def test_qemu_img_and_nbdcopy_transfer_a_sparse_image(cluster, work_directory):
     image, copy = work_directory / "image", work_directory / "copy"
     generator = random.Random(1)

@@ -1,12 +1,12 @@
 """Every target loses power under load, on drives that drop what was not synced."""
 
-import os
 import time
 
 import pytest
 
 from harness.filtered_drive import FilteredDrive
 from harness.history import History
+from harness.media import erase_cluster
 
 
 class VolatileCacheDrive(FilteredDrive):
@@ -24,14 +24,7 @@ class VolatileCacheDrive(FilteredDrive):
 def test_acknowledged_writes_survive_a_site_power_loss(start_cluster, request, is_buffered, sector_bytes):
     cluster = start_cluster(targets=2, drive_size="128M", buffered_io=is_buffered)
     target_ids = cluster.list_process_ids("target")
-    cluster.kill(*cluster.list_process_ids())
-    # The drives must be formatted for the sector size of their devices.
-    for path in cluster.directory.glob("manager-1/metadata.db*"):
-        path.unlink()
-    for path in map(cluster.get_drive_path, target_ids):
-        size_bytes = path.stat().st_size
-        os.truncate(path, 0)
-        os.truncate(path, size_bytes)
+    erase_cluster(cluster)
     drives = [VolatileCacheDrive(cluster, target_id, sector_bytes) for target_id in target_ids]
     for drive in drives:
         request.addfinalizer(drive.detach_device)

@@ -133,6 +133,7 @@ def check_rebuilt_copy_alone(cluster, history):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.all_media
 def test_writes_race_a_copy_that_is_held_in_the_network(start_cluster):
     cluster, history, recorder = start_held_rebuild(start_cluster, 4 * MIB)
     time.sleep(3)
