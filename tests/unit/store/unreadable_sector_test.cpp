@@ -35,6 +35,37 @@ TEST_F(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
   EXPECT_TRUE(has_block(1, 2));
 }
 
+// The checkpoint has no second copy and describes every block, so the store cannot open without it.
+TEST_F(UnreadableSectorTest, EverySectorOfACheckpointedStoreAffectsOnlyItsContent) {
+  ASSERT_TRUE(open().is_ok());
+  const SegmentId other_segment{kSegment.group_id, 1000};
+  write({0, 1, 3}, other_segment);
+  write({2, 1, 4});
+  write({2, 1, 5, kRunZero});
+  simulation.run_for(5s);
+  stop();
+  const store::Superblock superblock = read_superblock();
+  ASSERT_GT(superblock.generation, 0U);
+  const auto original = disk;
+  std::array<uint32_t, 3> affecting_sector_counts{};
+  for (const uint64_t page_offset : original->list_written_pages()) {
+    for (uint64_t offset = page_offset; offset < page_offset + kBlockSize; offset += kSectorSize) {
+      stop();
+      disk = original->clone();
+      disk->make_unreadable(offset);
+      // This checkpoint fits in one sector.
+      const bool is_checkpoint = offset == store::get_offset_bytes(superblock.checkpoint_sector);
+      ASSERT_EQ(open().is_ok(), !is_checkpoint) << offset;
+      if (is_checkpoint) continue;
+      affecting_sector_counts[0] += has_block(0, 1) ? 0 : 1;
+      affecting_sector_counts[1] += has_block(1, 2) ? 0 : 1;
+      affecting_sector_counts[2] += has_block(0, 3, other_segment) ? 0 : 1;
+    }
+  }
+  // The sectors of the block and of its map page.
+  for (const uint32_t count : affecting_sector_counts) EXPECT_EQ(count, 2 * kBlockSize / kSectorSize);
+}
+
 TEST_F(UnreadableSectorTest, RepeatedTransientErrorsDamageNoBlock) {
   ASSERT_TRUE(open().is_ok());
   disk->faults.failing_read_count = 3;
