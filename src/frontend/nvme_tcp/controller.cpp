@@ -58,6 +58,12 @@ NvmeController::NvmeController(NvmeServer& server, std::shared_ptr<Export> expor
   restart_keep_alive_timer();
 }
 
+std::string NvmeController::get_subsystem_nqn() const {
+  if (export_ != nullptr) return nvme::get_subsystem_nqn(*export_);
+  return state_.ended_subsystem_nqn().empty() ? std::string(nvme::kDiscoveryNqn)
+                                              : state_.ended_subsystem_nqn();
+}
+
 bool NvmeController::is_enabled() const { return (state_.configuration() & kConfigurationEnable) != 0; }
 
 void NvmeController::handle_queue_close(uint16_t queue_id, bool has_executing_writes) {
@@ -90,7 +96,7 @@ std::optional<CommandResult> NvmeController::execute_admin_command(const nvme::C
   if (!is_enabled()) return nvme::kCommandSequenceError;
   switch (command.opcode) {
     case nvme::kIdentify:
-      return nvme::execute_identify(command, export_.get(), get_id());
+      return nvme::execute_identify(command, get_subsystem_nqn(), export_.get(), get_id());
     case nvme::kGetLogPage:
       return get_log_page(command);
     case nvme::kGetFeatures:
@@ -152,7 +158,7 @@ void NvmeController::set_configuration(uint32_t configuration) {
 
 CommandResult NvmeController::get_log_page(const nvme::Command& command) {
   const uint8_t page = command.dword10 & 0xff;
-  if ((page == kLogDiscovery) != (export_ == nullptr)) return nvme::kInvalidLogPage;
+  if ((page == kLogDiscovery) != (get_subsystem_nqn() == nvme::kDiscoveryNqn)) return nvme::kInvalidLogPage;
   nvme::StructureBuilder structure(512);
   CommandResult result;
   switch (page) {
@@ -185,12 +191,18 @@ CommandResult NvmeController::get_log_page(const nvme::Command& command) {
 
 CommandResult NvmeController::read_change_log(bool retains_event) {
   nvme::StructureBuilder list(nvme::kIdentifySizeBytes);
+  if (export_ == nullptr) return list.take_bytes();
   if (state_.known_size_bytes() != export_->get_size_bytes()) list.set<uint32_t>(0, nvme::kNamespaceId);
   if (!retains_event) {
     state_.set_known_size_bytes(export_->get_size_bytes());
     state_.set_is_resize_reported(false);
   }
   return list.take_bytes();
+}
+
+void NvmeController::request_rescan() {
+  state_.clear_known_size_bytes();
+  report_events();
 }
 
 void NvmeController::report_events() {

@@ -19,7 +19,7 @@ class NvmeServer;
 // queue say nothing about that, except a shutdown, which ends the host's retries.
 class NvmeController {
  public:
-  // `exported` is null for a discovery controller.
+  // `exported` is null for a discovery controller, and if `state` has an ended_subsystem_nqn.
   NvmeController(NvmeServer& server, std::shared_ptr<Export> exported, pb::NvmeControllerState state);
 
   const std::shared_ptr<Export>& get_export() const { return export_; }
@@ -27,6 +27,7 @@ class NvmeController {
   uint16_t get_id() const { return state_.controller_id(); }
   // Identifies its write records. They outlive it, and a later controller can get the same controller id.
   uint32_t get_client_id() const { return client_id_; }
+  std::string get_subsystem_nqn() const;
   bool is_enabled() const;
   nvme::IoContext get_io_context(ExportRequest& request) const {
     return {request, state_.host_id(), get_id()};
@@ -42,6 +43,8 @@ class NvmeController {
   std::optional<nvme::CommandResult> execute_admin_command(const nvme::Command& command);
   // Completes an Asynchronous Event Request if the namespace has grown since the host last looked.
   void report_events();
+  // Reports the namespace as changed, so that the host scans it again.
+  void request_rescan();
 
  private:
   nvme::CommandResult access_property(const nvme::Command& command);

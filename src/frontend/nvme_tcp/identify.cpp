@@ -16,7 +16,9 @@ enum IdentifySelector : uint8_t {
 // Sizes in these structures are in sectors, minus 1.
 constexpr uint16_t kBlockSectorLimit = kBlockSize / kSectorSize - 1;
 
-Buffer build_controller_structure(const Export* exported, uint16_t controller_id) {
+Buffer build_controller_structure(std::string_view subsystem_nqn, const Export* exported,
+                                  uint16_t controller_id) {
+  const bool is_io_controller = subsystem_nqn != kDiscoveryNqn;
   StructureBuilder structure(kIdentifySizeBytes);
   structure.set_text(4, 20,
                      fmt::format("{:012x}", exported != nullptr ? exported->get_instance_id() : 0));  // SN
@@ -25,22 +27,21 @@ Buffer build_controller_structure(const Export* exported, uint16_t controller_id
   structure.set<uint8_t>(77, std::countr_zero(kMaxTransferBytes / 4096));                             // MDTS
   structure.set<uint16_t>(78, controller_id);
   structure.set<uint32_t>(80, kVersion);
-  structure.set<uint32_t>(96, 1);                            // CTRATT: 128-bit host identifiers
-  structure.set<uint8_t>(111, exported != nullptr ? 1 : 2);  // CNTRLTYPE: IO or discovery
-  structure.set<uint8_t>(259, kMaxEventRequestCount - 1);    // AERL
-  structure.set<uint8_t>(260, 0b11);                         // FRMW: one read-only slot
-  structure.set<uint8_t>(261, 1 << 2);                       // LPA: log page offsets
-  structure.set<uint16_t>(320, 10);                          // KAS: 1 s
-  structure.set<uint8_t>(512, 0x66);                         // SQES
-  structure.set<uint8_t>(513, 0x44);                         // CQES
-  structure.set<uint16_t>(514, kMaxQueueEntryCount);         // MAXCMD
-  structure.set<uint32_t>(536, 1U | 1U << 20 | 1U << 21);    // SGLS: offsets and transport descriptors
-  structure.set_bytes(
-      768, to_bytes(exported != nullptr ? get_subsystem_nqn(*exported) : std::string(kDiscoveryNqn)));
+  structure.set<uint32_t>(96, 1);                          // CTRATT: 128-bit host identifiers
+  structure.set<uint8_t>(111, is_io_controller ? 1 : 2);   // CNTRLTYPE: IO or discovery
+  structure.set<uint8_t>(259, kMaxEventRequestCount - 1);  // AERL
+  structure.set<uint8_t>(260, 0b11);                       // FRMW: one read-only slot
+  structure.set<uint8_t>(261, 1 << 2);                     // LPA: log page offsets
+  structure.set<uint16_t>(320, 10);                        // KAS: 1 s
+  structure.set<uint8_t>(512, 0x66);                       // SQES
+  structure.set<uint8_t>(513, 0x44);                       // CQES
+  structure.set<uint16_t>(514, kMaxQueueEntryCount);       // MAXCMD
+  structure.set<uint32_t>(536, 1U | 1U << 20 | 1U << 21);  // SGLS: offsets and transport descriptors
+  structure.set_bytes(768, to_bytes(subsystem_nqn));
   structure.set<uint32_t>(1792, (sizeof(Command) + kMaxCapsuleDataBytes) / 16);  // IOCCSZ
   structure.set<uint32_t>(1796, sizeof(Completion) / 16);                        // IORCSZ
   structure.set<uint8_t>(1803, 1);                                               // MSDBD
-  if (exported != nullptr) {
+  if (is_io_controller) {
     structure.set<uint32_t>(92, kNamespaceChangeEvents);  // OAES
     structure.set<uint32_t>(516, 1);                      // NN
     structure.set<uint16_t>(520, 0b101101);  // ONCS: compare, deallocate, write zeroes, reservations
@@ -87,24 +88,26 @@ Buffer build_namespace_descriptors(const Export& exported) {
 }  // namespace
 
 std::string get_subsystem_nqn(const Export& exported) {
-  return fmt::format("nqn.2027-01.io.twinblock:{}:{:012x}", exported.get_name(), exported.get_instance_id());
+  return fmt::format("{}{}:{:012x}", kSubsystemNqnPrefix, exported.get_name(), exported.get_instance_id());
 }
 
-CommandResult execute_identify(const Command& command, const Export* exported, uint16_t controller_id) {
+CommandResult execute_identify(const Command& command, std::string_view subsystem_nqn, const Export* exported,
+                               uint16_t controller_id) {
   const uint8_t selector = command.dword10 & 0xff;
-  if (selector == kSelectController) return build_controller_structure(exported, controller_id);
-  if (exported == nullptr) return kInvalidField;
+  if (selector == kSelectController)
+    return build_controller_structure(subsystem_nqn, exported, controller_id);
+  if (subsystem_nqn == kDiscoveryNqn) return kInvalidField;
   switch (selector) {
     case kSelectNamespace:
-      if (command.namespace_id != kNamespaceId) return kInvalidNamespace;
+      if (exported == nullptr || command.namespace_id != kNamespaceId) return kInvalidNamespace;
       return build_namespace_structure(*exported);
     case kSelectNamespaceDescriptors:
-      if (command.namespace_id != kNamespaceId) return kInvalidNamespace;
+      if (exported == nullptr || command.namespace_id != kNamespaceId) return kInvalidNamespace;
       return build_namespace_descriptors(*exported);
     case kSelectActiveNamespaces: {
       if (command.namespace_id >= kAllNamespaces - 1) return kInvalidNamespace;
       StructureBuilder list(kIdentifySizeBytes);
-      if (command.namespace_id < kNamespaceId) list.set<uint32_t>(0, kNamespaceId);
+      if (exported != nullptr && command.namespace_id < kNamespaceId) list.set<uint32_t>(0, kNamespaceId);
       return list.take_bytes();
     }
     case kSelectCommandSetController: {

@@ -6,6 +6,7 @@
 
 namespace twinblock::nvme {
 
+constexpr std::string_view kSubsystemNqnPrefix = "nqn.2027-01.io.twinblock:";
 constexpr size_t kIdentifySizeBytes = 4096;
 constexpr uint32_t kNamespaceChangeEvents = 1U << 8;
 
@@ -13,8 +14,9 @@ constexpr uint32_t kNamespaceChangeEvents = 1U << 8;
 // again therefore finds no subsystem, and fails its queued IO instead of replaying it (F3).
 std::string get_subsystem_nqn(const Export& exported);
 
-// `exported` is null for a discovery controller.
-CommandResult execute_identify(const Command& command, const Export* exported, uint16_t controller_id);
+// `exported` is null for a discovery controller, and for a subsystem whose export has ended.
+CommandResult execute_identify(const Command& command, std::string_view subsystem_nqn, const Export* exported,
+                               uint16_t controller_id);
 
 // `address` is "HOST:PORT".
 Buffer build_discovery_log(const ExportTable& exports, std::string_view address);

@@ -69,7 +69,7 @@ bool NvmeQueue::save_state(pb::ConnectionState& connection_state) const {
 void NvmeQueue::bind_controller(std::shared_ptr<NvmeController> controller) {
   controller_ = std::move(controller);
   controller_->add_queue(queue_id_, *this);
-  if (queue_id_ != 0)
+  if (queue_id_ != 0 && get_export() != nullptr)
     open_session(controller_->get_export(), WriteRecord::Protocol::kNvme, entry_count_,
                  controller_->get_client_id());
   complete_handshake();
@@ -145,6 +145,11 @@ std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) 
   ByteSpan data = pdu.data;
   nvme::StatusCode status = resolve_data_pointer(command, data);
   if (!pdu.is_data_intact) status = nvme::kTransientTransportError;
+  if (queue_id_ != 0 && get_export() == nullptr) {  // The export has ended.
+    head_index_ = (head_index_ + 1) % entry_count_;
+    send_response(command.command_id, nvme::kNamespaceNotReady);
+    return std::nullopt;
+  }
   // Data for started commands may follow this capsule. The admin queue goes on, for the host's keep-alives.
   if (is_draining() && queue_id_ != 0 && !unpaired_key_) {
     ExportRequest request = bind_request(command.command_id);

@@ -9,6 +9,10 @@ namespace twinblock {
 namespace {
 
 constexpr uint16_t kMaxControllerId = 0xffef;
+constexpr size_t kMaxRefusalCount = 4096;
+constexpr Duration kMinReconnectDelay = 900ms;  // Linux waits at least 1 s.
+constexpr Duration kRescanInterval = 2s;
+constexpr Duration kRescanPeriod = 15s;
 constexpr size_t kQueueIdOffset = offsetof(nvme::Command, dword10) + 2;
 constexpr size_t kQueueSizeOffset = offsetof(nvme::Command, dword11);
 
@@ -67,15 +71,22 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
   }
   if (entry_count < 2 || entry_count > nvme::kMaxQueueEntryCount)
     co_return reject_command_field(kQueueSizeOffset);
-  std::shared_ptr<Export> exported = find_subsystem(get_nqn(data.subsystem_nqn));
-  if (exported == nullptr && get_nqn(data.subsystem_nqn) != nvme::kDiscoveryNqn) {
+  const std::string subsystem_nqn(get_nqn(data.subsystem_nqn));
+  std::shared_ptr<Export> exported = find_subsystem(subsystem_nqn);
+  pb::NvmeControllerState state;
+  if (exported == nullptr && subsystem_nqn != nvme::kDiscoveryNqn) {
     if (resuming_controller_ids_) co_return {.should_close = true};
-    co_return reject_data_field(offsetof(nvme::ConnectData, subsystem_nqn));
+    const bool is_accepted =
+        queue_id == 0 ? is_repeated_reconnect(data) : find_controller(data.controller_id) != nullptr;
+    schedule_rescans(subsystem_nqn);
+    if (!is_accepted) co_return reject_data_field(offsetof(nvme::ConnectData, subsystem_nqn));
+    state.set_ended_subsystem_nqn(subsystem_nqn);
   }
 
   if (queue_id != 0) {
     std::shared_ptr<NvmeController> controller = find_controller(data.controller_id);
-    if (controller == nullptr || exported == nullptr || controller->get_export() != exported ||
+    if (controller == nullptr || subsystem_nqn == nvme::kDiscoveryNqn ||
+        controller->get_export() != exported || controller->get_subsystem_nqn() != subsystem_nqn ||
         !controller->is_enabled()) {
       co_return reject_data_field(offsetof(nvme::ConnectData, controller_id));
     }
@@ -83,7 +94,7 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
       co_return reject_data_field(offsetof(nvme::ConnectData, host_id));
     if (queue_id > nvme::kMaxIoQueueCount) co_return reject_command_field(kQueueIdOffset);
     close_replaced_controllers(*controller);
-    co_await connections_.wait_for_closed_connections(*exported);
+    if (exported != nullptr) co_await connections_.wait_for_closed_connections(*exported);
     // The controller may have been disabled meanwhile.
     if (!controller->is_enabled() || controller->has_queue(queue_id)) co_return {nvme::kCommandSequenceError};
     co_return {.controller = std::move(controller)};
@@ -92,7 +103,6 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
   if (data.controller_id != nvme::kDynamicControllerId) {
     co_return reject_data_field(offsetof(nvme::ConnectData, controller_id));
   }
-  pb::NvmeControllerState state;
   if (exported != nullptr) {
     state.set_volume_name(exported->get_name());
     state.set_known_size_bytes(exported->get_size_bytes());
@@ -104,13 +114,53 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
   co_return {.controller = add_controller(std::move(exported), std::move(state))};
 }
 
+// Linux 6.12 removes a controller whose reconnect is refused. Linux 6.1 ignores the Do Not Retry bit, and
+// holds the IO for 10 minutes. So a host that retries gets a controller without a namespace, which fails that
+// IO.
+bool NvmeServer::is_repeated_reconnect(const nvme::ConnectData& data) {
+  const std::string_view nqn = get_nqn(data.subsystem_nqn);
+  const auto is_printable = [](char character) { return character > ' ' && character <= '~'; };
+  if (!nqn.starts_with(nvme::kSubsystemNqnPrefix) || !std::ranges::all_of(nqn, is_printable)) return false;
+  if (refusal_times_.size() >= kMaxRefusalCount) refusal_times_.clear();
+  const TimePoint time = environment_.get_time();
+  const auto refusal = refusal_times_.try_emplace({std::string(nqn), data.host_id}, time).first;
+  if (time - std::exchange(refusal->second, time) < kMinReconnectDelay) return false;
+  refusal_times_.erase(refusal);
+  return true;
+}
+
+// A host ignores the namespace of a replacement export while it has the ended one, whose identifiers are the
+// same. It removes that some time after its reconnect, and sends nothing afterwards.
+void NvmeServer::schedule_rescans(std::string_view ended_subsystem_nqn) {
+  if (!ended_subsystem_nqn.starts_with(nvme::kSubsystemNqnPrefix) ||
+      rescan_deadlines_.size() >= kMaxRefusalCount)
+    return;
+  const std::string_view suffix = ended_subsystem_nqn.substr(nvme::kSubsystemNqnPrefix.size());
+  const std::string volume_name(suffix.substr(0, suffix.rfind(':')));
+  rescan_deadlines_[volume_name] = environment_.get_time() + kRescanPeriod;
+  if (rescans_.is_empty()) rescans_.spawn(request_rescans());
+}
+
+Task<> NvmeServer::request_rescans() {
+  while (!rescan_deadlines_.empty()) {
+    co_await sleep_for(environment_, kRescanInterval);
+    for (const auto& entry : controllers_) {
+      const std::shared_ptr<NvmeController> controller = entry.second.lock();
+      if (controller != nullptr && rescan_deadlines_.contains(controller->get_state().volume_name()))
+        controller->request_rescan();
+    }
+    std::erase_if(rescan_deadlines_,
+                  [this](const auto& entry) { return entry.second < environment_.get_time(); });
+  }
+}
+
 // A host has one controller per subsystem (CMIC is 0), so it has abandoned any other, even if the network has
 // dropped the close. Linux rejects a duplicate controller before it connects an IO queue.
 void NvmeServer::close_replaced_controllers(const NvmeController& successor) {
   for (const auto& [controller_id, entry] : controllers_) {
     const std::shared_ptr<NvmeController> controller = entry.lock();
     if (controller != nullptr && controller_id != successor.get_id() &&
-        controller->get_export() == successor.get_export() &&
+        controller->get_subsystem_nqn() == successor.get_subsystem_nqn() &&
         controller->get_state().host_id() == successor.get_state().host_id()) {
       controller->close_queues();
     }

@@ -4,6 +4,7 @@
 
 #include "frontend/connection.h"
 #include "frontend/nvme_tcp/controller.h"
+#include "io/task_scope.h"
 
 namespace twinblock {
 
@@ -44,6 +45,9 @@ class NvmeServer {
   Task<ConnectResult> connect_queue(nvme::Command command, const nvme::ConnectData& data);
 
  private:
+  bool is_repeated_reconnect(const nvme::ConnectData& data);
+  void schedule_rescans(std::string_view ended_subsystem_nqn);
+  Task<> request_rescans();
   void close_replaced_controllers(const NvmeController& successor);
   std::shared_ptr<NvmeController> find_controller(uint16_t controller_id) const;
   std::shared_ptr<Export> find_subsystem(std::string_view nqn) const;
@@ -59,7 +63,11 @@ class NvmeServer {
   std::optional<std::set<uint16_t>> resuming_controller_ids_;
   uint16_t last_controller_id_ = 0;
   uint32_t last_client_id_ = 0;
+  // Of refused connections to ended subsystems, by NQN and host identifier.
+  std::map<std::pair<std::string, nvme::HostId>, TimePoint> refusal_times_;
+  std::map<std::string, TimePoint> rescan_deadlines_;  // By volume name.
   ConnectionSet connections_;
+  TaskScope rescans_{environment_};
 };
 
 }  // namespace twinblock
