@@ -44,6 +44,7 @@ class Export {
   void fail(std::string_view cause);
   // The same for an export that is about to be detached, which is no error.
   void close();
+  bool has_resize_callback() const { return resize_callback_ != nullptr; }
   void set_resize_callback(std::function<void()> callback) { resize_callback_ = std::move(callback); }
   // Fails with kInvalidArgument if the range is not sector-aligned, or with kOutOfRange.
   Status check_range(uint64_t offset_bytes, uint64_t size_bytes) const;

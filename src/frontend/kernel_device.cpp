@@ -6,6 +6,8 @@
 
 #include <fstream>
 
+#include "frontend/device_helper.h"
+
 namespace twinblock {
 
 Task<bool> LinuxDevice::is_in_use() const {
@@ -24,11 +26,22 @@ uint64_t LinuxDevice::read_size_bytes() const {
 }
 
 Task<> LinuxDevice::shorten_request_timeout() const {
-  co_await environment_.run_blocking([path = fmt::format("/sys/block/{}/queue/io_timeout", get_name())] {
-    if (!(std::ofstream(path) << kRequestTimeout / 1ms << std::flush)) {
-      spdlog::warn("cannot write {}: IO may stall for 30 s when the daemon restarts", path);
-    }
-  });
+  const Status status = co_await set_request_timeout(kRequestTimeout);
+  if (!status.is_ok()) spdlog::warn("{}; IO may stall for 30 s when the daemon restarts", status);
+}
+
+Task<Status> LinuxDevice::set_request_timeout(Duration timeout) const {
+  pb::DeviceCall call;
+  call.mutable_sysfs_write()->set_path(get_timeout_path());
+  call.mutable_sysfs_write()->set_value(timeout / 1ms);
+  return call_device_helper(environment_, std::move(call));
+}
+
+Task<Duration> LinuxDevice::read_request_timeout() const {
+  int64_t timeout_ms = 0;
+  const std::string path = get_timeout_path();
+  co_await environment_.run_blocking([&] { std::ifstream(path) >> timeout_ms; });
+  co_return timeout_ms * 1ms;
 }
 
 }  // namespace twinblock

@@ -17,7 +17,7 @@ class KernelDevice {
   virtual ~KernelDevice() = default;
 
   // Empty until the device has been created.
-  std::optional<uint32_t> get_index() const { return index_; }
+  std::optional<uint32_t> get_index() const { return is_starting_ ? std::nullopt : index_; }
   std::string get_path() const { return "/dev/" + get_name(); }
 
   virtual Task<Status> create(std::shared_ptr<Export> exported) = 0;
@@ -42,6 +42,8 @@ class KernelDevice {
 
   uint64_t instance_id_;
   std::optional<uint32_t> index_;
+  // Keeps index_ out of the saved state. After a crash during the start, any command to the device blocks.
+  bool is_starting_ = false;
 };
 
 // What the ublk and NBD drivers share.
@@ -59,8 +61,14 @@ class LinuxDevice : public KernelDevice {
   // Both drivers requeue the requests of a dead process only when the block layer's timeout expires, and
   // otherwise just restart that timer. This shortens it from 30 s to kRequestTimeout.
   Task<> shorten_request_timeout() const;
+  // Linux 6.12 first waits for all requests in flight.
+  Task<Status> set_request_timeout(Duration timeout) const;
+  Task<Duration> read_request_timeout() const;
 
   UringEnvironment& environment_;
+
+ private:
+  std::string get_timeout_path() const { return "/sys/block/" + get_name() + "/queue/io_timeout"; }
 };
 
 }  // namespace twinblock

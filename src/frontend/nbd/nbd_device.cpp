@@ -4,10 +4,12 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <sys/utsname.h>
 
 #include <fstream>
 
 #include "base/file_descriptor.h"
+#include "frontend/device_helper.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/nbd/netlink.h"
 
@@ -18,6 +20,23 @@ namespace {
 constexpr uint64_t kDeadConnectionTimeoutSeconds = 600;
 // For the kernel to notice that the socket of the previous process is closed.
 constexpr Duration kReconnectTimeout = 60s;
+
+// These two apply only during a resize.
+constexpr Duration kResizeRequestTimeout = 30s;
+constexpr uint64_t kResizeDeadConnectionTimeoutSeconds = 5;
+constexpr Duration kMaxLatencyForResize = kResizeRequestTimeout / 3;
+
+// Linux 6.1 does not wait. In other releases, set_request_timeout() is not known to wait either, without
+// which enable_request_failure() could fail a request after 2 s.
+bool does_resize_wait_for_requests() {
+  utsname system{};
+  return uname(&system) == 0 && std::string_view(system.release).starts_with("6.12.");
+}
+
+void add_normal_timeouts(NetlinkAttributes& attributes) {
+  attributes.add_integer<uint64_t>(NBD_ATTR_TIMEOUT, 0);
+  attributes.add_integer<uint64_t>(NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadConnectionTimeoutSeconds);
+}
 
 class NbdDevice final : public LinuxDevice {
  public:
@@ -54,6 +73,9 @@ class NbdDevice final : public LinuxDevice {
     }
     resend_end_time_ = environment_.get_time() + 2 * kRequestTimeout;
     if (exported->is_shared()) exported->fail("the device lost its connection, and would resend writes");
+    // The previous process may have died during a resize.
+    const Duration request_timeout = co_await read_request_timeout();
+    if (request_timeout != kRequestTimeout && exported->get_status().is_ok()) co_await restore_timeouts();
     co_return exported->get_status();
   }
 
@@ -63,16 +85,68 @@ class NbdDevice final : public LinuxDevice {
   }
 
   Task<> update_size(std::shared_ptr<Export> exported) override {
-    // The kernel waits uninterruptibly for all requests in flight, so a kill meanwhile deadlocks the device.
-    // The requests of a dead connection would extend that wait from milliseconds to seconds.
+    if (std::exchange(is_resizing_, true)) co_return;
     co_await sleep_until(environment_, resend_end_time_);
-    NetlinkAttributes attributes = make_device_attributes();
-    attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, exported->get_size_bytes());
-    const Result<NetlinkAttributes> reply = co_await run_command(NBD_CMD_RECONFIGURE, std::move(attributes));
-    if (!reply.is_ok()) spdlog::warn("cannot resize {}: {}", get_path(), reply.get_status());
+    uint64_t applied_size_bytes = read_size_bytes();
+    while (exported->get_status().is_ok() && applied_size_bytes != exported->get_size_bytes()) {
+      const uint64_t size_bytes = exported->get_size_bytes();
+      const Status status = co_await resize(size_bytes);
+      if (!status.is_ok()) spdlog::warn("cannot resize {}: {}", get_path(), status);
+      if (status.get_code() != ErrorCode::kTimeout) {
+        applied_size_bytes = size_bytes;
+      } else if (!exported->has_resize_callback()) {
+        break;  // A planned restart is waiting. The next process tries again.
+      }
+    }
+    is_resizing_ = false;
   }
 
  private:
+  Task<Status> resize(uint64_t size_bytes) {
+    const bool needs_timeout = does_resize_wait_for_requests();
+    Status status;
+    if (needs_timeout) status = co_await enable_request_failure();
+    if (status.is_ok()) {
+      NetlinkAttributes attributes = make_device_attributes();
+      attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, size_bytes);
+      if (needs_timeout) add_normal_timeouts(attributes);  // The kernel applies them after the size.
+      pb::DeviceCall call;
+      call.set_nbd_attributes(std::string(to_text(attributes.get_bytes())));
+      status = co_await call_device_helper(environment_, std::move(call));
+    }
+    if (needs_timeout) co_await restore_timeouts();
+    co_return status;
+  }
+
+  // A resize waits for the requests in flight while it holds the lock of all generic netlink commands. If the
+  // daemon dies meanwhile, no NBD device can reconnect until those requests end, so they must be able to
+  // fail.
+  Task<Status> enable_request_failure() {
+    const TimePoint start_time = environment_.get_time();
+    // This waits without that lock, and leaves no request with the short timeout.
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await set_request_timeout(kResizeRequestTimeout));
+    if (const Duration duration = environment_.get_time() - start_time; duration > kMaxLatencyForResize) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "its requests took {} s; retrying until they take at most {} s", duration / 1s,
+                           kMaxLatencyForResize / 1s);
+    }
+    NetlinkAttributes attributes = make_device_attributes();
+    attributes.add_integer<uint64_t>(NBD_ATTR_TIMEOUT, kResizeRequestTimeout / 1s);
+    attributes.add_integer<uint64_t>(NBD_ATTR_DEAD_CONN_TIMEOUT, kResizeDeadConnectionTimeoutSeconds);
+    co_return (co_await run_command(NBD_CMD_RECONFIGURE, std::move(attributes))).get_status();
+  }
+
+  Task<> restore_timeouts() {
+    NetlinkAttributes attributes = make_device_attributes();
+    add_normal_timeouts(attributes);
+    const Result<NetlinkAttributes> reply = co_await run_command(NBD_CMD_RECONFIGURE, std::move(attributes));
+    if (reply.is_ok()) {
+      co_await shorten_request_timeout();
+    } else {
+      spdlog::warn("cannot restore the timeouts of {}: {}", get_path(), reply.get_status());
+    }
+  }
+
   std::string get_name() const override { return fmt::format("nbd{}", index_.value_or(0)); }
   std::string get_identifier() const { return fmt::format("twinblock-{:012x}", instance_id_); }
 
@@ -125,10 +199,17 @@ class NbdDevice final : public LinuxDevice {
   }
 
   ConnectionSet& connections_;
+  bool is_resizing_ = false;
   TimePoint resend_end_time_;  // By then the kernel has resent the requests of the previous connection.
 };
 
 }  // namespace
+
+Status reconfigure_nbd_device(ByteSpan encoded_attributes) {
+  return call_generic_netlink(NBD_GENL_FAMILY_NAME, NBD_CMD_RECONFIGURE,
+                              NetlinkAttributes(encoded_attributes))
+      .get_status();
+}
 
 std::unique_ptr<KernelDevice> make_nbd_device(UringEnvironment& environment, ConnectionSet& connections,
                                               uint64_t instance_id, std::optional<uint32_t> index) {

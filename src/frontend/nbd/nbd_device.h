@@ -9,4 +9,7 @@ namespace twinblock {
 std::unique_ptr<KernelDevice> make_nbd_device(UringEnvironment& environment, ConnectionSet& connections,
                                               uint64_t instance_id, std::optional<uint32_t> index);
 
+// Executes NBD_CMD_RECONFIGURE, and blocks. For the device helper.
+Status reconfigure_nbd_device(ByteSpan encoded_attributes);
+
 }  // namespace twinblock

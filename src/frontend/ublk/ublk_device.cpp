@@ -8,6 +8,7 @@
 #include <bit>
 
 #include "base/file_descriptor.h"
+#include "frontend/device_helper.h"
 #include "frontend/ublk/ublk_queue.h"
 
 namespace twinblock {
@@ -44,6 +45,26 @@ ublk_params make_parameters(const Export& exported) {
                       .max_discard_segments = 1}};
 }
 
+// Returns a negative errno value on failure. The kernel may write to `payload`.
+Task<int> submit_control_command(UringEnvironment& environment, uint32_t opcode, uint32_t device_index,
+                                 ByteSpan payload, pid_t server_process_id) {
+  const FileDescriptor control(open(kUblkControlPath, O_RDWR | O_CLOEXEC));
+  if (!control.is_valid()) co_return -errno;
+  UblkRing ring(environment);
+  if (const int result = ring.open(1, IORING_SETUP_SQE128); result < 0) co_return result;
+  const ublksrv_ctrl_cmd command{.dev_id = device_index,
+                                 .queue_id = UINT16_MAX,
+                                 .len = static_cast<uint16_t>(payload.size()),
+                                 .addr = reinterpret_cast<uintptr_t>(payload.data()),
+                                 .data = {static_cast<uint64_t>(server_process_id)}};
+  ring.queue_command(control, opcode, 0, get_object_bytes(command));
+  if (const int result = ring.submit_commands(); result < 0) co_return result;
+  while (true) {
+    if (const auto completion = ring.take_completion()) co_return completion->result;
+    co_await ring.wait_for_completion();
+  }
+}
+
 class UblkDevice final : public LinuxDevice {
  public:
   UblkDevice(UringEnvironment& environment, uint64_t instance_id, std::optional<uint32_t> index)
@@ -51,6 +72,7 @@ class UblkDevice final : public LinuxDevice {
 
   Task<Status> create(std::shared_ptr<Export> exported) override {
     index_.reset();
+    is_starting_ = true;
     information_ = {.nr_hw_queues = 1,
                     .queue_depth = UblkQueue::kDepth,
                     .max_io_buf_bytes = UblkQueue::kMaxRequestBytes,
@@ -63,7 +85,8 @@ class UblkDevice final : public LinuxDevice {
     TWINBLOCK_CO_RETURN_IF_ERROR(
         co_await run_command("configure", kSetParameters, get_object_bytes(parameters_)));
     TWINBLOCK_CO_RETURN_IF_ERROR(start_queue(std::move(exported)));
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("start", kStartDevice));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command_in_helper(kStartDevice));
+    is_starting_ = false;
     co_await shorten_request_timeout();
     co_return {};
   }
@@ -88,7 +111,7 @@ class UblkDevice final : public LinuxDevice {
 
   Task<Status> remove() override {
     Status status = co_await read_information();
-    if (status.is_ok()) status = co_await run_command("delete", kDeleteDeviceAsynchronously);
+    if (status.is_ok()) status = co_await run_command_in_helper(kDeleteDeviceAsynchronously);
     if (status.is_ok() && queue_ != nullptr) queue_->mark_device_deleted();
     queue_.reset();
     co_return status.get_code() == ErrorCode::kNotFound ? Status() : status;
@@ -129,24 +152,16 @@ class UblkDevice final : public LinuxDevice {
                              kUblkControlPath));
   }
 
-  // Returns a negative errno value on failure. The kernel may write to `payload`. It runs the command on a
-  // worker thread, so the queue is served meanwhile: starting a device reads its partition table.
+  // For the commands that wait for IO: a start reads the partition table, and a deletion writes dirty pages.
+  Task<Status> run_command_in_helper(uint32_t opcode) {
+    pb::DeviceCall call;
+    call.mutable_ublk_command()->set_opcode(opcode);
+    call.mutable_ublk_command()->set_device_index(information_.dev_id);
+    return call_device_helper(environment_, std::move(call));
+  }
+
   Task<int> submit_command(uint32_t opcode, ByteSpan payload) {
-    const FileDescriptor control(open(kUblkControlPath, O_RDWR | O_CLOEXEC));
-    if (!control.is_valid()) co_return -errno;
-    UblkRing ring(environment_);
-    if (const int result = ring.open(1, IORING_SETUP_SQE128); result < 0) co_return result;
-    const ublksrv_ctrl_cmd command{.dev_id = index_.value_or(kAnyIndex),
-                                   .queue_id = UINT16_MAX,
-                                   .len = static_cast<uint16_t>(payload.size()),
-                                   .addr = reinterpret_cast<uintptr_t>(payload.data()),
-                                   .data = {static_cast<uint64_t>(getpid())}};
-    ring.queue_command(control, opcode, 0, get_object_bytes(command));
-    if (const int result = ring.submit_commands(); result < 0) co_return result;
-    while (true) {
-      if (const auto completion = ring.take_completion()) co_return completion->result;
-      co_await ring.wait_for_completion();
-    }
+    return submit_control_command(environment_, opcode, index_.value_or(kAnyIndex), payload, getpid());
   }
 
   ublksrv_ctrl_dev_info information_{};
@@ -155,6 +170,16 @@ class UblkDevice final : public LinuxDevice {
 };
 
 }  // namespace
+
+Status execute_ublk_command(uint32_t opcode, uint32_t device_index, pid_t server_process_id) {
+  const auto environment = create_uring_environment();
+  if (!environment.is_ok()) return environment.get_status();
+  const int result = run_task(
+      **environment, submit_control_command(**environment, opcode, device_index, {}, server_process_id));
+  if (result >= 0) return {};
+  return make_system_error(
+      -result, fmt::format("{} /dev/ublkb{}", opcode == kStartDevice ? "start" : "delete", device_index));
+}
 
 std::unique_ptr<KernelDevice> make_ublk_device(UringEnvironment& environment, uint64_t instance_id,
                                                std::optional<uint32_t> index) {

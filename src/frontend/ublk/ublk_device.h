@@ -10,4 +10,7 @@ constexpr const char* kUblkControlPath = "/dev/ublk-control";
 std::unique_ptr<KernelDevice> make_ublk_device(UringEnvironment& environment, uint64_t instance_id,
                                                std::optional<uint32_t> index);
 
+// Executes a control command that has no payload, and blocks. For the device helper.
+Status execute_ublk_command(uint32_t opcode, uint32_t device_index, pid_t server_process_id);
+
 }  // namespace twinblock

@@ -1,0 +1,97 @@
+#include "frontend/device_helper.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <boost/algorithm/hex.hpp>
+#include <fstream>
+#include <iostream>
+
+#include "base/file_descriptor.h"
+#include "frontend/nbd/nbd_device.h"
+#include "frontend/ublk/ublk_device.h"
+
+namespace twinblock {
+namespace {
+
+Result<pid_t> spawn_helper(const pb::DeviceCall& call, const FileDescriptor& output) {
+  std::string name(kDeviceHelperName);
+  std::string encoded_call = boost::algorithm::hex(call.SerializeAsString());
+  const std::array<char*, 3> arguments{name.data(), encoded_call.data(), nullptr};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO})
+    posix_spawn_file_actions_adddup2(&actions, output.get(), descriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  pid_t process_id = 0;
+  const int error_number =
+      posix_spawn(&process_id, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) return make_system_error(error_number, "start " + name);
+  return process_id;
+}
+
+Status execute_call(const pb::DeviceCall& call) {
+  if (getppid() != call.daemon_process_id()) return {ErrorCode::kUnavailable, "the daemon has exited"};
+  switch (call.call_case()) {
+    case pb::DeviceCall::kSysfsWrite: {
+      const std::string& path = call.sysfs_write().path();
+      if (std::ofstream(path) << call.sysfs_write().value() << std::flush) return {};
+      return make_system_error(errno, "write " + path);
+    }
+    case pb::DeviceCall::kUblkCommand:
+      return execute_ublk_command(call.ublk_command().opcode(), call.ublk_command().device_index(),
+                                  call.daemon_process_id());
+    case pb::DeviceCall::kNbdAttributes:
+      return reconfigure_nbd_device(to_bytes(call.nbd_attributes()));
+    default:
+      return ErrorCode::kInvalidArgument;
+  }
+}
+
+}  // namespace
+
+Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call) {
+  call.set_daemon_process_id(getpid());
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) co_return make_system_error(errno, "pipe2");
+  const FileDescriptor output(descriptors[0]);
+  Result<pid_t> process_id = ErrorCode::kUnavailable;
+  {
+    const FileDescriptor child_end(descriptors[1]);
+    co_await environment.run_blocking([&] { process_id = spawn_helper(call, child_end); });
+  }
+  if (!process_id.is_ok()) co_return process_id.get_status();
+
+  std::string message;
+  std::array<char, 512> buffer{};
+  while (const ssize_t size_bytes = read(output.get(), buffer.data(), buffer.size())) {
+    if (size_bytes > 0) message.append(buffer.data(), size_bytes);
+    co_await environment.wait_until_readable(output.get());
+  }
+  int wait_status = 0;
+  co_await environment.run_blocking([&] { TEMP_FAILURE_RETRY(waitpid(*process_id, &wait_status, 0)); });
+  if (WIFSIGNALED(wait_status)) {
+    co_return make_error(ErrorCode::kIoError, "{} received signal {}", kDeviceHelperName,
+                         WTERMSIG(wait_status));
+  }
+  if (wait_status != 0) co_return Status(static_cast<ErrorCode>(WEXITSTATUS(wait_status)), message);
+  co_return {};
+}
+
+int run_device_helper(const std::string& encoded_call) {
+  pb::DeviceCall call;
+  const bool is_valid = encoded_call.size() % 2 == 0 &&
+                        encoded_call.find_first_not_of("0123456789ABCDEF") == std::string::npos &&
+                        call.ParseFromString(boost::algorithm::unhex(encoded_call));
+  const Status status = is_valid
+                            ? execute_call(call)
+                            : Status(ErrorCode::kInvalidArgument, "argv[1] is not an encoded DeviceCall");
+  if (!status.is_ok()) std::cerr << status.get_message();
+  return static_cast<int>(status.get_code());
+}
+
+}  // namespace twinblock
