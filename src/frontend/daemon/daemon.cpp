@@ -15,6 +15,9 @@ namespace {
 
 // The kernel closes the sockets of a process that used io_uring some time after its end.
 constexpr Duration kListenTimeout = 10s;
+// After it, exports resume in the background. A service manager stops a daemon that does not become ready,
+// which removes the devices.
+constexpr Duration kStartTimeout = 10s;
 
 pb::Frontend find_available_frontend() {
   if (geteuid() != 0) return pb::FRONTEND_NBD;
@@ -57,7 +60,8 @@ Task<Status> Daemon::start(pb::DaemonState previous_state) {
   if (!previous_state.exports().empty() || previous_state.is_drained()) {
     registry_.get_nvme_server().set_address(previous_state.nvme_address());
   }
-  co_await registry_.resume(previous_state);
+  co_await registry_.resume(
+      previous_state, options_.has_control_socket ? environment_.get_time() + kStartTimeout : kNoDeadline);
   if (!replaced_names.empty()) co_await registry_.wait_until_resumed();
   if (!options_.has_control_socket && !previous_state.is_drained()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(check_resumed_exports(replaced_names));
@@ -142,7 +146,7 @@ Status Daemon::approve_restart() {
   if (is_restart_approved_) return {};
   Status status = registry_.check_resumed();
   if (status.is_ok()) status = save_state();
-  if (status.is_ok() && options_.check_executable) status = options_.check_executable();
+  if (status.is_ok() && options_.check_next_process) status = options_.check_next_process();
   if (!status.is_ok()) return make_error(status.get_code(), "the restart is refused: {}", status);
   is_restart_approved_ = true;
   return {};

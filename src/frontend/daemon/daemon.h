@@ -21,7 +21,7 @@ struct DaemonOptions {
   std::vector<pb::DaemonAttachRequest> initial_exports;
   // For a request that names none. If empty, they follow from the addresses above, or from the kernel.
   google::protobuf::RepeatedField<int> default_frontends;
-  std::function<Status()> check_executable;  // That of the next process, before a restart.
+  std::function<Status()> check_next_process;  // Its executable and configuration, before a restart.
   // Called for an approved restart request. The owner must then call Daemon::suspend.
   std::function<void()> request_restart;
 };

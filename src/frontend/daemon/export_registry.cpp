@@ -306,7 +306,7 @@ Task<Status> ExportRegistry::detach_all() {
   co_return first_error;
 }
 
-Task<> ExportRegistry::resume(const pb::DaemonState& state) {
+Task<> ExportRegistry::resume(const pb::DaemonState& state, TimePoint deadline) {
   nbd_names_.restore_state(state);
   for (const pb::ExportRecord& record : state.exports()) {
     entries_[record.volume_name()] = {
@@ -315,8 +315,8 @@ Task<> ExportRegistry::resume(const pb::DaemonState& state) {
   hold_connections(state);
   resume_connections("");  // NVMe discovery controllers have no volume.
   for (auto& [name, entry] : entries_) resumptions_.spawn(resume_export(entry, state.is_drained()));
-  if (!resumptions_.is_empty()) co_await resumption_ends_.wait();
-  const TimePoint deadline = environment_.get_time() + kResumeSpreadTimeout;
+  if (!resumptions_.is_empty()) co_await resumption_ends_.wait(deadline);
+  deadline = std::min(deadline, environment_.get_time() + kResumeSpreadTimeout);
   while (!resumptions_.is_empty() && environment_.get_time() < deadline)
     co_await resumption_ends_.wait(deadline);
 }

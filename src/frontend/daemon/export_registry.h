@@ -39,9 +39,9 @@ class ExportRegistry {
   Task<Status> detach_all();
 
   // Continues the exports and connections of the previous process. Returns once all exports have resumed or
-  // failed, or shortly after the first one has. The others, whose volumes are unavailable, continue in the
-  // background.
-  Task<> resume(const pb::DaemonState& state);
+  // failed, shortly after the first one has, or at `deadline`. The others, whose volumes are unavailable,
+  // continue in the background.
+  Task<> resume(const pb::DaemonState& state, TimePoint deadline);
   Task<> wait_until_resumed() { return resumptions_.wait_for_all(); }
   // Fails with kBusy while an export is resuming.
   Status check_resumed() const;

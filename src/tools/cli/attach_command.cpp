@@ -11,12 +11,14 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kRestartTimeout = 120s;
+constexpr Duration kAttachRetryDelay = 1s;
 
 struct DaemonCommandOptions {
   std::string state_directory = get_default_state_directory();
   std::string volume_name;
   ExportOptions export_options;
   bool force = false;
+  bool should_wait = false;
 };
 
 Result<pb::DaemonReply> list_exports(const DaemonCommandOptions& options) {
@@ -25,10 +27,21 @@ Result<pb::DaemonReply> list_exports(const DaemonCommandOptions& options) {
   return call_daemon(options.state_directory, request);
 }
 
+bool is_transient_error(ErrorCode code) {
+  return code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable || code == ErrorCode::kNotLeader;
+}
+
 Status run_attach(const GlobalOptions& global, const DaemonCommandOptions& options) {
   pb::DaemonRequest request;
   *request.mutable_attach() = make_attach_request(options.volume_name, options.export_options);
-  const Result<pb::DaemonReply> reply = call_daemon(options.state_directory, request);
+  Result<pb::DaemonReply> reply = call_daemon(options.state_directory, request);
+  std::string last_message;
+  while (options.should_wait && is_transient_error(reply.get_code())) {
+    const std::string message(reply.get_status().get_message());
+    if (std::exchange(last_message, message) != message) fmt::print(stderr, "{}; retrying\n", message);
+    std::this_thread::sleep_for(kAttachRetryDelay);
+    reply = call_daemon(options.state_directory, request);
+  }
   if (reply.is_ok()) print_endpoints(global, *reply);
   return reply.get_status();
 }
@@ -83,6 +96,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
         ->check(make_name_validator("volume"));
   }
   add_export_options(attach, options->export_options);
+  attach.add_flag("--wait", options->should_wait,
+                  "Retry for as long as the daemon or the cluster is unavailable");
   detach.add_flag("--force", options->force, "Also if the device is mounted, whose IO then fails");
   command_line.get_group("daemon").description("Inspect or restart this node's daemon");
   add_command("daemon status", "List the exports of this node's daemon", run_status);

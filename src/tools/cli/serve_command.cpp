@@ -151,6 +151,24 @@ void check_usage(const ServeOptions& options) {
   }
 }
 
+// A restart with a file that the next process rejects, or with another identity, would end the exports.
+Status check_next_process(const std::filesystem::path& executable, const std::string& cluster_path,
+                          const std::string& requested_node_name, const NodeConfig& current) {
+  if (access(executable.c_str(), X_OK) != 0)
+    return make_system_error(errno, "execute " + executable.string());
+  const Result<NodeConfig> next = load_node_config(cluster_path, requested_node_name);
+  if (!next.is_ok()) return next.get_status();
+  const Credential& credential = next->cluster.credential;
+  const Credential& expected = current.cluster.credential;
+  if (credential.identity.role == expected.identity.role &&
+      credential.identity.name == expected.identity.name && credential.cluster_id == expected.cluster_id)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the credential has another role, name or cluster than at the start; install one for "
+                    "node {} of cluster {}",
+                    current.node_name, expected.cluster_id);
+}
+
 Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   DaemonOptions& daemon = options.daemon;
   if (options.volume_names.empty() && daemon.state_directory.empty()) {
@@ -160,7 +178,8 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   daemon.has_control_socket = !daemon.state_directory.empty();
   const SignalReceiver signals({SIGTERM, SIGINT, kRestartSignal});
   umask(S_IRWXG | S_IRWXO);  // Whoever can open a socket can read and write the volumes.
-  const Result<NodeConfig> config = load_node_config(global.cluster_path, daemon.node_name);
+  const std::string requested_node_name = daemon.node_name;
+  const Result<NodeConfig> config = load_node_config(global.cluster_path, requested_node_name);
   if (!config.is_ok()) return config.get_status();
   daemon.node_name = config->node_name;
   if (daemon.allowed_host_nqn.empty()) daemon.allowed_host_nqn = get_default_host_nqn(daemon.node_name);
@@ -170,9 +189,8 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   }
   // Resolved now: after an upgrade, the link names the deleted file.
   const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe");
-  daemon.check_executable = [&] {
-    return access(executable.c_str(), X_OK) == 0 ? Status()
-                                                 : make_system_error(errno, "execute " + executable.string());
+  daemon.check_next_process = [&] {
+    return check_next_process(executable, global.cluster_path, requested_node_name, *config);
   };
   daemon.request_restart = [] { kill(getpid(), kRestartSignal); };
 
