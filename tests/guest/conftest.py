@@ -14,10 +14,17 @@ from guest_node import GuestNode  # noqa: E402
 from harness.cluster import CRASH_PATTERN  # noqa: E402
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "extended: too long for scripts/test; run scripts/test-guest -m extended")
+
+
 @pytest.fixture(scope="session")
-def image(tmp_path_factory):
-    """Has a wider scope than `cluster`, so the download runs before the network namespace is entered."""
-    return build_guest_image(tmp_path_factory.mktemp("image"))
+def image(request, tmp_path_factory):
+    """Has a wider scope than `cluster`, so the download runs before the network namespace is entered.
+
+    An indirect parameter selects the kernel version.
+    """
+    return build_guest_image(tmp_path_factory.mktemp("image"), getattr(request, "param", "6.12"))
 
 
 @pytest.fixture
@@ -26,9 +33,9 @@ def start_nodes(request, image, cluster):
     nodes = []
     previous_failure_count = request.session.testsfailed
 
-    def start(node_count):
+    def start(node_count, node_class=GuestNode):
         for index in range(node_count):
-            nodes.append(GuestNode(image, cluster, index))
+            nodes.append(node_class(image, cluster, index))
         for node in nodes:
             node.start()
         return nodes

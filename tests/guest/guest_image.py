@@ -10,9 +10,9 @@ import zlib
 from dataclasses import dataclass
 from pathlib import Path
 
-KERNEL_METAPACKAGE = "linux-image-6.12-amd64"
+KERNEL_METAPACKAGES = {"6.1": "linux-image-amd64", "6.12": "linux-image-6.12-amd64"}
 KERNEL_MODULES = (
-    "virtio_pci virtio_net virtio_console 9pnet_virtio 9p crc32c_generic ext4 nvme-tcp nbd ublk_drv "
+    "virtio_pci virtio_net virtio_console 9pnet_virtio 9p overlay crc32c_generic ext4 nvme-tcp nbd ublk_drv "
     "ocfs2 ocfs2_stack_o2cb ocfs2_dlmfs"
 ).split()
 INIT_SCRIPT = Path(__file__).with_name("init")
@@ -28,16 +28,17 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "twinblock" / "guest"
 
 
-def find_kernel_package() -> str:
-    dependencies = subprocess.check_output(["apt-cache", "depends", KERNEL_METAPACKAGE], text=True)
+def find_kernel_package(kernel_version: str) -> str:
+    metapackage = KERNEL_METAPACKAGES[kernel_version]
+    dependencies = subprocess.check_output(["apt-cache", "depends", metapackage], text=True)
     match = re.search(r"Depends: (linux-image-\S+)", dependencies)
     if match is None:
-        raise RuntimeError(f"apt does not list {KERNEL_METAPACKAGE}; run apt-get update")
+        raise RuntimeError(f"apt does not list {metapackage}; run apt-get update")
     return match.group(1)
 
 
-def unpack_kernel(package: str, output_directory: Path) -> None:
-    """Extracts vmlinuz and KERNEL_MODULES with their dependencies. The package is not installed."""
+def unpack_kernel(package: str, module_names: list[str], output_directory: Path) -> None:
+    """Extracts vmlinuz and `module_names` with their dependencies. The package is not installed."""
     with tempfile.TemporaryDirectory(dir=output_directory.parent) as temporary_name:
         temporary = Path(temporary_name)
         root, staging = temporary / "root", temporary / "staging"
@@ -48,7 +49,7 @@ def unpack_kernel(package: str, output_directory: Path) -> None:
         release = next((root / "lib/modules").iterdir()).name
         subprocess.run(["/sbin/depmod", "-b", root, release], check=True)
         load_commands = subprocess.check_output(
-            ["/sbin/modprobe", "-d", root, "-S", release, "--show-depends", "-a", *KERNEL_MODULES], text=True
+            ["/sbin/modprobe", "-d", root, "-S", release, "--show-depends", "-a", *module_names], text=True
         )
         (staging / "modules").mkdir(parents=True)
         for index, path in enumerate(dict.fromkeys(re.findall(r"^insmod (\S+)", load_commands, re.M))):
@@ -60,15 +61,16 @@ def unpack_kernel(package: str, output_directory: Path) -> None:
         staging.rename(output_directory)
 
 
-def build_guest_image(output_directory: Path) -> GuestImage:
+def build_guest_image(output_directory: Path, kernel_version: str) -> GuestImage:
     cache_directory = get_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
-    package = find_kernel_package()
-    kernel_directory = cache_directory / f"{package}-{zlib.crc32(str(KERNEL_MODULES).encode()):08x}"
+    package = find_kernel_package(kernel_version)
+    module_names = [name for name in KERNEL_MODULES if (kernel_version, name) != ("6.1", "ublk_drv")]
+    kernel_directory = cache_directory / f"{package}-{zlib.crc32(str(module_names).encode()):08x}"
     with open(cache_directory / "lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not kernel_directory.exists():
-            unpack_kernel(package, kernel_directory)
+            unpack_kernel(package, module_names, kernel_directory)
 
     root = output_directory / "initramfs"
     shutil.copytree(kernel_directory / "modules", root / "modules")

@@ -38,6 +38,9 @@ class GuestNode(VirtualMachine):
             install -D /mnt/twinblock /run/bin/twinblock
             """
         )
+        self.start_services()
+
+    def start_services(self):
         self.start_daemon()
 
     def start_daemon(self):
@@ -71,7 +74,7 @@ class GuestNode(VirtualMachine):
             f"""
             nvme connect {NVME_OPTIONS} --nqn {nqn} --reconnect-delay 1 {options} >/dev/null
             controller=$(dirname $(grep -lx {nqn} /sys/class/nvme/*/subsysnqn))
-            until [ -b /dev/$(basename $controller/nvme*n1) ]; do sleep 0.1; done
+            until [ -b "/dev/$(basename $controller/nvme*n1)" ]; do sleep 0.1; done
             echo /dev/$(basename $controller/nvme*n1)
             """
         )

@@ -34,6 +34,8 @@ SCRIPT_PROLOGUE = "set -euo pipefail\nexport PATH=/run/bin:/usr/sbin:/usr/bin TM
 class VirtualMachine:
     """`exchange_directory` is /mnt in the guest. It also receives the console log."""
 
+    kernel_arguments = KERNEL_ARGUMENTS
+
     def __init__(self, image: GuestImage, exchange_directory: Path, extra_arguments: Sequence[str] = ()):
         self.exchange_directory = exchange_directory
         self._script_count = 0
@@ -48,7 +50,7 @@ class VirtualMachine:
             "-display": "none",
             "-kernel": str(image.kernel),
             "-initrd": str(image.initramfs),
-            "-append": KERNEL_ARGUMENTS,
+            "-append": self.kernel_arguments,
             "-monitor": "stdio",
             "-serial": f"file:{exchange_directory}/console.log",
             "-nic": "user,model=virtio-net-pci,ipv6=off",

@@ -1,0 +1,179 @@
+"""The packaged units bring a node back without an administrator."""
+
+import json
+import time
+
+import pytest
+
+from harness.machine import wait_until
+from systemd_node import NODE_UNIT, SystemdNode
+
+# Longer than systemd's default timeouts for a start and for a device, which are 90 s.
+OUTAGE_SECONDS = 100
+WRITTEN_BYTES = 1 << 20
+
+on_each_kernel = pytest.mark.parametrize("image", ["6.1", "6.12"], indirect=True)
+
+
+@pytest.fixture
+def node(start_nodes):
+    return start_nodes(1, SystemdNode)[0]
+
+
+def start_writers(cluster, node):
+    """Writes to one volume through each front end that the kernel has. Returns the devices by volume name."""
+    node.start_daemon()
+    frontends = ["nvme-tcp", "nbd-device"] + (
+        [] if node.run_script("uname -r").startswith("6.1.") else ["ublk"]
+    )
+    devices = {name: node.attach_device(cluster.create_volume(name), name) for name in frontends}
+    for name, device in devices.items():
+        node.start_endless_writer(device, WRITTEN_BYTES, name, "--iodepth=8 --rate_iops=150")
+    return devices
+
+
+def assert_writers_continue(node, devices):
+    for name, device in devices.items():
+        node.wait_for_writes(device)
+        node.run_script(f"[ ! -e {name}.status ]")
+
+
+@pytest.mark.extended
+@on_each_kernel
+def test_node_that_boots_before_the_managers_mounts_its_volume(image, cluster, node):
+    node.start_daemon()
+    device = node.attach_device(cluster.create_volume("data"), "nbd-device")
+    node.run_script(f"mkfs.ext4 -q -L data {device}; systemctl stop {NODE_UNIT}; udevadm settle")
+    cluster.kill(*cluster.list_process_ids("manager"))
+    options = "_netdev,nofail,x-systemd.device-timeout=0,x-systemd.requires=twinblock-attach@data.service"
+    node.run_script(
+        f"""
+        echo "LABEL=data /srv ext4 {options} 0 2" >/etc/fstab
+        systemctl enable {NODE_UNIT} remote-fs.target
+        systemctl start --no-block multi-user.target
+        """
+    )
+    node.wait_for_unit("remote-fs.target")  # Logins wait for it.
+    time.sleep(OUTAGE_SECONDS)
+    assert node.get_unit_property("twinblock-attach@data.service", "ActiveState") == "activating"
+    cluster.start()
+    node.wait_for_unit("srv.mount")
+    node.run_script("mountpoint /srv; dd if=/dev/urandom of=/srv/file count=8 conv=fsync")
+
+
+@pytest.mark.extended
+@on_each_kernel
+def test_devices_survive_a_crash_during_a_manager_outage(image, cluster, node):
+    devices = start_writers(cluster, node)
+    cluster.kill(*cluster.list_process_ids("manager"))
+    node.signal_daemon("KILL")
+    time.sleep(OUTAGE_SECONDS)
+    exports = json.loads(node.run_script("twinblock daemon status --json"))["exports"]
+    assert [export["state"] for export in exports] == ["resuming"] * len(devices)
+    cluster.start()
+    assert_writers_continue(node, devices)
+    assert node.get_unit_property(NODE_UNIT, "NRestarts") == "1"
+
+
+@pytest.mark.parametrize("image", ["6.1", pytest.param("6.12", marks=pytest.mark.extended)], indirect=True)
+def test_reload_rotates_the_credential_and_keeps_the_devices(image, cluster, node):
+    devices = start_writers(cluster, node)
+    credentials = cluster.run_json("credential", "list")["credentials"]
+    (old_serial,) = [entry["serial"] for entry in credentials if entry["principal"] == f"client:{node.name}"]
+    node.run_script(
+        f"echo invalid >/etc/twinblock/client.pem; if systemctl reload {NODE_UNIT}; then exit 1; fi"
+    )
+    assert "the restart is refused" in node.read_daemon_log()
+
+    node.install_new_credential()
+    node.run_script(f"systemctl reload {NODE_UNIT}")
+    cluster.run("credential", "revoke", old_serial)
+    node.attach_export(cluster.create_volume("new"), "nbd")
+    assert_writers_continue(node, devices)
+    assert node.get_unit_property(NODE_UNIT, "NRestarts") == "0"
+
+
+@pytest.mark.extended
+def test_exports_resume_after_a_crash_during_a_partition_scan(cluster, node):
+    devices = start_writers(cluster, node)
+    cluster.run("volume", "update", cluster.create_volume("scanned"), bandwidth_limit="4K")
+    node.start_job("attach", "twinblock attach scanned --frontend ublk")
+    # The kernel never ends the interrupted scan, so its task stays blocked.
+    node.run_script(
+        """
+        sysctl kernel.hung_task_panic=0
+        until read -r read_count _ </sys/block/ublkb1/inflight && [ $read_count != 0 ]; do sleep 0.01; done
+        """
+    )
+    cluster.pause(*cluster.get_replica_targets("scanned"))
+    node.signal_daemon("KILL")
+    cluster.resume(*cluster.list_process_ids("target"))
+    assert node.wait_for_job("attach")[0] != 0
+    cluster.run("volume", "update", "scanned", bandwidth_limit="0")
+
+    node.wait_for_automatic_restart()
+    assert_writers_continue(node, devices)
+    # The interrupted export has a new device.
+    node.run_script("dd if=/dev/ublkb2 of=/dev/null count=1 iflag=direct; twinblock detach scanned")
+
+
+def start_slow_request(cluster, node, device):
+    cluster.run("volume", "update", "resized", bandwidth_limit="256K")
+    node.start_job("zero", f"blkdiscard --zeroout --length 32M {device}")
+    wait_until(
+        lambda: node.run_script(f"cat /sys/block/$(basename {device})/inflight").split()[1] != "0",
+        "the request",
+    )
+
+
+@pytest.mark.extended
+@on_each_kernel
+def test_exports_resume_after_a_crash_during_an_nbd_resize(image, cluster, node):
+    devices = start_writers(cluster, node)
+    device = node.attach_device(cluster.create_volume("resized"), "nbd-device")
+    start_slow_request(cluster, node, device)
+    cluster.run("volume", "resize", "resized", size="384M")
+    # Linux 6.1 resizes at once.
+    node.run_script(
+        f"""
+        until grep -qs blk_mq_freeze_queue_wait /proc/[0-9]*/task/*/wchan ||
+          [ $(cat /sys/block/$(basename {device})/size) = {384 << 11} ]; do sleep 0.1; done
+        """
+    )
+    node.signal_daemon("KILL")
+    cluster.run("volume", "update", "resized", bandwidth_limit="0")
+
+    node.wait_for_automatic_restart()
+    assert_writers_continue(node, devices)
+    assert node.wait_for_job("zero")[0] == 0
+    node.wait_for_size(device, 384 << 20)
+
+
+@pytest.mark.extended
+def test_other_exports_resume_if_the_interrupted_resize_holds_the_netlink_lock(cluster, node):
+    devices = start_writers(cluster, node)
+    device = node.attach_device(cluster.create_volume("resized"), "nbd-device")
+    # Stops the helper of the netlink command, whose argument contains the device's identifier, so that a slow
+    # request starts after the daemon has checked the latency.
+    node.start_job(
+        "stop",
+        f"""bash -c 'while :; do
+          for pid in $(</sys/fs/cgroup/system.slice/{NODE_UNIT}/cgroup.procs); do
+            mapfile -d "" arguments </proc/$pid/cmdline
+            [[ ${{arguments[1]}} == *{b"twinblock-".hex().upper()}* ]] && kill -STOP $pid && break 2
+          done
+        done 2>/dev/null; echo $pid'""",
+    )
+    cluster.run("volume", "resize", "resized", size="384M")
+    helper_pid = int(node.wait_for_job("stop")[1])
+    start_slow_request(cluster, node, device)
+    node.run_script(f"kill -CONT {helper_pid}")
+    wait_until(lambda: "freeze_queue" in node.run_script(f"cat /proc/{helper_pid}/wchan"), "the resize")
+    node.signal_daemon("KILL")
+    cluster.run("volume", "update", "resized", bandwidth_limit="0")
+
+    node.wait_for_automatic_restart()
+    assert_writers_continue(node, devices)
+    node.wait_for_job("zero")
+    node.wait_for_size(device, 384 << 20)
+    node.run_script(f"dd if={device} of=/dev/null count=1 iflag=direct")
