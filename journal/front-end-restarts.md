@@ -146,7 +146,7 @@ the window to seconds.
 | Limit 256K; an 8 MiB direct write to an `nbd-device`; `volume resize`; SIGKILL | `nbd_genl_size_set`, `blk_mq_freeze_queue_wait` |
 
 Both are worse than the reading suggested: the process keeps its files, so the next daemon finds the state directory locked.
-No way around them was built:
+[node-recovery.md](node-recovery.md) has the later fix. At first, no way around them was built:
 
 | Idea | Why not |
 |---|---|

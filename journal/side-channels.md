@@ -33,3 +33,7 @@ reservation by their announced size.
 
 Each network keeps the last answer per host. Distributing numeric addresses through the manager would also cover first
 connections, but breaks names that resolve differently on each machine. It was not built.
+
+Instead the manager sends every shard the host names of all targets, and the shard resolves them in the background, one at a
+time. A cluster with numeric addresses sends nothing. Before, the rebuild in `test_dns_outage.py` was still blocked after 20 s; the
+whole test now takes 2 s. Nodes get no such list: 1,200 of them would each resolve 160 names, and use a few.
