@@ -15,7 +15,7 @@ from harness.cluster import CRASH_PATTERN  # noqa: E402
 
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", "extended: too long for scripts/test; run scripts/test-guest -m extended")
+    config.addinivalue_line("markers", "extended: only scripts/test-guest -m extended runs it")
 
 
 @pytest.fixture(scope="session")
