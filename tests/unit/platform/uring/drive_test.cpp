@@ -165,7 +165,10 @@ TEST_P(HungDriveTest, ClosedDriveStaysLockedUntilTheCancelledRequestCompletes) {
   drive.reset();
   EXPECT_EQ(loop->open_drive(path, {}).get_code(), ErrorCode::kBusy);
   complete_hung_read();
-  EXPECT_TRUE(run_until([&] { return loop->open_drive(path, {}).is_ok(); }));
+  EXPECT_TRUE(run_until([&] {
+    loop->post([] {});  // The completion schedules no work, so the loop would sleep until the timeout.
+    return loop->open_drive(path, {}).is_ok();
+  }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Media, HungDriveTest, testing::Values(Medium{"direct", "/var/tmp", false}),
