@@ -4,9 +4,11 @@
 
 #include "base/simulation_hooks.h"
 #include "client/attach_call.h"
+#include "client/slow_replica_reporter.h"
 #include "client/volume_attachment.h"
 #include "protocol/manager_connection.h"
 #include "protocol/names.h"
+#include "protocol/slowness.h"
 
 namespace twinblock {
 namespace {
@@ -69,6 +71,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void run_tick();
   void report_unreachable_targets();
   void report_activity();
+  void report_slow_replicas();
   void handle_pause(Duration gap);
   Task<> release_attachment(AttachmentId attachment_id, VolumeId volume_id);
 
@@ -81,6 +84,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   IntrusiveList<DeltaLog> delta_logs_;
   std::vector<std::string> reported_targets_;
   TimePoint next_report_time_;
+  SlowReplicaReporter slow_replicas_;
   uint64_t tick_count_ = 0;
   uint64_t session_count_ = 0;
   uint64_t manager_message_count_ = 0;
@@ -206,8 +210,9 @@ void Node::run_tick() {
   connections_.run_tick();
   report_unreachable_targets();
   report_activity();
+  if (++tick_count_ % (kLatencyWindow / PauseClock::kTickInterval) == 0) report_slow_replicas();
   if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
-  uint64_t phase = ++tick_count_;  // Spreads the attachments over the ticks.
+  uint64_t phase = tick_count_;  // Spreads the attachments over the ticks.
   for (const auto& [id, attachment] : attachments_) {
     if (++phase % kTicksPerKeepalive == 0 && !attachment->is_fenced()) attachment->send_keepalive();
   }
@@ -237,6 +242,12 @@ void Node::report_activity() {
   // A manager of release 1.0.0 would close the connection.
   if (message.has_activity_report() && manager_.get_leader_protocol_version() > kControlProtocolVersion)
     send_to_manager(message);
+}
+
+void Node::report_slow_replicas() {
+  pb::ControlMessage message;
+  slow_replicas_.add_slow_replicas(groups_, environment_.get_time(), *message.mutable_node_report());
+  if (message.node_report().slow_replicas_size() > 0) send_to_manager(message);
 }
 
 void Node::handle_pause(Duration gap) {

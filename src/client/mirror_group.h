@@ -8,6 +8,7 @@
 
 #include "client/connection_pool.h"
 #include "client/io_context.h"
+#include "client/replica_latency.h"
 #include "protocol/group_record.h"
 
 namespace twinblock {
@@ -56,6 +57,8 @@ class MirrorGroup {
     TargetConnection* connection = nullptr;
     uint64_t grant_count = 0;  // T6: the highest received in this epoch.
     ReplicaHistory history;
+    ReplicaLag lag;
+    ReadLatency reads;
   };
 
   // Is called before and after the group adopts a newer record.
@@ -128,6 +131,9 @@ class GroupDirectory {
   // Ignores a group that is not in use.
   void update_group(const pb::GroupRecord& record);
   std::vector<const MirrorGroup*> list_groups() const;
+  void visit_groups(const auto& visit) {
+    for (const auto& [id, group] : groups_) visit(*group.lock());
+  }
 
  private:
   ConnectionPool& connections_;

@@ -6,13 +6,23 @@
 namespace twinblock {
 namespace {
 
-constexpr uint32_t kMinLargeReadBlockCount = 16;
+// The in_sync replicas, without those whose reads are far slower than another's.
+ReplicaMask select_read_candidates(const EpochContext& context) {
+  ReplicaMask candidates = context.members.in_sync;
+  for (ReplicaMask rest = candidates; rest != 0 && context.is_current(); rest &= rest - 1) {
+    const int index = std::countr_zero(rest);
+    const ReadLatency& reads = context.group.get_replica(index).reads;
+    if (reads.has_slow_read() && reads.is_avoided(context.io.get_environment().get_time()))
+      candidates &= ~to_mask(index);
+  }
+  return candidates != 0 ? candidates : context.members.in_sync;
+}
 
 // Small reads of one stripe unit go to the same replica, so that the caches hold different blocks. A large
 // read prefers the shortest queue: a scan is striped evenly, so the slowest target would limit all the
 // others.
 int choose_primary(const EpochContext& context, const BlockRange& range) {
-  ReplicaMask candidates = context.members.in_sync;
+  ReplicaMask candidates = select_read_candidates(context);
   uint32_t rank =
       (range.first_block / kStripeUnitBlockCount + range.segment.index) % std::popcount(candidates);
   if (should_inject_fault("client_read_other_replica")) rank = (rank + 1) % std::popcount(candidates);

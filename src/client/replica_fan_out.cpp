@@ -34,6 +34,7 @@ ReplicaFanOut::ReplicaFanOut(const EpochContext& context, const BlockRange& rang
   // Observing the time also lets a shared attachment fence itself before it sends after a pause (F2).
   const TimePoint now = context.io.get_clock().observe_time();
   poll_time_ = now + kStallCheckInterval;
+  send_time_ = now;
   if (const Status& fence_status = get_requester().fence_status; !fence_status.is_ok()) {
     status_ = fence_status;
   } else if (context.io.has_expired(now)) {
@@ -63,6 +64,7 @@ void ReplicaFanOut::send(ReplicaMask mask, Opcode opcode, ReadMode read_mode) {
   if (status_.is_ok() && !get_requester().fence_status.is_ok()) status_ = get_requester().fence_status;
   if (status_.is_ok() && !context_.is_current()) status_ = ErrorCode::kStaleEpoch;
   if (!status_.is_ok()) return;
+  if (first_reply_time_) send_time_.reset();
   for (ReplicaMask rest = mask; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
     ReplicaCall& call = calls_[index].emplace(*this, index);
@@ -119,11 +121,13 @@ void ReplicaFanOut::wait_for_next_epoch() {
 void ReplicaFanOut::handle_reply(ReplicaCall& call, const DataReply& reply) {
   call.reply = reply.header;
   if (reply.header.code != ErrorCode::kOk) [[unlikely]] {
+    send_time_.reset();
     return handle_rejection(call, reply);
   }
   MirrorGroup::Replica& replica = context_.group.get_replica(call.replica_index);
   replica.grant_count = std::max(replica.grant_count, reply.header.grant_count);
   if (is_waiting_for_epoch_) return delay_call(call, {});
+  if (send_time_) measure_reply(call);
   if (views_ != nullptr || !runs_.empty())
     replica.history.commit_sequence = std::max(replica.history.commit_sequence, reply.header.commit_sequence);
   if (views_ != nullptr) {
@@ -133,6 +137,39 @@ void ReplicaFanOut::handle_reply(ReplicaCall& call, const DataReply& reply) {
     superseded_mask_ |= to_mask(call.replica_index);
   }
   complete_call(call);
+}
+
+// The lock owner may hold a token or lock round for other nodes, and a data read has no counterpart.
+std::optional<LagKind> ReplicaFanOut::get_lag_kind(const ReplicaCall& call) {
+  if (call.opcode == Opcode::kWrite || call.opcode == Opcode::kLockedWrite) return LagKind::kWrite;
+  if (call.opcode == Opcode::kRead && call.read_mode == ReadMode::kUnsettled) return LagKind::kProbe;
+  return std::nullopt;
+}
+
+void ReplicaFanOut::measure_reply(const ReplicaCall& call) {
+  const TimePoint now = context_.io.get_environment().get_time();
+  if (!first_reply_time_) first_reply_time_ = now;
+  record_lag(call, now);
+  if (call.opcode == Opcode::kRead && call.read_mode == ReadMode::kData && call.reply.data_size_bytes > 0 &&
+      header_.range.block_count < kMinLargeReadBlockCount)
+    record_read(call.replica_index, now);
+}
+
+void ReplicaFanOut::record_lag(const ReplicaCall& call, TimePoint now) {
+  if (const std::optional<LagKind> kind = get_lag_kind(call)) {
+    context_.group.get_replica(call.replica_index)
+        .lag[to_integer(*kind)]
+        .add({now - *send_time_, *first_reply_time_ - *send_time_, 1});
+  }
+}
+
+void ReplicaFanOut::record_read(int replica_index, TimePoint now) {
+  Duration mirror_latency = now - *send_time_;
+  for (ReplicaMask rest = context_.members.in_sync & ~to_mask(replica_index); rest != 0; rest &= rest - 1) {
+    mirror_latency =
+        std::min(mirror_latency, context_.group.get_replica(std::countr_zero(rest)).reads.get_latency());
+  }
+  context_.group.get_replica(replica_index).reads.record_read(*send_time_, now, mirror_latency);
 }
 
 void ReplicaFanOut::handle_rejection(ReplicaCall& call, const DataReply& reply) {
@@ -289,6 +326,9 @@ void ReplicaFanOut::run() {
     return std::exchange(handle_, nullptr).resume();
   }
   const TimePoint now = context_.io.get_environment().get_time();
+  // A reply that takes seconds would otherwise leave most windows without a sample.
+  for (ReplicaMask rest = pending_mask_; rest != 0 && send_time_ && first_reply_time_; rest &= rest - 1)
+    record_lag(*calls_[std::countr_zero(rest)], now);
   if (now >= poll_time_) poll_epoch(now);
   if (now >= resend_time_) {
     resend_time_ = kNoDeadline;

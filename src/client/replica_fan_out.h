@@ -9,6 +9,8 @@
 
 namespace twinblock {
 
+constexpr uint32_t kMinLargeReadBlockCount = 16;
+
 // C1: requests to replicas of one epoch. Awaiting the fan-out yields success once all that were sent have
 // been answered, kStaleEpoch as soon as a newer record is known, or another error. It resends by itself after
 // a lost connection, kRetry (T6) or a temporary refusal. After a success it may be used for more requests.
@@ -79,6 +81,10 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   void handle_reply(ReplicaCall& call, const DataReply& reply);
   void handle_rejection(ReplicaCall& call, const DataReply& reply);
   void adopt_newer_record(const DataReply& reply);
+  static std::optional<LagKind> get_lag_kind(const ReplicaCall& call);
+  void measure_reply(const ReplicaCall& call);
+  void record_read(int replica_index, TimePoint now);
+  void record_lag(const ReplicaCall& call, TimePoint now);
   void poll_epoch(TimePoint now);
   Status store_view(const ReplicaCall& call, const DataReply& reply);
   void complete_call(const ReplicaCall& call);
@@ -104,6 +110,9 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   ReplicaMask superseded_mask_ = 0;
   bool is_waiting_for_epoch_ = false;
   Duration resend_delay_{};
+  // Unset once a request has been sent later than the others, which makes their latencies incomparable.
+  std::optional<TimePoint> send_time_;
+  std::optional<TimePoint> first_reply_time_;
   TimePoint resend_time_ = kNoDeadline;
 
   TimePoint poll_time_;

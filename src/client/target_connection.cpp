@@ -106,7 +106,9 @@ Task<> TargetConnection::dial() {
     if (last_error_.is_ok()) co_return;
     end_standby();
     if (last_error_.get_code() == ErrorCode::kTimeout) {
-      timeout = std::min(2 * timeout, kMaximumConnectTimeout);
+      // In a longer attempt, TCP resends its SYN only every 8 s, and a repair would wait for that.
+      if (pool_.get_dial_policy() == DialPolicy::kEager)
+        timeout = std::min(2 * timeout, kMaximumConnectTimeout);
       failure_count_ = 0;  // The attempt itself was the delay.
     }
     if (last_error_.get_code() == ErrorCode::kPermissionDenied && failure_count_ <= 1) {

@@ -82,6 +82,7 @@ Result<ManagerConfig> load_manager_config(const std::string& path) {
   reader.read_path("audit_log", config.audit_log_path);
   reader.read_number("overcommit", config.overcommit_ratio, 1, kMaxOvercommitRatio);
   reader.read_integer("target_silence_timeout_ms", config.target_silence_timeout_ms, 500, 8000);
+  reader.read_integer("min_slow_delay_ms", config.min_slow_delay_ms, 1, 10000);
   reader.read_integer("groups_per_volume", config.groups_per_volume, 1, kMaxGroupsPerVolume);
   reader.read_path("database", config.database_path);
   read_etcd_keys(reader, config.etcd);

@@ -32,6 +32,7 @@ struct ManagerConfig {
   std::string audit_log_path;
   double overcommit_ratio = 1;
   uint32_t target_silence_timeout_ms = 0;  // 0 selects the default of ManagerOptions, here and below.
+  uint32_t min_slow_delay_ms = 0;
   uint32_t groups_per_volume = 0;
   std::string database_path;  // Empty if etcd is used.
   EtcdConfig etcd;

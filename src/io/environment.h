@@ -58,6 +58,9 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual TimePoint get_time() const = 0;
+  // Spinning or asleep. A polling loop always uses a whole core, so only this shows its load. Simulated work
+  // takes no time.
+  virtual Duration get_total_idle_time() const { return get_time().time_since_epoch(); }
   Random& get_random() { return random_; }
 
   // Appends `runnable` to the run queue, after removing it from any list that holds it.

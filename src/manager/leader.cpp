@@ -7,6 +7,7 @@
 #include "manager/groups/group_reconciler.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/cluster_status.h"
+#include "manager/health/slow_drive_detector.h"
 #include "manager/health/target_registry.h"
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
@@ -167,8 +168,9 @@ class Leader final : public TermHandler {
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
-      if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
+      if (tick % 10 == 0) detector_.check_drives();
       if (!state_.quorum.is_metadata_verified) continue;
+      if (tick % (kLatencyWindow / kTickInterval) == 0) slow_drives_.close_window();
       if (tick % 2 == 0) maintenance_.start_moves();
       if (tick % 2 == 1) attachments_.fence_silent_attachments();
       if (tick % 5 == 0) raise_feature_level(state_);
@@ -200,6 +202,7 @@ class Leader final : public TermHandler {
     };
     if (message.has_node_report()) {
       detector_.handle_unreachable_report(node, message.node_report().unreachable_targets());
+      slow_drives_.handle_report(node, message.node_report());
     } else if (message.has_activity_report()) {
       attachments_.handle_activity_report(node, message.activity_report());
     } else if (message.has_attach_request()) {
@@ -469,6 +472,7 @@ class Leader final : public TermHandler {
   RevisionQuorum quorum_{state_, outbox_};
   Placement placement_{state_};
   FailureDetector detector_{state_, context_.startup_timeout};
+  SlowDriveDetector slow_drives_{state_, detector_, outbox_};
   GroupReconciler groups_{state_, placement_, detector_, outbox_};
   VolumeReconciler volumes_{state_, outbox_};
   DriveRegistry drives_{state_, detector_, outbox_};

@@ -9,6 +9,7 @@
 #include "io/metadata_store.h"
 #include "io/network.h"
 #include "protocol/admin.pb.h"
+#include "protocol/slowness.h"
 
 namespace twinblock {
 
@@ -18,6 +19,8 @@ struct ManagerOptions {
   double overcommit_ratio = 1;
   // A target shard that sends nothing for this long is removed from its groups. Shards report every 200 ms.
   Duration target_silence_timeout = 1s;
+  // A drive is evicted only if it is at least this much slower than its peers.
+  Duration min_slow_delay = kMinSlowDelay;
   // The stripe width of a volume that is neither too small for it nor too large for that many groups.
   uint32_t groups_per_volume = 8;
   // Receives each administrative request that changes something, and each refusal of any peer.

@@ -127,7 +127,7 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
                         ((header.flags & kRequestRangeLock) != 0 ? kReplyRangeLock : 0);
   send_reply(header, &replica, {.flags = flags});
   if (write_class == WriteClass::kForeground) {
-    drive.record_latency(RequestKind::kWrite, shard_.environment.get_time() - start_time);
+    drive.record_latency(RequestKind::kWrite, shard_.environment.get_time() - start_time, data.size());
   }
 }
 
@@ -210,7 +210,7 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
     const size_t reply_bytes = content.data.size() + content.runs.size() * sizeof(BlockRun);
     drive.get_budget().throttle.charge(static_cast<int64_t>(reply_bytes - max_reply_bytes));
   } else if (header.read_mode == ReadMode::kData && header.attachment_id != AttachmentId{}) {
-    drive.record_latency(RequestKind::kRead, shard_.environment.get_time() - start_time);
+    drive.record_latency(RequestKind::kRead, shard_.environment.get_time() - start_time, content.data.size());
   }
 }
 

@@ -21,10 +21,11 @@ std::string get_advertised_address(const std::string& bound_address, const std::
 }  // namespace
 
 ManagerSession::ManagerSession(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives,
-                               DataServer& server)
+                               DataServer& server, Network& data_network)
     : shard_(shard),
       drives_(drives),
       server_(server),
+      prober_(shard.environment, data_network, drives),
       drain_states_(drives.size()),
       result_sender_([this] { send_pending_result(); }),
       heartbeat_sender_([this] { send_heartbeat(); }),
@@ -109,14 +110,24 @@ void ManagerSession::on_leader_message(pb::ControlMessage& message) {
 }
 
 Task<> ManagerSession::send_heartbeats() {
+  Environment& environment = shard_.environment;
+  TimePoint window_start_time = environment.get_time();
+  Duration window_idle_time = environment.get_total_idle_time();
   for (uint64_t count = 1;; ++count) {
-    co_await sleep_for(shard_.environment, kHeartbeatInterval);
+    co_await sleep_for(environment, kHeartbeatInterval);
     for (const auto& drive : drives_) {
       if (drive->check_health()) server_.resume_connections();
     }
     if (count % kHeartbeatsPerLatencyWindow == 0) {
+      const Duration window_time = environment.get_time() - window_start_time;
+      const Duration idle_time = environment.get_total_idle_time() - window_idle_time;
+      window_start_time += window_time;
+      window_idle_time += idle_time;
+      // The time by which the heartbeats were late is a pause, and no work.
+      const Duration busy_time = kHeartbeatsPerLatencyWindow * kHeartbeatInterval - idle_time;
+      busy_percent_ = 100 * std::max(busy_time, Duration()) / window_time;
       const auto latencies = std::make_unique<LatencyHistogram>();
-      for (const auto& drive : drives_) drive->close_latency_window(*latencies);
+      for (const auto& drive : drives_) drive->close_latency_window(window_time, *latencies);
       p99_latency_ = latencies->get_quantile(0.99);
     }
     send_heartbeat();
@@ -149,6 +160,8 @@ void ManagerSession::send_heartbeat() {
   heartbeat.set_repaired_block_count(agent.counters.repaired_block_count);
   heartbeat.set_unreadable_block_count(agent.counters.lost_block_count);
   heartbeat.set_p99_latency_us(p99_latency_ / 1us);
+  heartbeat.set_busy_percent(busy_percent_);
+  prober_.add_to_heartbeat(heartbeat);
   std::set<std::string> unreachable_targets;
   for (const MirrorClient* client : {agent.copy_client.get(), agent.repair_client.get()}) {
     for (std::string& name : client->list_unreachable_targets()) unreachable_targets.insert(std::move(name));

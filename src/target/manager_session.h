@@ -9,6 +9,7 @@
 #include "protocol/manager_connection.h"
 #include "target/data_server.h"
 #include "target/deletion_records.h"
+#include "target/prober.h"
 #include "target/revision_voter.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
@@ -19,7 +20,7 @@ namespace twinblock {
 class ManagerSession final : public ManagerReporter, private ManagerConnection::Handler {
  public:
   ManagerSession(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives,
-                 DataServer& server);
+                 DataServer& server, Network& data_network);
 
   // Precondition: every drive is open or has failed.
   void connect(Network& network);
@@ -73,6 +74,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   DataServer& server_;
+  Prober prober_;
   RevisionVoter voter_{shard_, drives_};
   ShardSeal seal_{shard_, drives_};
   pb::ControlMessage pending_result_;
@@ -80,6 +82,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   uint64_t last_drain_id_ = 0;
   std::vector<DrainState> drain_states_;  // By drive.
   Duration p99_latency_{};
+  uint32_t busy_percent_ = 0;
   Callback result_sender_;
   Callback heartbeat_sender_;
   std::unique_ptr<ManagerConnection> connection_;

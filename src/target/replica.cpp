@@ -7,6 +7,7 @@
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
 #include "target/recovery/damaged_blocks.h"
+#include "target/recovery/handover.h"
 #include "target/recovery/salvage.h"
 #include "target/target_drive.h"
 
@@ -182,6 +183,7 @@ Task<> Replica::complete_activation(pb::GroupRecord record) {
 
 Task<bool> Replica::prepare_service(ReplicaContext& context) {
   const pb::GroupPhase phase = context.group.phase();
+  has_served_in_sync_ = phase == pb::GROUP_PHASE_SERVING && is_own_replica_in_sync(context);
   for (const VolumeId volume_id : shard_.volumes.get_volume_ids(group_id_)) {
     drive_.store_descriptor(shard_.volumes.find_volume(volume_id)->descriptor);
   }
@@ -276,6 +278,7 @@ Task<> Replica::complete_deletion(pb::ReplicaDeletion deletion, bool has_data) {
     locks_.release_all();
     copy_.reset();
     applied_join_epoch_ = 0;
+    has_served_in_sync_ = false;
     BlockStore& store = drive_.get_store();
     if (!co_await drive_.commit_change([&] { return store.delete_segments(group_id_, std::nullopt); }))
       co_return;
@@ -356,10 +359,46 @@ Task<> Replica::run_copy() {
     mark_coverage("copy_resumed");
   }
   start_reporting();
+  if (should_inject_fault("delayed_copy")) co_await sleep_for(shard_.environment, 2s);
   co_await copy_->run(context, source_indexes);
   retained_blocks_.clear();
   if (is_serving()) transition_to(DamageState::kIntact);
   co_await report_completion({});
+}
+
+void Replica::answer_handover_query(const pb::Handover& query) {
+  // The manager repeats the query, so none waits for the lock.
+  if (query.evicted_drive_uuid() == drive_.get_store().get_identity().drive_uuid &&
+      transition_lock_.get_available_count() > 0)
+    tasks_.spawn(list_unsettled_blocks(query));
+}
+
+Task<> Replica::list_unsettled_blocks(pb::Handover query) {
+  const auto is_usable = [&] {
+    return service_state_ == ServiceState::kFormer && active_record_.epoch() == query.epoch() &&
+           has_served_in_sync_ && !has_damage() && unreadable_blocks_.is_empty();
+  };
+  const Semaphore::Permit permit = co_await transition_lock_.acquire();
+  if (!is_usable()) co_return;
+  // The commit follows all admitted writes, and makes the settles durable.
+  if (!co_await store_record()) co_return;
+  pb::UnmirroredWrites writes = co_await list_unmirrored_writes(drive_.get_store(), group_id_);
+  if (writes.is_truncated() || !is_usable()) co_return;
+  query.mutable_ranges()->Swap(writes.mutable_ranges());
+  *shard_.reporter->get_pending_result().add_handover_lists() = std::move(query);
+}
+
+void Replica::start_handover(const pb::Handover& handover) {
+  if (is_serving(Epoch{handover.epoch()}) && !std::exchange(service_->is_handover_running, true))
+    service_->tasks.spawn(run_handover(handover));
+}
+
+Task<> Replica::run_handover(pb::Handover handover) {
+  const bool is_complete = co_await copy_unsettled_blocks(service_->context, handover);
+  service_->is_handover_running = false;
+  if (!is_complete || !is_serving()) co_return;
+  handover.clear_ranges();
+  *shard_.reporter->get_pending_result().add_completed_handovers() = std::move(handover);
 }
 
 Task<> Replica::run_merge() {
@@ -462,6 +501,7 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
     pb::CopyProgress& progress = *heartbeat.add_copies();
     if (copy_ != nullptr) progress = copy_->get_progress();
     progress.set_group_id(to_integer(group_id_));
+    if (service_->context.has_unprovable_block) progress.set_unprovable_epoch(to_integer(installed_epoch_));
     if (service_->context.is_out_of_space) progress.set_out_of_space_epoch(to_integer(installed_epoch_));
   }
   if (service_->completion) *heartbeat.add_completed_copies() = *service_->completion;

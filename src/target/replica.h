@@ -39,6 +39,9 @@ class Replica : public AutoUnlinkHook {
   void delete_data(const pb::ReplicaDeletion& deletion);
   void permit_copy(const pb::CopyPermission& permission);
   void request_repair(const pb::RepairRequest& request);
+  // R9. Neither answers if this replica cannot be a source of an automatic salvage.
+  void answer_handover_query(const pb::Handover& query);
+  void start_handover(const pb::Handover& handover);
   // Cancels the requested repairs without a result.
   void forget_repairs();
 
@@ -87,6 +90,7 @@ class Replica : public AutoUnlinkHook {
     ReplicaContext context;
     ReplicaRepair repair;
     bool is_copying = false;
+    bool is_handover_running = false;
     bool is_rejoin_requested = false;
     std::optional<pb::CopyComplete> completion;
     TaskScope tasks;
@@ -113,6 +117,8 @@ class Replica : public AutoUnlinkHook {
   Task<> complete_deletion(pb::ReplicaDeletion deletion, bool has_data);
   void start_permitted_copy();
   Task<> run_copy();
+  Task<> list_unsettled_blocks(pb::Handover query);
+  Task<> run_handover(pb::Handover handover);
   Task<> run_merge();
   Task<> run_salvage();
   Task<> report_completion(std::vector<pb::LostRange> lost_ranges);
@@ -130,6 +136,7 @@ class Replica : public AutoUnlinkHook {
   pb::GroupRecord active_record_;
   std::vector<std::string> installed_drive_uuids_;
   uint32_t applied_join_epoch_ = 0;
+  bool has_served_in_sync_ = false;  // In the last epoch that this incarnation began to activate.
 
   DamageState damage_state_ = DamageState::kIntact;
   UnreadableBlockList unreadable_blocks_;

@@ -19,6 +19,7 @@ constexpr int kHungCheckCount = 15;
 constexpr Duration kUsageReportInterval = 5s;
 constexpr uint64_t kUsageStepsPerDrive = 256;
 constexpr Duration kNoSpaceRetryDelay = 250ms;
+constexpr std::string_view kProbeKey = "probe";  // No record has it.
 
 }  // namespace
 
@@ -241,6 +242,16 @@ Task<bool> TargetDrive::erase_unused_descriptors() {
   co_return true;
 }
 
+Task<> TargetDrive::run_probe() {
+  if (is_failed() || final_commit_sequence_) co_return;
+  check_result(co_await store_->put_record(std::string(kProbeKey), std::nullopt));
+  // A random offset avoids the cache of the device. The store handles errors in the sectors that it uses.
+  const uint64_t block_count = store_->get_statistics().used_bytes / kBlockSize + 1;
+  Buffer block(kBlockSize);
+  std::ignore =
+      co_await drive_->read(shard_.environment.get_random().draw_below(block_count) * kBlockSize, block);
+}
+
 uint64_t TargetDrive::get_request_count(RequestKind kind) const {
   return total_latencies_[to_integer(kind)].get_count() + window_latencies_[to_integer(kind)].get_count();
 }
@@ -264,12 +275,14 @@ bool TargetDrive::check_health() {
   return true;
 }
 
-void TargetDrive::close_latency_window(LatencyHistogram& shard_latencies) {
+void TargetDrive::close_latency_window(Duration window_time, LatencyHistogram& shard_latencies) {
   if (!is_open()) return;
   const StoreStatistics statistics = store_->get_statistics();
   const auto commit_count = static_cast<int64_t>(statistics.commit_count - window_commit_count_);
   mean_commit_latency_ =
       (statistics.total_commit_time - window_commit_time_) / std::max<int64_t>(commit_count, 1);
+  commit_busy_percent_ = 100 * (statistics.total_commit_time - window_commit_time_) / window_time;
+  traffic_bytes_per_second_ = std::exchange(window_traffic_bytes_, 0) * 1000 / (window_time / 1ms);
   window_commit_count_ = statistics.commit_count;
   window_commit_time_ = statistics.total_commit_time;
 
@@ -297,6 +310,8 @@ pb::DriveReport TargetDrive::make_report() const {
   report.set_used_bytes(statistics.used_bytes);
   report.set_commit_sequence(statistics.commit_sequence);
   if (final_commit_sequence_) report.set_final_commit_sequence(*final_commit_sequence_);
+  report.set_traffic_bytes_per_second(traffic_bytes_per_second_);
+  report.set_commit_busy_percent(commit_busy_percent_);
   report.set_mean_commit_latency_us((mean_commit_latency_ + 999ns) / 1us);
   return report;
 }

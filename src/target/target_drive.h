@@ -59,15 +59,18 @@ class TargetDrive {
   // Erases the descriptors of the volumes that have no replica left on this drive.
   Task<bool> erase_unused_descriptors();
 
-  void record_latency(RequestKind kind, Duration latency) {
+  void record_latency(RequestKind kind, Duration latency, size_t size_bytes) {
+    window_traffic_bytes_ += kBlockSize + size_bytes;
     window_latencies_[to_integer(kind)].record(latency);
     budget_.throttle.record_foreground_latency(latency);
   }
+  // One commit and one read that change nothing.
+  Task<> run_probe();
   uint64_t get_request_count(RequestKind kind) const;
   // Called for each periodic heartbeat. Returns whether the health has changed.
   bool check_health();
   // Called about once a second. Adds the foreground latencies since the last call to `shard_latencies`.
-  void close_latency_window(LatencyHistogram& shard_latencies);
+  void close_latency_window(Duration window_time, LatencyHistogram& shard_latencies);
   pb::DriveReport make_report() const;
   // The same, with the usage of the replicas when that is due.
   pb::DriveReport make_heartbeat_report();
@@ -97,6 +100,9 @@ class TargetDrive {
   uint64_t window_commit_count_ = 0;
   Duration window_commit_time_{};
   Duration mean_commit_latency_{};
+  uint64_t window_traffic_bytes_ = 0;
+  uint64_t traffic_bytes_per_second_ = 0;
+  uint32_t commit_busy_percent_ = 0;
   std::array<LatencyHistogram, 2> window_latencies_;  // By RequestKind.
   std::array<LatencyHistogram, 2> total_latencies_;
   TimePoint next_usage_report_time_;

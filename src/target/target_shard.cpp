@@ -36,7 +36,7 @@ class Shard final : public TargetShard {
                            create_mirror_client(environment, networks.data)}},
         drives_(wrap_drives(context_, std::move(drives))),
         server_(context_, drives_),
-        session_(context_, drives_, server_),
+        session_(context_, drives_, server_, networks.data),
         open_completions_(environment),
         tasks_(environment) {
     context_.reporter = &session_;

@@ -26,6 +26,15 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
     if (Replica* replica = shard_.find_replica(GroupId{permission.group_id()}))
       replica->permit_copy(permission);
   }
+  for (const pb::Handover& query : update.handover_queries()) {
+    if (Replica* replica = shard_.find_replica(GroupId{query.group_id()}))
+      replica->answer_handover_query(query);
+  }
+  for (const pb::Handover& handover : update.handovers()) {
+    if (Replica* replica = shard_.find_replica(GroupId{handover.group_id()}))
+      replica->start_handover(handover);
+  }
+  if (update.has_probe_request() && !is_sealed()) prober_.handle_request(update.probe_request());
   for (const pb::RepairRequest& request : update.repairs()) {
     if (Replica* replica = shard_.find_replica(GroupId{request.group_id()})) {
       replica->request_repair(request);

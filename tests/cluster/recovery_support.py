@@ -89,10 +89,11 @@ def start_with_spare_target(start_cluster, volume_names, **options):
 
 
 def hold_copy_after(cluster, source_id, destination_id, size_bytes):
-    """Drops what the source sends to the destination beyond `size_bytes`, until the network is healed."""
+    """Drops the source's replies to the destination beyond `size_bytes`, until the network is healed."""
+    ports = ", ".join(address.split(":")[1] for address in cluster.get_target_status(source_id)["addresses"])
     cluster.network.run_nft(
         "add chain ip faults input { type filter hook input priority 0; }",
-        f"add rule ip faults input ip saddr {cluster.get_host(source_id)} "
+        f"add rule ip faults input ip saddr {cluster.get_host(source_id)} tcp sport {{ {ports} }} "
         f"ip daddr {cluster.get_host(destination_id)} quota over {size_bytes} bytes drop",
     )
 

@@ -96,8 +96,7 @@ def test_io_resumes_beside_a_hung_drive(drive):
     history.check()
 
 
-@pytest.mark.slow
-def test_slow_drive_is_drained(drive):
+def test_slow_drive_is_evicted(drive):
     cluster = drive.cluster
     history, recorder = start_load(cluster)
     drive.rate_path.write_text("2M")  # Bits per second.

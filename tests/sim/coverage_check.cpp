@@ -12,8 +12,6 @@ constexpr uint64_t kMaxSeedCount = 100'000;
 constexpr auto kUnreachableMarks = std::to_array<std::string_view>({
     // Only the excluded case reaches it.
     "copy_found_settled_excess",
-    // It needs a constant load for many seconds, and the workload runs in bursts.
-    "manager_slow_drive",
     // The store accepts records on a full drive.
     "metadata_change_without_space",
 });
@@ -24,6 +22,7 @@ RunOptions get_search_options(const std::string& mark) {
       {"copy_of_deleted_volume", {.allowed_faults = {"drain", "target_pause", "volume_change"}}},
       {"drive_opened_late", {.allowed_faults = {"clock", "slow_drive", "target_crash"}}},
       {"l4_rewrite", {.allowed_faults = {"last_commit_rot"}, .destroys_data = true}},
+      {"manager_automatic_salvage", {.allowed_faults = {"eviction_and_failure"}}},
       {"manager_command_joined", {.allowed_faults = {"fence", "manager_pause", "target_pause"}}},
       {"manager_unrecovered_volume", {.destroys_data = true}},
       {"retained_block_restored", {.allowed_faults = {"outage_rot"}, .destroys_data = true}},

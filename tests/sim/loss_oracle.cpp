@@ -235,6 +235,9 @@ bool LossOracle::may_need_salvage(GroupId group_id) {
   if (damage_.is_metadata_replaced() && has_missing_drive(group_id)) return true;
   const pb::GroupRecord record = get_record(group_id);
   const auto& replicas = record.replicas();
+  // The sources of a salvage are listed as in_sync, but only all of them together have every block.
+  if (record.is_automatic_salvage())
+    return !std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id));
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
     return !is_in_sync(replica) || !can_merge(group_id, replica);
   });

@@ -17,8 +17,9 @@ namespace twinblock::sim {
 
 struct DiskFaults {
   Duration latency = 100us;  // Per operation, with jitter.
-  bool is_hung = false;      // No operation completes until this is cleared.
-  bool is_full = false;      // Allocating, or writing to unallocated space, fails with kNoSpace.
+  Duration extra_read_latency{};
+  bool is_hung = false;  // No operation completes until this is cleared.
+  bool is_full = false;  // Allocating, or writing to unallocated space, fails with kNoSpace.
   // The next so many operations fail with kIoError. A failed write stores a random subset of its sectors, and
   // a failed sync (or write_durably) loses a random subset of the sectors that it should have made durable.
   uint32_t failing_read_count = 0;

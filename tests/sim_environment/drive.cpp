@@ -21,6 +21,8 @@ class SimulatedDrive final : public Drive {
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     check_buffer(offset_bytes, data);
     co_await wait_for_device();
+    if (disk_->faults.extra_read_latency > 0s)
+      co_await sleep_for(environment_, disk_->faults.extra_read_latency);
     ++disk_->statistics.read_count;
     disk_->statistics.read_bytes += data.size();
     disk_->statistics.last_read_offset_bytes = offset_bytes;

@@ -7,6 +7,7 @@ namespace twinblock::sim {
 namespace {
 
 constexpr Duration kRetransmissionDelay = 100ms;
+constexpr size_t kMaxSmallPacketBytes = 4096;
 
 }  // namespace
 
@@ -20,6 +21,10 @@ void Pipe::send_segment(Segment::Kind kind, Buffer bytes) {
   if (random.draw_fraction() < options.long_delay_probability) {
     delay += Duration(random.draw_below(options.max_long_delay.count()) >> random.draw_below(8));
   }
+  const LinkImpairment impairment = simulation.get_fabric().get_impairment(source, destination);
+  delay += impairment.delay;
+  if (impairment.loss_probability > 0 && random.draw_fraction() < impairment.loss_probability)
+    delay += 2 * kRetransmissionDelay;
   simulation.update_execution_hash(bytes.size());
   unread_bytes += bytes.size();
   segments_.push_back({kind, std::move(bytes), simulation.get_elapsed_time() + delay});
@@ -48,6 +53,11 @@ void Pipe::deliver_segments() {
   }
   while (!segments_.empty() &&
          std::max(segments_.front().arrival_time, stalled_until) <= simulation.get_elapsed_time()) {
+    if (segments_.front().bytes.size() > kMaxSmallPacketBytes &&
+        fabric.get_impairment(source, destination).drops_large_packets) {
+      fabric.blocked_pipes_.push_back(shared_from_this());
+      return;
+    }
     Segment segment = std::move(segments_.front());
     segments_.pop_front();
     // The copy lets the callback replace itself.
@@ -74,6 +84,22 @@ void Fabric::unblock_link(const Process& source, const Process& destination) {
 void Fabric::partition(const Process& first, const Process& second) {
   block_link(first, second);
   block_link(second, first);
+}
+
+void Fabric::impair_link(const Process& process, const LinkImpairment& impairment) {
+  impairments_[process.get_index()] = impairment;
+  retransmit_blocked_segments();
+}
+
+LinkImpairment Fabric::get_impairment(const Process& source, const Process& destination) const {
+  LinkImpairment total;
+  for (const auto& [index, impairment] : impairments_) {
+    if (index != source.get_index() && index != destination.get_index()) continue;
+    total.delay += impairment.delay;
+    total.loss_probability += impairment.loss_probability;
+    total.drops_large_packets |= impairment.drops_large_packets;
+  }
+  return total;
 }
 
 void Fabric::heal() {

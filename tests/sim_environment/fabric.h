@@ -24,6 +24,13 @@ struct FabricOptions {
   size_t window_bytes = 1 << 20;      // Sent but not yet read by the peer; the rest stays queued.
 };
 
+// Applies to all that one process sends and receives.
+struct LinkImpairment {
+  Duration delay{};
+  double loss_probability = 0;       // A lost segment arrives after a retransmission timeout.
+  bool drops_large_packets = false;  // An MTU mismatch.
+};
+
 class Fabric {
  public:
   explicit Fabric(Simulation& simulation) : simulation_(simulation) {}
@@ -35,6 +42,7 @@ class Fabric {
   void unblock_link(const Process& source, const Process& destination);
   // Blocks both directions.
   void partition(const Process& first, const Process& second);
+  void impair_link(const Process& process, const LinkImpairment& impairment);
   // Removes all blocks.
   void heal();
   bool is_blocked(const Process& source, const Process& destination) const;
@@ -67,12 +75,14 @@ class Fabric {
   std::vector<std::shared_ptr<Pipe>> select_pipes(const Process& source, const Process& destination,
                                                   double probability);
   void register_pipe(const std::shared_ptr<Pipe>& pipe);
+  LinkImpairment get_impairment(const Process& source, const Process& destination) const;
   void retransmit_blocked_segments();
 
   Simulation& simulation_;
   std::map<std::string, Binding> bindings_;
   uint32_t next_port_ = 30000;
   std::multiset<std::pair<size_t, size_t>> blocked_links_;
+  std::map<size_t, LinkImpairment> impairments_;  // By process index.
   std::vector<std::shared_ptr<Pipe>> blocked_pipes_;
   std::vector<std::weak_ptr<Pipe>> pipes_;
 };

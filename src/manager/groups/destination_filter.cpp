@@ -8,11 +8,13 @@ bool share_rack(const Drive& first, const Drive& second) {
 }
 
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {
-  const auto& blocked_peers = drive.target->blocked_peers_until;
+  const auto is_blocked = [&](const Target& source, const Target& destination) {
+    const auto peer = source.blocked_peers_until.find(destination.get_name());
+    return peer != source.blocked_peers_until.end() && now < peer->second;
+  };
   return std::ranges::none_of(members, [&](const Drive* member) {
-    if (member->target == drive.target) return true;
-    const auto peer = blocked_peers.find(member->target->get_name());
-    return peer != blocked_peers.end() && now < peer->second;
+    return member->target == drive.target || is_blocked(*drive.target, *member->target) ||
+           is_blocked(*member->target, *drive.target);
   });
 }
 

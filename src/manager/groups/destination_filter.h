@@ -11,7 +11,7 @@ using DriveList = std::vector<Drive*>;
 
 // An unlabelled target is a rack of its own.
 bool share_rack(const Drive& first, const Drive& second);
-// Whether `drive` is on another target than all `members`, and its recovery agent can reach them.
+// Whether `drive` is on another target than all `members`, and their recovery agents can reach each other.
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now);
 
 struct DestinationFilter {

@@ -55,8 +55,11 @@ class EpochPlanner {
         add_sources_of_unreadable_blocks();
         describe_returned_replicas();
       }
-    } else if ((group_.is_salvage_requested && may_salvage(group_)) || can_continue_salvage()) {
+    } else if (group_.is_salvage_requested && may_salvage(group_)) {
       plan_salvage();
+    } else {
+      plan_automatic_salvage();
+      if (members_.empty() && can_continue_salvage()) plan_salvage();
     }
     if (members_.empty()) return std::nullopt;
     mark_damaged_sources(group_, record_);
@@ -138,6 +141,8 @@ class EpochPlanner {
         if (must_be_running) {
           remove_rejoining_assignments(assignments);
           remove_surplus(assignments);
+          remove_slow_replica(assignments);
+          remove_disconnected_mirror(assignments);
         }
         Drive* former_drive = must_be_running ? displace_for_former_replica(assignments) : nullptr;
         for (const ReplicaAssignment* assignment : assignments)
@@ -262,6 +267,38 @@ class EpochPlanner {
     }
   }
 
+  // R8 would add a removed replica again while the group has unreadable blocks.
+  bool can_replace(const ReplicaAssignment& assignment) const {
+    const auto is_spare = [&](const ReplicaAssignment* other) {
+      return other->is_running() && !group_.is_eligible(*other) && other->drive->is_placeable() &&
+             std::ssize(current_assignments_) > group_.get_copy_count();
+    };
+    return !has_unreadable_blocks(group_) &&
+           (std::ranges::any_of(current_assignments_, is_spare) ||
+            placement_.choose_move_destination(group_, *assignment.drive) != nullptr);
+  }
+
+  // One for each epoch, because the replacement may be the only one.
+  void remove_slow_replica(std::vector<const ReplicaAssignment*>& assignments) const {
+    const auto slow = std::ranges::find_if(assignments, [&](const ReplicaAssignment* assignment) {
+      return assignment->drive->stored->is_slow() && assignments.size() > 1 && can_replace(*assignment);
+    });
+    if (slow != assignments.end()) assignments.erase(slow);
+  }
+
+  // Fences and repairs need every pair of replicas to reach each other.
+  void remove_disconnected_mirror(std::vector<const ReplicaAssignment*>& assignments) const {
+    DriveList earlier_drives;
+    for (const ReplicaAssignment* assignment : assignments) {
+      if (!can_join(*assignment->drive, earlier_drives, state_.get_time()) && can_replace(*assignment)) {
+        mark_coverage("manager_disconnected_mirror");
+        std::erase(assignments, assignment);
+        return;
+      }
+      earlier_drives.push_back(assignment->drive);
+    }
+  }
+
   // R8. A record cannot name two drives of one target, so a member leaves for a former replica beside it.
   // Returns the drive of that replica, if there is one.
   Drive* displace_for_former_replica(std::vector<const ReplicaAssignment*>& assignments) const {
@@ -291,6 +328,7 @@ class EpochPlanner {
     for (const ReplicaAssignment* assignment : current_assignments_) {
       const Availability minimum = assignment->is_running() ? Availability::kQuarantined : Availability::kUp;
       if (get_availability(*assignment->drive) < minimum || !can_add(*assignment->drive)) continue;
+      if (assignment->drive->stored->is_slow() && can_replace(*assignment)) continue;
       add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
       if (assignment->stored->was_in_sync() || is_nearly_complete(assignment->copy)) --missing_count;
     }
@@ -355,6 +393,15 @@ class EpochPlanner {
       add_replica(*drive, replica_state);
     }
     if (group_.volumes.empty()) return;
+    // A slow copy is better than a missing one.
+    for (auto entry = state_.drives.begin(); is_short() && entry != state_.drives.end(); ++entry) {
+      Drive& drive = entry->second;
+      const bool is_answering = drive.stored->eviction_cause() != pb::EVICTION_CAUSE_UNREACHABLE ||
+                                drive.slowness.healthy_duration > 0s;
+      if (drive.stored->is_slow() && is_answering && drive.availability == Availability::kUp &&
+          !drive.stored->is_draining() && can_add(drive))
+        add_replica(drive, replica_state);
+    }
     // Writes stall on one copy, so a flapping or draining drive is better than none.
     const auto add_last_resort = [&](Drive& drive) {
       if (members_.size() < 2 && get_availability(drive) >= Availability::kQuarantined)
@@ -378,7 +425,9 @@ class EpochPlanner {
   // R5
   void plan_salvage() {
     record_.set_phase(pb::GROUP_PHASE_SALVAGING);
-    record_.set_last_salvage_epoch(record_.epoch());
+    record_.set_is_automatic_salvage(group_.get_active().is_automatic_salvage() &&
+                                     !(group_.is_salvage_requested && may_salvage(group_)));
+    if (!record_.is_automatic_salvage()) record_.set_last_salvage_epoch(record_.epoch());
     record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
                                              group_.stored->unmirrored_writes.end());
     for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);
@@ -401,6 +450,14 @@ class EpochPlanner {
       record_.mutable_replicas()->SwapElements(0, static_cast<int>(destination - members_.begin()));
   }
 
+  // R9
+  void plan_automatic_salvage() {
+    record_.set_phase(pb::GROUP_PHASE_SALVAGING);
+    record_.set_is_automatic_salvage(true);
+    for (const ReplicaAssignment* source : find_automatic_salvage_sources(group_))
+      add_salvage_source(*source);
+  }
+
   void remove_least_complete_source() {
     auto& replicas = *record_.mutable_replicas();
     const auto replica = std::ranges::min_element(replicas, {}, [](const pb::Replica& candidate) {
@@ -416,7 +473,8 @@ class EpochPlanner {
     pb::Replica* replica = add_replica(*assignment.drive, pb::REPLICA_STATE_IN_SYNC);
     if (replica == nullptr) return;
     pb::SalvageSource& source = *replica->mutable_salvage_source();
-    source.set_complete_through_epoch(get_trust(group_, assignment) == Trust::kComplete
+    source.set_complete_through_epoch(get_trust(group_, assignment) == Trust::kComplete ||
+                                              is_complete_former_replica(group_, assignment)
                                           ? record_.epoch() - 1
                                           : assignment.stored->complete_through_epoch());
     if (assignment.has_lost_commits() || assignment.stored->is_damaged()) return;
@@ -428,6 +486,9 @@ class EpochPlanner {
         source.set_continuous_since_epoch(active_epoch);
       return;
     }
+    // After a metadata recovery, only the record of the interrupted salvage has it.
+    source.set_complete_through_epoch(std::max(
+        source.complete_through_epoch(), assignment.replica->salvage_source().complete_through_epoch()));
     source.set_continuous_since_epoch(group_.get_active().phase() == pb::GROUP_PHASE_SALVAGING
                                           ? assignment.replica->salvage_source().continuous_since_epoch()
                                           : assignment.replica->join_epoch());

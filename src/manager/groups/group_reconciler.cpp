@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
 #include "manager/groups/epoch_planner.h"
+#include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
@@ -31,7 +32,7 @@ bool have_same_replicas(const pb::GroupRecord& first, const pb::GroupRecord& sec
     return std::tuple(std::string_view(replica.drive_uuid()), replica.incarnation(), replica.state(),
                       replica.join_epoch());
   };
-  return first.phase() == second.phase() &&
+  return first.phase() == second.phase() && first.is_automatic_salvage() == second.is_automatic_salvage() &&
          std::ranges::equal(first.replicas(), second.replicas(), {}, get_fields, get_fields);
 }
 
@@ -99,7 +100,7 @@ bool is_steady(const Group& group) {
          group.stored->move_source == nullptr && !group.is_salvage_requested &&
          !needs_former_replica(group) &&
          std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
-           return assignment.drive->is_placeable();
+           return assignment.drive->is_placeable() && assignment.drive->target->blocked_peers_until.empty();
          });
 }
 
@@ -134,6 +135,7 @@ void update_history(const Group& group, const pb::GroupRecord& next, const Repli
     stored.set_complete_through_epoch(next.epoch() - 1);
     stored.set_complete_incarnation(serving_incarnation);
   } else if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING) {
+    if (is_complete_former_replica(group, assignment)) stored.set_complete_through_epoch(next.epoch() - 1);
     if (next.phase() != pb::GROUP_PHASE_SALVAGING) stored.set_complete_through_epoch(0);
   } else if (!group.acknowledges_writes() && stored.complete_through_epoch() != 0 &&
              stored.complete_through_epoch() + 1 == group.get_active().epoch()) {
@@ -195,6 +197,7 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
       add_unmirrored_writes(state_.edit_group(group).unmirrored_writes, writes);
     });
   }
+  handle_handover_results(state_, outbox_, shard, result);
   for (const pb::GroupEpoch& entry : result.installs())
     confirm_epoch(entry, &AssignmentProgress::install_confirmed);
   for (const pb::GroupEpoch& entry : result.activations()) {
@@ -283,6 +286,7 @@ void GroupReconciler::reconcile(Group& group) {
   if (!is_pending_epoch_valid(group) && !is_steady(group)) update_plan(group);
   if (!group.needs_epoch() && group.get_active().epoch() != 0) {
     publish_active_epoch(group);
+    request_handover(state_, outbox_, group);
     permit_copies(group);
     if (may_delete_former_replicas(group)) delete_former_replicas(group);
   }
@@ -341,6 +345,14 @@ bool GroupReconciler::should_wait_for_replicas(Group& group) {
   return false;
 }
 
+// R9: the in_sync replica may only be restarting, and it is faster than the evicted one.
+bool GroupReconciler::should_delay_salvage(const Group& group) {
+  const TimePoint deadline = group.change_start_time.value_or(state_.get_time()) + kAbsentReplicaTimeout;
+  if (state_.get_time() >= deadline) return false;
+  state_.wake_group_at(group, deadline);
+  return true;
+}
+
 void GroupReconciler::update_plan(Group& group) {
   if (group.pending) {
     mark_coverage("manager_abandoned_epoch");
@@ -354,6 +366,7 @@ void GroupReconciler::update_plan(Group& group) {
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
   // An install stops the active epoch, so none is sent whose activation would have to wait for more targets.
   if (!record || (!state_.quorum.has_majority && state_.needs_majority(*record))) return;
+  if (record->is_automatic_salvage() && should_delay_salvage(group)) return;
   if (group.stored->move_source != nullptr &&
       (find_replica(*record, group.stored->move_source->get_uuid()) == nullptr ||
        find_replica(*record, group.stored->move_destination->get_uuid()) == nullptr ||
@@ -406,6 +419,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
   if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
   if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
+  if (record.is_automatic_salvage()) mark_coverage("manager_automatic_salvage");
   if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.get_active()) ||
       group.has_slow_drive()) {
     group.last_outage_time = state_.get_time();

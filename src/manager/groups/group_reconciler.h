@@ -32,6 +32,7 @@ class GroupReconciler {
   void start_confirmation_timer(const Group& group, ReplicaAssignment& assignment);
   void check_confirmation_timeouts(Group& group);
   bool should_wait_for_replicas(Group& group);
+  bool should_delay_salvage(const Group& group);
   void update_plan(Group& group);
   void propose_epoch(Group& group, pb::GroupRecord record);
   // Returns whether every replica has confirmed.

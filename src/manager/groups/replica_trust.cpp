@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/simulation_hooks.h"
 #include "io/commit_counters.h"
+#include "manager/groups/drive_space.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
@@ -84,6 +85,15 @@ bool is_waiting_for_space(const Group& group) {
          std::ranges::any_of(group.assignments, std::bind_front(&Group::is_out_of_space, &group)) &&
          std::ranges::count_if(group.assignments, &ReplicaAssignment::is_running) ==
              group.get_active().replicas_size();
+}
+
+bool is_automatic_salvage_running(const Group& group) {
+  return group.get_active().is_automatic_salvage() &&
+         std::ranges::all_of(group.assignments, [&](const ReplicaAssignment& assignment) {
+           return assignment.replica == nullptr ||
+                  (assignment.is_running() &&
+                   assignment.copy.unprovable_epoch() != group.get_active().epoch());
+         });
 }
 
 }  // namespace
@@ -176,11 +186,63 @@ pb::WaitCause get_wait_cause(const Group& group) {
   };
   if (std::ranges::any_of(group.assignments, is_available))
     return group.is_waiting_for_cold_start() ? pb::WAIT_CAUSE_COLD_START : pb::WAIT_CAUSE_NONE;
+  if (!group.is_epoch_disputed &&
+      (is_automatic_salvage_running(group) || !find_automatic_salvage_sources(group).empty()))
+    return pb::WAIT_CAUSE_NONE;
   const pb::WaitCause cause = get_missing_confirmation(group);
   return cause == pb::WAIT_CAUSE_NONE ? pb::WAIT_CAUSE_NO_CURRENT_COPY : cause;
 }
 
 bool may_salvage(const Group& group) { return get_missing_confirmation(group) == pb::WAIT_CAUSE_NONE; }
+
+std::optional<HandoverPair> find_handover_pair(const Group& group) {
+  if (!group.acknowledges_writes() || !group.stored->unmirrored_writes.empty() || group.stored->is_unproven)
+    return std::nullopt;
+  for (const ReplicaAssignment& evicted : group.assignments) {
+    const pb::StoredAssignment& stored = *evicted.stored;
+    if (evicted.replica != nullptr || !evicted.drive->is_reachable() ||
+        stored.complete_through_epoch() == 0 ||
+        stored.complete_incarnation() != evicted.drive->stored->incarnation())
+      continue;
+    for (const ReplicaAssignment& successor : group.assignments) {
+      if (successor.is_running() && !is_in_sync(*successor.replica) &&
+          successor.drive->target != evicted.drive->target &&
+          successor.replica->join_epoch() <= stored.complete_through_epoch() + 1)
+        return HandoverPair{&evicted, &successor};
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_handover_complete(const Group& group, const HandoverPair& pair) {
+  const pb::Handover* handover = group.completed_handover.get();
+  return handover != nullptr && handover->epoch() == group.get_active().epoch() &&
+         handover->evicted_drive_uuid() == pair.evicted->drive->get_uuid() &&
+         handover->successor_drive_uuid() == pair.successor->drive->get_uuid();
+}
+
+bool is_complete_former_replica(const Group& group, const ReplicaAssignment& assignment) {
+  return group.get_active().is_automatic_salvage() && assignment.replica == nullptr &&
+         assignment.stored->complete_through_epoch() + 1 == group.get_active().epoch();
+}
+
+std::vector<const ReplicaAssignment*> find_automatic_salvage_sources(const Group& group) {
+  if (!may_salvage(group) || group.stored->is_unproven) return {};
+  if (const std::optional<HandoverPair> pair = find_handover_pair(group);
+      pair && is_handover_complete(group, *pair) && !needs_former_replica(group) &&
+      has_physical_space(*pair->evicted->drive))
+    return {pair->evicted, pair->successor};
+  // The in_sync replica may return while the salvage cannot continue.
+  const auto returned = std::ranges::find_if(group.assignments, [&](const ReplicaAssignment& assignment) {
+    return is_complete_former_replica(group, assignment) && assignment.drive->is_reachable();
+  });
+  if (returned == group.assignments.end() || is_automatic_salvage_running(group)) return {};
+  std::vector<const ReplicaAssignment*> sources{&*returned};
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.replica != nullptr) sources.push_back(&assignment);
+  }
+  return sources;
+}
 
 bool may_evict(const Group& group, std::span<Drive* const> drives) {
   return group.get_active().phase() == pb::GROUP_PHASE_SERVING &&

@@ -40,6 +40,8 @@ void wake_groups_with_unreadable_blocks(ClusterState& state, const Shard& shard,
   }
 }
 
+bool has_unreadable_blocks(const Group& group) { return !list_member_reports(group).empty(); }
+
 bool has_torn_blocks(const Group& group) {
   return std::ranges::any_of(list_member_reports(group), [](const pb::UnreadableBlocks* report) {
     return report->torn_block_count() > 0;
@@ -60,7 +62,7 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
   return !(group.is_eligible(assignment) && assignment.is_running()) && !assignment.is_superfluous &&
-         !list_member_reports(group).empty() && is_rule_enabled(ProtocolRule::kR8FormerReplicas);
+         has_unreadable_blocks(group) && is_rule_enabled(ProtocolRule::kR8FormerReplicas);
 }
 
 bool needs_former_replica(const Group& group) {

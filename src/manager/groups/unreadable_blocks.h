@@ -15,6 +15,7 @@ void wake_groups_with_unreadable_blocks(ClusterState& state, const Shard& shard,
                                         const pb::ShardHeartbeat& heartbeat);
 
 bool has_torn_blocks(const Group& group);
+bool has_unreadable_blocks(const Group& group);
 // For each group that has any, the report of the member with the most.
 std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const ClusterState& state);
 

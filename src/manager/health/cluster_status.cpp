@@ -9,6 +9,7 @@
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
 #include "manager/health/group_waits.h"
+#include "manager/health/link_problems.h"
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
@@ -255,7 +256,9 @@ class StatusBuilder {
         {"down", "put it back and restart the target, or forget it with `twinblock drive remove`"},
         {"hung", "check the device, and the free space of its file system; it rejoins when it responds"},
         {"failed", "check the device and restart the target, or run `twinblock drive replace`"},
-        {"slow", "replace it once it is drained, or run `twinblock drive resume`"},
+        {"slow",
+         "check the device and its target's network and CPU; it is used again once probes pass, or after "
+         "`twinblock drive resume`"},
         {"foreign", "it belongs to another cluster: take it out of the configuration, or format it"},
         {"moved",
          "start the target that had it; if that is gone and this is no clone, run `twinblock cluster "
@@ -288,6 +291,8 @@ class StatusBuilder {
     status.set_provisioned_bytes(drive.provisioned_bytes);
     status.set_replica_count(drive.replica_count);
     status.set_error_message(drive.report.error_message());
+    if (status.state() == "slow")
+      status.set_error_message(describe_eviction_cause(drive.stored->eviction_cause()));
     status_.set_provisioned_bytes(status_.provisioned_bytes() + drive.provisioned_bytes);
     if (drive.is_reachable()) {
       status_.set_capacity_bytes(status_.capacity_bytes() + status.capacity_bytes());
@@ -348,6 +353,8 @@ class StatusBuilder {
     status.set_rack(target.stored->rack());
     DriveList drives;
     for (const auto& [uuid, drive] : target.drives) drives.push_back(drive);
+    for (pb::Problem& problem : list_link_problems(target, state_.get_time()))
+      add_problem(std::move(problem), list_affected_groups(drives));
     // Of two drives with one path, the present one comes first.
     std::ranges::sort(drives, {}, [](const Drive* drive) {
       return std::pair(std::string_view(drive->stored->path()), drive->shard == nullptr);

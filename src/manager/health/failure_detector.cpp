@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/health/drive_load.h"
+#include "manager/health/link_problems.h"
 
 namespace twinblock::manager {
 namespace {
@@ -35,15 +37,13 @@ constexpr Duration kNodeRecoveryTime = 10s;
 constexpr size_t kNodesPerRequiredReport = 50;
 constexpr size_t kMinReporterCount = 2;
 constexpr size_t kTargetsPerOutlier = 50;
-constexpr Duration kAgentReportTime = 5s;
+constexpr Duration kAgentReportTime = 3s;
 constexpr Duration kBlockedPeerTime = 30s;
 
-constexpr uint64_t kSlowFactor = 10;
-constexpr uint32_t kMinSlowLatencyUs = 2000;
-constexpr Duration kSlowTime = 30s;
+constexpr Duration kEvictionWindow = 1h;
 
-void record_failure(FailureHistory& history, TimePoint now) {
-  history.count = now - history.last_time < kFailureWindow ? history.count + 1 : 1;
+void record_failure(FailureHistory& history, TimePoint now, Duration window = kFailureWindow) {
+  history.count = now - history.last_time < window ? history.count + 1 : 1;
   history.last_time = now;
 }
 
@@ -175,6 +175,18 @@ void FailureDetector::handle_confirmation_timeout(Drive& drive) {
   update_availability(drive);
 }
 
+void FailureDetector::start_probation(Drive& drive, pb::EvictionCause cause) {
+  if (drive.stored->is_slow()) return;
+  spdlog::warn("evicting drive {:?} of target {}: {}", drive.stored->path(), drive.target->get_name(),
+               describe_eviction_cause(cause));
+  state_.edit_drive(drive).set_is_slow(true);
+  state_.edit_drive(drive).set_eviction_cause(cause);
+  drive.slowness = {};
+  record_failure(drive.eviction_history, state_.get_time(), kEvictionWindow);
+  update_availability(drive);
+  for (const auto& [id, group] : drive.groups) state_.wake_group(*group);
+}
+
 void FailureDetector::handle_unreachable_report(
     const Node& node, const google::protobuf::RepeatedPtrField<std::string>& target_names) {
   const TimePoint now = state_.get_time();
@@ -185,43 +197,63 @@ void FailureDetector::handle_unreachable_report(
   }
   for (const std::string& name : target_names) {
     const auto target = state_.targets.find(name);
-    if (target != state_.targets.end()) target->second.unreachable_reports[node.name] = now;
+    if (target != state_.targets.end())
+      target->second.unreachable_reports[node.name] = target->second.last_unreachable_time = now;
   }
 }
 
-// Only outliers are excluded. If many targets are reported, the nodes or the network are overloaded, and
-// failovers and copies would add to that.
+// Outliers are excluded at once, and up to half of the targets once no further one is being reported. A set
+// that is larger or keeps changing means that the nodes or the network are overloaded, and failovers and
+// copies would add to that.
 void FailureDetector::check_unreachable_reports() {
   const TimePoint now = state_.get_time();
+  const auto is_corroborated = [&](const Target& target) {
+    return now - std::min(target.last_unreachable_time, target.failed_probe_time) <= kReportLifetime;
+  };
   std::vector<Target*> suspects;
+  bool may_be_overload = false;
   for (auto& [name, target] : state_.targets) {
     std::erase_if(target.unreachable_reports,
                   [&](const auto& report) { return now - report.second > kReportLifetime; });
-    if (target.unreachable_reports.size() < kMinReporterCount && now >= target.excluded_until) continue;
-    if (std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); }))
-      suspects.push_back(&target);
+    const bool was_suspected = target.is_suspected;
+    target.is_suspected =
+        (target.unreachable_reports.size() >= kMinReporterCount || is_corroborated(target) ||
+         now < target.excluded_until) &&
+        std::ranges::any_of(target.drives, [](const auto& drive) { return drive.second->is_reachable(); });
+    if (!target.is_suspected) continue;
+    suspects.push_back(&target);
+    may_be_overload |= !was_suspected || std::ranges::any_of(target.shards, [&](const auto& shard) {
+      return is_shard_busy(state_, *shard.second);
+    });
   }
+  const bool is_minority = 2 * suspects.size() <= state_.targets.size();
   const auto is_in_first_rack = [&](const Target* target) {
     return !target->stored->rack().empty() && target->stored->rack() == suspects.front()->stored->rack();
   };
-  const bool is_one_rack =
-      std::ranges::all_of(suspects, is_in_first_rack) && 2 * suspects.size() <= state_.targets.size();
-  if (!is_one_rack && suspects.size() > std::max<size_t>(1, state_.targets.size() / kTargetsPerOutlier)) {
+  if (suspects.size() > std::max<size_t>(1, state_.targets.size() / kTargetsPerOutlier) &&
+      (!is_minority || (may_be_overload && !std::ranges::all_of(suspects, is_in_first_rack)))) {
     last_widespread_report_time_ = now;
   }
   if (now - last_widespread_report_time_ < kReportHoldOff) return;
   for (Target* target : suspects) {
-    const size_t report_count = target->unreachable_reports.size();
-    if (report_count < std::max(kMinReporterCount, state_.nodes.size() / kNodesPerRequiredReport) ||
-        now < std::max(target->registration_time, target->excluded_until) + kReportHoldOff) {
-      continue;
-    }
-    mark_coverage("manager_unreachable_target");
-    spdlog::warn("target {} is removed from its groups: {} nodes cannot reach it", target->get_name(),
-                 report_count);
-    record_failure(target->unreachable_history, now);
-    target->excluded_until = now + get_backoff(target->unreachable_history.count + 2);
-    for (const auto& [index, shard] : target->shards) update_drives(*shard);
+    const size_t required_count = std::max(kMinReporterCount, state_.nodes.size() / kNodesPerRequiredReport);
+    if ((target->unreachable_reports.size() >= required_count || is_corroborated(*target)) &&
+        now >= std::max(target->registration_time, target->excluded_until) + kReportHoldOff)
+      exclude_target(*target);
+  }
+}
+
+void FailureDetector::exclude_target(Target& target) {
+  const TimePoint now = state_.get_time();
+  mark_coverage("manager_unreachable_target");
+  spdlog::warn("target {} is removed from its groups: {} nodes{} cannot reach it", target.get_name(),
+               target.unreachable_reports.size(),
+               now - target.failed_probe_time <= kReportLifetime ? " and the probing targets" : "");
+  record_failure(target.unreachable_history, now);
+  target.excluded_until = now + get_backoff(target.unreachable_history.count + 2);
+  for (const auto& [index, shard] : target.shards) {
+    update_drives(*shard);
+    for (Drive* drive : shard->drives) start_probation(*drive, pb::EVICTION_CAUSE_UNREACHABLE);
   }
 }
 
@@ -237,14 +269,16 @@ void FailureDetector::handle_agent_report(
     if (now - last_time > kReportLifetime ||
         first_time < std::max(peer->second.registration_time, shard.target->registration_time))
       first_time = now;
-    last_time = now;
+    // Probes of both ends show whether one of them is cut from all targets.
+    last_time = shard.target->last_unreachable_time = peer->second.last_unreachable_time = now;
     TimePoint& blocked_until = shard.target->blocked_peers_until[name];
     if (now - first_time < kAgentReportTime || now < blocked_until) continue;
     mark_coverage("manager_blocked_target_pair");
     spdlog::warn("target {} cannot reach target {}", shard.target->get_name(), name);
     blocked_until = now + kBlockedPeerTime;
-    state_.should_wake_incomplete_groups = true;
-    state_.request_round();
+    for (const auto& [uuid, drive] : shard.target->drives) {
+      for (const auto& [id, group] : drive->groups) state_.wake_group(*group);
+    }
   }
 }
 
@@ -343,10 +377,9 @@ void FailureDetector::suspect_self(std::string_view reason) {
   state_.suspicious_until = state_.get_time() + kSuspicionTime;
 }
 
-void FailureDetector::check_drives(Duration interval) {
+void FailureDetector::check_drives() {
   const TimePoint now = state_.get_time();
   check_isolation();
-  check_slow_drives(interval);
   for (auto& [uuid, drive] : state_.drives) {
     if (drive.stored->is_stopping() && now >= drive.stop_deadline) {
       state_.edit_drive(drive).set_is_stopping(false);
@@ -363,34 +396,6 @@ void FailureDetector::check_drives(Duration interval) {
     if (std::erase_if(target.blocked_peers_until, is_expired) == 0) continue;
     state_.should_wake_incomplete_groups = true;
     state_.request_round();
-  }
-}
-
-void FailureDetector::check_slow_drives(Duration interval) {
-  std::vector<uint32_t> latencies_us;
-  bool is_draining_slow_drive = false;
-  for (const auto& [uuid, drive] : state_.drives) {
-    is_draining_slow_drive |= drive.stored->is_slow() && drive.replica_count > 0;
-    if (drive.is_placeable() && drive.report.mean_commit_latency_us() > 0) {
-      latencies_us.push_back(drive.report.mean_commit_latency_us());
-    }
-  }
-  // Without a third target, the replicas have nowhere to go.
-  if (latencies_us.size() < 2 || state_.targets.size() < 3) return;
-  const auto median = latencies_us.begin() + (std::ssize(latencies_us) - 1) / 2;
-  std::ranges::nth_element(latencies_us, median);
-  const uint64_t limit_us = std::max<uint64_t>(kSlowFactor * *median, kMinSlowLatencyUs);
-  for (auto& [uuid, drive] : state_.drives) {
-    const uint32_t latency_us = drive.report.mean_commit_latency_us();
-    if (!drive.is_placeable() || latency_us == 0) continue;
-    drive.slow_duration = latency_us >= limit_us ? drive.slow_duration + interval : Duration();
-    if (drive.slow_duration < kSlowTime || std::exchange(is_draining_slow_drive, true)) continue;
-    mark_coverage("manager_slow_drive");
-    spdlog::warn("draining drive {:?} of target {}: its commits take {} us, against a median of {} us",
-                 drive.stored->path(), drive.target->get_name(), latency_us, *median);
-    drive.slow_duration = {};
-    state_.edit_drive(drive).set_is_draining(true);
-    state_.edit_drive(drive).set_is_slow(true);
   }
 }
 

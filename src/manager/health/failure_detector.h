@@ -23,12 +23,14 @@ class FailureDetector {
                            const google::protobuf::RepeatedPtrField<std::string>& target_names);
   // The drive reports to be healthy, but leaves an install or an activation unconfirmed.
   void handle_confirmation_timeout(Drive& drive);
+  // The drive leaves each group that has a replacement, and gets no replica until probes clear it.
+  void start_probation(Drive& drive, pb::EvictionCause cause);
   // Call before a tick is recorded, and before a closed connection is taken for a dead target.
   void check_pause();
   // Call every tick.
   void check_timeouts();
   // Call about once a second.
-  void check_drives(Duration interval);
+  void check_drives();
   // Defers copying and automatic fencing.
   void suspect_self(std::string_view reason);
 
@@ -36,13 +38,13 @@ class FailureDetector {
   Availability compute_availability(const Drive& drive) const;
   void update_drives(const Shard& shard);
   void check_unreachable_reports();
+  void exclude_target(Target& target);
   Duration get_silence_timeout() const;
   void await_returning_targets(Duration outage_duration);
   void handle_return(Shard& shard);
   void check_startup();
   void check_silence();
   void check_isolation();
-  void check_slow_drives(Duration interval);
 
   ClusterState& state_;
   TimePoint start_time_;

@@ -23,6 +23,18 @@ enum class Availability : uint8_t {
   kUp,
 };
 
+// See SlowDriveDetector.
+struct DriveSlowness {
+  std::map<std::string, TimePoint> report_times;  // By node name.
+  TimePoint suspicion_time;                       // Of the last report.
+  uint64_t slow_windows = 0;                      // One bit for each window. The lowest is the latest.
+  uint64_t busy_windows = 0;                      // Those of them that its load explains.
+  uint64_t reported_windows = 0;                  // Those in which any node has reported it.
+  uint64_t probed_windows = 0;                    // Those in which a probe was slow.
+  Duration slow_commit_duration{};
+  Duration healthy_duration{};  // On probation: since the last probe that it did not pass.
+};
+
 struct Drive {
   using LoadKey = std::pair<double, uint64_t>;
 
@@ -50,7 +62,8 @@ struct Drive {
   TimePoint excluded_until;
   TimePoint last_confirmation_time;  // Of an install or an activation.
   TimePoint stop_deadline;
-  Duration slow_duration{};
+  DriveSlowness slowness;
+  FailureHistory eviction_history;
 
   const std::string& get_uuid() const { return stored->uuid(); }
   // Its incarnation will not serve again.
@@ -58,7 +71,9 @@ struct Drive {
     return shard != nullptr && (shard->is_seal_requested || report.has_final_commit_sequence());
   }
   bool is_reachable() const { return availability >= Availability::kExcluded; }
-  bool is_placeable() const { return availability == Availability::kUp && !stored->is_draining(); }
+  bool is_placeable() const {
+    return availability == Availability::kUp && !stored->is_draining() && !stored->is_slow();
+  }
 };
 
 }  // namespace twinblock::manager

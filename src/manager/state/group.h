@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 #include <list>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -97,6 +98,7 @@ struct Group {
   bool may_serve_elsewhere = false;        // See may_originals_serve.
   std::vector<pb::LostRange> lost_ranges;  // Of the last salvage in this term. The targets have them too.
   boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
+  std::unique_ptr<pb::Handover> completed_handover;            // R9
 
   // Scheduling.
   std::optional<pb::GroupRecord> pending;
@@ -108,6 +110,7 @@ struct Group {
   std::optional<ReplicaWait> replica_wait;
   TimePoint copy_start_time;  // For a replica that has to copy everything.
   TimePoint last_outage_time;
+  TimePoint next_handover_time;
 
   const pb::GroupRecord& get_active() const { return stored->active; }
   GroupId get_id() const { return GroupId{get_active().group_id()}; }

@@ -79,6 +79,9 @@ struct Target {
   TimePoint longest_gap_time;
   uint64_t sent_revision = 0;
   std::map<std::string, TimePoint> unreachable_reports;  // By reporter.
+  TimePoint last_unreachable_time;  // When a node or an agent last reported a failed connection with it.
+  TimePoint failed_probe_time;      // When no prober could last reach it.
+  bool is_suspected = false;        // The reports suffice to exclude it, or have done so.
   FailureHistory unreachable_history;
   TimePoint excluded_until;
   std::map<std::string, TimePoint> blocked_peers_until;  // Targets that its recovery agent cannot reach.

@@ -40,9 +40,6 @@ class UringEnvironment : public Environment {
   // Runs one iteration, waiting for an event until `deadline`.
   virtual void run_once(TimePoint deadline) = 0;
 
-  // Spinning or asleep. A polling loop always uses a whole core, so only this shows its load.
-  virtual Duration get_total_idle_time() const = 0;
-
   // The only thread-safe member: runs `function` on the loop's thread.
   virtual void post(std::function<void()> function) = 0;
   // Runs a blocking function on a worker thread. Cancelling waits for it to return.

@@ -41,6 +41,8 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
                          .certificate_serial = config.credential.identity.certificate_serial,
                          .revocation_callback = exit_process,
                          .cluster_id = config.credential.cluster_id};
+  if (config.min_slow_delay_ms != 0)
+    options.min_slow_delay = std::chrono::milliseconds(config.min_slow_delay_ms);
   if (config.target_silence_timeout_ms != 0)
     options.target_silence_timeout = std::chrono::milliseconds(config.target_silence_timeout_ms);
   if (config.groups_per_volume != 0) options.groups_per_volume = config.groups_per_volume;

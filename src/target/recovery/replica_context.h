@@ -67,6 +67,7 @@ struct ReplicaContext {
   bool is_out_of_space = false;        // A step has failed with kNoSpace, and no block data was stored since.
   uint32_t disproved_source_mask = 0;  // See pb::CopyComplete.
   uint32_t rolled_back_source_mask = 0;
+  bool has_unprovable_block = false;                             // R9: the automatic salvage has stopped.
   std::function<void(const SegmentId&, RunSpan)> copy_observer;  // Called before runs are stored.
 
   GroupId get_group_id() const { return GroupId{group.group_id()}; }

@@ -126,6 +126,11 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
   return has_complete_history(group, runs) ? best_index : std::nullopt;
 }
 
+bool is_already_lost(RunSpan runs, int index) {
+  return runs[index].has_flag(kRunLost) &&
+         std::ranges::none_of(runs, [&](const BlockRun& run) { return is_newer(run, runs[index]); });
+}
+
 struct SalvagePlan {
   RunList dataless_runs;
   std::vector<RunList> fetched_runs;  // By source.
@@ -153,7 +158,7 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
-    } else {
+    } else if (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index)) {
       // Above all earlier versions, which a replica outside this epoch or a resent write can bring back.
       Version version{make_token(context.get_epoch(), 0), 0};
       for (const BlockRun& run : runs)
@@ -175,6 +180,12 @@ Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window
     lists[index] = std::move(*list);
   }
   SalvagePlan plan = plan_window(context, window, lists);
+  // R9: only an operator gives up a block, which the absent replica may still have.
+  context.has_unprovable_block = context.group.is_automatic_salvage() && !plan.lost_runs.empty();
+  if (context.has_unprovable_block) {
+    co_return make_error(ErrorCode::kDataLoss, "no source proves {}",
+                         describe_block(get_run_range(window.segment, plan.lost_runs.front())));
+  }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.lost_runs));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.dataless_runs));
   // Only adjacent blocks share a fetch: a block in between may be stale on that source.

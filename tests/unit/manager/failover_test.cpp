@@ -306,14 +306,24 @@ TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
 }
 
-TEST_F(FailoverTest, ReportsExcludeOnlyOutliers) {
+TEST_F(FailoverTest, ReportsExcludeOnlyStableMinority) {
   start(6);
-  add_node("node-1");
-  add_node("node-2");
+  for (const char* name : {"node-1", "node-2", "node-3", "node-4"}) add_node(name);
   simulation.run_for(1s);
-  send_reports({"target-1", "target-2"}, 6);
-  EXPECT_EQ(get_target_state("target-1"), "up");
-  EXPECT_EQ(get_target_state("target-2"), "up");
+  const auto count_excluded_targets = [&] {
+    return std::ranges::count(get_status().targets(), "quarantined", &pb::TargetStatus::state);
+  };
+  for (size_t count = 0; count < 20; ++count)
+    send_reports({targets[count % 6].name, targets[(count + 1) % 6].name}, 2);
+  EXPECT_EQ(count_excluded_targets(), 0);
+  for (int count = 0; count < 20; ++count) {
+    for (size_t index = 0; index < nodes.size(); ++index)
+      nodes[index].report_unreachable({targets[index].name, targets[index ^ 1].name});
+    simulation.run_for(500ms);
+  }
+  EXPECT_EQ(count_excluded_targets(), 0);
+  send_reports({"target-1", "target-2"}, 10);
+  EXPECT_EQ(count_excluded_targets(), 2);
 }
 
 TEST_F(FailoverTest, ReportedTargetStaysIfNothingCanReplaceIt) {

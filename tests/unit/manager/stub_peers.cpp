@@ -15,6 +15,8 @@ pb::DriveReport make_report(const StubDrive& drive, size_t index, bool is_sealed
   report.set_capacity_bytes(drive.capacity_bytes);
   report.set_used_bytes(drive.used_bytes);
   report.set_commit_sequence(drive.commit_sequence);
+  report.set_traffic_bytes_per_second(drive.traffic_bytes_per_second);
+  report.set_commit_busy_percent(drive.commit_busy_percent);
   report.set_mean_commit_latency_us(drive.latency_us);
   return report;
 }
@@ -262,6 +264,7 @@ void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
     pb::DriveReport& report = *heartbeat.add_drives() = make_report(drives[index], index, is_sealed_);
     if (group_bytes != nullptr) add_replica_usage(*this, drives[index], report);
   }
+  heartbeat.set_busy_percent(busy_percent);
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
   heartbeat.mutable_unreadable_blocks()->Add(unreadable_blocks.begin(), unreadable_blocks.end());
   const std::vector<std::string> addresses = connection_->list_outdated_managers();

@@ -18,6 +18,8 @@ struct StubDrive {
   uint64_t commit_sequence = 1;
   uint64_t discarded_record_count = 0;
   uint32_t latency_us = 100;
+  uint64_t traffic_bytes_per_second = 0;
+  uint32_t commit_busy_percent = 0;
   pb::DriveHealth health = pb::DRIVE_HEALTH_OK;
   std::map<uint32_t, pb::ReplicaReport> replicas;
   pb::IncarnationHistory history;
@@ -71,6 +73,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::vector<pb::VersionedRange> unsettled_ranges;
   std::set<uint64_t> active_attachments;  // Reported as just used.
   std::vector<std::string> unreachable_targets;
+  uint32_t busy_percent = 0;
   std::vector<pb::UnreadableBlocks> unreadable_blocks;
   std::function<void(const pb::TargetUpdate&)> update_observer;
 

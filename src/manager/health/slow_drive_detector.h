@@ -1,0 +1,36 @@
+// Evicts the drives that are far slower than their peers, and ends their probation. Nothing here affects
+// safety (G6). See journal/slow-targets.md.
+#pragma once
+
+#include "manager/health/failure_detector.h"
+#include "manager/health/probe_panel.h"
+
+namespace twinblock::manager {
+
+class SlowDriveDetector {
+ public:
+  SlowDriveDetector(ClusterState& state, FailureDetector& detector, Outbox& outbox)
+      : state_(state), detector_(detector), panel_(state, outbox) {}
+
+  void handle_report(const Node& node, const pb::NodeReport& report);
+  // Call every kLatencyWindow.
+  void close_window();
+
+ private:
+  DriveList list_suspects() const;
+  // Returns what shows that the drive was slow in this window.
+  std::optional<pb::EvictionCause> find_evidence(const Drive& drive) const;
+  // Updates its history, and returns that evidence unless its load explains it.
+  std::optional<pb::EvictionCause> record_window(Drive& drive) const;
+  void check_reachability(const DriveList& suspects);
+  void check_commit_latencies();
+  void check_probation(Drive& drive);
+  bool is_outlier(const Drive& drive, pb::EvictionCause cause) const;
+  void try_evict(Drive& drive, pb::EvictionCause cause);
+
+  ClusterState& state_;
+  FailureDetector& detector_;
+  ProbePanel panel_;
+};
+
+}  // namespace twinblock::manager

@@ -1,0 +1,43 @@
+// Measures, at the manager's request, the round trip to other shards and the latency of this shard's drives.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "io/task_scope.h"
+#include "target/target_drive.h"
+
+namespace twinblock {
+
+class Prober {
+ public:
+  Prober(Environment& environment, Network& data_network,
+         const std::vector<std::unique_ptr<TargetDrive>>& drives)
+      : environment_(environment), network_(data_network), drives_(drives) {}
+
+  // A probe runs until 2 s after the last request that names its subject.
+  void handle_request(const pb::ProbeRequest& request);
+  void add_to_heartbeat(pb::ShardHeartbeat& heartbeat);
+
+ private:
+  struct Probe {
+    explicit Probe(Environment& environment) : task(environment) {}
+
+    TimePoint expiry_time;
+    std::deque<std::pair<TimePoint, Duration>> samples;  // The end and latency of those in the last window.
+    std::optional<TimePoint> start_time;                 // Of the attempts since the last answer.
+    TaskScope task;
+  };
+
+  Probe& renew_probe(const std::string& subject);
+  void finish_sample(Probe& probe);
+  Task<> probe_shard(Probe& probe, pb::ProbedShard shard);
+  Task<> probe_drive(Probe& probe, TargetDrive& drive);
+
+  Environment& environment_;
+  Network& network_;
+  const std::vector<std::unique_ptr<TargetDrive>>& drives_;
+  std::map<std::string, Probe> probes_;  // By ProbeResult.subject.
+};
+
+}  // namespace twinblock

@@ -1,0 +1,70 @@
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+class SlowDriveTest : public MirrorFixture {
+ protected:
+  void SetUp() override {
+    start(6);
+    for (const char* name : {"node-1", "node-2"}) ASSERT_TRUE(attach(add_node(name), "SHARED").is_ok());
+  }
+
+  // Both nodes report the target for 5 s. Returns whether it has left the group.
+  bool report_slow_target(const StubTarget& target) {
+    const auto message = parse_message<pb::ControlMessage>(fmt::format(
+        "node_report {{ slow_replicas {{ group_id: {} target_name: '{}' mean_delay_us: 20000 }} }}",
+        get_group().group_id(), target.name));
+    for (int count = 0; count < 10; ++count) {
+      for (const StubNode& node : nodes) node.connection->send(message);
+      simulation.run_for(500ms);
+    }
+    return std::ranges::count(get_group().replicas(), target.name, &pb::Replica::target_name) == 0;
+  }
+};
+
+TEST_F(SlowDriveTest, SaturatedShardStays) {
+  first->busy_percent = 95;
+  EXPECT_FALSE(report_slow_target(*first));
+  first->busy_percent = 50;
+  EXPECT_TRUE(report_slow_target(*first));
+}
+
+TEST_F(SlowDriveTest, TargetWithMostTrafficStays) {
+  first->drives[0].traffic_bytes_per_second = 200 * kMiB;
+  EXPECT_FALSE(report_slow_target(*first));
+  second->drives[0].traffic_bytes_per_second = 200 * kMiB;
+  EXPECT_TRUE(report_slow_target(*first));
+}
+
+TEST_F(SlowDriveTest, DriveStaysIfItsTrafficWouldSaturateItsPeers) {
+  first->drives[0].traffic_bytes_per_second = 10 * kMiB;
+  second->drives[0].traffic_bytes_per_second = 5 * kMiB;
+  second->drives[0].commit_busy_percent = 50;
+  EXPECT_FALSE(report_slow_target(*first));
+  second->drives[0].commit_busy_percent = 20;
+  EXPECT_TRUE(report_slow_target(*first));
+}
+
+TEST_F(SlowDriveTest, SecondEvictionWaitsUntilGroupIsWhole) {
+  ASSERT_TRUE(report_slow_target(*first));
+  EXPECT_EQ(get_group().replicas_size(), 2);
+  EXPECT_FALSE(report_slow_target(*second));
+  EXPECT_EQ(first->count_replicas(), 1);
+  ASSERT_TRUE(complete_copies());
+  EXPECT_TRUE(report_slow_target(*second));
+  EXPECT_EQ(first->count_replicas(), 0);
+  // A third of the targets are on probation.
+  EXPECT_FALSE(report_slow_target(get_replica_target(0)));
+}
+
+TEST_F(SlowDriveTest, GroupWaitsIfMirrorFailsBeforeHandover) {
+  ASSERT_TRUE(report_slow_target(*first));
+  second->crash();
+  simulation.run_for(30s);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
+}
+
+}  // namespace
+}  // namespace twinblock::manager
