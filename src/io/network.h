@@ -81,6 +81,8 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address, AcceptCallback callback) = 0;
   // Fails with kUnavailable (refused or reset), kTimeout or kPermissionDenied (handshake).
   virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address, TimePoint deadline) = 0;
+  // Keeps `host_name` resolved in the background, so that a first connection works during a DNS outage.
+  virtual void prefetch_host(const std::string& /*host_name*/) {}
 
   // A control network may keep the serial numbers of revoked certificates across restarts. Its users enforce
   // them.

@@ -25,6 +25,7 @@ ManagerSession::ManagerSession(ShardContext& shard, const std::vector<std::uniqu
     : shard_(shard),
       drives_(drives),
       server_(server),
+      data_network_(data_network),
       prober_(shard.environment, data_network, drives),
       drain_states_(drives.size()),
       result_sender_([this] { send_pending_result(); }),

@@ -74,6 +74,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   DataServer& server_;
+  Network& data_network_;
   Prober prober_;
   RevisionVoter voter_{shard_, drives_};
   ShardSeal seal_{shard_, drives_};

@@ -11,6 +11,7 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   voter_.adopt_revision(update);
   seal_.handle_update(update);
   if (update.has_revocations()) server_.update_revoked_serials(update.revocations());
+  for (const std::string& host_name : update.peer_host_names()) data_network_.prefetch_host(host_name);
   // All states of the update share one drain of each drive.
   const uint64_t drain_id = ++last_drain_id_;
   for (const pb::VolumeState& state : update.volumes()) apply_volume_state(state);

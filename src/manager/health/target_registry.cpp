@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/address.h"
 #include "base/simulation_hooks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
@@ -243,6 +244,7 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   drives_.resolve_moved_drives();
   register_missed_drives(state_, target.get_name(), registration);
   register_volumes(shard, registration);
+  distribute_host_names(shard);
   // Even an empty update acknowledges the registration.
   outbox_.get_update(shard);
   shard.known_revocation_count =
@@ -252,6 +254,19 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   for (const GroupId group_id : state_.incomplete_groups) {
     if (Group& group = state_.groups.at(group_id); group.may_serve_elsewhere) state_.wake_group(group);
   }
+}
+
+// Any two targets may have to copy a group, and a name may resolve differently on each machine.
+void TargetRegistry::distribute_host_names(Shard& shard) {
+  for (const auto& [target_name, host_name] : host_names_)
+    outbox_.get_update(shard).add_peer_host_names(host_name);
+  const Result<HostAndPort> address = parse_address(shard.address);
+  if (!address.is_ok()) return;
+  const std::string& host = address->host;
+  const bool is_numeric =
+      host.find(':') != std::string::npos || host.find_first_not_of("0123456789.") == std::string::npos;
+  if (is_numeric || std::exchange(host_names_[shard.target->get_name()], host) == host) return;
+  for (auto& [id, peer] : state_.shards) outbox_.get_update(peer).add_peer_host_names(host);
 }
 
 void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& registration) {

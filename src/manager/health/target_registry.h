@@ -31,6 +31,7 @@ class TargetRegistry {
   void add_shard(SessionId id, Target& target, const pb::RegisterShard& registration);
   // Returns its drives, whose availability the caller has to update.
   std::vector<Drive*> remove_shard(Shard& shard);
+  void distribute_host_names(Shard& shard);
   void register_volumes(Shard& shard, const pb::RegisterShard& registration);
 
   ClusterState& state_;
@@ -38,6 +39,7 @@ class TargetRegistry {
   DriveRegistry& drives_;
   Outbox& outbox_;
   SessionTable& sessions_;
+  std::map<std::string, std::string> host_names_;  // By target name.
 };
 
 }  // namespace twinblock::manager

@@ -89,6 +89,8 @@ class TlsNetwork final : public Network {
     co_return make_error(stream.get_code(), "handshake with {}: {}", address, stream.get_status());
   }
 
+  void prefetch_host(const std::string& host_name) override { network_.prefetch_host(host_name); }
+
  private:
   Environment& environment_;
   Network& network_;

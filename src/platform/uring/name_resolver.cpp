@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kKnownHostLookupTimeout = 50ms;
 constexpr size_t kMaxHostCount = 16384;
+constexpr Duration kPrefetchRetryDelay = 10s;
+constexpr Duration kPrefetchInterval = 10min;
 
 }  // namespace
 
@@ -34,6 +36,31 @@ std::shared_ptr<NameResolver::HostEntry> NameResolver::get_entry(const std::stri
   if (!entry) entry = std::make_shared<HostEntry>();
   entry->last_use_time = context_.environment.get_time();
   return entry;
+}
+
+void NameResolver::prefetch_host(const std::string& host) {
+  if (prefetch_times_.size() >= kMaxHostCount ||
+      !prefetch_times_.try_emplace(host, context_.environment.get_time()).second)
+    return;
+  if (prefetch_task_.is_empty()) prefetch_task_.spawn(run_prefetches());
+  prefetch_additions_.notify_one();
+}
+
+Task<> NameResolver::run_prefetches() {
+  while (true) {
+    auto& [host, lookup_time] =
+        *std::ranges::min_element(prefetch_times_, {}, [](const auto& entry) { return entry.second; });
+    if (lookup_time > context_.environment.get_time()) {
+      co_await prefetch_additions_.wait(lookup_time);
+      continue;
+    }
+    const Resolution resolution = co_await resolve_name(host + ":0", kNoDeadline);
+    lookup_time =
+        context_.environment.get_time() + (resolution.is_ok() ? kPrefetchInterval : kPrefetchRetryDelay);
+    // The lookup of a known host continues after its timeout, and holds a thread.
+    while (!get_entry(host)->pending_lookup.expired())
+      co_await sleep_for(context_.environment, kKnownHostLookupTimeout);
+  }
 }
 
 Task<NameResolver::Resolution> NameResolver::resolve_name(std::string address, TimePoint deadline) {

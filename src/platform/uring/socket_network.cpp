@@ -171,6 +171,8 @@ class SocketNetwork final : public Network {
                          "connect to {}: {}", address, std::generic_category().message(error_number));
   }
 
+  void prefetch_host(const std::string& host_name) override { name_resolver_.prefetch_host(host_name); }
+
  private:
   Status bind_source(int socket, int family) const {
     if (source_host_.empty() || family == AF_UNIX) return {};

@@ -1,0 +1,47 @@
+"""Targets that advertise host names keep rebuilding while no name resolves."""
+
+import subprocess
+
+import pytest
+
+from frontend_support import connect_nbd
+
+
+@pytest.fixture
+def hosts_file(work_directory):
+    """Replaces /etc/hosts in the test's mount namespace, and makes it the only source of host names."""
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)  # The mounts must not propagate.
+    contents = {"hosts": "", "nsswitch.conf": "hosts: files\n"}
+    for name, text in contents.items():
+        (work_directory / name).write_text(text)
+        subprocess.run(["mount", "--bind", work_directory / name, f"/etc/{name}"], check=True)
+    yield work_directory / "hosts"
+    for name in contents:
+        subprocess.run(["umount", "--lazy", f"/etc/{name}"], check=True)
+
+
+def test_rebuild_between_targets_that_never_connected(hosts_file, cluster):
+    hosts = {target_id: cluster.get_host(target_id) for target_id in cluster.list_process_ids("target")}
+    host_entries = "".join(f"{host} {target_id}.test\n" for target_id, host in hosts.items())
+    hosts_file.write_text(host_entries)
+    cluster.run("cluster", "down", cluster.directory)
+    for target_id in hosts:
+        (path,) = (cluster.directory / target_id).glob("*.toml")
+        path.write_text(f'advertised_host = "{target_id}.test"\n' + path.read_text())
+    cluster.start()
+    expected = b"d" * 4096
+    server = cluster.serve(cluster.create_volume("data", size="4M"))
+    connect_nbd(server.get_uri()).pwrite(expected, 0)
+    assert server.terminate() == 0
+
+    hosts_file.write_text("")
+    lost_id = cluster.get_replica_targets("data")[0]
+    cluster.kill(lost_id)
+    cluster.wait_until_removed(lost_id, "data")
+    cluster.wait_until_healthy(timeout_seconds=30)
+    replicas = cluster.show_volume("data")["groups"][0]["replicas"]
+    assert [replica["state"] for replica in replicas] == ["in_sync"] * 2
+
+    hosts_file.write_text(host_entries)
+    cluster.verify_volume("data")
+    assert connect_nbd(cluster.serve("data").get_uri()).pread(len(expected), 0) == expected
