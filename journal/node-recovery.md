@@ -11,6 +11,9 @@ the host's kernel has none of the three drivers.
 | `attach --wait`, for timeouts and unavailability only | Chosen. The unit lost `Before=remote-fs-pre.target`, because logins wait for that target. |
 | `TimeoutStartSec=infinity` alone | Keeps the devices, but `daemon status` has no socket. So the daemon also becomes ready after 10 s. |
 
+After a power loss, the node's old attachment still exists, and only the targets can confirm that it is silent. While they were
+down, the manager answered "busy" after 10 s, which ended the unit. It now answers with a timeout.
+
 A reload with a damaged credential would have executed a process that exits at once. The old process now loads the files first.
 
 ## A failed NVMe export on Linux 6.1

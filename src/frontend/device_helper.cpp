@@ -47,6 +47,10 @@ Status execute_call(const pb::DeviceCall& call) {
                                   call.daemon_process_id());
     case pb::DeviceCall::kNbdAttributes:
       return reconfigure_nbd_device(to_bytes(call.nbd_attributes()));
+    case pb::DeviceCall::kExclusiveOpenPath: {
+      const FileDescriptor device(open(call.exclusive_open_path().c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+      return device.is_valid() ? Status() : make_system_error(errno, call.exclusive_open_path());
+    }
     default:
       return ErrorCode::kInvalidArgument;
   }

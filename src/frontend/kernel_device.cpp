@@ -1,8 +1,6 @@
 #include "frontend/kernel_device.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <fstream>
 
@@ -11,12 +9,10 @@
 namespace twinblock {
 
 Task<bool> LinuxDevice::is_in_use() const {
-  bool is_busy = false;
-  co_await environment_.run_blocking([&, path = get_path()] {
-    const FileDescriptor device(open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-    is_busy = !device.is_valid() && errno == EBUSY;
-  });
-  co_return is_busy;
+  pb::DeviceCall call;
+  call.set_exclusive_open_path(get_path());
+  const Status status = co_await call_device_helper(environment_, std::move(call));
+  co_return status.get_code() == ErrorCode::kBusy;
 }
 
 uint64_t LinuxDevice::read_size_bytes() const {

@@ -133,6 +133,13 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
       revocations.emplace_back(other, "another attachment preempts it");
     } else if (registry_.poll_conflicting_holder(*other, node)) {
       revocations.emplace_back(other, "its node is silent and the volume is requested");
+    } else if (is_last_attempt && is_owner(node, *other) && !has_live_session(other) &&
+               other->last_target_contact_time + kAttachmentSilenceLimit < state_.get_time()) {
+      // After a power loss, a node can start before the targets. Unlike kBusy, this error is retried.
+      return make_error(ErrorCode::kTimeout,
+                        "the targets of volume {} have not confirmed that the previous attachment of node {} "
+                        "is silent; see `twinblock cluster status`",
+                        volume.get_name(), node.name);
     } else if (is_last_attempt || has_live_session(other)) {
       return make_busy_error(*other);
     } else {

@@ -31,6 +31,19 @@ bool is_transient_error(ErrorCode code) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable || code == ErrorCode::kNotLeader;
 }
 
+Result<pb::DaemonReply> find_export(const DaemonCommandOptions& options,
+                                    const pb::DaemonAttachRequest& request) {
+  Result<pb::DaemonReply> reply = list_exports(options);
+  if (!reply.is_ok()) return reply;
+  for (const pb::ExportDescription& description : std::exchange(*reply->mutable_exports(), {})) {
+    if (description.volume_name() == request.volume_name() && description.mode() == request.mode())
+      *reply->add_exports() = description;
+  }
+  if (!reply->exports().empty()) return reply;
+  return make_error(ErrorCode::kAlreadyExists, "volume {} is already attached in another mode",
+                    request.volume_name());
+}
+
 Status run_attach(const GlobalOptions& global, const DaemonCommandOptions& options) {
   pb::DaemonRequest request;
   *request.mutable_attach() = make_attach_request(options.volume_name, options.export_options);
@@ -41,6 +54,8 @@ Status run_attach(const GlobalOptions& global, const DaemonCommandOptions& optio
     if (std::exchange(last_message, message) != message) fmt::print(stderr, "{}; retrying\n", message);
     std::this_thread::sleep_for(kAttachRetryDelay);
     reply = call_daemon(options.state_directory, request);
+    // The daemon may have crashed before its reply, and its successor resumed the export.
+    if (reply.get_code() == ErrorCode::kAlreadyExists) reply = find_export(options, request.attach());
   }
   if (reply.is_ok()) print_endpoints(global, *reply);
   return reply.get_status();
