@@ -14,6 +14,8 @@ PEER_LINK_PORTS = (7000, 7001)
 class GuestNode(VirtualMachine):
     """The two nodes of a test reach each other at `address`."""
 
+    awaited_write_count = 200
+
     def __init__(self, image, cluster, index):
         self.name = f"node{index}"
         self.address = f"192.168.0.{index + 1}"
@@ -96,7 +98,7 @@ class GuestNode(VirtualMachine):
         return int(fields[4]), int(fields[8])
 
     def wait_for_writes(self, device):
-        expected_count = self.read_block_statistics(device)[0] + 200
+        expected_count = self.read_block_statistics(device)[0] + self.awaited_write_count
         wait_until(lambda: self.read_block_statistics(device)[0] >= expected_count, f"writes to {device}")
 
     def wait_for_size(self, device, size_bytes):

@@ -17,7 +17,9 @@ on_each_kernel = pytest.mark.parametrize("image", ["6.1", "6.12"], indirect=True
 
 @pytest.fixture
 def node(start_nodes):
-    return start_nodes(1, SystemdNode)[0]
+    (node,) = start_nodes(1, SystemdNode)
+    node.awaited_write_count = 20  # More than a writer has in flight.
+    return node
 
 
 def start_writers(cluster, node):
@@ -28,7 +30,7 @@ def start_writers(cluster, node):
     )
     devices = {name: node.attach_device(cluster.create_volume(name), name) for name in frontends}
     for name, device in devices.items():
-        node.start_endless_writer(device, WRITTEN_BYTES, name, "--iodepth=8 --rate_iops=150")
+        node.start_endless_writer(device, WRITTEN_BYTES, name, "--iodepth=8 --rate_iops=15")
     return devices
 
 
