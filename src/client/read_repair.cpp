@@ -6,6 +6,8 @@
 namespace twinblock {
 namespace {
 
+constexpr Duration kRejoinPollInterval = 50ms;
+
 // The in_sync replicas, without those whose reads are far slower than another's.
 ReplicaMask select_read_candidates(const EpochContext& context) {
   ReplicaMask candidates = context.members.in_sync;
@@ -122,10 +124,23 @@ Task<Status> write_parts(const EpochContext& context, BlockRange range, const Re
   co_return co_await write_batch(context, range, batch);
 }
 
+// Does not wait for the next epoch, because an overwrite can make the rejoin unnecessary.
+Task<Status> delay_read_retry(const EpochContext& context) {
+  mark_coverage("client_awaits_rejoin");
+  Environment& environment = context.io.get_environment();
+  const TimePoint time = context.io.get_clock().observe_time();
+  if (!context.io.has_expired(time))
+    co_await sleep_for(environment, std::min(time + kRejoinPollInterval, context.io.get_deadline()) - time);
+  if (!context.io.has_expired()) co_return ErrorCode::kStaleEpoch;
+  co_return context.group.make_timeout_error(
+      "a replica must rejoin to drop a damaged write, which needs a manager");
+}
+
 Task<Status> repair_for_read(const EpochContext& context, BlockRange range, ReplicaViews& views,
                              ResolvedParts& parts, RunBuffer& result) {
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fetch_missing_data(context, range, true, views, parts));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_parts(context, range, parts, false));
+  if (std::ranges::any_of(parts, &ResolvedPart::awaits_rejoin)) co_return co_await delay_read_retry(context);
   result = {.covered_block_count = range.block_count};
   for (const ResolvedPart& part : parts) {
     result.runs.push_back(part.run);

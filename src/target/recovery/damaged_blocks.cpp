@@ -143,12 +143,26 @@ Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_ind
   co_return true;
 }
 
+// Only a replica that lists the damaged version as torn still has the previous content. A new member needs
+// that content too, because the replica may leave the group.
+int select_copy_source(const pb::GroupRecord& group, const BlockStates& states, int source_index) {
+  const BlockRun& damaged = states[source_index];
+  if (damaged.flags != (kRunDamaged | kRunUnsettled)) return source_index;
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    if (is_in_sync(group.replicas(index)) && states[index].has_flag(kRunTorn) &&
+        states[index].version == damaged.version)
+      return index;
+  }
+  return source_index;
+}
+
 // For a block of which this replica has a lower version, and no replica an intact copy.
 Task<Status> record_damaged_version(ReplicaContext& context, int source_index, BlockRange block,
                                     const BlockStates& states) {
   if (!is_rule_enabled(ProtocolRule::kR8CopyVersion)) co_return Status();
-  BlockRun damaged = states[source_index];
   const pb::Replica& replica = context.get_own_replica();
+  if (!is_in_sync(replica)) source_index = select_copy_source(context.group, states, source_index);
+  BlockRun damaged = states[source_index];
   const bool is_proof = proves_unacknowledged(context.group, states, context.replica_index, damaged);
   if (is_proof) note_disproved_write(context, source_index, damaged);
   const bool is_suspect = states[context.replica_index].has_flag(kRunSuspect);
@@ -248,6 +262,18 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
   co_return true;
 }
 
+// A pass can take many seconds, and each epoch restarts it, so blocks that await space go last.
+std::vector<TornBlock> list_torn_blocks_by_priority(const ReplicaContext& context) {
+  std::vector<TornBlock> blocks;
+  for (const bool awaits_space : {false, true}) {
+    for (const TornBlock& torn : context.store.list_torn_blocks(context.get_group_id())) {
+      if (context.unreadable_blocks.is_awaiting_space(torn.get_range()) == awaits_space)
+        blocks.push_back(torn);
+    }
+  }
+  return blocks;
+}
+
 }  // namespace
 
 bool may_omit_data(const ReplicaContext& context, const BlockRun& run) {
@@ -301,13 +327,16 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
 Task<Status> resolve_torn_blocks(ReplicaContext& context) {
   // A decision can uncover or add a lower torn version of its block.
   for (bool has_progress = true; std::exchange(has_progress, false);) {
-    for (const TornBlock& torn : context.store.list_torn_blocks(context.get_group_id())) {
+    for (const TornBlock& torn : list_torn_blocks_by_priority(context)) {
       if (context.is_deleted(torn.segment)) continue;
       const Result<bool> is_resolved = co_await resolve_torn_block(context, torn);
       // A full drive must not keep its group unavailable.
       if (is_resolved.get_code() == ErrorCode::kNoSpace) continue;
       if (!is_resolved.is_ok()) co_return is_resolved.get_status();
-      has_progress |= *is_resolved;
+      if (!*is_resolved) continue;
+      has_progress = true;
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          co_await context.unreadable_blocks.refresh_block(context.store, torn.get_range()));
     }
   }
   co_return Status();
