@@ -6,6 +6,14 @@ namespace {
 
 constexpr uint64_t kMaxDriveBytes = 8 << 20;
 constexpr uint64_t kVolumesPerDrive = 16;
+constexpr Duration kMaxProbationTime = 18min;
+
+bool is_whole_pool_usable(const pb::ClusterStatus& status) {
+  return std::ranges::none_of(status.problems(), [](const pb::Problem& problem) {
+    return problem.description().find(" is slow") != std::string::npos ||
+           problem.description().find("could not reach target") != std::string::npos;
+  });
+}
 
 class FullPool final : public Extension {
  public:
@@ -32,6 +40,8 @@ class FullPool final : public Extension {
 
  private:
   Status run_check(ClientNode& node) {
+    step_ = "waiting until every drive and every pair of targets is usable";
+    TWINBLOCK_RETURN_IF_ERROR(cluster_.wait_for_status(is_whole_pool_usable, kMaxProbationTime));
     step_ = "filling the pool";
     TargetNode& victim = choose_element(context_.random, cluster_.targets);
     TWINBLOCK_RETURN_IF_ERROR(create_volumes(victim.get_name()));
