@@ -79,7 +79,12 @@ def test_fence_completes_while_mirrors_are_cut_from_each_other(start_cluster):
     cluster = start_cluster(groups_per_volume=1)
     history = History(cluster, cluster.create_volume("data", "16M"))
     writer = history.start_recorder(
-        "writer", mode="exclusive", queue_depth=8, read_weight=0, sector_write_weight=0, compare_and_write_weight=0
+        "writer",
+        mode="exclusive",
+        queue_depth=8,
+        read_weight=0,
+        sector_write_weight=0,
+        compare_and_write_weight=0,
     )
     first_host, second_host = map(cluster.get_host, cluster.get_replica_targets("data"))
     cluster.network.cut([first_host, writer.host], [second_host])

@@ -52,6 +52,7 @@ class GrayFaults final : public Extension {
 
   void cut_targets_from_nodes() {
     std::vector<Process*> nodes;
+    nodes.reserve(run_.clients.size());
     for (const ClientMachine& client : run_.clients) nodes.push_back(&client.get_process());
     const Duration duration = draw_long_duration();
     run_.injector.block_links(
