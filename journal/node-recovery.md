@@ -43,9 +43,12 @@ other device needs to reconnect.
 |---|---|
 | The child answers the requests after a crash | Not built: it lacks the cookies that the daemon has read, and may be killed too. |
 | A permanent `NBD_ATTR_TIMEOUT` | Not built: a throttled request would disconnect the device. |
-| A timeout of 30 s during the resize only | Chosen. A write to `io_timeout` comes first. It waits for the old requests without that lock, and so measures their latency. |
+| A timeout of 30 s during the resize only | Chosen. A write to a queue limit in sysfs comes first. It waits for the old requests without that lock, and so measures their latency. |
+
+Wrong guess: that every sysfs write freezes the queue in 6.12. The one to `io_timeout` does not, so a throttled request kept its 2 s
+timeout and failed. `test_exports_resume_after_a_crash_during_an_nbd_resize` found it.
 
 A crash in the first wait costs nothing. The second wait covers only requests that started between the two.
 
 What remains: the interrupted ublk device stays blocked until a reboot. Only suppressing the scan avoids that, at the price of `BLKRRPART`.
-The nbd timeout is limited to 6.12, the only release in which the wait of `io_timeout` was observed.
+The nbd timeout is limited to 6.12, the only release in which that first wait was observed.

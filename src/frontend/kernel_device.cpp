@@ -27,15 +27,22 @@ Task<> LinuxDevice::shorten_request_timeout() const {
 }
 
 Task<Status> LinuxDevice::set_request_timeout(Duration timeout) const {
+  return write_attribute("io_timeout", timeout / 1ms);
+}
+
+// The kernel freezes the queue to store any of its limits. This one keeps its default.
+Task<Status> LinuxDevice::drain_queue() const { return write_attribute("add_random", 0); }
+
+Task<Status> LinuxDevice::write_attribute(const char* name, int64_t value) const {
   pb::DeviceCall call;
-  call.mutable_sysfs_write()->set_path(get_timeout_path());
-  call.mutable_sysfs_write()->set_value(timeout / 1ms);
+  call.mutable_sysfs_write()->set_path(get_attribute_path(name));
+  call.mutable_sysfs_write()->set_value(value);
   return call_device_helper(environment_, std::move(call));
 }
 
 Task<Duration> LinuxDevice::read_request_timeout() const {
   int64_t timeout_ms = 0;
-  const std::string path = get_timeout_path();
+  const std::string path = get_attribute_path("io_timeout");
   co_await environment_.run_blocking([&] { std::ifstream(path) >> timeout_ms; });
   co_return timeout_ms * 1ms;
 }

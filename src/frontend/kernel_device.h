@@ -61,14 +61,19 @@ class LinuxDevice : public KernelDevice {
   // Both drivers requeue the requests of a dead process only when the block layer's timeout expires, and
   // otherwise just restart that timer. This shortens it from 30 s to kRequestTimeout.
   Task<> shorten_request_timeout() const;
-  // Linux 6.12 first waits for all requests in flight.
+  // Applies to later requests only.
   Task<Status> set_request_timeout(Duration timeout) const;
   Task<Duration> read_request_timeout() const;
+  // On Linux 6.12, waits for the requests in flight and holds new ones meanwhile.
+  Task<Status> drain_queue() const;
 
   UringEnvironment& environment_;
 
  private:
-  std::string get_timeout_path() const { return "/sys/block/" + get_name() + "/queue/io_timeout"; }
+  std::string get_attribute_path(const char* name) const {
+    return "/sys/block/" + get_name() + "/queue/" + name;
+  }
+  Task<Status> write_attribute(const char* name, int64_t value) const;
 };
 
 }  // namespace twinblock

@@ -147,7 +147,8 @@ def test_exports_resume_after_a_crash_during_an_nbd_resize(image, cluster, node)
 
     node.wait_for_automatic_restart()
     assert_writers_continue(node, devices)
-    assert node.wait_for_job("zero")[0] == 0
+    status, log = node.wait_for_job("zero")
+    assert status == 0, log + node.run_script(f"dmesg | grep $(basename {device})")
     node.wait_for_size(device, 384 << 20)
 
 

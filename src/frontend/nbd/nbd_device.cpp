@@ -26,7 +26,7 @@ constexpr Duration kResizeRequestTimeout = 30s;
 constexpr uint64_t kResizeDeadConnectionTimeoutSeconds = 5;
 constexpr Duration kMaxLatencyForResize = kResizeRequestTimeout / 3;
 
-// Linux 6.1 does not wait. In other releases, set_request_timeout() is not known to wait either, without
+// Linux 6.1 does not wait. In other releases, drain_queue() is not known to wait either, without
 // which enable_request_failure() could fail a request after 2 s.
 bool does_resize_wait_for_requests() {
   utsname system{};
@@ -122,9 +122,10 @@ class NbdDevice final : public LinuxDevice {
   // daemon dies meanwhile, no NBD device can reconnect until those requests end, so they must be able to
   // fail.
   Task<Status> enable_request_failure() {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await set_request_timeout(kResizeRequestTimeout));
     const TimePoint start_time = environment_.get_time();
     // This waits without that lock, and leaves no request with the short timeout.
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await set_request_timeout(kResizeRequestTimeout));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await drain_queue());
     if (const Duration duration = environment_.get_time() - start_time; duration > kMaxLatencyForResize) {
       co_return make_error(ErrorCode::kTimeout,
                            "its requests took {} s; retrying until they take at most {} s", duration / 1s,
