@@ -259,6 +259,21 @@ TEST_F(NvmeTest, HostCannotReconnectAfterAFenceEvenIfTheVolumeIsAttachedAgain) {
   EXPECT_TRUE(is_volume_zero());
 }
 
+TEST_F(NvmeTest, HostThatRetriesARefusedReconnectGetsErrorsAndCannotWrite) {
+  const NvmeConnectOptions options = make_options();
+  replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  EXPECT_EQ(get_connect_status(options), nvme::kConnectInvalidParameters);
+  simulation.run_for(1s);
+  const Host host = connect(options);
+  EXPECT_EQ(run(host.io->write(0, block)), nvme::kNamespaceNotReady);
+  EXPECT_TRUE(is_volume_zero());
+
+  NvmeConnectOptions replacement_options = make_options();
+  replacement_options.controller_id = 1;
+  replacement_options.queue_id = 2;
+  EXPECT_EQ(get_connect_status(replacement_options), nvme::kConnectInvalidParameters);
+}
+
 TEST_F(NvmeTest, WriteOfALostConnectionCannotOvertakeTheReconnectedHost) {
   for (const pb::AttachmentMode mode : {pb::ATTACHMENT_MODE_EXCLUSIVE, pb::ATTACHMENT_MODE_SHARED}) {
     replace_export(mode);
