@@ -304,6 +304,15 @@ Task<> FrontEndMachine::observe_resumption(std::string volume_name, AttachmentId
   client_.add_excluded_time(start_time, context_.get_elapsed_time(), attachment_id);
 }
 
+bool FrontEndMachine::has_nvme_frontend(uint64_t instance_id) const {
+  const pb::DaemonReply status = daemon_.describe_exports();
+  return std::ranges::any_of(status.exports(), [&](const pb::ExportDescription& description) {
+    const pb::ExportRecord* record = find_record(description.volume_name());
+    return record != nullptr && record->instance_id() == instance_id &&
+           contains_frontend(record->frontends(), pb::FRONTEND_NVME_TCP);
+  });
+}
+
 void FrontEndMachine::handle_daemon_start(int64_t start_ns) {
   if (restart_time_) {
     exclude_time_since(*std::exchange(restart_time_, std::nullopt));

@@ -21,6 +21,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   void hold_attachments() override;
   bool is_idle() const override;
   bool is_export_working(uint64_t instance_id) const override;
+  bool has_nvme_frontend(uint64_t instance_id) const override;
   ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) override;
   void exclude_time_since(Duration start_time) override {
     client_.add_excluded_time(start_time, context_.get_elapsed_time());
