@@ -2,6 +2,24 @@
 groups:
   - name: twinblock
     rules:
+      - alert: TwinblockCriticalProblem
+        expr: max by (cause) (twinblock_cluster_problems_by_cause{severity="critical"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has a problem with the cause {{ $labels.cause }}. `twinblock cluster status` gives the remedy."
+      - alert: TwinblockProblem
+        expr: max by (cause) (twinblock_cluster_problems_by_cause{severity="warning", cause!~"rebuilding|drive_nearly_full"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has a problem with the cause {{ $labels.cause }}. `twinblock cluster status` gives the remedy."
+      - alert: TwinblockMetadataStoreFailing
+        expr: twinblock_manager_store_failing == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write the metadata. `twinblock cluster status` says why."
       - alert: TwinblockDataUnavailable
         expr: max(twinblock_cluster_unavailable_groups) > 0
         for: 15s
@@ -53,11 +71,11 @@ groups:
         annotations:
           summary: "{{ $value }} drives are {{ $labels.state }}. See `twinblock cluster status --drives`."
       - alert: TwinblockNearlyFull
-        expr: twinblock_cluster_used_bytes / twinblock_cluster_capacity_bytes > 0.8
+        expr: max(twinblock_cluster_problems_by_cause{cause="drive_nearly_full"}) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The drives are over 80% full. Add drives and run `twinblock cluster rebalance`.
+          summary: "{{ $value }} drives are over 80% full. Add drives and run `twinblock cluster rebalance`."
       - alert: TwinblockSlowIo
         expr: histogram_quantile(0.99, sum by (le) (rate(twinblock_client_io_latency_seconds_bucket[5m]))) > 0.002
         for: 10m

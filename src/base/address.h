@@ -17,4 +17,10 @@ struct HostAndPort {
 Result<HostAndPort> parse_address(std::string_view address);
 std::string format_address(const HostAndPort& address);
 
+// Starts the message of every failed DNS lookup. Its error code is that of any other connection failure.
+constexpr std::string_view kResolutionErrorPrefix = "cannot resolve";
+inline bool is_resolution_error(std::string_view message) {
+  return message.starts_with(kResolutionErrorPrefix);
+}
+
 }  // namespace twinblock

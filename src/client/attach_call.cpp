@@ -16,7 +16,9 @@ constexpr Duration kRetryDelay = 1s;
 Task<bool> deliver_cancellation(Environment& environment, ManagerConnection& manager,
                                 pb::ControlMessage message) {
   for (;;) {
-    const ErrorCode code = (co_await manager.call(message, kNoDeadline)).get_code();
+    const auto reply = co_await manager.call(message, kNoDeadline);
+    const ErrorCode code = reply.get_code();
+    if (!reply.is_ok()) spdlog::warn("cannot cancel an attach request: {}", reply.get_status());
     if (code != ErrorCode::kTimeout && code != ErrorCode::kBusy) co_return code != ErrorCode::kUnavailable;
     co_await sleep_for(environment, kRetryDelay);
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "base/version.h"
 #include "client/attach_call.h"
 #include "client/slow_replica_reporter.h"
 #include "client/volume_attachment.h"
@@ -63,6 +64,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
 
   void on_leader_connected() override;
   void on_leader_message(pb::ControlMessage& message) override;
+  void fill_report(pb::PeerReport& report) override;
 
   Task<Result<std::unique_ptr<VolumeAttachment>>> create_attachment(const AttachOptions& options);
   void send_to_manager(const pb::ControlMessage& message);
@@ -161,6 +163,7 @@ void Node::register_node() {
   pb::ControlMessage message;
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name_);
+  message.mutable_peer_report()->set_version(get_version());
   *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
     if (attachment->is_fenced()) continue;
@@ -185,6 +188,11 @@ void Node::on_leader_message(pb::ControlMessage& message) {
   for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);
   apply_delta(*delta);
   if (delta->has_revocations()) connections_.update_revoked_serials(delta->revocations());
+}
+
+void Node::fill_report(pb::PeerReport& report) {
+  for (const auto& [id, attachment] : attachments_)
+    attachment->get_load_meter().add_to_report(attachment->get_volume_id(), report);
 }
 
 void Node::apply_delta(const pb::TopologyDelta& delta) {
@@ -227,6 +235,7 @@ void Node::report_unreachable_targets() {
   next_report_time_ = now + kReportInterval;
   pb::ControlMessage message;
   message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
+  connections_.add_link_failures(*message.mutable_peer_report());
   send_to_manager(message);
 }
 
@@ -265,7 +274,9 @@ void Node::handle_pause(Duration gap) {
 Task<> Node::release_attachment(AttachmentId attachment_id, VolumeId volume_id) {
   co_await sleep_for(environment_, 0s);  // A pause is noticed in the middle of other work.
   for (;;) {
-    const ErrorCode code = (co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout)).get_code();
+    const Status status = co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout);
+    const ErrorCode code = status.get_code();
+    if (!status.is_ok()) spdlog::warn("cannot release attachment {}: {}", to_integer(attachment_id), status);
     if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable) co_return;
     co_await sleep_for(environment_, kReleaseRetryDelay);
   }

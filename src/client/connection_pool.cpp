@@ -100,6 +100,15 @@ std::vector<std::string> ConnectionPool::list_unreachable_targets() const {
   return {names.begin(), names.end()};
 }
 
+void ConnectionPool::add_link_failures(pb::PeerReport& report) const {
+  for (const TargetConnection& connection : busy_connections_) {
+    if (!connection.is_unreachable()) continue;
+    pb::LinkFailure& failure = *report.add_link_failures();
+    failure.set_target_name(connection.get_target_name());
+    failure.set_error_message(std::string(connection.describe_failure()));
+  }
+}
+
 void ConnectionPool::flush_settles() {
   for (TargetConnection& connection : settling_connections_) connection.flush_settles();
 }

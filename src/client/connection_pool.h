@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/target_connection.h"
+#include "protocol/peer_report.pb.h"
 #include "protocol/topology.pb.h"
 
 namespace twinblock {
@@ -37,6 +38,8 @@ class ConnectionPool {
 
   // Targets that have left requests unanswered for over a second. Sorted and distinct.
   std::vector<std::string> list_unreachable_targets() const;
+  // Adds the error of each connection to those targets.
+  void add_link_failures(pb::PeerReport& report) const;
   size_t get_connection_count() const { return connections_.size(); }
   const std::map<std::string, uint64_t>& get_attempt_counts() const { return attempt_counts_; }
 

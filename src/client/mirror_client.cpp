@@ -30,6 +30,7 @@ class AgentMirrorClient final : public MirrorClient {
   std::vector<std::string> list_unreachable_targets() const override {
     return connections_.list_unreachable_targets();
   }
+  void add_link_failures(pb::PeerReport& report) const override { connections_.add_link_failures(report); }
 
   Task<Result<ReplicaReply>> call_replica(int replica_index, RequestHeader header,
                                           TimePoint deadline) override {

@@ -7,6 +7,7 @@
 #include "io/environment.h"
 #include "io/network.h"
 #include "protocol/data_message.h"
+#include "protocol/peer_report.pb.h"
 #include "protocol/topology.pb.h"
 
 namespace twinblock {
@@ -30,6 +31,7 @@ class MirrorClient {
   virtual void update_group(const pb::GroupRecord& group) = 0;
   virtual void remove_group(GroupId group_id) = 0;
   virtual std::vector<std::string> list_unreachable_targets() const = 0;
+  virtual void add_link_failures(pb::PeerReport& report) const = 0;
 
   // One request to one replica of header.epoch. An error reply becomes the status. Data is verified.
   virtual Task<Result<ReplicaReply>> call_replica(int replica_index, RequestHeader header,

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/failure_streak.h"
 #include "base/simulation_hooks.h"
 #include "client/connection_pool.h"
 #include "protocol/control_channel.h"
@@ -46,10 +47,12 @@ TargetConnection::TargetConnection(ConnectionPool& pool, std::string target_name
 
 TargetConnection::~TargetConnection() { TWINBLOCK_CHECK(sent_calls_.empty() && unsent_calls_.empty()); }
 
+std::string_view TargetConnection::describe_failure() const {
+  return !stream_ && !last_error_.is_ok() ? last_error_.get_message() : "no reply";
+}
+
 std::string TargetConnection::describe_state() const {
-  const bool has_error = !stream_ && !last_error_.is_ok();
-  return fmt::format("{} at {}: {}", target_name_, address_,
-                     has_error ? last_error_.get_message() : "no reply");
+  return fmt::format("{} at {}: {}", target_name_, address_, describe_failure());
 }
 
 void TargetConnection::add_replica(uint64_t incarnation) {
@@ -94,6 +97,7 @@ void TargetConnection::start_dialing() {
 
 Task<> TargetConnection::dial() {
   Environment& environment = pool_.get_environment();
+  FailureStreak failures;
   for (Duration timeout = kMinimumConnectTimeout; needs_stream(); ++failure_count_) {
     const Duration delay = kReconnectDelays[std::min<size_t>(failure_count_, kReconnectDelays.size() - 1)];
     // Also suspends for a delay of zero: the caller may be in the middle of a group update.
@@ -111,7 +115,8 @@ Task<> TargetConnection::dial() {
         timeout = std::min(2 * timeout, kMaximumConnectTimeout);
       failure_count_ = 0;  // The attempt itself was the delay.
     }
-    if (last_error_.get_code() == ErrorCode::kPermissionDenied && failure_count_ <= 1) {
+    if (failures.record_failure(environment.get_time()) ||
+        (last_error_.get_code() == ErrorCode::kPermissionDenied && failure_count_ <= 1)) {
       spdlog::warn("cannot connect to {}", describe_state());
     }
   }

@@ -93,6 +93,7 @@ class TargetConnection final : public TaggedHook<BusyConnectionTag>,
   // Whether it is down, or has left calls unanswered for half a second.
   bool is_stalled() const;
   bool is_unreachable() const;
+  std::string_view describe_failure() const;
   // For how many ticks an open connection has left calls unanswered.
   int get_silent_tick_count() const { return stream_ ? silent_tick_count_ : 0; }
   // The second call replaces the connection unless the target has sent anything since the first.

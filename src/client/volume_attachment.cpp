@@ -97,6 +97,7 @@ class VolumeAttachment::Io {
       metrics_.transferred_bytes += size_bytes_;
     } else {
       ++metrics_.error_count;
+      attachment_.load_meter_.record_failure(status);
     }
     return status;
   }

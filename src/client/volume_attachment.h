@@ -4,6 +4,7 @@
 
 #include "client/client_node.h"
 #include "client/group_channel.h"
+#include "client/load_meter.h"
 #include "client/node_services.h"
 #include "client/rate_limiter.h"
 #include "protocol/control_channel.h"
@@ -39,6 +40,7 @@ class VolumeAttachment final : public Attachment {
   Task<Status> detach() override;
 
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
+  LoadMeter& get_load_meter() { return load_meter_; }
   // Ignores a state that is not newer.
   void update_state(const pb::VolumeState& state);
   // See LimitShare. It also applies to the IO that waits for the limits.
@@ -91,6 +93,7 @@ class VolumeAttachment final : public Attachment {
   uint32_t limit_share_count_ = 1;
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
+  LoadMeter load_meter_;
   Semaphore chunk_window_;
   WaitQueue fence_notification_;
   WaitQueue throttled_io_{environment_};  // Notified by a fence and by a new limit share.

@@ -28,6 +28,14 @@ inline Status check_metadata_owner(const std::string& owner_id, const std::strin
                     owner_id, cluster_id);
 }
 
+struct StoreFault {
+  enum class Kind : uint8_t { kDiskFull, kQuotaExceeded, kFailed, kMemberDown };
+
+  Kind kind{};
+  std::string subject;  // The URL of a member that is down.
+  std::string message;
+};
+
 // Durable key-value storage and leader election: SQLite, etcd or the simulator. The manager runs one call at
 // a time, apart from wait_until_deposed(). Any call may be cancelled.
 class MetadataStore {
@@ -50,6 +58,8 @@ class MetadataStore {
   // that. A long list spans several transactions, so after an error or a crash any prefix may have been
   // applied. Keys are distinct. After an error the manager must step down and acquire leadership again.
   virtual Task<Status> commit(std::vector<Mutation> mutations) = 0;
+  // What keeps this manager from writing, and the members of a replicated store that do not work.
+  virtual std::vector<StoreFault> list_faults() const { return {}; }
   // Describes each configured member of a replicated store that does not belong with the others.
   virtual std::vector<std::string> list_foreign_members() const { return {}; }
   // Has a value while writes take long enough to delay a failover.

@@ -6,13 +6,13 @@
 #include "manager/authorization.h"
 #include "manager/groups/group_reconciler.h"
 #include "manager/groups/unrecorded_epochs.h"
-#include "manager/health/cluster_status.h"
 #include "manager/health/slow_drive_detector.h"
 #include "manager/health/target_registry.h"
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
 #include "manager/query_pacer.h"
+#include "manager/status/status_service.h"
 #include "manager/target_set.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
@@ -96,18 +96,27 @@ class Leader final : public TermHandler {
   bool is_revoked(const PeerIdentity& peer) const override {
     return state_.revoked_serials->contains(peer.certificate_serial);
   }
+  void record_revoked_peer(const PeerIdentity& peer) override {
+    status_.get_observations().record_revoked_peer(peer);
+  }
 
   Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                         ReplyCallback callback) override {
     if (message.has_register_shard()) {
       if (state_.shards.contains(id)) volumes_.restart_repairs(id);
-      return targets_.register_shard(id, peer.name, message.register_shard());
+      Status status = targets_.register_shard(id, peer.name, message.register_shard());
+      if (status.get_code() == ErrorCode::kAlreadyExists)
+        status_.get_observations().record_duplicate_target(peer, message.register_shard().address());
+      status_.record_message(id, message);
+      return status;
     }
     if (message.has_register_node()) {
       TWINBLOCK_RETURN_IF_ERROR(attachments_.register_node(id, peer, message.register_node()));
       state_.nodes.at(id).protocol_version = context_.sessions.get_protocol_version(id);
+      status_.record_message(id, message);
       return {};
     }
+    status_.record_message(id, message);
     // Messages that precede the registration were meant for an earlier term.
     if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {
       handle_shard_message(shard->second, message);
@@ -139,7 +148,7 @@ class Leader final : public TermHandler {
   }
 
   void collect_metrics(MetricsSink& sink) const override {
-    collect_cluster_metrics(state_, sink);
+    status_.collect_metrics(sink);
     sink.add_histogram("twinblock_manager_commit_seconds", "Latency of metadata commits in this term.", {},
                        commit_latencies_);
     sink.add_counter("twinblock_manager_committed_records_total", "Metadata records written in this term.",
@@ -169,6 +178,7 @@ class Leader final : public TermHandler {
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
       if (tick % 10 == 0) detector_.check_drives();
+      if (tick % 10 == 5) status_.run_tick();
       if (!state_.quorum.is_metadata_verified) continue;
       if (tick % (kLatencyWindow / kTickInterval) == 0) slow_drives_.close_window();
       if (tick % 2 == 0) maintenance_.start_moves();
@@ -364,28 +374,16 @@ class Leader final : public TermHandler {
     }
   }
 
-  pb::AdminReply get_health() const {
+  pb::AdminReply get_health() {
     pb::AdminReply reply;
-    *reply.mutable_status() = build_health_summary(state_);
+    *reply.mutable_status() = status_.build_health_summary();
     return reply;
   }
 
-  pb::AdminReply get_status() const {
+  pb::AdminReply get_status() {
     pb::AdminReply reply;
-    *reply.mutable_status() = build_cluster_status(state_);
-    reply.mutable_status()->set_pending_move_count(maintenance_.count_pending_moves());
+    *reply.mutable_status() = status_.build_status();
     reply.mutable_status()->set_target_set_id(build_target_set().compute_id());
-    add_unknown_volume_problem(state_, *reply.mutable_status());
-    if (const auto description = context_.store.describe_slow_writes()) {
-      pb::Problem& problem = *reply.mutable_status()->add_problems();
-      problem.set_description(*description);
-      problem.set_action("check the drives and the network of the etcd members");
-    }
-    for (const std::string& description : context_.store.list_foreign_members()) {
-      pb::Problem& problem = *reply.mutable_status()->add_problems();
-      problem.set_description(description + ", and is not used");
-      problem.set_action("stop it, and add it again with `twinblock cluster replace-etcd-member`");
-    }
     return reply;
   }
 
@@ -482,6 +480,7 @@ class Leader final : public TermHandler {
   VolumeService volume_service_{state_, placement_, attachments_, volumes_, outbox_};
   WitnessService witnesses_{state_, detector_, drives_, outbox_};
   MaintenanceService maintenance_{state_, placement_, detector_};
+  mutable StatusService status_{state_, context_.store, maintenance_};  // Queries update its caches.
 
   WaitQueue registration_end_{context_.environment};
   WaitQueue admission_{context_.environment};

@@ -3,11 +3,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/version.h"
 #include "io/task_scope.h"
 #include "manager/authorization.h"
 #include "manager/leader.h"
 #include "manager/metadata/metadata_adoption.h"
 #include "manager/metadata/metadata_recovery.h"
+#include "manager/status/manager_problems.h"
 
 namespace twinblock::manager {
 namespace {
@@ -79,6 +81,8 @@ class ManagerServer final : public Manager, private SessionTable {
     sink.add_gauge("twinblock_manager_leader", "1 if this manager leads.", {}, is_leader() ? 1 : 0);
     sink.add_gauge("twinblock_manager_metadata_stale", "1 if the metadata has to be recovered.", {},
                    handler_ && !is_leader() ? 1 : 0);
+    sink.add_gauge("twinblock_manager_store_failing", "1 if this manager cannot write the metadata.", {},
+                   find_store_problem(store_, options_.manager_name) ? 1 : 0);
     sink.add_gauge("twinblock_manager_term", "The term of this manager, or 0 on a standby.", {},
                    static_cast<double>(term_));
     sink.add_gauge("twinblock_manager_sessions", "Open control connections.", {},
@@ -225,6 +229,7 @@ class ManagerServer final : public Manager, private SessionTable {
 
   Status check_revocation(const PeerIdentity& peer) const {
     if (!handler_ || !handler_->is_revoked(peer)) return {};
+    handler_->record_revoked_peer(peer);
     return make_error(ErrorCode::kPermissionDenied, "credential {} has been revoked", format_principal(peer));
   }
 
@@ -250,8 +255,11 @@ class ManagerServer final : public Manager, private SessionTable {
     // The peer sends it again when it learns of the current term, unless the call has failed meanwhile.
     if (message.request_term() != 0 && message.request_term() != term_) return {};
     if (message.has_ping()) {
-      add_command_sequence(message);
-      send(session.id, message);
+      pb::ControlMessage answer;
+      answer.mutable_ping();
+      add_command_sequence(answer);
+      add_store_problem(answer);
+      send(session.id, answer);
     }
     ReplyCallback callback = make_reply_callback(session.id, message.request_id());
     if (message.has_admin_request()) {
@@ -294,6 +302,11 @@ class ManagerServer final : public Manager, private SessionTable {
     if (handler_) message.set_command_sequence(handler_->get_command_sequence());
   }
 
+  void add_store_problem(pb::ControlMessage& message) const {
+    if (const auto problem = find_store_problem(store_, options_.manager_name))
+      *message.mutable_store_problem() = *problem;
+  }
+
   ReplyCallback make_reply_callback(SessionId id, uint64_t request_id) {
     if (request_id == 0) return [](const pb::ControlMessage& /*reply*/) {};
     return [this, id, request_id](pb::ControlMessage reply) {
@@ -318,7 +331,10 @@ class ManagerServer final : public Manager, private SessionTable {
     if (!status.is_ok()) {
       record_audit_event(peer, request, status);
     } else if (!handler_) {
-      status = make_error(ErrorCode::kNotLeader, "manager {} is not the leader", options_.manager_name);
+      const auto problem = find_store_problem(store_, options_.manager_name);
+      status = problem
+                   ? make_error(ErrorCode::kNotLeader, "{}; {}", problem->description(), problem->action())
+                   : make_error(ErrorCode::kNotLeader, "manager {} is not the leader", options_.manager_name);
     }
     if (!status.is_ok()) return callback(make_error_reply(status));
     if (!is_query(request)) {
@@ -333,6 +349,9 @@ class ManagerServer final : public Manager, private SessionTable {
   void send_leadership(SessionId id) {
     pb::ControlMessage message;
     add_command_sequence(message);
+    add_store_problem(message);
+    message.mutable_leadership()->set_version(get_version());
+    message.mutable_leadership()->set_process_id(process_id_);
     message.mutable_leadership()->set_term(handler_ ? term_ : 0);
     message.mutable_leadership()->set_protocol_version(get_protocol_version(id));
     message.mutable_leadership()->set_feature_level(to_integer(feature_level_));
@@ -453,6 +472,7 @@ class ManagerServer final : public Manager, private SessionTable {
   MetadataStore& store_;
   ManagerOptions options_;
   TimePoint start_time_ = environment_.get_time();
+  uint64_t process_id_ = environment_.get_random()();
   std::unique_ptr<Listener> listener_;
   uint64_t last_session_id_ = 0;
   ConnectionBudget connection_budget_{environment_};

@@ -33,6 +33,8 @@ class TermHandler {
   // See ControlMessage.command_sequence.
   virtual uint64_t get_command_sequence() const { return 0; }
   virtual bool is_revoked(const PeerIdentity& peer) const = 0;
+  // The peer has been refused because is_revoked().
+  virtual void record_revoked_peer(const PeerIdentity& /*peer*/) {}
   // The peer's role may send this kind of message. An error closes the session.
   virtual Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                                 ReplyCallback callback) = 0;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/failure_streak.h"
+#include "base/version.h"
 #include "io/task_scope.h"
 #include "protocol/byte_patch.h"
 
@@ -41,7 +43,15 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   uint32_t get_protocol_version() const { return protocol_version_; }
   const Status& get_last_error() const { return last_error_; }
   std::string describe_state() const {
+    if (channel_ && report_.has_store_problem()) return report_.store_problem().description();
     return fmt::format("{}: {}", address_, channel_ ? "not the leader" : last_error_.get_message());
+  }
+  pb::ManagerLink make_report() const {
+    pb::ManagerLink report = report_;
+    report.set_address(address_);
+    if (!channel_) report.clear_store_problem();
+    if (failures_.is_persistent()) report.set_error_message(last_failure_message_);
+    return report;
   }
 
   void close_if_revoked() {
@@ -81,6 +91,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       } else {
         co_await run_session(std::move(*stream));
       }
+      record_failure(last_error_.get_message());
       owner_.fail_calls_if_refused();
       co_await sleep_for(environment, environment.get_random().add_jitter(backoff_));
     }
@@ -93,15 +104,52 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
     ControlChannel::Handler& handler = *this;
     channel_ = std::make_unique<ControlChannel>(owner_.environment_, std::move(stream), handler);
     send_hello();
-    pb::ControlMessage ping;
-    ping.mutable_ping();
     while (channel_) {
       if (co_await closure_.wait(owner_.environment_.get_time() + kPingInterval)) continue;
-      ++unanswered_ping_count_;
+      if (++unanswered_ping_count_ > 1) record_failure("pings are not answered");
       close_if_silent(kMaxUnansweredPingCount);
-      send(ping);
+      send_ping();
       // A leader whose term is below one that this peer has followed must hear of that, or it stays ignored.
       if (!owner_.is_connected() && reported_term_ < owner_.highest_term_) send_hello();
+    }
+  }
+
+  void send_ping() {
+    pb::ControlMessage ping;
+    ping.mutable_ping();
+    // A manager of release 1.0.0 would send the report back.
+    if (owner_.leader_ == this && owner_.handler_ != nullptr && protocol_version_ > kControlProtocolVersion) {
+      owner_.handler_->fill_report(*ping.mutable_peer_report());
+      if (ping.peer_report().ByteSizeLong() == 0) ping.clear_peer_report();
+    }
+    send(ping);
+  }
+
+  // A command prints the error of its call instead.
+  void record_failure(std::string_view message) {
+    last_failure_message_ = message;
+    if (failures_.record_failure(owner_.environment_.get_time()) && owner_.handler_ != nullptr) {
+      spdlog::warn("cannot reach the manager at {}{}: {}", address_,
+                   owner_.is_connected() ? "" : ", or any other that leads", message);
+    }
+  }
+
+  void record_answer(const pb::ControlMessage& message) {
+    // A manager answers the Hello of a peer that it then refuses, so only a ping proves success.
+    if (message.has_ping()) failures_.record_success();
+    report_.clear_store_problem();
+    if (message.has_store_problem()) *report_.mutable_store_problem() = message.store_problem();
+    if (message.has_leadership()) {
+      const pb::Leadership& leadership = message.leadership();
+      report_.set_manager_name(channel_->get_peer().name);
+      report_.set_version(leadership.version().empty() ? kUnreportedVersion : leadership.version());
+      if (report_.process_id() != leadership.process_id()) failures_.record_success();
+      report_.set_process_id(leadership.process_id());
+    } else if (owner_.is_connected()) {
+      leaderless_pings_.record_success();
+    } else if (leaderless_pings_.record_failure(owner_.environment_.get_time()) &&
+               owner_.handler_ != nullptr) {
+      spdlog::warn("no leading manager is reachable ({})", owner_.describe_links());
     }
   }
 
@@ -115,6 +163,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       return;
     }
     if (message.has_leadership()) protocol_version_ = message.leadership().protocol_version();
+    if (message.has_leadership() || message.has_ping()) record_answer(message);
     if (message.has_ping()) backoff_ = kMinimumBackoff;
     if (message.has_target_update() && !expand_volume_patches(*message.mutable_target_update())) {
       spdlog::error("manager {} sent a volume state patch that does not match its base", address_);
@@ -146,6 +195,10 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   ManagerConnection& owner_;
   std::string address_;
   Status last_error_{ErrorCode::kUnavailable, "no answer"};
+  pb::ManagerLink report_;
+  FailureStreak failures_;
+  FailureStreak leaderless_pings_;
+  std::string last_failure_message_;
   Duration backoff_ = kMinimumBackoff;
   uint32_t protocol_version_ = 0;  // Of the last session.
   int unanswered_ping_count_ = 0;
@@ -290,6 +343,13 @@ std::vector<std::string> ManagerConnection::list_outdated_managers() const {
     if (link->get_protocol_version() < kMaxControlProtocolVersion) addresses.push_back(link->get_address());
   }
   return addresses;
+}
+
+std::vector<pb::ManagerLink> ManagerConnection::list_links() const {
+  std::vector<pb::ManagerLink> reports;
+  reports.reserve(links_.size());
+  for (const auto& link : links_) reports.push_back(link->make_report());
+  return reports;
 }
 
 std::string ManagerConnection::describe_links() const {

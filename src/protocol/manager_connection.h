@@ -34,6 +34,8 @@ class ManagerConnection {
     virtual void on_feature_level(FeatureLevel /*level*/) {}
     // A message that is not the reply to a call.
     virtual void on_leader_message(pb::ControlMessage& /*message*/) {}
+    // Called every second while there is a leader. The report goes with the ping.
+    virtual void fill_report(pb::PeerReport& /*report*/) {}
   };
 
   // `handler` may be null.
@@ -48,6 +50,8 @@ class ManagerConnection {
   uint32_t get_leader_protocol_version() const { return leader_protocol_version_; }
   // The addresses of the managers that lack kMaxControlProtocolVersion, or have never answered.
   std::vector<std::string> list_outdated_managers() const;
+  // The state of the connection to each configured manager.
+  std::vector<pb::ManagerLink> list_links() const;
   // When the leader last sent anything, or the time of construction. Pings are answered every second.
   TimePoint get_last_contact_time() const { return last_contact_time_; }
   // For a registration. The handler has received all revocations up to it.

@@ -73,6 +73,7 @@ struct StoreStatistics {
   Duration total_commit_time{};
   std::optional<TimePoint> oldest_drive_io_start;  // Of the outstanding drive operations.
   Status failure;
+  bool is_file_system_full = false;  // A sparse file needs to grow, and its last attempt has failed.
 };
 
 class BlockStore {

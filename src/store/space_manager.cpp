@@ -45,6 +45,11 @@ bool SpaceManager::has_free_space(const SpaceRequest& request) const {
       request, state_.log.count_required_zones(request.entry_count, request.data_block_count));
 }
 
+bool SpaceManager::is_file_system_full() const {
+  constexpr SpaceRequest kLargeWrite{SpaceClass::kData, 1, 256};
+  return state_.zones.is_backing_exhausted() && !has_free_space(kLargeWrite);
+}
+
 bool SpaceManager::is_tail_above(uint64_t limit_factor, uint64_t slack_bytes) const {
   return state_.log.get_tail_bytes() > limit_factor * tail_limit_bytes_ + slack_bytes ||
          state_.map.get_active_changes().write_count > limit_factor * write_count_limit_;

@@ -22,6 +22,8 @@ class SpaceManager {
   Task<Status> wait_for_checkpoint();
   // Call after appending to the log.
   void notify_append();
+  // See StoreStatistics.
+  bool is_file_system_full() const;
 
  private:
   bool has_free_space(const SpaceRequest& request) const;

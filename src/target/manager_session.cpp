@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/version.h"
 #include "protocol/volume_descriptor.h"
 #include "target/replica.h"
 
@@ -73,6 +74,8 @@ void ManagerSession::send_registration() {
   pb::ControlMessage message;
   pb::RegisterShard& registration = *message.mutable_register_shard();
   *registration.mutable_revocation_cursor() = connection_->get_revocation_cursor();
+  message.mutable_peer_report()->set_version(get_version());
+  add_manager_links(*message.mutable_peer_report());
   registration.set_incarnation(options.incarnation);
   registration.set_shard_index(options.shard_index);
   registration.set_shard_count(options.shard_count);
@@ -108,6 +111,17 @@ void ManagerSession::send_registration() {
 
 void ManagerSession::on_leader_message(pb::ControlMessage& message) {
   if (message.has_target_update()) apply_update(message.target_update());
+}
+
+void ManagerSession::add_manager_links(pb::PeerReport& report) const {
+  if (shard_.options.shard_index != 0) return;
+  for (pb::ManagerLink& link : connection_->list_links()) *report.add_manager_links() = std::move(link);
+}
+
+void ManagerSession::fill_report(pb::PeerReport& report) {
+  add_manager_links(report);
+  shard_.agent.copy_client->add_link_failures(report);
+  shard_.agent.repair_client->add_link_failures(report);
 }
 
 Task<> ManagerSession::send_heartbeats() {

@@ -51,6 +51,8 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   }
   void on_leader_connected() override { send_registration(); }
   void on_leader_message(pb::ControlMessage& message) override;
+  void fill_report(pb::PeerReport& report) override;
+  void add_manager_links(pb::PeerReport& report) const;
   Task<> send_heartbeats();
   void send_heartbeat();
   void send_pending_result();

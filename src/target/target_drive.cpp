@@ -308,6 +308,7 @@ pb::DriveReport TargetDrive::make_report() const {
   const StoreStatistics statistics = store_->get_statistics();
   report.set_capacity_bytes(statistics.capacity_bytes);
   report.set_used_bytes(statistics.used_bytes);
+  report.set_is_file_system_full(statistics.is_file_system_full);
   report.set_commit_sequence(statistics.commit_sequence);
   if (final_commit_sequence_) report.set_final_commit_sequence(*final_commit_sequence_);
   report.set_traffic_bytes_per_second(traffic_bytes_per_second_);

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from frontend_support import connect_nbd
+from harness.machine import wait_until
 
 
 @pytest.fixture
@@ -45,3 +46,18 @@ def test_rebuild_between_targets_that_never_connected(hosts_file, cluster):
     hosts_file.write_text(host_entries)
     cluster.verify_volume("data")
     assert connect_nbd(cluster.serve("data").get_uri()).pread(len(expected), 0) == expected
+
+
+def test_status_names_a_failed_lookup(hosts_file, start_cluster):
+    cluster = start_cluster(targets=2)
+    hosts_file.write_text(f"{cluster.get_host('target-1')} target-1.test\n")
+    cluster.kill("target-1")
+    path = cluster.directory / "target-1/config.toml"
+    path.write_text('advertised_host = "target-1.test"\n' + path.read_text())
+    cluster.start()
+    cluster.create_volume("data", size="4M")
+    hosts_file.write_text("")
+    handle = connect_nbd(cluster.serve("data").get_uri())
+    handle.aio_pwrite(b"d" * 4096, 0)
+    wait_until(lambda: cluster.get_target_status("target-1")["cause"] == "dns_failure", "the DNS failure")
+    assert [problem["cause"] for problem in cluster.get_status()["problems"]] == ["dns_failure"]

@@ -7,6 +7,12 @@ bool share_rack(const Drive& first, const Drive& second) {
   return first.target == second.target || (!rack.empty() && rack == second.target->stored->rack());
 }
 
+bool shares_rack_with_mirror(const Group& group, const Drive& drive) {
+  return std::ranges::any_of(group.allocations, [&](const Group::DriveAllocation& allocation) {
+    return allocation.drive != &drive && share_rack(*allocation.drive, drive);
+  });
+}
+
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {
   const auto is_blocked = [&](const Target& source, const Target& destination) {
     const auto peer = source.blocked_peers_until.find(destination.get_name());

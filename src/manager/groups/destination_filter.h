@@ -11,6 +11,7 @@ using DriveList = std::vector<Drive*>;
 
 // An unlabelled target is a rack of its own.
 bool share_rack(const Drive& first, const Drive& second);
+bool shares_rack_with_mirror(const Group& group, const Drive& drive);
 // Whether `drive` is on another target than all `members`, and their recovery agents can reach each other.
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now);
 

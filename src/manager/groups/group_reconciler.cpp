@@ -66,15 +66,6 @@ bool has_lost_replica(const Group& group) {
   });
 }
 
-// R6: it is in a planned stop, has not failed, is not being drained, and its target has not restarted without
-// it.
-bool is_expected_back(const Drive& drive) {
-  if (drive.stored->is_draining() || drive.report.health() == pb::DRIVE_HEALTH_FAILED) return false;
-  return drive.stored->is_stopping() && std::ranges::all_of(drive.target->shards, [&](const auto& entry) {
-           return entry.second->incarnation == drive.stored->incarnation();
-         });
-}
-
 // Fewer than half of the targets have stayed up during the last minute.
 bool is_cold_start(const ClusterState& state) {
   const size_t stable_count = std::ranges::count_if(state.targets, [&](const auto& entry) {
@@ -173,6 +164,20 @@ std::string describe_record(const pb::GroupRecord& record) {
 }
 
 }  // namespace
+
+bool is_expected_back(const Drive& drive) {
+  if (drive.stored->is_draining() || drive.report.health() == pb::DRIVE_HEALTH_FAILED) return false;
+  return drive.stored->is_stopping() && std::ranges::all_of(drive.target->shards, [&](const auto& entry) {
+           return entry.second->incarnation == drive.stored->incarnation();
+         });
+}
+
+bool awaits_stopped_original(const Group& group) {
+  return std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
+    return assignment.replica == nullptr && assignment.stored->was_in_sync() &&
+           is_expected_back(*assignment.drive);
+  });
+}
 
 void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
                                         const std::function<void(Group&, ReplicaAssignment&)>& visit) {
@@ -472,7 +477,6 @@ void GroupReconciler::start_confirmation_timer(const Group& group, ReplicaAssign
 
 void GroupReconciler::permit_copies(Group& group) {
   std::vector<ReplicaAssignment*> syncing_assignments;
-  bool is_original_stopping = false;
   for (ReplicaAssignment& assignment : group.assignments) {
     if (must_stop_copy(group, assignment)) {
       // A permission ends with its epoch.
@@ -481,8 +485,6 @@ void GroupReconciler::permit_copies(Group& group) {
     }
     if (assignment.is_running() && !is_in_sync(*assignment.replica) && !is_copy_blocked(group, assignment))
       syncing_assignments.push_back(&assignment);
-    is_original_stopping |= assignment.replica == nullptr && assignment.stored->was_in_sync() &&
-                            is_expected_back(*assignment.drive);
   }
   const int copy_count = group.count_running_copies();
   if (syncing_assignments.empty() || copy_count == 0) return;
@@ -497,7 +499,7 @@ void GroupReconciler::permit_copies(Group& group) {
   if (syncing_assignments.size() > missing_count) syncing_assignments.resize(missing_count);
   for (ReplicaAssignment* assignment : syncing_assignments) {
     if (!assignment->stored->was_in_sync() && group.stored->move_source == nullptr) {
-      if (is_original_stopping) {
+      if (awaits_stopped_original(group)) {
         // No event of this group shows that the target has returned without the drive.
         state_.wake_group_at(group, std::chrono::floor<std::chrono::seconds>(state_.get_time()) + 1s);
         continue;

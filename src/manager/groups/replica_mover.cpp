@@ -16,12 +16,6 @@ constexpr double kMinFillTolerance = 0.02;
 // Bounds the time of one call.
 constexpr size_t kMaxFillingSourceCount = 32;
 
-bool shares_rack_with_mirror(const Group& group, const Drive& drive) {
-  return std::ranges::any_of(group.allocations, [&](const Group::DriveAllocation& allocation) {
-    return allocation.drive != &drive && share_rack(*allocation.drive, drive);
-  });
-}
-
 uint32_t count_running_moves(const Drive& source) {
   return std::ranges::count_if(
       source.groups, [&](const auto& entry) { return entry.second->stored->move_source == &source; });

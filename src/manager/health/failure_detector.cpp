@@ -4,7 +4,6 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_load.h"
-#include "manager/health/link_problems.h"
 
 namespace twinblock::manager {
 namespace {
@@ -52,6 +51,19 @@ Duration get_backoff(uint32_t exponent) {
 }
 
 }  // namespace
+
+const char* describe_eviction_cause(pb::EvictionCause cause) {
+  switch (cause) {
+    case pb::EVICTION_CAUSE_SLOW_SHARD:
+      return "its target answers far more slowly than its peers";
+    case pb::EVICTION_CAUSE_SLOW_FOR_NODES:
+      return "most of its nodes measure it as far slower than its mirrors";
+    case pb::EVICTION_CAUSE_UNREACHABLE:
+      return "nodes or other targets could not reach its target";
+    default:
+      return "its commits or reads take far longer than those of its peers";
+  }
+}
 
 FailureDetector::FailureDetector(ClusterState& state, Duration startup_timeout)
     : state_(state), start_time_(state.get_time()), startup_deadline_(start_time_ + startup_timeout) {

@@ -57,4 +57,6 @@ class FailureDetector {
   std::map<std::pair<std::string, std::string>, std::pair<TimePoint, TimePoint>> agent_reports_;
 };
 
+const char* describe_eviction_cause(pb::EvictionCause cause);
+
 }  // namespace twinblock::manager

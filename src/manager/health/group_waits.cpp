@@ -71,12 +71,14 @@ std::set<std::string> list_awaited_targets(pb::WaitCause cause, const Group& gro
 
 pb::Problem describe_wait(pb::WaitCause cause, std::span<const Group* const> groups) {
   pb::Problem problem;
+  problem.set_cause(pb::PROBLEM_CAUSE_GROUPS_UNAVAILABLE);
   problem.set_wait_cause(cause);
   std::set<std::string> target_names;
   for (const Group* group : groups) {
     target_names.merge(list_awaited_targets(cause, *group));
     if (problem.group_ids_size() < kMaxListedGroupCount) problem.add_group_ids(to_integer(group->get_id()));
   }
+  problem.mutable_targets()->Add(target_names.begin(), target_names.end());
   const WaitText text = get_wait_text(cause);
   problem.set_description(fmt::format("{} groups {}", groups.size(), text.description));
   if (cause == pb::WAIT_CAUSE_NO_CURRENT_COPY && std::ranges::any_of(groups, &Group::is_epoch_disputed))

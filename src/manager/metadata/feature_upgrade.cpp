@@ -52,6 +52,7 @@ std::optional<pb::Problem> find_upgrade_problem(const ClusterState& state) {
   if (!is_upgrading(state)) return std::nullopt;
   const std::set<std::string> names = list_outdated_processes(state);
   pb::Problem problem;
+  problem.set_cause(pb::PROBLEM_CAUSE_UPGRADE_INCOMPLETE);
   problem.set_description(
       "the cluster is at feature level 1, with the guarantees of release 1.0.0: a restored drive, a damaged "
       "last commit or old metadata can return old data, and block data may be unencrypted");

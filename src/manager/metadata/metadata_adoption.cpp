@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/synchronization.h"
+#include "protocol/problem.h"
 
 namespace twinblock::manager {
 namespace {
@@ -84,9 +85,9 @@ class MetadataAdoption final : public TermHandler {
     pb::ControlMessage reply;
     pb::ClusterStatus& status = *reply.mutable_admin_reply()->mutable_status();
     status.set_health("unavailable");
-    pb::Problem& problem = *status.add_problems();
-    problem.set_description(describe_refusal());
-    problem.set_action(std::string(kRemedy));
+    *status.add_problems() =
+        make_problem(pb::PROBLEM_CAUSE_METADATA_UNUSABLE, describe_refusal(), std::string(kRemedy));
+    summarize_problems(status);
     return reply;
   }
 

@@ -8,6 +8,7 @@
 #include "manager/metadata/metadata_builder.h"
 #include "manager/metadata/recovery_evidence.h"
 #include "manager/target_set.h"
+#include "protocol/problem.h"
 #include "protocol/volume_id_set.h"
 
 namespace twinblock::manager {
@@ -223,9 +224,9 @@ class MetadataRecovery final : public TermHandler {
     pb::ClusterStatus& status = *reply.mutable_admin_reply()->mutable_status();
     status.set_health("unavailable");
     status.set_target_set_id(build_target_set().compute_id());
-    pb::Problem& problem = *status.add_problems();
-    problem.set_description(std::string(kRefusal));
-    problem.set_action(std::string(kRemedy));
+    *status.add_problems() =
+        make_problem(pb::PROBLEM_CAUSE_METADATA_UNUSABLE, std::string(kRefusal), std::string(kRemedy));
+    summarize_problems(status);
     std::map<std::string, pb::TargetStatus> targets;
     for (const auto& [id, shard] : shards_) {
       for (const pb::DriveInventory& inventory : shard.registration.drives()) {

@@ -316,6 +316,7 @@ std::optional<pb::Problem> find_quorum_problem(const ClusterState& state) {
   if (state.quorum.is_metadata_verified && has_both_majorities(state, can_vote)) return std::nullopt;
   std::set<std::string> absent_names = list_absent_voters(state);
   pb::Problem problem;
+  problem.set_cause(pb::PROBLEM_CAUSE_NO_QUORUM);
   if (!state.quorum.is_metadata_verified && has_both_majorities(state, has_evidence)) {
     for (const auto& [name, target] : state.targets) {
       if (may_have_unreported_revision(target)) absent_names.insert(name);

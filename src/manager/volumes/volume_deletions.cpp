@@ -50,15 +50,16 @@ bool has_unknown_volumes(const ClusterState& state) {
                              [](const auto& entry) { return !entry.second.unknown_volume_ids.empty(); });
 }
 
-void add_unknown_volume_problem(const ClusterState& state, pb::ClusterStatus& status) {
+std::optional<pb::Problem> find_unknown_volume_problem(const ClusterState& state) {
   std::set<uint64_t> volume_ids;
   std::set<std::string_view> target_names;
   for (const auto& [id, shard] : state.shards) {
     volume_ids.insert(shard.unknown_volume_ids.begin(), shard.unknown_volume_ids.end());
     if (!shard.unknown_volume_ids.empty()) target_names.insert(shard.target->get_name());
   }
-  if (volume_ids.empty()) return;
-  pb::Problem& problem = *status.add_problems();
+  if (volume_ids.empty()) return std::nullopt;
+  pb::Problem problem;
+  problem.set_cause(pb::PROBLEM_CAUSE_UNKNOWN_VOLUMES);
   problem.set_description(fmt::format(
       "{} volumes on {} are unknown to the metadata; their data and those targets' former replicas are kept",
       volume_ids.size(), format_first_values(target_names, ", ")));
@@ -66,6 +67,7 @@ void add_unknown_volume_problem(const ClusterState& state, pb::ClusterStatus& st
       "restore them with `twinblock cluster recover-metadata`, or free their space with `twinblock "
       "cluster delete-unknown-volumes {}`",
       format_first_values(volume_ids, " ")));
+  return problem;
 }
 
 Result<pb::AdminReply> delete_unknown_volumes(ClusterState& state, Outbox& outbox,

@@ -15,7 +15,7 @@ bool may_have_been_unknown(const pb::StoredCluster& cluster, VolumeId id);
 void record_unknown_volume(pb::StoredCluster& cluster, VolumeId id);
 
 bool has_unknown_volumes(const ClusterState& state);
-void add_unknown_volume_problem(const ClusterState& state, pb::ClusterStatus& status);
+std::optional<pb::Problem> find_unknown_volume_problem(const ClusterState& state);
 // Changes nothing unless every id is that of an unknown or a deleted volume.
 Result<pb::AdminReply> delete_unknown_volumes(ClusterState& state, Outbox& outbox,
                                               const pb::DeleteUnknownVolumes& request);

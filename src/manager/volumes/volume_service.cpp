@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "manager/health/cluster_status.h"
 #include "manager/health/group_waits.h"
+#include "manager/status/status_service.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
 #include "protocol/names.h"

@@ -200,8 +200,30 @@ Status EtcdClient::identify_member(size_t index, Duration timeout) {
   return {};
 }
 
-void EtcdClient::identify_members() {
-  for (size_t index = 0; index < clients_.size(); ++index) (void)identify_member(index, kFirstAttemptTimeout);
+std::vector<StoreFault> EtcdClient::check_members() {
+  std::vector<StoreFault> faults;
+  bool is_over_quota = false;
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    std::string error_message;
+    if (const Status status = identify_member(index, kFirstAttemptTimeout + get_timeout_extension());
+        !status.is_ok()) {
+      error_message = status.get_message();
+    } else if (const auto reply =
+                   send_to_member(index, "maintenance/status", json::object(), kFirstAttemptTimeout);
+               reply.is_ok()) {
+      for (const json& error : get_etcd_array(*reply, "/errors")) {
+        const std::string text = get_etcd_string(error, "");
+        const bool is_quota_alarm = text.find("NOSPACE") != std::string::npos;
+        is_over_quota |= is_quota_alarm;
+        if (!is_quota_alarm) error_message = text;
+      }
+    }
+    if (!error_message.empty())
+      faults.push_back({StoreFault::Kind::kMemberDown, endpoints_->get_url(index), error_message});
+  }
+  if (is_over_quota)
+    faults.push_back({StoreFault::Kind::kQuotaExceeded, "", "etcd is over its space quota (alarm NOSPACE)"});
+  return faults;
 }
 
 Status EtcdClient::verify_member(size_t index, Duration timeout) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "config/process_config.h"
+#include "io/metadata_store.h"
 #include "platform/metadata/etcd_certificate.h"
 #include "platform/metadata/etcd_endpoints.h"
 
@@ -51,8 +52,8 @@ class EtcdClient {
   Status retry_call(const std::stop_token& stop,
                     const std::function<Status(Duration timeout)>& attempt) const;
   std::shared_ptr<const EtcdEndpoints> get_endpoints() const { return endpoints_; }
-  // Asks every member for its identity.
-  void identify_members();
+  // Asks every member for its identity and its alarms.
+  std::vector<StoreFault> check_members();
 
   // Sends one request, such as "kv/txn", to the current member. After a failure, whose effect is unknown, the
   // next member that answers becomes the current one. A compacted or future revision fails with kOutOfRange.

@@ -19,9 +19,11 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "base/base64.h"
+#include "base/failure_streak.h"
 #include "io/task_scope.h"
 #include "platform/metadata/etcd_snapshot.h"
 #include "platform/metadata/etcd_worker.h"
@@ -66,7 +68,17 @@ struct Leadership {
   std::atomic<bool> is_abandoned = false;
   std::atomic<bool> is_predecessor_late = false;
   std::atomic<TimePoint> loop_activity_time = Clock::now();
+  std::mutex election_error_mutex;
+  std::string election_error;  // Set while the election keeps failing.
 
+  void set_election_error(std::string_view message) {
+    const std::scoped_lock lock(election_error_mutex);
+    election_error = message;
+  }
+  std::string get_election_error() {
+    const std::scoped_lock lock(election_error_mutex);
+    return election_error;
+  }
   std::string format_sequence(uint64_t count) const { return fmt::format("{} {}", leader_value, count); }
 };
 
@@ -87,8 +99,16 @@ class Election {
 
   Status wait_until_elected(const std::stop_token& stop, Leadership& leadership) {
     TimePoint next_log_time = Clock::now() + kEtcdUnreachableTimeout;
+    FailureStreak failures;
     while (!stop.stop_requested()) {
       const Result<bool> is_elected = poll_leader(leadership);
+      if (is_elected.is_ok()) {
+        failures.record_success();
+      } else {
+        failures.record_failure(Clock::now());
+      }
+      leadership.set_election_error(
+          failures.is_persistent() ? std::string(is_elected.get_status().get_message()) : "");
       if (is_elected.is_ok() && *is_elected) return {};
       if (is_elected.get_code() == ErrorCode::kPermissionDenied) return is_elected.get_status();
       if (is_elected.is_ok()) {
@@ -312,6 +332,7 @@ class EtcdStore final : public MetadataStore {
     term_tasks_.cancel_all();
     TaskScope standby_tasks(environment_);
     const auto leadership = std::make_shared<Leadership>();
+    candidacy_ = leadership;
     standby_tasks.spawn(follow_changes(leadership));
     const std::string candidate = fmt::format("{} {}", candidate_.manager_name, environment_.get_random()());
     const Status status = co_await election_worker_.run_job(
@@ -346,6 +367,15 @@ class EtcdStore final : public MetadataStore {
         std::bind_front(commit_mutations, prefix_, leadership_, std::move(mutations)));
   }
 
+  std::vector<StoreFault> list_faults() const override {
+    std::vector<StoreFault> faults = member_faults_;
+    const std::string error = candidacy_->get_election_error();
+    if (!error.empty() &&
+        std::ranges::count(faults, StoreFault::Kind::kQuotaExceeded, &StoreFault::kind) == 0)
+      faults.push_back({StoreFault::Kind::kFailed, "", error});
+    return faults;
+  }
+
   std::vector<std::string> list_foreign_members() const override {
     return endpoints_->list_foreign_members();
   }
@@ -360,12 +390,20 @@ class EtcdStore final : public MetadataStore {
  private:
   // The other clients contact a member only when they need it.
   Task<> check_members() {
-    const EtcdWorker::Job identify_members = [](EtcdClient& client, const std::stop_token& /*stop*/) {
-      client.identify_members();
+    const auto faults = std::make_shared<std::vector<StoreFault>>();
+    const EtcdWorker::Job find_faults = [faults](EtcdClient& client, const std::stop_token& /*stop*/) {
+      *faults = client.check_members();
       return Status();
     };
     for (std::vector<std::string> logged_descriptions;;) {
-      (void)co_await member_check_worker_.run_job(identify_members);
+      const std::vector<StoreFault> previous_faults = *faults;
+      (void)co_await member_check_worker_.run_job(find_faults);
+      // One late answer is no outage.
+      member_faults_ = *faults;
+      std::erase_if(member_faults_, [&](const StoreFault& fault) {
+        return fault.kind == StoreFault::Kind::kMemberDown &&
+               std::ranges::count(previous_faults, fault.subject, &StoreFault::subject) == 0;
+      });
       const std::vector<std::string> descriptions = list_foreign_members();
       if (std::exchange(logged_descriptions, descriptions) != descriptions) {
         for (const std::string& description : descriptions) spdlog::error("{}, and is not used", description);
@@ -421,6 +459,8 @@ class EtcdStore final : public MetadataStore {
   std::shared_ptr<const EtcdEndpoints> endpoints_;
   std::shared_ptr<const std::atomic<Duration>> write_latency_;
   std::shared_ptr<Leadership> leadership_ = std::make_shared<Leadership>();
+  std::shared_ptr<Leadership> candidacy_ = leadership_;  // Of the last acquire_leadership().
+  std::vector<StoreFault> member_faults_;
   std::shared_ptr<EtcdSnapshot> snapshot_ =
       std::make_shared<EtcdSnapshot>(prefix_);  // Changed by the data worker only.
   EtcdWorker election_worker_;

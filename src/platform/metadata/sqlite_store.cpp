@@ -12,6 +12,8 @@ namespace twinblock {
 namespace {
 
 constexpr int64_t kSchemaVersion = 1;
+// On a nearly full disk, small transactions succeed between the failures.
+constexpr Duration kFaultLifetime = 3s;
 constexpr Duration kRetryInterval = 1s;
 // A backup with the sqlite3 shell may hold a lock briefly.
 constexpr int kBusyTimeoutMs = 5000;
@@ -86,10 +88,21 @@ class SqliteStore final : public MetadataStore {
     co_return co_await run_in_worker([&] { return apply_mutations(mutations); });
   }
 
+  std::vector<StoreFault> list_faults() const override {
+    if (last_failure_.is_ok() || environment_.get_time() - last_failure_time_ > kFaultLifetime) return {};
+    const bool is_full = last_failure_.get_code() == ErrorCode::kNoSpace;
+    return {{is_full ? StoreFault::Kind::kDiskFull : StoreFault::Kind::kFailed, "",
+             std::string(last_failure_.get_message())}};
+  }
+
  private:
   Task<Status> run_in_worker(std::function<Status()> body) {
     Status status;
     co_await environment_.run_blocking([&] { status = run_transaction(body); });
+    if (!status.is_ok()) {
+      last_failure_ = status;
+      last_failure_time_ = environment_.get_time();
+    }
     co_return status;
   }
 
@@ -147,7 +160,10 @@ class SqliteStore final : public MetadataStore {
   }
 
   Status get_error() const {
-    return make_error(ErrorCode::kIoError, "{}: {}", path_, sqlite3_errmsg(database_));
+    const bool is_full =
+        sqlite3_errcode(database_) == SQLITE_FULL || sqlite3_system_errno(database_) == ENOSPC;
+    return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kIoError, "{}: {}", path_,
+                      sqlite3_errmsg(database_));
   }
 
   UringEnvironment& environment_;
@@ -155,6 +171,8 @@ class SqliteStore final : public MetadataStore {
   FileDescriptor lock_file_;
   sqlite3* database_ = nullptr;
   uint64_t term_ = 0;
+  Status last_failure_;
+  TimePoint last_failure_time_;
 };
 
 }  // namespace

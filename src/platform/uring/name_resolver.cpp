@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/address.h"
+
 namespace twinblock {
 namespace {
 
@@ -79,8 +81,9 @@ Task<NameResolver::Resolution> NameResolver::resolve_name(std::string address, T
     };
     const bool is_complete =
         co_await run_on_thread(context_, std::move(look_up), OnCancel::kDetach, deadline);
-    failure =
-        is_complete ? result->get_status() : make_error(ErrorCode::kTimeout, "resolve {}: timeout", address);
+    failure = is_complete
+                  ? result->get_status()
+                  : make_error(ErrorCode::kTimeout, "{} '{}': timeout", kResolutionErrorPrefix, address);
   }
   std::vector<SocketAddress> addresses = entry->get_addresses();
   if (addresses.empty()) co_return failure;

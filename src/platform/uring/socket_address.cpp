@@ -7,6 +7,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/address.h"
+
 namespace twinblock {
 namespace {
 
@@ -46,7 +48,8 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, N
                        .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(host.c_str(), address.c_str() + separator + 1, &hints, &entries)) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve '{}': {}", host, gai_strerror(error));
+    return make_error(ErrorCode::kUnavailable, "{} '{}': {}", kResolutionErrorPrefix, host,
+                      gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(entries, freeaddrinfo);
   std::vector<SocketAddress> addresses;

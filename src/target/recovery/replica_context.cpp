@@ -48,7 +48,9 @@ Task<> ReplicaContext::pace_copy(int64_t cost_bytes) {
 }
 
 Task<> ReplicaContext::wait_before_retry(const Status& error) {
-  spdlog::debug("group {} epoch {}: recovery step failed: {}", group.group_id(), group.epoch(), error);
+  const bool is_persistent = failures.record_failure(agent.environment.get_time());
+  spdlog::log(is_persistent ? spdlog::level::warn : spdlog::level::debug,
+              "group {} epoch {}: recovery step failed: {}", group.group_id(), group.epoch(), error);
   is_out_of_space |= error.get_code() == ErrorCode::kNoSpace;
   co_await sleep_for(agent.environment, agent.environment.get_random().add_jitter(kRetryDelay));
 }

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/failure_streak.h"
 #include "client/mirror_client.h"
 #include "protocol/volume_layout.h"
 #include "store/block_store.h"
@@ -64,6 +65,7 @@ struct ReplicaContext {
   pb::GroupRecord group;
   int replica_index = 0;
   uint32_t copy_priority = 0;
+  FailureStreak failures{};
   bool is_out_of_space = false;        // A step has failed with kNoSpace, and no block data was stored since.
   uint32_t disproved_source_mask = 0;  // See pb::CopyComplete.
   uint32_t rolled_back_source_mask = 0;

@@ -34,13 +34,11 @@ std::string find_undetected_failure(const ClusterConfig& config, const pb::Clust
 }  // namespace
 
 std::string describe_rebuild(const pb::RebuildStatus& rebuild) {
-  const std::string estimate =
-      rebuild.bytes_per_second() == 0
-          ? ""
-          : fmt::format(", {}/s, about {} s left", format_size(rebuild.bytes_per_second()),
-                        rebuild.remaining_seconds());
-  return fmt::format("{} groups, {:.0f}% copied{}", rebuild.group_count(), 100 * rebuild.completed_fraction(),
-                     estimate);
+  std::string text =
+      fmt::format("{} groups, {:.0f}% copied", rebuild.group_count(), 100 * rebuild.completed_fraction());
+  if (rebuild.bytes_per_second() != 0) text += fmt::format(", {}/s", format_size(rebuild.bytes_per_second()));
+  if (rebuild.remaining_seconds() != 0) text += fmt::format(", about {} s left", rebuild.remaining_seconds());
+  return rebuild.reason().empty() ? text : fmt::format("{}; {}", text, rebuild.reason());
 }
 
 std::string describe_health(const pb::ClusterStatus& status) {
@@ -58,7 +56,7 @@ Status wait_for_status(AdminSession& session, const std::string& label, std::opt
   const Environment& environment = session.get_environment();
   const TimePoint deadline = timeout ? environment.get_time() + *timeout : kNoDeadline;
   ProgressBar progress(label);
-  double highest_work_count = 1;
+  double completed_fraction = 0;  // A new leader counts from 0.
   for (Duration interval = kMinPollInterval;;
        interval = std::min(interval + interval / 8, kMaxPollInterval)) {
     const auto status = session.fetch_status(std::max(deadline - environment.get_time(), kMinRequestTimeout));
@@ -72,14 +70,11 @@ Status wait_for_status(AdminSession& session, const std::string& label, std::opt
       return make_error(ErrorCode::kTimeout, "timed out: {}", unmet_condition);
     if (status.is_ok()) {
       const pb::RebuildStatus& rebuild = status->rebuild();
-      const double work_count =
-          status->pending_move_count() + rebuild.group_count() * (1 - rebuild.completed_fraction());
-      highest_work_count = std::max(highest_work_count, work_count);
-      if (rebuild.group_count() != 0) unmet_condition = describe_rebuild(rebuild);
-      progress.update_progress(work_count == 0 ? 0 : 1 - work_count / highest_work_count, unmet_condition);
-    } else {
-      progress.update_progress(0, unmet_condition);
+      completed_fraction = std::max(completed_fraction, rebuild.completed_fraction());
+      if (rebuild.group_count() != 0 || !rebuild.reason().empty())
+        unmet_condition = describe_rebuild(rebuild);
     }
+    progress.update_progress(completed_fraction, unmet_condition);
     session.sleep_for(interval);
   }
 }

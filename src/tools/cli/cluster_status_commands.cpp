@@ -3,6 +3,7 @@
 #include "base/size.h"
 #include "config/local_cluster.h"
 #include "config/process_config.h"
+#include "protocol/problem.h"
 #include "server/admin/admin_json.h"
 #include "tools/cli/cluster_status.h"
 #include "tools/cli/output.h"
@@ -60,6 +61,18 @@ void add_local_processes(const std::vector<LocalProcess>& processes, bool has_le
   }
 }
 
+std::string format_headline(const pb::ClusterStatus& status) {
+  if (status.problems().empty()) return status.health();
+  return fmt::format("{}, {} problem{} (worst: {})", status.health(), status.problem_count(),
+                     status.problem_count() == 1 ? "" : "s", get_severity_name(status.worst_severity()));
+}
+
+std::string format_target_state(const pb::TargetStatus& target) {
+  const std::string cause = get_cause_name(target.cause());
+  if (target.cause() == pb::PROBLEM_CAUSE_NONE || cause == "target_" + target.state()) return target.state();
+  return fmt::format("{} ({})", target.state(), cause);
+}
+
 void print_status_summary(const pb::ClusterStatus& status, const Json& managers) {
   std::vector<std::string> manager_states;
   for (const Json& manager : managers) {
@@ -69,7 +82,7 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
                                                                     : "down"));
   }
   std::vector<std::vector<std::string>> rows = {
-      {"health:", status.health()}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};
+      {"health:", format_headline(status)}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};
   if (!status.leader().empty()) {
     rows.push_back(
         {"capacity:", fmt::format("{} used and {} provisioned of {}, counting every copy",
@@ -92,7 +105,10 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
 
 void print_problems(const pb::ClusterStatus& status) {
   for (const pb::Problem& problem : status.problems()) {
-    print_table({{""}, {"problem:", problem.description()}});
+    print_table({{""},
+                 {"problem:", problem.description()},
+                 {"cause:", fmt::format("{} ({})", get_cause_name(problem.cause()),
+                                        get_severity_name(problem.severity()))}});
     if (problem.volume_count() != 0) {
       const int unlisted_count = static_cast<int>(problem.volume_count()) - problem.volumes_size();
       print_table(
@@ -118,7 +134,7 @@ void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
                       format_size(drive.used_bytes()), format_size(drive.capacity_bytes()), drive.uuid()});
     }
     if (lists_drives) continue;
-    rows.push_back({target.id(), target.state(), target.rack().empty() ? "-" : target.rack(),
+    rows.push_back({target.id(), format_target_state(target), target.rack().empty() ? "-" : target.rack(),
                     fmt::format("{}/{}", std::ranges::count(target.drives(), "up", &pb::DriveStatus::state),
                                 target.drives_size()),
                     format_size(used_bytes), format_size(capacity_bytes)});
@@ -147,11 +163,16 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
     return fetched.get_status();
   } else {
     status.set_health("unavailable");
-    pb::Problem& problem = *status.add_problems();
-    problem.set_description(std::string(fetched.get_status().get_message()));
-    problem.set_action(
-        "Start the managers and read their logs. Attached volumes keep working until a target fails.");
+    for (const pb::ManagerLink& link : session.get_connection().list_links()) {
+      if (link.has_store_problem()) *status.add_problems() = link.store_problem();
+    }
+    if (status.problems().empty()) {
+      *status.add_problems() = make_problem(
+          pb::PROBLEM_CAUSE_NO_LEADER, std::string(fetched.get_status().get_message()),
+          "Start the managers and read their logs. Attached volumes keep working until a target fails.");
+    }
   }
+  summarize_problems(status);
   status.mutable_rebuild();
   // target-2 goes before target-10.
   std::ranges::sort(*status.mutable_targets(),
@@ -170,6 +191,11 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
     }
   } else {
     add_local_processes(processes, fetched.is_ok(), output);
+  }
+  for (Json& manager : output["managers"]) {
+    const auto entry = std::ranges::find(status.managers(), manager.value("id", ""), &pb::ManagerStatus::id);
+    manager["version"] = entry == status.managers().end() ? "" : entry->version();
+    if (entry != status.managers().end() && entry->state() == "down") manager["state"] = "down";
   }
   if (global.is_json) {
     print_json(output);

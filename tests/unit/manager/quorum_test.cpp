@@ -710,6 +710,12 @@ TEST_F(QuorumTest, RecoveryKeepsRevocations) {
 }
 
 TEST_F(QuorumTest, FeatureLevelRisesOnceEveryManagerAndTargetIsKnownToBeNew) {
+  const auto get_upgrade_problem = [&] {
+    const pb::ClusterStatus status = get_status();
+    const auto problem =
+        std::ranges::find(status.problems(), pb::PROBLEM_CAUSE_UPGRADE_INCOMPLETE, &pb::Problem::cause);
+    return problem == status.problems().end() ? pb::Problem() : *problem;
+  };
   start_with_one_group(3, 2);
   EXPECT_EQ(get_status().feature_level(), 2);
   crash_manager(0);
@@ -730,12 +736,12 @@ TEST_F(QuorumTest, FeatureLevelRisesOnceEveryManagerAndTargetIsKnownToBeNew) {
   }
   start_manager_process(0);
   simulation.run_for(10s);
-  EXPECT_THAT(get_status().problems(0).description(), HasSubstr("feature level 1"));
-  EXPECT_THAT(get_status().problems(0).action(), HasSubstr("target target-3"));
+  EXPECT_THAT(get_upgrade_problem().description(), HasSubstr("feature level 1"));
+  EXPECT_THAT(get_upgrade_problem().action(), HasSubstr("target target-3"));
   targets[2].start();
   simulation.run_for(10s);
-  EXPECT_THAT(get_status().problems(0).action(), HasSubstr(addresses[1]));
-  EXPECT_THAT(get_status().problems(0).action(), Not(HasSubstr("target")));
+  EXPECT_THAT(get_upgrade_problem().action(), HasSubstr(addresses[1]));
+  EXPECT_THAT(get_upgrade_problem().action(), Not(HasSubstr("target")));
   EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 1);
   start_manager_process(1);
   simulation.run_for(10s);

@@ -1,0 +1,200 @@
+#include "manager/status/group_status.h"
+
+#include <fmt/format.h>
+
+#include "manager/groups/group_reconciler.h"
+#include "manager/groups/replica_trust.h"
+#include "manager/groups/unreadable_blocks.h"
+#include "manager/health/group_waits.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr size_t kMaxListedRangeCount = 8;
+
+// Why a degraded group lacks a copy.
+struct Degradation {
+  pb::ProblemCause cause;
+  pb::RebuildState rebuild_state;
+  const char* description;
+  const char* action;
+};
+
+constexpr Degradation kDegradations[] = {
+    {pb::PROBLEM_CAUSE_GROUPS_UNWRITABLE, pb::REBUILD_STATE_BLOCKED,
+     "have one copy and no second target, so their writes fail", "start or add a target"},
+    {pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET, pb::REBUILD_STATE_BLOCKED,
+     "lack a copy and have no target for it", "start or add a target"},
+    {pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE, pb::REBUILD_STATE_BLOCKED,
+     "lack an in_sync copy, and their rebuild is blocked because no drive has space for it",
+     "bring back the lost target, add drives, or discard or delete data"},
+    {pb::PROBLEM_CAUSE_REBUILD_STALLED, pb::REBUILD_STATE_STALLED,
+     "have a copy that has made no progress for 15 s",
+     "read the error in the log of the receiving targets, and check their drives and their network to the "
+     "mirrors"},
+    {pb::PROBLEM_CAUSE_REBUILD_DEFERRED, pb::REBUILD_STATE_DEFERRED,
+     "lack a copy during a planned stop, and their rebuild is deferred",
+     "start the stopped target, which then copies only the changes, or rebuild now with `twinblock target "
+     "drain`"},
+    {pb::PROBLEM_CAUSE_MANAGER_ISOLATED, pb::REBUILD_STATE_DEFERRED,
+     "lack an in_sync copy, and their rebuild is deferred because the manager lost contact with its peers",
+     "wait: it starts 10 s after contact returns"},
+    {pb::PROBLEM_CAUSE_REBUILDING, pb::REBUILD_STATE_RUNNING, "lack an in_sync copy and are being rebuilt",
+     "wait with `twinblock cluster wait`, and stop no other target"},
+};
+
+// One problem for the groups with torn blocks (R7), and one for the others (R8).
+void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList& problems) {
+  GroupList groups;
+  uint64_t block_count = 0;
+  std::vector<std::string> ranges;
+  NameSet absent_targets;
+  for (const auto& [id, report] : list_unreadable_blocks(state)) {
+    if (report->block_count() == 0 || (report->torn_block_count() > 0) != are_torn) continue;
+    const Group& group = *groups.emplace_back(&state.groups.at(id));
+    block_count += report->block_count();
+    for (const pb::LostRange& range : report->ranges()) {
+      const auto volume = group.volumes.find(VolumeId{range.volume_id()});
+      if (volume == group.volumes.end() || ranges.size() == kMaxListedRangeCount) continue;
+      ranges.push_back(fmt::format("{} bytes at {} of {}", range.size_bytes(), range.offset_bytes(),
+                                   volume->second->get_name()));
+    }
+    for (const ReplicaAssignment& assignment : group.assignments) {
+      if (!assignment.drive->is_reachable() && may_hold_unreadable_blocks(group, assignment))
+        absent_targets.insert(assignment.drive->target->get_name());
+    }
+  }
+  if (groups.empty()) return;
+  std::string action = "list them with `twinblock volume verify`, and ";
+  action += are_torn ? "overwrite them, or accept their previous content with `twinblock cluster "
+                       "confirm-drives --accept-torn-blocks`"
+                     : "restore them from a backup";
+  if (!absent_targets.empty())
+    action = fmt::format("bring back {}, which may repair them; otherwise {}",
+                         fmt::join(absent_targets, ", "), action);
+  problems.add_problem(
+      are_torn ? pb::PROBLEM_CAUSE_TORN_BLOCKS : pb::PROBLEM_CAUSE_LOST_BLOCKS,
+      fmt::format("{} blocks fail reads because {} (first: {})", block_count,
+                  are_torn ? "a write that may have been acknowledged is torn" : "they have no intact copy",
+                  fmt::join(ranges, ", ")),
+      std::move(action), {.targets = absent_targets, .groups = groups});
+}
+
+// Precondition: the group is available.
+pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress& progress,
+                                const Group& group) {
+  const bool is_stalled = progress.is_stalled() && has_permitted_copy(group);
+  if (group.health == Health::kOk)
+    return is_stalled ? pb::PROBLEM_CAUSE_REBUILD_STALLED : pb::PROBLEM_CAUSE_NONE;
+  const pb::GroupRecord& record = group.pending ? *group.pending : group.get_active();
+  const bool is_short =
+      record.phase() == pb::GROUP_PHASE_SERVING && record.replicas_size() < group.get_copy_count();
+  if (is_short && !is_writable(record)) return pb::PROBLEM_CAUSE_GROUPS_UNWRITABLE;
+  if (awaits_stopped_original(group) && !has_permitted_copy(group)) return pb::PROBLEM_CAUSE_REBUILD_DEFERRED;
+  if (is_short) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET;
+  if (is_rebuild_blocked(group)) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE;
+  if (state.is_suspicious() && !has_permitted_copy(group)) return pb::PROBLEM_CAUSE_MANAGER_ISOLATED;
+  return is_stalled ? pb::PROBLEM_CAUSE_REBUILD_STALLED : pb::PROBLEM_CAUSE_REBUILDING;
+}
+
+NameSet list_receiving_targets(const GroupList& groups) {
+  NameSet names;
+  for (const Group* group : groups) {
+    for (const pb::Replica& replica : group->get_active().replicas()) {
+      if (!is_in_sync(replica)) names.insert(replica.target_name());
+    }
+  }
+  return names;
+}
+
+// The first obstacle decides the state. No end can be estimated while there is one.
+void set_obstacle(pb::RebuildStatus& rebuild, pb::RebuildState state, const std::string& reason) {
+  if (!rebuild.reason().empty()) return;
+  rebuild.set_state(state);
+  rebuild.set_reason(reason);
+  rebuild.clear_remaining_seconds();
+}
+
+}  // namespace
+
+void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::ClusterStatus& status,
+                ProblemList& problems) {
+  std::map<pb::WaitCause, GroupList, std::greater<>> waiting_groups;
+  std::map<pb::ProblemCause, GroupList> available_groups;
+  for (const GroupId id : state.incomplete_groups) {
+    const Group& group = state.groups.at(id);
+    if (group.health == Health::kUnavailable) {
+      waiting_groups[get_wait_cause(group)].push_back(&group);
+      status.set_unavailable_group_count(status.unavailable_group_count() + 1);
+    } else {
+      available_groups[classify_group(state, progress, group)].push_back(&group);
+      if (group.health != Health::kOk) status.set_degraded_group_count(status.degraded_group_count() + 1);
+    }
+  }
+  for (const auto& [cause, groups] : waiting_groups)
+    problems.add_problem(describe_wait(cause, groups), {.groups = groups});
+
+  pb::RebuildStatus& rebuild = *status.mutable_rebuild() = progress.get_status();
+  if (rebuild.group_count() > 0 || status.pending_move_count() > 0)
+    rebuild.set_state(pb::REBUILD_STATE_RUNNING);
+  for (const Degradation& degradation : kDegradations) {
+    const GroupList& groups = available_groups[degradation.cause];
+    if (groups.empty()) continue;
+    const std::string description = fmt::format("{} groups {}", groups.size(), degradation.description);
+    problems.add_problem(degradation.cause, description, degradation.action,
+                         {.key = "groups", .targets = list_receiving_targets(groups), .groups = groups});
+    if (degradation.rebuild_state != pb::REBUILD_STATE_RUNNING)
+      set_obstacle(rebuild, degradation.rebuild_state, description);
+  }
+  if (std::ranges::any_of(state.drives, [](const auto& entry) { return entry.second.is_drain_blocked; }))
+    set_obstacle(rebuild, pb::REBUILD_STATE_BLOCKED,
+                 "no target has space for the replicas of a draining drive");
+  add_unreadable_blocks(state, true, problems);
+  add_unreadable_blocks(state, false, problems);
+}
+
+void RackCheck::add_problems(ProblemList& problems) {
+  const std::pair versions(state_.activated_epoch_count, state_.capacity_version);
+  if (std::exchange(checked_versions_, versions) != versions) {
+    group_ids_.clear();
+    for (const auto& [id, group] : state_.groups) {
+      for (const Group::DriveAllocation& allocation : group.allocations) {
+        if (!shares_rack_with_mirror(group, *allocation.drive)) continue;
+        group_ids_.push_back(id);
+        break;
+      }
+    }
+  }
+  ProblemScope scope;
+  size_t copy_count = 0;
+  for (const GroupId id : group_ids_) {
+    const auto entry = state_.groups.find(id);
+    if (entry == state_.groups.end() || entry->second.volumes.empty()) continue;
+    scope.groups.push_back(&entry->second);
+    copy_count = std::max<size_t>(copy_count, entry->second.get_copy_count());
+    for (const Group::DriveAllocation& allocation : entry->second.allocations) {
+      if (shares_rack_with_mirror(entry->second, *allocation.drive))
+        scope.targets.insert(allocation.drive->target->get_name());
+    }
+  }
+  if (scope.targets.empty()) return;
+  NameSet shared_racks;
+  for (const std::string& name : scope.targets) shared_racks.insert(state_.targets.at(name).stored->rack());
+  NameSet usable_racks;
+  for (const auto& [key, drive] : state_.placeable_drives) {
+    const std::string& rack = drive->target->stored->rack();
+    usable_racks.insert(rack.empty() ? "/" + drive->target->get_name() : rack);
+  }
+  problems.add_problem(
+      pb::PROBLEM_CAUSE_SHARED_RACK,
+      fmt::format("{} groups have several copies in one rack: {}", scope.groups.size(),
+                  format_names("rack", shared_racks)),
+      usable_racks.size() >= copy_count
+          ? "run `twinblock cluster rebalance`; if this remains, add drives in the other racks"
+          : "start or add a target in another rack and run `twinblock cluster rebalance`, or remove `rack` "
+            "from the "
+            "targets if there is no other",
+      scope);
+}
+
+}  // namespace twinblock::manager

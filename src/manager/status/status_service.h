@@ -1,0 +1,44 @@
+// Decides every fact that the command line, the HTTP API, the metrics and the dashboard show. It only reads
+// the cluster state.
+#pragma once
+
+#include "base/metrics_sink.h"
+#include "io/metadata_store.h"
+#include "manager/maintenance_service.h"
+#include "manager/status/group_status.h"
+#include "manager/status/observations.h"
+
+namespace twinblock::manager {
+
+std::string get_health_name(Health health);
+
+class StatusService {
+ public:
+  StatusService(const ClusterState& state, const MetadataStore& store, const MaintenanceService& maintenance)
+      : state_(state), store_(store), maintenance_(maintenance) {}
+
+  Observations& get_observations() { return observations_; }
+  // Call with every message of a node or target, after a registration has taken effect.
+  void record_message(SessionId id, const pb::ControlMessage& message);
+  // Call every second.
+  void run_tick();
+
+  // Takes time in proportion to the drives, the attachments and the groups that are not whole.
+  pb::ClusterStatus build_status();
+  // The fields of a health query. Its time does not depend on the drives and volumes while any target runs.
+  pb::ClusterStatus build_health_summary();
+  void collect_metrics(MetricsSink& sink);
+
+ private:
+  pb::ClusterStatus build_status_header() const;
+  pb::ClusterStatus inspect_cluster(ProblemList& problems);
+
+  const ClusterState& state_;
+  const MetadataStore& store_;
+  const MaintenanceService& maintenance_;
+  Observations observations_{state_};
+  RebuildProgress rebuild_{state_};
+  RackCheck racks_{state_};
+};
+
+}  // namespace twinblock::manager
