@@ -54,6 +54,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
 
   PauseClock& get_clock() override { return clock_; }
   GroupDirectory& get_groups() override { return groups_; }
+  const TimePoint& get_busy_time() const override { return connections_.get_busy_time(); }
   IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
   Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) override;
   Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) override;

@@ -42,8 +42,11 @@ class ConnectionPool {
   void add_link_failures(pb::PeerReport& report) const;
   size_t get_connection_count() const { return connections_.size(); }
   const std::map<std::string, uint64_t>& get_attempt_counts() const { return attempt_counts_; }
+  // T8: when a target last sent a busy notice.
+  const TimePoint& get_busy_time() const { return busy_time_; }
 
   // For TargetConnection.
+  void record_busy_notice() { busy_time_ = environment_.get_time(); }
   Environment& get_environment() const { return environment_; }
   Task<Result<std::unique_ptr<Stream>>> connect(const std::string& target_name, const std::string& address,
                                                 TimePoint deadline);
@@ -68,6 +71,7 @@ class ConnectionPool {
   TaggedList<TargetConnection, BusyConnectionTag> busy_connections_;
   TaggedList<TargetConnection, SettlingConnectionTag> settling_connections_;
   bool needs_expiry_checks_ = false;
+  TimePoint busy_time_ = TimePoint::min();
   uint64_t tick_count_ = 0;
   uint64_t next_redial_tick_ = 0;
   uint64_t mass_redial_end_tick_ = 0;

@@ -25,6 +25,8 @@ class NodeServices {
   virtual PauseClock& get_clock() = 0;
   virtual GroupDirectory& get_groups() = 0;
   virtual IoMetrics& get_io_metrics(bool is_write) = 0;
+  // See ConnectionPool::get_busy_time().
+  virtual const TimePoint& get_busy_time() const = 0;
   virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;
   // Returns once the fence of F1 is complete.
   virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) = 0;

@@ -241,6 +241,8 @@ size_t TargetConnection::on_receive(ByteSpan bytes) {
     if (Call* const call = find_sent_call(reply.header.request_id)) {
       call->cancel();
       call->on_reply(reply);
+    } else if (reply.header.request_id == 0 && reply.header.code == ErrorCode::kBusy) {
+      pool_.record_busy_notice();
     }
   }
 }

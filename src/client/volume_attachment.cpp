@@ -68,17 +68,28 @@ class VolumeAttachment::Io {
                              attachment.byte_limiter_.reserve_units(now, size_bytes))),
         size_bytes_(size_bytes),
         metrics_(attachment.node_.get_io_metrics(is_write)),
-        channel_use_(attachment) {}
+        channel_use_(attachment),
+        ticket_(attachment.congestion_window_) {
+    if (!is_rate_limited()) ticket_.try_admit(now);
+  }
   // Otherwise a caller that cancels and retries would wait longer each time.
   ~Io() {
-    if (!is_throttled() || attachment_.environment_.get_time() >= start_time_) return;
+    if (!is_rate_limited() || attachment_.environment_.get_time() >= start_time_) return;
     attachment_.operation_limiter_.release_units(1);
     attachment_.byte_limiter_.release_units(size_bytes_);
   }
 
-  bool is_throttled() const { return start_time_ > submission_time_; }
-  // The timeout starts afterwards: a limit slows IO down and does not fail it.
+  bool is_throttled() const { return !ticket_.is_admitted(); }
+  // An IO that expires here fails in its first step, which sends nothing.
   Task<> wait_for_limits() {
+    if (is_rate_limited()) co_await wait_for_rate_limits();
+    while (is_throttled() && !context.has_expired())
+      co_await ticket_.wait_for_admission(context.get_deadline());
+  }
+
+  bool is_rate_limited() const { return start_time_ > submission_time_; }
+  // The timeout starts afterwards: a limit slows IO down and does not fail it.
+  Task<> wait_for_rate_limits() {
     for (double share_count = attachment_.limit_share_count_;;) {
       const bool is_notified = co_await attachment_.throttled_io_.wait(start_time_);
       if (!is_notified || attachment_.is_fenced()) break;
@@ -111,6 +122,7 @@ class VolumeAttachment::Io {
   uint64_t size_bytes_;
   IoMetrics& metrics_;
   ChannelUse channel_use_;
+  CongestionWindow::Ticket ticket_;
 };
 
 VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& options,
@@ -119,6 +131,7 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
       environment_(node.get_clock().get_environment()),
       mode_(options.mode),
       manager_timeout_(std::min(options.attach_timeout, kMaxManagerCallTimeout)),
+      congestion_window_(environment_, node.get_busy_time(), options.io_timeout),
       chunk_window_(environment_, kChunkWindowSize),
       fence_notification_(environment_),
       idle_notification_(environment_),
@@ -195,6 +208,7 @@ void VolumeAttachment::stop_io(std::string_view reason) {
   for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(io_state_.requester);
   fence_notification_.notify_all();
   throttled_io_.notify_all();
+  congestion_window_.remove_limit();
   environment_.schedule(group_release_);
 }
 

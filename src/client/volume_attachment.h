@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "client/client_node.h"
+#include "client/congestion_window.h"
 #include "client/group_channel.h"
 #include "client/load_meter.h"
 #include "client/node_services.h"
@@ -94,6 +95,7 @@ class VolumeAttachment final : public Attachment {
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
   LoadMeter load_meter_;
+  CongestionWindow congestion_window_;
   Semaphore chunk_window_;
   WaitQueue fence_notification_;
   WaitQueue throttled_io_{environment_};  // Notified by a fence and by a new limit share.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/simulation_hooks.h"
 #include "protocol/control_channel.h"
 #include "target/replica.h"
 
@@ -9,8 +10,9 @@ namespace twinblock {
 namespace {
 
 // A connection that reaches a limit is not read, so a busy node cannot queue ahead of the others. While the
-// shard is over its own limit, each connection has one request at a time.
+// shard is over its own limit, each connection has one large request, or a few small ones, at a time.
 constexpr size_t kConnectionLimitBytes = 2 << 20;
+constexpr size_t kGuaranteedConnectionBytes = 64 << 10;
 constexpr size_t kShardLimitBytes = 64 << 20;
 constexpr size_t kReplyQueueLimitBytes = 2 << 20;
 constexpr size_t kRequestOverheadBytes = 1024;
@@ -55,6 +57,7 @@ void DataConnection::close() {
   stream_.reset();
   is_paused_ = false;
   lock_tasks_.cancel_all();
+  queued_tasks_.cancel_all();
   if (total_admitted_bytes_ == 0) server_.remove_connection(peer_.connection_id);
 }
 
@@ -80,7 +83,7 @@ ConnectionBudget::Callbacks DataConnection::make_budget_callbacks() {
 bool DataConnection::can_receive() const {
   if (stream_->get_queued_bytes() >= kReplyQueueLimitBytes || !reply_account_.has_capacity()) return false;
   const auto is_within_limits = [](size_t connection_bytes, size_t shard_bytes) {
-    return connection_bytes == 0 ||
+    return connection_bytes < kGuaranteedConnectionBytes ||
            (connection_bytes < kConnectionLimitBytes && shard_bytes < kShardLimitBytes);
   };
   if (is_within_limits(total_admitted_bytes_, server_.total_admitted_bytes_)) return true;
@@ -101,14 +104,26 @@ void DataConnection::resume_if_possible() {
   stream_->set_receiving(true);
 }
 
+// The node's probes wait behind its other requests, so it would take the target for unreachable.
+bool DataConnection::send_busy_notice() {
+  const bool is_delayed = is_paused_ || !queued_tasks_.is_empty();
+  if (is_delayed) server_.schedule_busy_notices();
+  if (!std::exchange(was_delayed_, is_delayed) || !is_delayed || stream_->get_queued_bytes() > 0)
+    return false;
+  mark_coverage("target_busy_notice");
+  send_reply({}, nullptr, {.code = ErrorCode::kBusy});
+  return true;
+}
+
 size_t DataConnection::on_receive(ByteSpan bytes) {
-  peer_.last_request_time = shard_.environment.get_time();
+  execution_time_ = peer_.last_request_time = shard_.environment.get_time();
   DataRequest request;
   size_t consumed_bytes = 0;
   while (consumed_bytes < bytes.size()) {
     if (!can_receive()) {
       is_paused_ = true;
       stream_->set_receiving(false);
+      server_.schedule_busy_notices();
       break;
     }
     const Result<bool> is_complete = parse_message(bytes.subspan(consumed_bytes), request);

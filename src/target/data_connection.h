@@ -1,8 +1,8 @@
 // One data connection: framing and flow control (data_connection.cpp) and the requests (data_requests.cpp).
 //
 // A request is admitted and its store operation started without a suspension in between, so draining the
-// store is all that an install or a fence has to wait for. A request that waited first, for a lock or for the
-// recovery budget, is admitted again.
+// store is all that an install or a fence has to wait for. A request that waited first, for a lock, for its
+// turn (T8) or for the recovery budget, is admitted again.
 #pragma once
 
 #include <memory>
@@ -23,6 +23,9 @@ class DataConnection final : private StreamHandler {
   // Requests that the store has started still finish, without a reply.
   void close();
   void resume_if_possible();
+  // T8. Called periodically. Sends the notice if requests wait now and did at the last call, and returns
+  // whether it did.
+  bool send_busy_notice();
 
  private:
   // The memory of an unfinished request, counted against the limits of the connection and the shard.
@@ -46,6 +49,9 @@ class DataConnection final : private StreamHandler {
   ConnectionBudget::Callbacks make_budget_callbacks();
 
   void handle_request(DataRequest& request);
+  Task<> run_queued_request(DataRequest request, Replica& replica);
+  void execute_request(DataRequest& request, Replica* replica);
+  FairQueue& get_queue(const Replica& replica) const;
   void handle_write(DataRequest& request, Replica& replica);
   void handle_probe(const RequestHeader& header, Replica& replica);
   void handle_token_request(const RequestHeader& header, Replica& replica);
@@ -74,13 +80,16 @@ class DataConnection final : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   ConnectionBudget::Account reply_account_{server_.reply_budget_, make_budget_callbacks()};
   bool is_paused_ = false;
+  bool was_delayed_ = false;  // At the last send_busy_notice().
   uint8_t reply_protocol_version_ = kOldestDataProtocolVersion;
   size_t total_admitted_bytes_ = 0;
+  TimePoint execution_time_;  // When the request that is being executed arrived, or left the queue.
   DataPeer peer_;
   size_t deferred_lock_count_ = 0;                             // See RetriedWrites.
   boost::container::small_vector<size_t, 10> admitted_bytes_;  // By drive.
   TaskScope tasks_;
   TaskScope lock_tasks_;  // Cancelled when the connection closes: nobody would release such a lock.
+  TaskScope queued_tasks_{shard_.environment};  // Cancelled too.
 };
 
 }  // namespace twinblock

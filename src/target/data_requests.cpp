@@ -23,6 +23,13 @@ size_t get_max_reply_bytes(const RequestHeader& header) {
   return std::min<size_t>(block_count, kMaxRunCount) * sizeof(BlockRun);
 }
 
+// T8. The steps under a block lock do not wait, because other nodes wait for them. Agents pace themselves.
+bool is_subject_to_queue(const RequestHeader& header) {
+  return header.opcode == Opcode::kWrite ||
+         (header.opcode == Opcode::kRead && header.read_mode == ReadMode::kData &&
+          header.attachment_id != AttachmentId{} && !is_background(header));
+}
+
 // Whether T2 would store any block of `runs` that lies in `window`.
 bool has_newer_run(RunSpan runs, const BlockRange& window, RunSpan stored_runs) {
   RunCursor stored_cursor(stored_runs);
@@ -45,7 +52,35 @@ void DataConnection::handle_request(DataRequest& request) {
   Status status = validate_request(request);
   if (status.is_ok()) status = admit_request(shard_, peer_, header, replica);
   if (!status.is_ok()) return send_error(header, replica, status);
+  if (!is_subject_to_queue(header) || get_queue(*replica).has_capacity())
+    return execute_request(request, replica);
+  queued_tasks_.spawn(run_queued_request(request, *replica));
+  server_.schedule_busy_notices();
+}
 
+FairQueue& DataConnection::get_queue(const Replica& replica) const {
+  return server_.queues_[replica.get_drive().get_index()];
+}
+
+// To the protocol, the wait is a delay in the network: nothing is checked or recorded before it.
+Task<> DataConnection::run_queued_request(DataRequest request, Replica& replica) {
+  mark_coverage("target_queued_request");
+  const RequestHeader& header = request.header;
+  const Buffer data(request.data);
+  request.data = data;
+  const size_t size_bytes = header.opcode == Opcode::kRead ? get_max_reply_bytes(header) : data.size();
+  const MemoryReservation reservation(*this, replica, size_bytes + request.runs.size() * sizeof(BlockRun));
+  FairQueue::Entry entry(get_queue(replica), header.range.segment.volume_id, size_bytes);
+  co_await entry.wait_for_turn();
+  Replica* current_replica = shard_.find_replica(header.range.segment.group_id);
+  if (const Status status = admit_request(shard_, peer_, header, current_replica); !status.is_ok())
+    co_return send_error(header, current_replica, status);
+  execution_time_ = shard_.environment.get_time();
+  execute_request(request, current_replica);
+}
+
+void DataConnection::execute_request(DataRequest& request, Replica* replica) {
+  const RequestHeader& header = request.header;
   LockTable& locks = replica->get_locks();
   switch (header.opcode) {
     case Opcode::kWrite:
@@ -112,7 +147,8 @@ Status DataConnection::check_store_result(const RequestHeader& header, Replica& 
 // `runs` and `data` are valid until the first suspension.
 Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data) {
   const MemoryReservation reservation(*this, replica, data.size());
-  const TimePoint start_time = peer_.last_request_time;
+  const FairQueue::Slot slot(get_queue(replica), data.size());
+  const TimePoint start_time = execution_time_;
   const bool has_old_token =
       header.opcode == Opcode::kWrite && get_token_epoch(runs[0].version.major) < header.epoch;
   const WriteClass write_class =
@@ -127,7 +163,9 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
                         ((header.flags & kRequestRangeLock) != 0 ? kReplyRangeLock : 0);
   send_reply(header, &replica, {.flags = flags});
   if (write_class == WriteClass::kForeground) {
-    drive.record_latency(RequestKind::kWrite, shard_.environment.get_time() - start_time, data.size());
+    const Duration latency = shard_.environment.get_time() - start_time;
+    slot.record_latency(latency, drive.get_mean_commit_latency());
+    drive.record_latency(RequestKind::kWrite, latency, data.size());
   }
 }
 
@@ -192,6 +230,8 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
     replica.get_locks().record_grant(header.range);
   }
   TargetDrive& drive = replica.get_drive();
+  std::optional<FairQueue::Slot> slot;
+  if (is_subject_to_queue(header)) slot.emplace(get_queue(replica), max_reply_bytes);
   RunBuffer content;
   const bool is_previous_content =
       (header.flags & kRequestPreviousContent) != 0 && header.read_mode == ReadMode::kData;
@@ -210,7 +250,9 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
     const size_t reply_bytes = content.data.size() + content.runs.size() * sizeof(BlockRun);
     drive.get_budget().throttle.charge(static_cast<int64_t>(reply_bytes - max_reply_bytes));
   } else if (header.read_mode == ReadMode::kData && header.attachment_id != AttachmentId{}) {
-    drive.record_latency(RequestKind::kRead, shard_.environment.get_time() - start_time, content.data.size());
+    const Duration latency = shard_.environment.get_time() - start_time;
+    if (slot) slot->record_latency(latency, drive.get_mean_commit_latency());
+    drive.record_latency(RequestKind::kRead, latency, content.data.size());
   }
 }
 

@@ -12,6 +12,8 @@ namespace {
 
 // Enough for every node to reconnect at once.
 constexpr size_t kClosedConnectionCount = 8192;
+constexpr Duration kBusyNoticeInterval = 200ms;
+constexpr Duration kOverloadReportTime = 3s;
 
 }  // namespace
 
@@ -20,7 +22,9 @@ DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<Ta
       drives_(drives),
       admitted_bytes_(drives.size()),
       closed_request_times_(kClosedConnectionCount),
-      connection_cleanup_([this] { destroy_finished_connections(); }) {}
+      connection_cleanup_([this] { destroy_finished_connections(); }) {
+  while (queues_.size() < drives.size()) queues_.emplace_back(shard.environment);
+}
 
 DataServer::~DataServer() = default;
 
@@ -72,7 +76,22 @@ void DataServer::update_revoked_serials(const pb::CredentialRevocations& revocat
   }
 }
 
+void DataServer::schedule_busy_notices() {
+  if (!notice_timer_.is_armed())
+    shard_.environment.arm_timer(notice_timer_, shard_.environment.get_time() + kBusyNoticeInterval);
+}
+
+void DataServer::send_busy_notices() {
+  for (const auto& [connection_id, connection] : connections_) {
+    if (connection->send_busy_notice())
+      shard_.agent.overloaded_until = shard_.environment.get_time() + kOverloadReportTime;
+  }
+}
+
 void DataServer::resume_connections() {
+  for (const auto& drive : drives_) {
+    if (!drive->is_healthy()) queues_[drive->get_index()].release_entries();
+  }
   for (const auto& [connection_id, connection] : connections_) connection->resume_if_possible();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,6 +11,7 @@
 
 #include "io/connection_budget.h"
 #include "protocol/topology.pb.h"
+#include "target/fair_queue.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -39,12 +41,17 @@ class DataServer {
   // Destroys the connection later, so its own tasks may call this.
   void remove_connection(uint64_t connection_id);
   void destroy_finished_connections();
+  void schedule_busy_notices();
+  void send_busy_notices();
 
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   std::set<uint64_t> revoked_serials_;
   std::vector<size_t> admitted_bytes_;  // By drive.
   size_t total_admitted_bytes_ = 0;
+  std::deque<FairQueue> queues_;  // By drive.
+  Callback notice_callback_{[this] { send_busy_notices(); }};
+  Timer notice_timer_{notice_callback_};
   ConnectionBudget reply_budget_{shard_.environment};
   std::map<ErrorCode, uint64_t> refusal_counts_;
   uint64_t last_connection_id_ = 0;

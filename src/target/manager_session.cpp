@@ -175,6 +175,7 @@ void ManagerSession::send_heartbeat() {
   heartbeat.set_repaired_block_count(agent.counters.repaired_block_count);
   heartbeat.set_unreadable_block_count(agent.counters.lost_block_count);
   heartbeat.set_p99_latency_us(p99_latency_ / 1us);
+  heartbeat.set_is_overloaded(agent.is_overloaded());
   heartbeat.set_busy_percent(busy_percent_);
   prober_.add_to_heartbeat(heartbeat);
   std::set<std::string> unreachable_targets;

@@ -37,6 +37,7 @@ class TargetDrive {
   // Precondition: is_open().
   BlockStore& get_store() const { return *store_; }
   uint64_t get_opened_commit_sequence() const { return opened_commit_sequence_; }
+  Duration get_mean_commit_latency() const { return mean_commit_latency_; }
   DriveBudget& get_budget() { return budget_; }
   // Fails the drive if a store operation ended with `status` because of the device. Returns status.is_ok().
   bool check_result(const Status& status);

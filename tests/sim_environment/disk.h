@@ -18,8 +18,9 @@ namespace twinblock::sim {
 struct DiskFaults {
   Duration latency = 100us;  // Per operation, with jitter.
   Duration extra_read_latency{};
-  bool is_hung = false;  // No operation completes until this is cleared.
-  bool is_full = false;  // Allocating, or writing to unallocated space, fails with kNoSpace.
+  uint64_t bytes_per_second = 0;  // Of all writes together. 0 is unlimited.
+  bool is_hung = false;           // No operation completes until this is cleared.
+  bool is_full = false;           // Allocating, or writing to unallocated space, fails with kNoSpace.
   // The next so many operations fail with kIoError. A failed write stores a random subset of its sectors, and
   // a failed sync (or write_durably) loses a random subset of the sectors that it should have made durable.
   uint32_t failing_read_count = 0;

@@ -105,8 +105,16 @@ class SimulatedDrive final : public Drive {
     while (disk_->faults.is_hung) co_await sleep_for(environment_, disk_->random_.add_jitter(100ms));
   }
 
+  Task<> wait_for_bandwidth(std::span<const DriveWrite> writes) {
+    busy_until_ = std::max(busy_until_, environment_.get_time());
+    for (const DriveWrite& write : writes)
+      busy_until_ += Duration(1s) * write.data.size() / disk_->faults.bytes_per_second;
+    co_await sleep_until(environment_, busy_until_);
+  }
+
   Task<Status> execute_writes(std::span<const DriveWrite> writes, uint32_t& failure_count) {
     for (const DriveWrite& write : writes) check_buffer(write.offset_bytes, write.data);
+    if (disk_->faults.bytes_per_second != 0) co_await wait_for_bandwidth(writes);
     co_await wait_for_device();
     ++disk_->statistics.write_count;
     const bool has_failed =
@@ -130,6 +138,7 @@ class SimulatedDrive final : public Drive {
   }
 
   Environment& environment_;
+  TimePoint busy_until_;
   std::shared_ptr<Disk> disk_;
   std::set<uint64_t> incomplete_sequences_;
 };

@@ -30,6 +30,12 @@ constexpr size_t kMinMassSilenceCount = 3;
 // Above the number of attachments that a volume can have.
 constexpr int kMaxFormerNodeCount = 2048;
 
+bool has_overloaded_replica(const Group* group) {
+  return std::ranges::any_of(group->assignments, [](const ReplicaAssignment& assignment) {
+    return assignment.is_running() && assignment.drive->shard->heartbeat.is_overloaded();
+  });
+}
+
 TimePoint get_last_session_contact(const Attachment& attachment) {
   return attachment.node != nullptr ? attachment.node->last_contact_time
                                     : attachment.last_session_contact_time;
@@ -297,6 +303,9 @@ void AttachmentRegistry::handle_heartbeat(const Shard& shard, const pb::ShardHea
     const std::vector<Group*>& groups = attachment->volume->groups;
     if (!std::ranges::all_of(groups, is_stable) || std::ranges::none_of(groups, has_replica_on_shard))
       continue;
+    // The unlock of a running node may wait behind its other requests.
+    const bool is_running = attachment->node != nullptr && !attachment->node->is_silent;
+    if (is_running && std::ranges::any_of(groups, has_overloaded_replica)) continue;
     mark_coverage("manager_lock_timeout_fence");
     revoke_attachment(*attachment, "it has held a block lock for too long");
   }

@@ -11,6 +11,9 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kUnsettledTimeout = 1s;
+// Under overload a write or its settle message is probably still queued, and a repair would overtake the
+// queue.
+constexpr Duration kOverloadedUnsettledTimeout = 15s;
 constexpr Duration kSearchInterval = 500ms;
 constexpr size_t kMaxSearchedRangeCount = 4096;
 constexpr size_t kVolumesPerSlice = 16;
@@ -69,8 +72,9 @@ Task<> ReplicaRepair::watch_unsettled_blocks() {
   while (true) {
     if (!has_backlog) co_await sleep_for(environment, environment.get_random().add_jitter(kSearchInterval));
     const uint64_t repaired_block_count = context_.agent.counters.repaired_block_count;
+    const Duration timeout = context_.agent.is_overloaded() ? kOverloadedUnsettledTimeout : kUnsettledTimeout;
     std::vector<BlockRange> ranges =
-        co_await find_unsettled_ranges(environment.get_time() - kUnsettledTimeout, kMaxSearchedRangeCount);
+        co_await find_unsettled_ranges(environment.get_time() - timeout, kMaxSearchedRangeCount);
     const bool is_truncated = ranges.size() >= kMaxSearchedRangeCount;
     if (!ranges.empty()) mark_coverage("r3_repair");
     std::ignore = co_await repair_ranges(std::move(ranges));  // The next search finds what did not fit.

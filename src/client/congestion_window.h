@@ -1,0 +1,73 @@
+// T8: limits the running IOs of one attachment while targets report an overload. A request that has been sent
+// cannot be taken back, so without a limit the drives would work only on IO that has already timed out.
+#pragma once
+
+#include "io/synchronization.h"
+
+namespace twinblock {
+
+class CongestionWindow {
+ public:
+  // One IO, from its submission to its end.
+  class Ticket : public AutoUnlinkHook {
+   public:
+    explicit Ticket(CongestionWindow& window) : window_(window) {}
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket() {
+      if (is_admitted()) window_.finish_io(*this);
+    }
+
+    bool is_admitted() const { return running_count_ > 0; }
+    void try_admit(TimePoint now) {
+      if (window_.running_count_ < window_.limit_) admit(now);
+    }
+    // Returns at the admission or at `deadline`.
+    Task<> wait_for_admission(TimePoint deadline);
+
+   private:
+    friend class CongestionWindow;
+    void admit(TimePoint now) {
+      running_count_ = ++window_.running_count_;
+      start_time_ = now;
+    }
+
+    CongestionWindow& window_;
+    size_t running_count_ = 0;  // Of the window, at the admission.
+    TimePoint start_time_;
+    TimePoint deadline_;
+    WaitQueue admission_{window_.environment_};
+  };
+
+  // `busy_time` is when a target last reported an overload to the node.
+  CongestionWindow(Environment& environment, const TimePoint& busy_time, Duration io_timeout)
+      : environment_(environment),
+        busy_time_(busy_time),
+        max_latency_(std::min<Duration>(1s, io_timeout / 4)) {}
+
+  // Admits all waiting IO.
+  void remove_limit();
+
+ private:
+  static constexpr Duration kCongestionTime = 2s;
+  static constexpr size_t kNoLimit = SIZE_MAX;
+
+  bool is_congested(TimePoint time) const { return time < busy_time_ + kCongestionTime; }
+  void finish_io(const Ticket& ticket) {
+    --running_count_;
+    if (limit_ != kNoLimit || is_congested(ticket.start_time_)) adapt_limit(ticket);
+  }
+  void adapt_limit(const Ticket& ticket);
+  void admit_waiting_io();
+
+  Environment& environment_;
+  const TimePoint& busy_time_;
+  size_t limit_ = kNoLimit;
+  size_t running_count_ = 0;
+  Duration max_latency_;
+  Duration last_latency_{};
+  IntrusiveList<Ticket> waiting_tickets_;
+  IntrusiveList<Ticket> late_tickets_;  // Those that would probably time out while they run.
+};
+
+}  // namespace twinblock

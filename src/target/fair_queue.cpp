@@ -1,0 +1,69 @@
+#include "target/fair_queue.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+// The window shrinks while requests take longer than this, and than a few commits.
+constexpr Duration kMaxStoreLatency = 100ms;
+constexpr int kMaxStoreCommitCount = 4;
+constexpr uint64_t kMaxLagBytes = 512 << 10;
+
+size_t get_cost_bytes(size_t size_bytes) { return kBlockSize + size_bytes; }
+
+}  // namespace
+
+FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes)
+    : queue_(queue),
+      cost_bytes_(should_inject_fault("target_full_window") ? kMaxWindowBytes : get_cost_bytes(size_bytes)) {
+  queue.running_bytes_ += cost_bytes_;
+}
+
+FairQueue::Slot::~Slot() {
+  queue_.running_bytes_ -= cost_bytes_;
+  while (!queue_.entries_.empty() && queue_.running_bytes_ < queue_.window_bytes_) queue_.start_first_entry();
+}
+
+void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) const {
+  size_t& window_bytes = queue_.window_bytes_;
+  if (latency > std::max(kMaxStoreLatency, kMaxStoreCommitCount * commit_latency)) {
+    window_bytes -= std::min(cost_bytes_ / 2, window_bytes - kMinWindowBytes);
+  } else if (!queue_.entries_.empty()) {
+    window_bytes = std::min(window_bytes + cost_bytes_ / 2, kMaxWindowBytes);
+  }
+}
+
+FairQueue::Entry::Entry(FairQueue& queue, VolumeId volume_id, size_t size_bytes)
+    : queue_(queue), volume_id_(volume_id), size_bytes_(size_bytes), turn_(queue.environment_) {
+  if (queue.entries_.empty()) queue.flows_.clear();
+  Flow& flow = queue.flows_[volume_id];
+  if (flow.entry_count++ == 0) ++queue.waiting_flow_count_;
+  flow.finish_time = std::max(flow.finish_time, queue.virtual_time_) + get_cost_bytes(size_bytes);
+  position_ = queue.entries_.emplace(flow.finish_time, this);
+}
+
+FairQueue::Entry::~Entry() {
+  if (!slot_) leave_queue();
+}
+
+void FairQueue::Entry::leave_queue() {
+  if (--queue_.flows_.at(volume_id_).entry_count == 0) --queue_.waiting_flow_count_;
+  queue_.entries_.erase(position_);
+}
+
+void FairQueue::start_first_entry() {
+  const auto [finish_time, entry] = *entries_.begin();
+  virtual_time_ += get_cost_bytes(entry->size_bytes_) / waiting_flow_count_;
+  // The lag is a credit for the next volume that starts a backlog.
+  if (finish_time > virtual_time_ + kMaxLagBytes) virtual_time_ = finish_time - kMaxLagBytes;
+  entry->leave_queue();
+  entry->slot_.emplace(*this, entry->size_bytes_);
+  entry->turn_.notify_one();
+}
+
+void FairQueue::release_entries() {
+  while (!entries_.empty()) start_first_entry();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,116 @@
+// T8: nodes offer five times what the drives deliver, with the production client, manager and targets.
+#include "unit/client/client_fixture.h"
+
+namespace twinblock {
+namespace {
+
+constexpr uint64_t kDriveBytesPerSecond = 8 << 20;
+constexpr uint64_t kVolumeBytes = 4 << 20;
+constexpr int kFloodNodeCount = 30;
+
+class OverloadTest : public ClientTest {
+ protected:
+  struct Load {
+    Client& client;
+    Bytes data;
+    uint64_t completed_bytes = 0;
+    uint64_t error_count = 0;
+    Duration max_latency{};
+  };
+
+  void SetUp() override {
+    ClientTest::SetUp();
+    fabric_.send_observer = nullptr;
+    for (int index = 0; index < kFloodNodeCount; ++index) {
+      const std::string name = fmt::format("flood-{}", index);
+      create_volume(name, kVolumeBytes);
+      floods_.push_back({attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, name),
+                         make_bytes(1, index % 2 == 0 ? 128 << 10 : 64 << 10)});
+    }
+    for (int index = 0; index < 2; ++index)
+      light_loads_.push_back({attach(pb::ATTACHMENT_MODE_SHARED), make_bytes(2, kSectorSize)});
+    simulation_.run_for(12s);
+    for (Target& target : targets_) target.disk->faults.bytes_per_second = kDriveBytesPerSecond;
+  }
+  void TearDown() override { tasks_.cancel_all(); }
+
+  static Task<> run_write(Load& load, uint64_t offset_bytes) {
+    const TimePoint start_time = load.client.process.get_time();
+    const Status status = co_await load.client.volume->write(offset_bytes, load.data);
+    load.max_latency = std::max(load.max_latency, load.client.process.get_time() - start_time);
+    load.completed_bytes += status.is_ok() ? load.data.size() : 0;
+    load.error_count += status.is_ok() ? 0 : 1;
+  }
+
+  Task<> run_open_loop(Load& load, Duration interval, uint64_t range_bytes) {
+    for (uint64_t offset_bytes = 0;; offset_bytes += load.data.size()) {
+      co_await sleep_for(load.client.process, simulation_.get_random().add_jitter(interval));
+      tasks_.spawn(run_write(load, offset_bytes % range_bytes));
+    }
+  }
+
+  uint64_t get_peak_bytes_per_second() const { return targets_.size() * kDriveBytesPerSecond / 2; }
+
+  void start_overload() {
+    for (Load& load : light_loads_) tasks_.spawn(run_open_loop(load, 2s, kBlockSize));
+    for (Load& load : floods_) {
+      const Duration interval =
+          Duration(1s) * load.data.size() * kFloodNodeCount / (5 * get_peak_bytes_per_second());
+      tasks_.spawn(run_open_loop(load, interval, kVolumeBytes));
+    }
+    simulation_.run_for(12s);
+  }
+
+  uint64_t measure_bytes_per_second(Duration duration) {
+    for (Load& load : floods_) load.completed_bytes = 0;
+    simulation_.run_for(duration);
+    uint64_t completed_bytes = 0;
+    for (const Load& load : floods_) completed_bytes += load.completed_bytes;
+    return completed_bytes / (duration / 1s);
+  }
+
+  void expect_light_latency_below(Duration limit) {
+    for (const Load& load : light_loads_) {
+      EXPECT_EQ(load.error_count, 0);
+      EXPECT_LT(load.max_latency / 1ms, limit / 1ms);
+    }
+  }
+
+  std::deque<Load> floods_;
+  std::deque<Load> light_loads_;
+};
+
+TEST_F(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
+  start_overload();
+  const uint64_t bytes_per_second = measure_bytes_per_second(10s);
+  EXPECT_GE(bytes_per_second, get_peak_bytes_per_second() * 9 / 10);
+  const auto [least, most] = std::ranges::minmax_element(floods_, {}, &Load::completed_bytes);
+  EXPECT_GE(least->completed_bytes, most->completed_bytes * 2 / 3);
+  expect_light_latency_below(5s);
+  EXPECT_EQ(show_volume().groups(0).epoch(), 1);
+  fmt::print("{}% of the peak, {} to {} KiB per volume, light writes within {} ms\n",
+             100 * bytes_per_second / get_peak_bytes_per_second(), least->completed_bytes >> 10,
+             most->completed_bytes >> 10, light_loads_[0].max_latency / 1ms);
+}
+
+TEST_F(OverloadTest, HandlesAFrozenLockHolderAndAKilledTarget) {
+  Client& holder = attach(pb::ATTACHMENT_MODE_SHARED);
+  start_overload();
+  const Bytes sector = make_bytes(3, kSectorSize);
+  start_io(holder.volume->write(kBlockSize, sector));
+  simulation_.run_for(20us);
+  holder.process.pause();
+  simulation_.run_for(100ms);
+  const Duration start_time = simulation_.get_elapsed_time();
+  EXPECT_EQ(write_bytes(light_loads_[0].client, kBlockSize, sector), ErrorCode::kOk);
+  EXPECT_GT(simulation_.get_elapsed_time() - start_time, 100ms);
+  EXPECT_EQ(show_volume().volume().attachments_size(), light_loads_.size());
+
+  get_replica_target(0).shard.reset();
+  simulation_.run_for(15s);
+  expect_light_latency_below(10s);
+  EXPECT_GE(measure_bytes_per_second(10s), kDriveBytesPerSecond / 4);
+}
+
+}  // namespace
+}  // namespace twinblock
