@@ -306,6 +306,16 @@ TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
 }
 
+TEST_F(FailoverTest, BriefReportsAboutSeveralTargetsExcludeNone) {
+  start(6);
+  add_node("node-1");
+  add_node("node-2");
+  simulation.run_for(1s);
+  send_reports({"target-1", "target-2"}, 4);
+  EXPECT_EQ(get_target_state("target-1"), "up");
+  EXPECT_EQ(get_target_state("target-2"), "up");
+}
+
 TEST_F(FailoverTest, ReportsExcludeOnlyStableMinority) {
   start(6);
   for (const char* name : {"node-1", "node-2", "node-3", "node-4"}) add_node(name);
