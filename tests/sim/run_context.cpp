@@ -62,6 +62,15 @@ void RunContext::mark_coverage(std::string_view mark) {
   spdlog::debug("coverage: {}", mark);
   if (!counters.contains(mark)) fire_trigger(Trigger::kCoverageMark);
   count_event(mark);
+  auto times = last_mark_times_ns_.find(mark);
+  if (times == last_mark_times_ns_.end()) times = last_mark_times_ns_.try_emplace(std::string(mark)).first;
+  times->second[simulation.get_current_process()] = std::max(last_time_ns_, get_elapsed_time().count());
+}
+
+bool RunContext::has_marked_since(const Process& process, std::string_view mark, int64_t start_ns) const {
+  const auto times = last_mark_times_ns_.find(mark);
+  return times != last_mark_times_ns_.end() && times->second.contains(&process) &&
+         times->second.at(&process) >= start_ns;
 }
 
 bool RunContext::should_inject_fault(std::string_view fault_point) {

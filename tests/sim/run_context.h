@@ -88,6 +88,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   }
   const std::vector<history::AttachEvent>& get_attaches() const { return attaches_; }
   history::History copy_history() const;
+  bool has_marked_since(const Process& process, std::string_view mark, int64_t start_ns) const;
 
   bool is_rule_enabled(ProtocolRule rule) override { return !options.disabled_rules.contains(rule); }
   void mark_coverage(std::string_view mark) override;
@@ -103,6 +104,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
  private:
   std::map<std::string, bool, std::less<>> enabled_fault_points_;
   int64_t last_time_ns_ = 0;
+  std::map<std::string, std::map<const Process*, int64_t>, std::less<>> last_mark_times_ns_;
   std::deque<history::Operation> operations_;
   std::vector<history::AttachEvent> attaches_;
   std::vector<history::FenceEvent> fences_;

@@ -81,7 +81,7 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
       });
   bool was_overwritten = was_read && (was_shared || host.get_mode() == pb::ATTACHMENT_MODE_SHARED);
   // Without an answer from a manager, the daemon must assume another attachment.
-  if (context_.counters.contains("f5_attachment_assumed")) {
+  if (context_.has_marked_since(daemon_process_, "f5_attachment_assumed", original.start_ns)) {
     was_read = true;
     was_overwritten |= was_shared || host.get_mode() == pb::ATTACHMENT_MODE_SHARED;
   }

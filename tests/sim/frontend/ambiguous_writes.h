@@ -10,7 +10,8 @@ namespace twinblock::sim {
 // that would show A, B, A. Only then may it fail.
 class AmbiguousWrites {
  public:
-  explicit AmbiguousWrites(RunContext& context) : context_(context) {}
+  AmbiguousWrites(RunContext& context, const Process& daemon_process)
+      : context_(context), daemon_process_(daemon_process) {}
 
   // Call it when the daemon has read the command. A reused `tag` proves that an earlier reply arrived.
   void add_transmission(const HostRequest& request, const std::shared_ptr<HostConnection>& connection,
@@ -52,6 +53,7 @@ class AmbiguousWrites {
   bool was_read_and_overwritten(const Original& original, const Host& host) const;
 
   RunContext& context_;
+  const Process& daemon_process_;
   std::vector<Original> originals_;
   std::map<std::shared_ptr<HostConnection>, ResendWindow> windows_;
 };

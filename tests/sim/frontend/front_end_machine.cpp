@@ -72,6 +72,9 @@ void FrontEndMachine::draw_command_line() {
       draw_attach_request(choose_element(context_.random, context_.scenario.volumes))};
   if (!sessions_.empty() && draw_boolean(context_.random, 0.2))
     options_.initial_exports.front().set_mode(pb::ATTACHMENT_MODE_READ_ONLY);
+  const pb::DaemonAttachRequest& request = options_.initial_exports.front();
+  if (!contains_frontend(request.frontends(), pb::FRONTEND_NVME_TCP))
+    volumes_started_without_nvme_.insert(request.volume_name());
 }
 
 void FrontEndMachine::start() {
@@ -304,12 +307,13 @@ Task<> FrontEndMachine::observe_resumption(std::string volume_name, AttachmentId
   client_.add_excluded_time(start_time, context_.get_elapsed_time(), attachment_id);
 }
 
-bool FrontEndMachine::has_nvme_frontend(uint64_t instance_id) const {
+bool FrontEndMachine::must_serve_nvme(uint64_t instance_id) const {
   const pb::DaemonReply status = daemon_.describe_exports();
   return std::ranges::any_of(status.exports(), [&](const pb::ExportDescription& description) {
     const pb::ExportRecord* record = find_record(description.volume_name());
     return record != nullptr && record->instance_id() == instance_id &&
-           contains_frontend(record->frontends(), pb::FRONTEND_NVME_TCP);
+           (contains_frontend(record->frontends(), pb::FRONTEND_NVME_TCP) ||
+            !volumes_started_without_nvme_.contains(record->volume_name()));
   });
 }
 

@@ -21,7 +21,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   void hold_attachments() override;
   bool is_idle() const override;
   bool is_export_working(uint64_t instance_id) const override;
-  bool has_nvme_frontend(uint64_t instance_id) const override;
+  bool must_serve_nvme(uint64_t instance_id) const override;
   ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) override;
   void exclude_time_since(Duration start_time) override {
     client_.add_excluded_time(start_time, context_.get_elapsed_time());
@@ -81,8 +81,9 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   std::set<uint64_t> connected_instance_ids_;
   // The operator ended these exports before they had failed or were fenced.
   std::set<uint64_t> detached_instance_ids_;
+  std::set<std::string> volumes_started_without_nvme_;  // By any command line of this machine.
   std::map<std::string, std::vector<RequestPointer>> writes_;
-  AmbiguousWrites ambiguous_writes_{context_};
+  AmbiguousWrites ambiguous_writes_{context_, client_.get_process()};
   std::vector<std::shared_ptr<HostSession>> sessions_;
   TaskScope commands_{host_process_};
   TaskScope resumptions_{host_process_};

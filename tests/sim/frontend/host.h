@@ -55,7 +55,7 @@ class ExportObserver {
   virtual ~ExportObserver() = default;
   virtual bool is_export_working(uint64_t instance_id) const = 0;
   // After a crash, the command line can take this front end from an export that keeps working.
-  virtual bool has_nvme_frontend(uint64_t instance_id) const = 0;
+  virtual bool must_serve_nvme(uint64_t instance_id) const = 0;
   // Returns the current export of the volume if a client of `previous` is allowed to use it, else `previous`.
   virtual ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) = 0;
   // G5 does not count the time from `start_time` until now.
@@ -106,7 +106,7 @@ class Host : public Attachment {
   uint64_t get_instance_id() const { return target_.identity.instance_id; }
   bool is_export_working() const {
     return target_.observer.is_export_working(get_instance_id()) &&
-           (!has_nvme_commands() || target_.observer.has_nvme_frontend(get_instance_id()));
+           (!has_nvme_commands() || target_.observer.must_serve_nvme(get_instance_id()));
   }
   virtual bool is_connected() const = 0;
   // Whether the protocol has compare-and-write and reservations.
