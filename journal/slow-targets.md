@@ -63,6 +63,10 @@ The simulator had never interrupted a salvage, and two of the first 800 targeted
 forgot until when A was complete; the salvage record now supplies that. In the other, A was destroyed during the salvage and B returned
 intact; B now completes it. The oracle took both sources for full copies, and now allows a wait if one of them is lost.
 
+A review found three gaps in these checks. B only ever crashed, so no seed let it answer reads in its old epoch after the salvage; it is now
+also paused or cut off. The oracle allowed the wait even if B was intact and had a witness. And `r9_handover` was listed as a rule that no
+fault needs, although the third seed fails to heal without it.
+
 If B dies before the handover, or a write that reached only A is never resent, the group still waits.
 
 ## Partial partitions

@@ -10,8 +10,8 @@ constexpr Duration kMaxProbationTime = 18min;
 
 bool is_whole_pool_usable(const pb::ClusterStatus& status) {
   return std::ranges::none_of(status.problems(), [](const pb::Problem& problem) {
-    return problem.description().find(" is slow") != std::string::npos ||
-           problem.description().find("could not reach target") != std::string::npos;
+    return problem.cause() == pb::PROBLEM_CAUSE_DRIVE_SLOW ||
+           problem.cause() == pb::PROBLEM_CAUSE_TARGET_LINK_FAILED;
   });
 }
 

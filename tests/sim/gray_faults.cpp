@@ -81,7 +81,7 @@ class GrayFaults final : public Extension {
       run_.injector.schedule_end(2s, [disk] { disk->faults.extra_read_latency = {}; });
     }
     wait_for_mark("manager_handover_complete", 2s);
-    run_.injector.stop_node(failing_target, draw_boolean(random_), {}, draw_long_duration());
+    fail_target(failing_target);
     run_.injector.focus_on_process(&failing_target.get_process());
     // The next fault may interrupt the salvage.
     if (draw_boolean(random_)) wait_for_mark("manager_automatic_salvage", 4s);
@@ -91,6 +91,21 @@ class GrayFaults final : public Extension {
   Duration draw_long_duration() { return 3s + draw_duration(random_, 1s, 10s); }
   Duration get_slow_delay() const {
     return std::clamp<Duration>(4 * run_.context.scenario.get_request_time(), 10ms, 200ms);
+  }
+
+  // A paused or disconnected target keeps its old epoch, in which it could answer reads after the salvage.
+  void fail_target(TargetNode& target) {
+    const Duration duration = draw_long_duration();
+    if (draw_boolean(random_, 0.6))
+      return run_.injector.stop_node(target, draw_boolean(random_), {}, duration);
+    if (draw_boolean(random_)) return run_.injector.pause_node(target, duration);
+    for (const ManagerNode& manager : run_.cluster.managers)
+      run_.injector.block_links({&target.get_process()}, {&manager.get_process()}, false, duration);
+    // It must not finish the copy.
+    for (const TargetNode& peer : run_.cluster.targets) {
+      if (&peer != &target)
+        run_.injector.block_links({&target.get_process()}, {&peer.get_process()}, false, duration);
+    }
   }
 
   // Returns `duration`.

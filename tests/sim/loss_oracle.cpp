@@ -1,5 +1,7 @@
 #include "sim/loss_oracle.h"
 
+#include <ranges>
+
 #include "protocol/group_record.h"
 #include "protocol/volume_layout.h"
 
@@ -246,6 +248,21 @@ bool LossOracle::may_hide_epoch(GroupId group_id) {
           std::ranges::count_if(cluster_.targets, is_doubtful) > (is_incomplete ? 0 : 1));
 }
 
+// R9: an intact in_sync replica of the last serving epoch completes an automatic salvage that has lost a
+// source.
+bool LossOracle::can_former_replica_salvage(GroupId group_id) {
+  // Only the metadata records until when it was complete.
+  if (damage_.is_metadata_replaced()) return false;
+  for (const auto& [epoch, record] : damage_.get_active_records().at(group_id) | std::views::reverse) {
+    if (record.is_automatic_salvage()) continue;
+    return std::ranges::any_of(record.replicas(), [&](const pb::Replica& replica) {
+      return is_in_sync(replica) && !damage_.has_damage(replica.drive_uuid()) &&
+             !is_missing(group_id, replica) && damage_.has_witness(replica);
+    });
+  }
+  return false;
+}
+
 bool LossOracle::may_need_salvage(GroupId group_id) {
   // A node may know of an epoch that only the missing drive has stored.
   if (damage_.is_metadata_replaced() && has_missing_drive(group_id)) return true;
@@ -253,7 +270,8 @@ bool LossOracle::may_need_salvage(GroupId group_id) {
   const auto& replicas = record.replicas();
   // The sources of a salvage are listed as in_sync, but only all of them together have every block.
   if (record.is_automatic_salvage())
-    return !std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id));
+    return !std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id)) &&
+           !can_former_replica_salvage(group_id);
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
     return !is_in_sync(replica) || !can_merge(group_id, replica);
   });

@@ -88,6 +88,7 @@ class LossOracle {
   bool may_have_omitted_blocks(GroupId group_id, const pb::Replica& replica) const;
   bool is_complete(GroupId group_id, const pb::Replica& replica);
   bool can_merge(GroupId group_id, const pb::Replica& replica);
+  bool can_former_replica_salvage(GroupId group_id);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
   void record_repaired_blocks(const pb::GroupRecord& record);
   void inspect_group(const pb::GroupRecord& record);

@@ -20,6 +20,8 @@ struct Rule {
   // Only these faults, where all faults together expose the rule in under one seed of a few hundred.
   std::vector<std::string> faults;
   Search search = Search::kPlain;
+  std::string_view
+      availability_check;  // For a rule that protects only availability: the check that must fail.
 };
 
 std::vector<Rule> list_rules() {
@@ -118,7 +120,16 @@ std::vector<Rule> list_rules() {
       {ProtocolRule::kR1UnsettledFlag, "R1: a copy keeps its unsettled flag", {"half_copy"}},
       {ProtocolRule::kR3, "R3: background repair", {"partition", "minority", "isolation"}},
       {ProtocolRule::kR4, "R4: checksums"},
-      {ProtocolRule::kR6CopySpace, "R6: copies leave space for overwrites", {"full_pool"}},
+      {ProtocolRule::kR6CopySpace,
+       "R6: copies leave space for overwrites",
+       {"full_pool"},
+       Search::kPlain,
+       "space"},
+      {ProtocolRule::kR9Handover,
+       "R9: unsettled blocks are copied first",
+       {"eviction_and_failure"},
+       Search::kPlain,
+       "healing"},
       {ProtocolRule::kR7,
        "R7: a torn block is rolled back only with a proof",
        {"last_commit_rot"},
@@ -143,8 +154,7 @@ std::vector<Rule> list_rules() {
 }
 
 // No injected fault needs these, so they have unit tests instead. docs/testing.md gives the reasons.
-constexpr std::array kRedundantRules = {ProtocolRule::kF1Drain, ProtocolRule::kLateLockRequest,
-                                        ProtocolRule::kR9Handover};
+constexpr std::array kRedundantRules = {ProtocolRule::kF1Drain, ProtocolRule::kLateLockRequest};
 
 bool check_rule_list() {
   const std::vector<Rule> rules = list_rules();
@@ -172,7 +182,7 @@ bool check_rule(const Rule& rule, RunnerOptions options) {
     for (const auto& [seed, check] : report.failures) {
       // A crash or a stall would not show that a check works.
       if (!check.starts_with('G') && check != "reservation" && check != "command" && check != "read_only" &&
-          check != "space")
+          check != rule.availability_check)
         continue;
       if (run_seed(seed, intact_options).violation) continue;
       fmt::print("caught  {:<44} {:<11} --seed {}{}\n", rule.description, check, seed,
