@@ -87,6 +87,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   IntrusiveList<DeltaLog> delta_logs_;
   std::vector<std::string> reported_targets_;
   TimePoint next_report_time_;
+  TimePoint load_report_time_ = environment_.get_time();
   SlowReplicaReporter slow_replicas_;
   uint64_t tick_count_ = 0;
   uint64_t session_count_ = 0;
@@ -192,8 +193,10 @@ void Node::on_leader_message(pb::ControlMessage& message) {
 }
 
 void Node::fill_report(pb::PeerReport& report) {
-  for (const auto& [id, attachment] : attachments_)
-    attachment->get_load_meter().add_to_report(attachment->get_volume_id(), report);
+  for (const auto& [id, attachment] : attachments_) attachment->add_load_to_report(report);
+  const TimePoint now = environment_.get_time();
+  const Duration interval = now - std::exchange(load_report_time_, now);
+  if (!report.volume_loads().empty()) report.set_interval_ms(interval / 1ms);
 }
 
 void Node::apply_delta(const pb::TopologyDelta& delta) {
@@ -244,6 +247,7 @@ void Node::report_activity() {
   pb::ControlMessage message;
   const TimePoint now = environment_.get_time();
   for (const auto& [id, attachment] : attachments_) {
+    attachment->run_load_tick(now);
     if (!attachment->update_activity(now)) continue;
     pb::AttachmentActivity& activity = *message.mutable_activity_report()->add_attachments();
     activity.set_attachment_id(to_integer(id));

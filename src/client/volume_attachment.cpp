@@ -67,6 +67,7 @@ class VolumeAttachment::Io {
         start_time_(std::max(attachment.operation_limiter_.reserve_units(now, 1),
                              attachment.byte_limiter_.reserve_units(now, size_bytes))),
         size_bytes_(size_bytes),
+        is_write_(is_write),
         metrics_(attachment.node_.get_io_metrics(is_write)),
         channel_use_(attachment),
         ticket_(attachment.congestion_window_) {
@@ -106,6 +107,7 @@ class VolumeAttachment::Io {
       metrics_.latency.record(now - submission_time_);
       if (size_bytes_ > 0 && size_bytes_ <= kMaxSmallIoBytes) metrics_.last_small_io_time = now;
       metrics_.transferred_bytes += size_bytes_;
+      attachment_.load_meter_.record_completion(is_write_, size_bytes_, now - submission_time_);
     } else {
       ++metrics_.error_count;
       attachment_.load_meter_.record_failure(status);
@@ -120,6 +122,7 @@ class VolumeAttachment::Io {
   TimePoint submission_time_;
   TimePoint start_time_;
   uint64_t size_bytes_;
+  bool is_write_;
   IoMetrics& metrics_;
   ChannelUse channel_use_;
   CongestionWindow::Ticket ticket_;

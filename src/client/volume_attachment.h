@@ -41,7 +41,8 @@ class VolumeAttachment final : public Attachment {
   Task<Status> detach() override;
 
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
-  LoadMeter& get_load_meter() { return load_meter_; }
+  void run_load_tick(TimePoint now) { load_meter_.run_tick(now, started_io_count_ > 0); }
+  void add_load_to_report(pb::PeerReport& report) { load_meter_.add_to_report(get_id(), get_volume_id(), report); }
   // Ignores a state that is not newer.
   void update_state(const pb::VolumeState& state);
   // See LimitShare. It also applies to the IO that waits for the limits.
@@ -94,7 +95,6 @@ class VolumeAttachment final : public Attachment {
   uint32_t limit_share_count_ = 1;
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
-  LoadMeter load_meter_;
   CongestionWindow congestion_window_;
   Semaphore chunk_window_;
   WaitQueue fence_notification_;
@@ -107,6 +107,7 @@ class VolumeAttachment final : public Attachment {
   std::function<void()> change_callback_;
   Callback change_notification_;
   Callback group_release_{[this] { release_groups(); }};
+  LoadMeter load_meter_;
   AttachmentIoState io_state_;  // Last, because its background tasks use the channels.
 };
 

@@ -14,7 +14,7 @@ Status check_permission(bool is_allowed, const PeerIdentity& peer, std::string_v
 }  // namespace
 
 bool is_query(const pb::AdminRequest& request) {
-  return request.has_get_status() || request.has_list_volumes() || request.has_show_volume();
+  return request.has_get_status() || request.has_list_volumes() || request.has_show_volume() || request.has_list_nodes() || request.has_list_busiest();
 }
 
 Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request) {

@@ -314,6 +314,7 @@ class Leader final : public TermHandler {
     auto reply = co_await execution;
     if (!reply.is_ok()) co_return reply.get_status();
     volume_service_.expand_volume_summary(*reply);
+    status_.add_used_bytes(*reply);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
     pb::ControlMessage message;
     *message.mutable_admin_reply() = std::move(*reply);
@@ -331,10 +332,12 @@ class Leader final : public TermHandler {
   // A metadata recovery outlasts the log, so the cluster record has its key.
   Task<Result<pb::AdminReply>> answer_query(const pb::AdminRequest& request) {
     if (request.has_recover_metadata()) co_return co_await recover_if_unverified(request);
-    if (request.has_list_volumes()) co_return volume_service_.list_volumes();
+    if (request.has_list_volumes()) co_return status_.list_volumes(request.list_volumes());
+    if (request.has_list_nodes()) co_return status_.get_inventory().list_nodes(request.list_nodes());
+    if (request.has_list_busiest()) co_return status_.get_inventory().list_busiest(request.list_busiest());
     if (request.has_show_volume()) co_return volume_service_.show_volume(request.show_volume().name());
     if (request.is_health_query()) co_return get_health();
-    co_return get_status();
+    co_return get_status(request.get_status());
   }
 
   Task<Result<pb::AdminReply>> execute_command(const PeerIdentity& peer, const pb::AdminRequest& request,
@@ -380,9 +383,9 @@ class Leader final : public TermHandler {
     return reply;
   }
 
-  pb::AdminReply get_status() {
+  pb::AdminReply get_status(const pb::StatusQuery& query) {
     pb::AdminReply reply;
-    *reply.mutable_status() = status_.build_status();
+    *reply.mutable_status() = status_.build_status(query);
     reply.mutable_status()->set_target_set_id(build_target_set().compute_id());
     return reply;
   }

@@ -81,6 +81,7 @@ void ManagerSession::send_registration() {
   registration.set_shard_count(options.shard_count);
   registration.set_address(get_advertised_address(server_.get_address(), options.advertised_host));
   registration.set_rack(options.rack);
+  usage_reporters_.clear();
   voter_.add_to_registration(registration);
   std::map<VolumeId, pb::VolumeVersion> versions;
   for (const auto& drive : drives_) {
@@ -120,6 +121,7 @@ void ManagerSession::add_manager_links(pb::PeerReport& report) const {
 
 void ManagerSession::fill_report(pb::PeerReport& report) {
   add_manager_links(report);
+  for (const auto& drive : drives_) usage_reporters_[drive.get()].add_to_report(*drive, shard_.environment.get_time(), report);
   shard_.agent.copy_client->add_link_failures(report);
   shard_.agent.repair_client->add_link_failures(report);
 }

@@ -14,6 +14,7 @@
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 #include "target/target_stop.h"
+#include "target/volume_usage.h"
 
 namespace twinblock {
 
@@ -88,6 +89,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   uint32_t busy_percent_ = 0;
   Callback result_sender_;
   Callback heartbeat_sender_;
+  std::map<const TargetDrive*, VolumeUsageReporter> usage_reporters_;
   std::unique_ptr<ManagerConnection> connection_;
   DeletionRecords deletion_records_{shard_.environment, drives_};
   TaskScope tasks_;

@@ -8,7 +8,6 @@ namespace {
 
 // Peers report, and refused ones reconnect, about every second.
 constexpr Duration kReportLifetime = 3s;
-constexpr Duration kNodeDownTime = 5s;
 constexpr size_t kMaxTextLength = 512;
 constexpr size_t kMaxManagerLinkCount = 16;
 constexpr size_t kMaxManagerLinkBytes = 4096;

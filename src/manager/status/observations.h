@@ -10,6 +10,7 @@
 
 namespace twinblock::manager {
 
+constexpr Duration kNodeDownTime = 5s;
 constexpr Duration kIoFailureLifetime = 60s;
 
 struct ObservedLinkFailure {

@@ -63,6 +63,12 @@ void ProblemList::replace_waits(pb::Problem problem) {
   std::ranges::rotate(entries_, entries_.end() - 1);
 }
 
+void ProblemList::remove_other_problems(const std::string& volume_name) {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return std::ranges::count(list_volumes(entry.scope), volume_name, &Volume::get_name) == 0;
+  });
+}
+
 void ProblemList::add_to_status(pb::ClusterStatus& status) const {
   for (const Entry& entry : entries_) {
     pb::Problem& problem = *status.add_problems() = entry.problem;

@@ -39,6 +39,7 @@ class ProblemList {
   }
   // Puts `problem` first, and removes those with a wait cause.
   void replace_waits(pb::Problem problem);
+  void remove_other_problems(const std::string& volume_name);
 
   void add_to_status(pb::ClusterStatus& status) const;
   // Empty if no problem has this Problem.id.

@@ -31,10 +31,12 @@ std::string get_health_name(Health health) {
 
 void StatusService::record_message(SessionId id, const pb::ControlMessage& message) {
   observations_.record_message(id, message);
+  if (message.has_ping()) loads_.record_report(id, message.peer_report());
 }
 
 void StatusService::run_tick() {
   observations_.remove_expired_entries();
+  loads_.remove_expired_entries();
   rebuild_.update_progress(maintenance_.count_pending_moves());
 }
 
@@ -59,6 +61,9 @@ pb::ClusterStatus StatusService::inspect_cluster(ProblemList& problems) {
   status.set_group_count(state_.groups.size());
   status.set_node_count(state_.nodes.size());
   status.set_attachment_count(state_.attachments.size());
+  *status.mutable_load() = loads_.get_cluster_load();
+  for (const auto& [key, failure] : observations_.io_failures)
+    status.mutable_load()->set_errors(status.load().errors() + failure.error_count);
   status.set_pending_move_count(maintenance_.count_pending_moves());
   rebuild_.update_progress(status.pending_move_count());
   if (const auto problem = find_quorum_problem(state_)) problems.add_problem(*problem);
@@ -87,9 +92,10 @@ pb::ClusterStatus StatusService::inspect_cluster(ProblemList& problems) {
   return status;
 }
 
-pb::ClusterStatus StatusService::build_status() {
+pb::ClusterStatus StatusService::build_status(const pb::StatusQuery& query) {
   ProblemList problems;
   pb::ClusterStatus status = inspect_cluster(problems);
+  if (!query.volume().empty()) problems.remove_other_problems(query.volume());
   problems.add_to_status(status);
   return status;
 }
@@ -104,8 +110,31 @@ pb::ClusterStatus StatusService::build_health_summary() {
   return status;
 }
 
+pb::AdminReply StatusService::list_volumes(const pb::VolumeQuery& query) {
+  std::vector<const Volume*> volumes;
+  if (query.problem_id() == 0) {
+    for (const auto& [name, volume] : state_.volumes_by_name) volumes.push_back(volume);
+  } else {
+    ProblemList problems;
+    inspect_cluster(problems);
+    volumes = problems.list_affected_volumes(query.problem_id());
+    std::ranges::sort(volumes, {}, &Volume::get_name);
+  }
+  return inventory_.list_volumes(query, volumes);
+}
+
+void StatusService::add_used_bytes(pb::AdminReply& reply) const {
+  const auto volume = state_.volumes.find(VolumeId{reply.volume().volume().volume_id()});
+  if (volume != state_.volumes.end()) reply.set_used_bytes(loads_.get_used_bytes(*volume->second));
+}
+
 void StatusService::collect_metrics(MetricsSink& sink) {
-  collect_cluster_metrics(state_, build_status(), sink);
+  const pb::ClusterStatus status = build_status();
+  collect_cluster_metrics(state_, status, sink);
+  collect_load_metrics("cluster", {}, status.load(), sink);
+  // Only the busiest, so that the number of series does not grow with the volumes.
+  for (const auto reply = inventory_.list_busiest({}); const pb::Load& row : reply->rows())
+    collect_load_metrics("busiest_volume", {{"volume", row.name()}}, row, sink);
 }
 
 }  // namespace twinblock::manager

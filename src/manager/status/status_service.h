@@ -6,7 +6,7 @@
 #include "io/metadata_store.h"
 #include "manager/maintenance_service.h"
 #include "manager/status/group_status.h"
-#include "manager/status/observations.h"
+#include "manager/status/inventory.h"
 
 namespace twinblock::manager {
 
@@ -24,9 +24,13 @@ class StatusService {
   void run_tick();
 
   // Takes time in proportion to the drives, the attachments and the groups that are not whole.
-  pb::ClusterStatus build_status();
+  pb::ClusterStatus build_status(const pb::StatusQuery& query = {});
   // The fields of a health query. Its time does not depend on the drives and volumes while any target runs.
   pb::ClusterStatus build_health_summary();
+  pb::AdminReply list_volumes(const pb::VolumeQuery& query);
+  const Inventory& get_inventory() const { return inventory_; }
+  // Does nothing unless the reply has a volume that exists.
+  void add_used_bytes(pb::AdminReply& reply) const;
   void collect_metrics(MetricsSink& sink);
 
  private:
@@ -37,6 +41,8 @@ class StatusService {
   const MetadataStore& store_;
   const MaintenanceService& maintenance_;
   Observations observations_{state_};
+  LoadTable loads_{state_};
+  Inventory inventory_{state_, observations_, loads_};
   RebuildProgress rebuild_{state_};
   RackCheck racks_{state_};
 };

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/health/group_waits.h"
-#include "manager/status/status_service.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
 #include "protocol/names.h"
@@ -413,22 +412,6 @@ Result<pb::AdminReply> VolumeService::show_volume(const std::string& name) {
   const auto volume = state_.find_volume_by_name(name);
   if (!volume.is_ok()) return volume.get_status();
   return make_reply(**volume);
-}
-
-pb::AdminReply VolumeService::list_volumes() const {
-  pb::AdminReply reply;
-  for (const auto& [name, volume] : state_.volumes_by_name) {
-    pb::VolumeSummary& summary = *reply.add_volumes();
-    summary.set_name(name);
-    summary.set_volume_id(to_integer(volume->get_id()));
-    summary.set_size_bytes(volume->get_record().size_bytes());
-    summary.set_copy_count(volume->get_record().copy_count());
-    summary.set_attachment_count(volume->attachments.size());
-    Health health = Health::kOk;
-    for (const Group* group : volume->groups) health = std::max(health, group->health);
-    summary.set_health(get_health_name(health));
-  }
-  return reply;
 }
 
 }  // namespace twinblock::manager

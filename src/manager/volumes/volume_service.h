@@ -23,7 +23,6 @@ class VolumeService {
   // Replaces the summary in a reply from the command log with the current state, if the volume still exists.
   void expand_volume_summary(pb::AdminReply& reply) const;
   Result<pb::AdminReply> show_volume(const std::string& name);
-  pb::AdminReply list_volumes() const;
 
  private:
   // An `expected_id` of 0 matches any volume.

@@ -88,6 +88,7 @@ Json convert_to_json(const Message& message) {
 
 Json convert_volume_to_json(const pb::AdminReply& reply) {
   Json volume = convert_to_json(reply.volume().volume());
+  volume["used_bytes"] = reply.used_bytes();
   volume["reservation"] = convert_to_json(reply.volume().reservation());
   volume["attachments"] = convert_to_json(reply.volume())["attachments"];
   volume["groups"] = convert_to_json(reply)["groups"];
@@ -100,7 +101,9 @@ Json convert_reply_to_json(const pb::AdminRequest& request, const pb::AdminReply
     status["rebuild"] = convert_to_json(reply.status().rebuild());
     return status;
   }
-  if (request.has_list_volumes()) return {{"volumes", std::move(convert_to_json(reply)["volumes"])}};
+  if (request.has_list_volumes()) return {{"volumes", std::move(convert_to_json(reply)["volumes"])}, {"total_count", reply.total_count()}};
+  if (request.has_list_nodes()) return {{"nodes", std::move(convert_to_json(reply)["nodes"])}, {"total_count", reply.total_count()}};
+  if (request.has_list_busiest()) return {{"rows", std::move(convert_to_json(reply)["rows"])}};
   Json result = reply.has_volume() ? convert_volume_to_json(reply) : Json::object();
   if (request.has_salvage_volume()) {
     Json fields = convert_to_json(reply);

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <optional>
 
@@ -27,6 +28,8 @@ constexpr ApiRoute kRoutes[] = {
      "Fence a node; answered when the fence is complete", "Message"},
     {"POST", "/v1/volumes/{name}/salvage", "salvage_volume", "name", "salvageVolume",
      "Salvage groups whose last complete copy is lost", "Volume"},
+    {"GET", "/v1/nodes", "list_nodes", nullptr, "listNodes", "List the nodes", "NodeSummaries"},
+    {"GET", "/v1/top", "list_busiest", nullptr, "listBusiest", "The busiest volumes, nodes or targets", "Top"},
     {"POST", "/v1/targets/{name}/prepare-stop", "change_target", "target_name", "prepareTargetStop",
      "Move IO off a target so that it can stop", "Message", pb::TARGET_ACTION_PREPARE_STOP},
     {"POST", "/v1/targets/{name}/drain", "change_target", "target_name", "drainTarget",
@@ -63,6 +66,41 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
   return name;
 }
 
+std::string decode_query_text(std::string_view text) {
+  std::string decoded;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const std::string_view digits = text.substr(index + 1, 2);
+    uint8_t byte = 0;
+    const bool is_escape = text[index] == '%' && digits.size() == 2 &&
+                           std::from_chars(digits.begin(), digits.end(), byte, 16).ptr == digits.end();
+    if (is_escape) {
+      decoded += static_cast<char>(byte);
+      index += digits.size();
+    } else {
+      decoded += text[index] == '+' ? ' ' : text[index];
+    }
+  }
+  return decoded;
+}
+
+// The JSON parser of protobuf accepts numbers as strings, and refuses unknown names.
+std::string convert_query_to_json(const std::string& query, const google::protobuf::Descriptor& type) {
+  std::vector<std::string> parameters;
+  Json object = Json::object();
+  for (const std::string_view parameter : boost::split(parameters, query, boost::is_any_of("&"))) {
+    if (parameter.empty()) continue;
+    const std::string name(parameter.substr(0, parameter.find('=')));
+    const std::string value = decode_query_text(parameter.substr(std::min(name.size() + 1, parameter.size())));
+    const auto* field = type.FindFieldByName(name);
+    if (field != nullptr && field->is_repeated()) {
+      object[name].push_back(value);
+    } else {
+      object[name] = value;
+    }
+  }
+  return format_json(object);
+}
+
 Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view name,
                                        const HttpRequest& http_request) {
   // A browser cannot send this content type to another origin without asking first, which stops forged
@@ -72,10 +110,11 @@ Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view n
   pb::AdminRequest request;
   google::protobuf::Message& arguments = *pb::AdminRequest::GetReflection()->MutableMessage(
       &request, pb::AdminRequest::descriptor()->FindFieldByName(route.command));
-  if (!http_request.body.empty()) {
-    const auto status = google::protobuf::util::JsonStringToMessage(http_request.body, &arguments);
+  const std::string json = route.method == "GET" ? convert_query_to_json(http_request.query, *arguments.GetDescriptor()) : http_request.body;
+  if (!json.empty()) {
+    const auto status = google::protobuf::util::JsonStringToMessage(json, &arguments);
     if (!status.ok())
-      return make_error(ErrorCode::kInvalidArgument, "invalid request body: {}", status.message().ToString());
+      return make_error(ErrorCode::kInvalidArgument, "invalid request {}: {}", route.method == "GET" ? "query" : "body", status.message().ToString());
   }
   if (route.name_field != nullptr) {
     TWINBLOCK_RETURN_IF_ERROR(validate_name("resource", name));

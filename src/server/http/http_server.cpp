@@ -43,13 +43,14 @@ std::string get_client_certificate(const SSL* session) {
 
 HttpRequest convert_request(http::request<http::string_body>& message) {
   const std::string target = message.target();
+  const size_t query_offset = target.find('?');
   return {.method = message.method_string(),
-          .path = target.substr(0, target.find('?')),
+          .path = target.substr(0, query_offset),
           .authorization = message[http::field::authorization],
           .content_type = message[http::field::content_type],
           .idempotency_key = message["Idempotency-Key"],
           .target_set_id = message["Target-Set-Id"],
-          .body = std::move(message.body())};
+          .body = std::move(message.body()), .query = query_offset == std::string::npos ? "" : target.substr(query_offset + 1)};
 }
 
 http::response<http::string_body> convert_response(HttpResponse response, bool keep_alive) {

@@ -19,6 +19,7 @@ struct HttpRequest {
   std::string target_set_id;
   std::string body;
   std::string client_certificate;  // DER. Empty unless the client proved a certificate of the authority.
+  std::string query{};             // Without the "?", and not decoded.
 };
 
 struct HttpResponse {

@@ -93,6 +93,8 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
     rows.push_back(
         {"groups:", fmt::format("{}, of which {} degraded and {} unavailable", status.group_count(),
                                 status.degraded_group_count(), status.unavailable_group_count())});
+    rows.push_back({"IO:", fmt::format("{} reads/s, {} writes/s, {}/s, p99 {} us", status.load().read_iops(),
+        status.load().write_iops(), format_size(status.load().bytes_per_second()), status.load().p99_us())});
     rows.push_back(
         {"replica IO:", fmt::format("{} reads/s, {} writes/s, p99 {} us", status.replica_reads_per_second(),
                                     status.replica_writes_per_second(), status.p99_latency_us())});

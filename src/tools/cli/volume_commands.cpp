@@ -31,6 +31,7 @@ void print_volume(const pb::AdminReply& reply) {
   print_table(
       {{"name:", volume.name()},
        {"size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes()), volume.size_bytes())},
+       {"used:", format_size(reply.used_bytes())},
        {"copies:", std::to_string(volume.copy_count())},
        {"allowed nodes:",
         volume.allowed_nodes().empty() ? "all" : fmt::to_string(fmt::join(volume.allowed_nodes(), ", "))},
@@ -53,10 +54,10 @@ void print_volume(const pb::AdminReply& reply) {
 }
 
 void print_volume_list(const pb::AdminReply& reply) {
-  std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "COPIES", "ATTACHMENTS", "HEALTH"}};
+  std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "COPIES", "ATTACHMENTS", "HEALTH", "USED"}};
   for (const pb::VolumeSummary& volume : reply.volumes()) {
     rows.push_back({volume.name(), format_size(volume.size_bytes()), std::to_string(volume.copy_count()),
-                    std::to_string(volume.attachment_count()), volume.health()});
+                    std::to_string(volume.attachment_count()), volume.health(), format_size(volume.used_bytes())});
   }
   print_table(rows);
 }

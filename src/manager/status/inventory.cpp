@@ -1,0 +1,155 @@
+#include "manager/status/inventory.h"
+
+#include <cstring>
+
+#include "manager/status/status_service.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr size_t kDefaultTopRowCount = 20;
+
+bool contains_text(const std::string& text, const std::string& pattern) {
+  return strcasestr(text.c_str(), pattern.c_str()) != nullptr;
+}
+
+bool has_replica_on(const Volume& volume, const std::string& target_name) {
+  return std::ranges::any_of(volume.groups, [&](const Group* group) {
+    return std::ranges::count(group->get_active().replicas(), target_name, &pb::Replica::target_name) > 0;
+  });
+}
+
+bool matches_query(const Volume& volume, const pb::VolumeQuery& query) {
+  const auto& labels = volume.get_record().labels();
+  const auto matches_search = [&](const std::string& text) { return contains_text(text, query.search()); };
+  return (matches_search(volume.get_name()) || std::ranges::any_of(labels, matches_search)) &&
+         (query.node().empty() ||
+          std::ranges::count(volume.get_state().attachments(), query.node(), &pb::AttachmentRecord::node_name) > 0) &&
+         (query.target().empty() || has_replica_on(volume, query.target())) &&
+         std::ranges::all_of(query.label(), [&](const std::string& label) { return std::ranges::count(labels, label) > 0; });
+}
+
+// Returns whether the match belongs to the requested page.
+bool count_match(const auto& query, pb::AdminReply& reply) {
+  const uint32_t index = reply.total_count();
+  reply.set_total_count(index + 1);
+  return index >= query.offset() && (query.limit() == 0 || index - query.offset() < query.limit());
+}
+
+}  // namespace
+
+std::optional<pb::Load> Inventory::find_volume_load(const Volume& volume) const {
+  std::optional<pb::Load> load = loads_.find_volume_load(volume);
+  const auto& failures = observations_.io_failures;
+  for (auto entry = failures.lower_bound({volume.get_id(), ""});
+       entry != failures.end() && entry->first.first == volume.get_id(); ++entry) {
+    if (!load) load.emplace();
+    load->set_errors(load->errors() + entry->second.error_count);
+  }
+  return load;
+}
+
+pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
+  const pb::VolumeRecord& record = volume.get_record();
+  pb::VolumeSummary summary;
+  summary.set_name(record.name());
+  summary.set_volume_id(record.volume_id());
+  summary.set_size_bytes(record.size_bytes());
+  summary.set_copy_count(record.copy_count());
+  summary.set_attachment_count(volume.attachments.size());
+  Health health = Health::kOk;
+  for (const Group* group : volume.groups) health = std::max(health, group->health);
+  summary.set_health(get_health_name(health));
+  summary.set_used_bytes(loads_.get_used_bytes(volume));
+  *summary.mutable_labels() = record.labels();
+  summary.set_is_protected(record.is_protected());
+  NameSet node_names;
+  for (const pb::AttachmentRecord& attachment : volume.get_state().attachments()) node_names.insert(attachment.node_name());
+  summary.mutable_nodes()->Add(node_names.begin(), node_names.end());
+  if (const std::optional<pb::Load> load = find_volume_load(volume)) *summary.mutable_load() = *load;
+  return summary;
+}
+
+pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query, const std::vector<const Volume*>& candidates) const {
+  pb::AdminReply reply;
+  for (const Volume* volume : candidates) {
+    if (matches_query(*volume, query) && count_match(query, reply)) *reply.add_volumes() = summarize_volume(*volume);
+  }
+  return reply;
+}
+
+std::map<std::string, pb::NodeSummary> Inventory::summarize_nodes() const {
+  std::map<std::string, pb::NodeSummary> nodes;
+  for (const auto& [id, node] : state_.nodes) {
+    pb::NodeSummary& summary = nodes[node.name];
+    summary.set_version(observations_.get_version(id));
+    if (state_.get_time() - node.last_contact_time < kNodeDownTime) summary.set_state("up");
+  }
+  for (const auto& [id, attachment] : state_.attachments) {
+    pb::NodeSummary& summary = nodes[attachment.volume->get_attachment_record(attachment).node_name()];
+    summary.set_attachment_count(summary.attachment_count() + 1);
+    if (!observations_.is_node_down(attachment)) summary.set_state("up");
+  }
+  for (const auto& [name, load] : loads_.get_node_loads()) *nodes[name].mutable_load() = load;
+  for (const auto& [key, failure] : observations_.io_failures) {
+    const auto node = nodes.find(key.second);
+    if (node != nodes.end()) node->second.mutable_load()->set_errors(node->second.load().errors() + failure.error_count);
+  }
+  for (auto& [name, summary] : nodes) {
+    summary.set_name(name);
+    if (summary.state().empty()) summary.set_state("down");
+  }
+  return nodes;
+}
+
+pb::AdminReply Inventory::list_nodes(const pb::NodeQuery& query) const {
+  pb::AdminReply reply;
+  for (const auto& [name, summary] : summarize_nodes()) {
+    if (contains_text(name, query.search()) && count_match(query, reply)) *reply.add_nodes() = summary;
+  }
+  return reply;
+}
+
+pb::Load Inventory::get_target_load(const Target& target) const {
+  pb::Load load;
+  uint64_t traffic_bytes = 0;
+  for (const auto& [index, shard] : target.shards) {
+    if (shard->is_silent) continue;
+    load.set_read_iops(load.read_iops() + shard->reads_per_second);
+    load.set_write_iops(load.write_iops() + shard->writes_per_second);
+    load.set_p99_us(std::max<uint64_t>(load.p99_us(), shard->heartbeat.p99_latency_us()));
+    for (const Drive* drive : shard->drives) traffic_bytes += drive->report.traffic_bytes_per_second();
+  }
+  // The traffic of a drive includes a block for the fixed cost of each request.
+  load.set_bytes_per_second(traffic_bytes - std::min(traffic_bytes, (load.read_iops() + load.write_iops()) * kBlockSize));
+  if (const auto failures = observations_.link_failures.find(target.get_name()); failures != observations_.link_failures.end())
+    load.set_errors(failures->second.nodes.size());
+  return load;
+}
+
+Result<pb::AdminReply> Inventory::list_busiest(const pb::TopQuery& query) const {
+  std::vector<pb::Load> rows;
+  const auto add_row = [&](const std::string& name, pb::Load load) { rows.emplace_back(std::move(load)).set_name(name); };
+  if (query.by().empty() || query.by() == "volume") {
+    rows.reserve(state_.volumes.size());
+    for (const auto& [name, volume] : state_.volumes_by_name) add_row(name, find_volume_load(*volume).value_or(pb::Load()));
+  } else if (query.by() == "node") {
+    for (const auto& [name, summary] : summarize_nodes()) add_row(name, summary.load());
+  } else if (query.by() == "target") {
+    for (const auto& [name, target] : state_.targets) add_row(name, get_target_load(target));
+  } else {
+    return Status(ErrorCode::kInvalidArgument, "`by` must be volume, node or target");
+  }
+  std::vector<const pb::Load*> ranking;
+  ranking.reserve(rows.size());
+  for (const pb::Load& row : rows) ranking.push_back(&row);
+  const size_t row_count = std::min(query.limit() == 0 ? kDefaultTopRowCount : query.limit(), rows.size());
+  std::ranges::partial_sort(ranking, ranking.begin() + static_cast<ptrdiff_t>(row_count), std::greater(), [&](const pb::Load* row) {
+    return std::tuple(row->read_iops() + row->write_iops(), row->errors(), row->p99_us(), rows.data() - row);
+  });
+  pb::AdminReply reply;
+  for (const pb::Load* row : std::span(ranking).first(row_count)) *reply.add_rows() = *row;
+  return reply;
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,38 @@
+#include "target/volume_usage.h"
+
+#include <map>
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kDelayPerSegment = 5ms;
+constexpr Duration kMaxDelay = 30s;
+
+}  // namespace
+
+void VolumeUsageReporter::add_to_report(TargetDrive& drive, TimePoint now, pb::PeerReport& report) {
+  if (!drive.is_open() || now < next_report_time_) return;
+  const BlockStore& store = drive.get_store();
+  const uint64_t commit_sequence = store.get_statistics().commit_sequence;
+  // A checkpoint can lower the sizes without a commit.
+  if (commit_sequence == reported_commit_sequence_ && now < next_report_time_ + kMaxDelay) return;
+  int64_t segment_count = 0;
+  for (const auto& [group_id, replica] : drive.get_replicas()) {
+    std::map<VolumeId, uint64_t> bytes_by_volume;
+    for (const SegmentId& segment : store.list_segments(group_id)) {
+      bytes_by_volume[segment.volume_id] += store.get_used_bytes(segment);
+      ++segment_count;
+    }
+    pb::VolumeUsage& usage = *report.add_volume_usages();
+    usage.set_drive_uuid(store.get_identity().drive_uuid);
+    usage.set_group_id(to_integer(group_id));
+    for (const auto& [volume_id, used_bytes] : bytes_by_volume) {
+      usage.add_volume_ids(to_integer(volume_id));
+      usage.add_used_bytes(used_bytes);
+    }
+  }
+  reported_commit_sequence_ = commit_sequence;
+  next_report_time_ = now + std::min(segment_count * kDelayPerSegment, kMaxDelay);
+}
+
+}  // namespace twinblock
