@@ -1,6 +1,8 @@
 #include "base/size.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <charconv>
+#include <map>
 #include <optional>
 
 #include "base/ids.h"
@@ -59,6 +61,15 @@ Result<uint64_t> parse_size(std::string_view text) {
   const __uint128_t size_bytes = (numerator + denominator - 1) / denominator * granularity;
   if (size_bytes > INT64_MAX) return too_large;
   return static_cast<uint64_t>(size_bytes);
+}
+
+Result<std::chrono::seconds> parse_duration(std::string_view text) {
+  static const std::map<std::string_view, int64_t> kUnitSeconds{{"", 1}, {"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86400}};
+  uint32_t number = 0;
+  const auto unit = kUnitSeconds.find({std::from_chars(text.begin(), text.end(), number).ptr, text.end()});
+  const std::chrono::seconds duration(unit == kUnitSeconds.end() ? 0 : number * unit->second);
+  if (duration.count() > 0 && duration <= std::chrono::years(30)) return duration;
+  return make_error(ErrorCode::kInvalidArgument, "invalid duration {:?}: expected 1 s to 30 years, such as 90s, 30m, 12h or 7d", text);
 }
 
 std::string format_size(uint64_t size_bytes) {

@@ -28,6 +28,8 @@ std::string format_object_name(const Request& request) {
       return format_name("volume", request.delete_volume().name());
     case Request::kFenceNode:
       return format_name("volume", request.fence_node().volume_name());
+    case Request::kFenceWholeNode:
+      return format_name("node", request.fence_whole_node().name());
     case Request::kSalvageVolume:
       return format_name("volume", request.salvage_volume().name());
     case Request::kChangeTarget:
@@ -55,6 +57,7 @@ bool is_resumable(const pb::StoredCommand& record) {
     case Request::kUpdateVolume:
     case Request::kDeleteVolume:
     case Request::kFenceNode:
+    case Request::kFenceWholeNode:
     case Request::kSalvageVolume:
     case Request::kChangeTarget:
     case Request::kRebalance:

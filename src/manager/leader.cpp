@@ -336,6 +336,11 @@ class Leader final : public TermHandler {
     if (request.has_list_nodes()) co_return status_.get_inventory().list_nodes(request.list_nodes());
     if (request.has_list_busiest()) co_return status_.get_inventory().list_busiest(request.list_busiest());
     if (request.has_show_volume()) co_return volume_service_.show_volume(request.show_volume().name());
+    if (request.has_show_credential_use()) {
+      pb::AdminReply reply;
+      reply.set_message(context_.sessions.find_credential_user(request.show_credential_use().certificate_serial()));
+      co_return reply;
+    }
     if (request.is_health_query()) co_return get_health();
     co_return get_status(request.get_status());
   }
@@ -356,6 +361,8 @@ class Leader final : public TermHandler {
         co_return delete_unknown_volumes(state_, outbox_, request.delete_unknown_volumes());
       case pb::AdminRequest::kFenceNode:
         co_return co_await volume_service_.fence_node(request.fence_node(), execution);
+      case pb::AdminRequest::kFenceWholeNode:
+        co_return co_await volume_service_.fence_whole_node(request.fence_whole_node().name(), execution);
       case pb::AdminRequest::kSalvageVolume:
         co_return co_await volume_service_.salvage_volume(request.salvage_volume(), execution);
       case pb::AdminRequest::kChangeTarget:

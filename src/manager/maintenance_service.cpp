@@ -13,6 +13,8 @@
 namespace twinblock::manager {
 namespace {
 
+constexpr uint32_t kMaxDeferralSeconds = 7 * 24 * 3600;
+
 std::string describe_group(const Group& group) {
   return fmt::format("group {} (volume {})", group.get_active().group_id(),
                      group.volumes.begin()->second->get_name());
@@ -67,7 +69,7 @@ Result<DriveList> MaintenanceService::select_drives(const pb::ChangeTarget& requ
   if (target == state_.targets.end()) {
     return make_error(ErrorCode::kNotFound, "target {} does not exist", request.target_name());
   }
-  // The delayed request of a process that has exited would exclude its successor for kMaxStopTime.
+  // The delayed request of a process that has exited would exclude its successor for the whole deferral.
   for (const auto& [index, shard] : target->second.shards) {
     if (request.incarnation() == 0 || request.incarnation() == shard->incarnation) continue;
     return make_error(ErrorCode::kNotFound, "target {} runs as incarnation {}, not {}", request.target_name(),
@@ -116,6 +118,9 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
 }
 
 Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget request) {
+  if (request.deferral_seconds() > kMaxDeferralSeconds) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a deferral of {} s exceeds the limit of 7 days", request.deferral_seconds());
+  }
   const TimePoint deadline = state_.environment.get_time() + kRequestTimeout;
   for (bool is_first_pass = true;; is_first_pass = false) {
     const auto drives = select_drives(request);
@@ -128,8 +133,10 @@ Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget requ
     }
     for (Drive* drive : *drives) {
       if (status.is_ok() ? !is_first_pass : !drive->stored->is_stopping() || !drive->is_reachable()) continue;
+      if (request.deferral_seconds() != 0 || !drive->stored->is_stopping())
+        state_.edit_drive(*drive).set_stop_deferral_seconds(request.deferral_seconds());
       state_.edit_drive(*drive).set_is_stopping(status.is_ok());
-      drive->stop_deadline = state_.get_time() + kMaxStopTime;
+      drive->stop_deadline = state_.get_time() + drive->get_stop_deferral();
       detector_.update_availability(*drive);
     }
     if (!status.is_ok()) co_return status;

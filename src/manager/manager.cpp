@@ -190,6 +190,13 @@ class ManagerServer final : public Manager, private SessionTable {
 
   uint32_t get_protocol_version(SessionId id) const override { return sessions_.at(id)->protocol_version; }
 
+  std::string find_credential_user(uint64_t certificate_serial) const override {
+    for (const auto& [id, session] : sessions_) {
+      if (session->get_peer().certificate_serial == certificate_serial) return format_principal(session->get_peer());
+    }
+    return {};
+  }
+
   void announce_feature_level(FeatureLevel level) override {
     if (std::exchange(feature_level_, level) != level) broadcast_leadership();
   }
@@ -267,7 +274,11 @@ class ManagerServer final : public Manager, private SessionTable {
       return {};
     }
     if (!handler_) return {};
-    if (message.request_id() != 0) callback = audit_refusals(peer, std::move(callback));
+    if (message.attach_request().preempt()) {
+      callback = audit_preemption(peer, message.attach_request().volume_name(), std::move(callback));
+    } else if (message.request_id() != 0) {
+      callback = audit_refusals(peer, std::move(callback));
+    }
     return handler_->handle_message(session.id, peer, message, std::move(callback));
   }
 
@@ -313,6 +324,17 @@ class ManagerServer final : public Manager, private SessionTable {
       reply.set_request_id(request_id);
       add_command_sequence(reply);
       send(id, reply);
+    };
+  }
+
+  ReplyCallback audit_preemption(const PeerIdentity& peer, const std::string& volume_name, ReplyCallback callback) {
+    pb::AdminRequest request;
+    request.mutable_preempt_volume()->set_name(volume_name);
+    return [this, peer, request, callback = std::move(callback)](pb::ControlMessage reply) {
+      // Otherwise nothing has changed, and the node repeats the request.
+      if (reply.attach_reply().last_preemptible_attachment_id() == 0)
+        record_audit_event(peer, request, reply.has_error() ? decode_error(reply.error()) : Status());
+      callback(std::move(reply));
     };
   }
 

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
+#include "manager/groups/copy_count.h"
 #include "manager/groups/epoch_planner.h"
 #include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"
@@ -89,7 +90,7 @@ void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) 
 bool is_steady(const Group& group) {
   return group.is_fully_replicated() && group.get_active().replicas_size() == group.get_copy_count() &&
          group.stored->move_source == nullptr && !group.is_salvage_requested &&
-         !needs_former_replica(group) &&
+         !needs_former_replica(group) && !find_new_copy_count(group) &&
          std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
            return assignment.drive->is_placeable() && assignment.drive->target->blocked_peers_until.empty();
          });
@@ -381,6 +382,9 @@ void GroupReconciler::update_plan(Group& group) {
   }
   if (group.needs_epoch() || !have_same_replicas(*record, group.get_active()) ||
       names_damaged_replica(group, *record)) {
+    propose_epoch(group, std::move(*record));
+  } else if (const std::optional<uint32_t> copy_count = find_new_copy_count(group)) {
+    record->set_copy_count(*copy_count);
     propose_epoch(group, std::move(*record));
   } else {
     group.is_salvage_requested = false;

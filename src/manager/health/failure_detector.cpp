@@ -67,7 +67,7 @@ const char* describe_eviction_cause(pb::EvictionCause cause) {
 
 FailureDetector::FailureDetector(ClusterState& state, Duration startup_timeout)
     : state_(state), start_time_(state.get_time()), startup_deadline_(start_time_ + startup_timeout) {
-  for (auto& [uuid, drive] : state.drives) drive.stop_deadline = start_time_ + kMaxStopTime;
+  for (auto& [uuid, drive] : state.drives) drive.stop_deadline = start_time_ + drive.get_stop_deferral();
   check_startup();
 }
 

@@ -9,8 +9,7 @@
 
 namespace twinblock::manager {
 
-// A prepared stop defers copying for this long.
-constexpr Duration kMaxStopTime = 5min;
+constexpr Duration kDefaultStopDeferral = 5min;
 
 struct Group;
 
@@ -69,6 +68,10 @@ struct Drive {
   // Its incarnation will not serve again.
   bool is_stopped() const {
     return shard != nullptr && (shard->is_seal_requested || report.has_final_commit_sequence());
+  }
+  // A prepared stop defers copying for this long.
+  Duration get_stop_deferral() const {
+    return stored->stop_deferral_seconds() == 0 ? kDefaultStopDeferral : std::chrono::seconds(stored->stop_deferral_seconds());
   }
   bool is_reachable() const { return availability >= Availability::kExcluded; }
   bool is_placeable() const {

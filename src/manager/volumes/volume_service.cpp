@@ -5,6 +5,8 @@
 #include "manager/health/group_waits.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
+#include "manager/groups/copy_count.h"
+#include "protocol/labels.h"
 #include "protocol/names.h"
 #include "protocol/uuid.h"
 
@@ -30,6 +32,11 @@ Status validate_size(uint64_t size_bytes) {
   return make_error(ErrorCode::kInvalidArgument,
                     "volume size {} is invalid: it must be a positive multiple of {} bytes, up to {} TiB",
                     size_bytes, kBlockSize, kMaxVolumeBytes >> 40);
+}
+
+Status validate_copy_count(uint32_t copy_count) {
+  if (copy_count >= kDefaultCopyCount && copy_count <= kMaxCopyCount) return {};
+  return make_error(ErrorCode::kInvalidArgument, "copy count {} is invalid: it must be 2 or 3", copy_count);
 }
 
 Status validate_node_names(const google::protobuf::RepeatedPtrField<std::string>& names) {
@@ -135,9 +142,9 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   TWINBLOCK_RETURN_IF_ERROR(validate_size(request.size_bytes()));
   TWINBLOCK_RETURN_IF_ERROR(validate_node_names(request.allowed_nodes()));
   const uint32_t copy_count = request.copy_count() == 0 ? kDefaultCopyCount : request.copy_count();
-  if (copy_count < kDefaultCopyCount || copy_count > kMaxCopyCount) {
-    return make_error(ErrorCode::kInvalidArgument, "copy count {} is invalid: it must be 2 or 3", copy_count);
-  }
+  TWINBLOCK_RETURN_IF_ERROR(validate_copy_count(copy_count));
+  const Result<Labels> labels = change_labels({}, request.labels());
+  if (!labels.is_ok()) return labels.get_status();
   auto extent = placement_.allocate_extent(request.size_bytes(), copy_count);
   if (!extent.is_ok()) return extent.get_status();
   state_.edit_cluster().set_last_volume_id(state_.cluster->last_volume_id() + 1);
@@ -152,6 +159,7 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   record.set_copy_count(copy_count);
   *record.add_extents() = std::move(*extent);
   *record.mutable_allowed_nodes() = request.allowed_nodes();
+  *record.mutable_labels() = *labels;
   Volume& volume = state_.add_volume(std::move(stored));
   state_.edit_volume(volume).set_is_being_created(!std::ranges::all_of(volume.groups, &Group::is_serving));
   state_.publish_volume(volume);
@@ -223,19 +231,36 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
   co_return make_reply(*volume);
 }
 
+Status VolumeService::check_update(const Volume& volume, const pb::UpdateVolume& request) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_update(volume, request));
+  TWINBLOCK_RETURN_IF_ERROR(change_labels(volume.get_record().labels(), request.labels(), request.removed_label_keys()).get_status());
+  // A manager of release 1.0.0 could take over, and would ignore both.
+  if ((request.has_copy_count() || request.is_protected()) && state_.get_feature_level() < FeatureLevel::kLevel2)
+    return {ErrorCode::kBusy, "protection and a change of the copy count need feature level 2; finish the upgrade first"};
+  if (!request.has_copy_count()) return {};
+  TWINBLOCK_RETURN_IF_ERROR(validate_copy_count(request.copy_count()));
+  return check_copy_space(state_, placement_, volume, request.copy_count());
+}
+
 Task<Status> VolumeService::apply_update(std::shared_ptr<Volume> volume, pb::UpdateVolume request,
                                          uint64_t idempotency_key) {
-  TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_update(*volume, request));
   if (request.has_size_bytes()) {
     // The size grows only after the targets know the new segments, so no node can address one before that.
     TWINBLOCK_CO_RETURN_IF_ERROR(extend_volume(*volume, request.size_bytes()));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_new_groups(volume));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
-    TWINBLOCK_CO_RETURN_IF_ERROR(validate_update(*volume, request));
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_update(*volume, request));
     for (const Group* group : volume->groups) outbox_.notify_subscribers(*group, true);
   }
   pb::VolumeRecord& record = *state_.edit_volume(*volume).mutable_state()->mutable_volume();
   if (request.has_size_bytes()) record.set_size_bytes(request.size_bytes());
+  if (request.has_is_protected()) record.set_is_protected(request.is_protected());
+  *record.mutable_labels() = *change_labels(record.labels(), request.labels(), request.removed_label_keys());
+  if (request.has_copy_count()) {
+    record.set_copy_count(request.copy_count());
+    for (Group* group : volume->groups) state_.wake_group(*group);
+  }
   if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
   if (request.has_bytes_per_second_limit())
     record.set_bytes_per_second_limit(request.bytes_per_second_limit());
@@ -260,6 +285,9 @@ Result<pb::AdminReply> VolumeService::delete_volume(const pb::VolumeName& reques
   }
   if (!found_volume.is_ok()) return found_volume.get_status();
   Volume& volume = **found_volume;
+  if (volume.get_record().is_protected()) {
+    return make_error(ErrorCode::kBusy, "volume {0} is protected from deletion; first run `twinblock volume update {0} --no-protect`", name);
+  }
   if (!volume.attachments.empty()) {
     return make_error(
         ErrorCode::kBusy,
@@ -317,6 +345,37 @@ Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, Co
   reply.set_message(fmt::format("node {} {} volume {}", request.node_name(),
                                 is_known_node ? "is fenced from" : "has no attachment of",
                                 request.volume_name()));
+  co_return reply;
+}
+
+Task<Result<pb::AdminReply>> VolumeService::fence_whole_node(std::string node_name, CommandExecution execution) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", node_name));
+  if (!execution.is_resumed) execution.record.set_object_version(state_.cluster->last_attachment_id());
+  std::vector<Attachment*> attachments;
+  // Includes those that the node has left, because that fence may still be running.
+  std::vector<std::shared_ptr<Volume>> volumes;
+  for (const auto& [name, volume] : state_.volumes_by_name) {
+    const size_t previous_count = attachments.size();
+    for (int index = 0; index < volume->get_state().attachments_size(); ++index) {
+      const pb::AttachmentRecord& record = volume->get_state().attachments(index);
+      if (record.node_name() != node_name) continue;
+      if (record.attachment_id() > execution.record.object_version())
+        co_return make_unknown_outcome_error(fmt::format("node {} has attached a volume since", node_name));
+      attachments.push_back(volume->attachments[index]);
+    }
+    if (attachments.size() > previous_count || is_former_node(*volume, node_name)) volumes.push_back(volume->shared_from_this());
+  }
+  if (volumes.empty() && std::ranges::none_of(state_.nodes, [&](const auto& entry) { return entry.second.name == node_name; })) {
+    co_return make_error(ErrorCode::kNotFound, "nothing was fenced: no volume has a record of node {}; see `twinblock node list`", node_name);
+  }
+  for (Attachment* attachment : attachments) registry_.revoke_attachment(*attachment, "an administrator requested it");
+  const TimePoint deadline = state_.environment.get_time() + kFenceTimeout;
+  for (const std::shared_ptr<Volume>& volume : volumes) {
+    const Status status = co_await reconciler_.wait_for_fence(volume, deadline);
+    if (!status.is_ok() && !volume->is_deleted) co_return status;
+  }
+  pb::AdminReply reply;
+  reply.set_message(fmt::format("node {} is fenced from {} volumes", node_name, volumes.size()));
   co_return reply;
 }
 

@@ -19,6 +19,7 @@ class VolumeService {
   Task<Result<pb::AdminReply>> update_volume(pb::UpdateVolume request, uint64_t idempotency_key);
   Result<pb::AdminReply> delete_volume(const pb::VolumeName& request, CommandExecution execution);
   Task<Result<pb::AdminReply>> fence_node(pb::FenceNode request, CommandExecution execution);
+  Task<Result<pb::AdminReply>> fence_whole_node(std::string node_name, CommandExecution execution);
   Task<Result<pb::AdminReply>> salvage_volume(pb::VolumeName request, CommandExecution execution);
   // Replaces the summary in a reply from the command log with the current state, if the volume still exists.
   void expand_volume_summary(pb::AdminReply& reply) const;
@@ -33,6 +34,7 @@ class VolumeService {
   Status add_volume(const pb::CreateVolume& request, uint64_t idempotency_key);
   Task<Status> apply_update(std::shared_ptr<Volume> volume, pb::UpdateVolume request,
                             uint64_t idempotency_key);
+  Status check_update(const Volume& volume, const pb::UpdateVolume& request);
   Status extend_volume(Volume& volume, uint64_t size_bytes);
   Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
   TimePoint get_deadline() const;

@@ -20,7 +20,7 @@ namespace {
 
 constexpr size_t kMaxCredentialBytes = 64 << 10;
 // Long enough that no running cluster stops on an expiry. Revocation ends a credential early.
-constexpr int kValidityDays = 30 * 365;
+constexpr std::chrono::seconds kDefaultLifetime = std::chrono::days(30 * 365);
 // Stored in the organizational unit of the subject, and indexed by Role.
 constexpr auto kCertificateRoles =
     std::to_array<std::string_view>({"authority", "administrator", "manager", "target", "client"});
@@ -46,7 +46,7 @@ Result<PeerIdentity> read_identity(const X509* certificate) {
 }
 
 // Signs with `issuer`, or with the new key if it is null.
-Result<Credential> create_credential(const KeyMaterial* issuer, Role role, const std::string& name) {
+Result<Credential> create_credential(const KeyMaterial* issuer, Role role, const std::string& name, std::chrono::seconds lifetime = kDefaultLifetime) {
   const OpensslPointer<EVP_PKEY> key(EVP_EC_gen("P-256"));
   const OpensslPointer<X509> owner(X509_new());
   X509* const certificate = owner.get();
@@ -74,7 +74,7 @@ Result<Credential> create_credential(const KeyMaterial* issuer, Role role, const
   bool is_ok = X509_set_version(certificate, X509_VERSION_3) == 1 &&
                ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) == 1 &&
                X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
-               X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) != nullptr &&
+               X509_time_adj_ex(X509_getm_notAfter(certificate), 0, lifetime.count(), nullptr) != nullptr &&
                add_field(NID_organizationalUnitName, kCertificateRoles[static_cast<size_t>(role)]) &&
                add_field(NID_commonName, name) &&
                X509_set_issuer_name(certificate, X509_get_subject_name(authority)) == 1 &&
@@ -105,7 +105,9 @@ Result<Credential> create_certificate_authority() {
   return create_credential(nullptr, Role::kAnonymous, "twinblock-authority");
 }
 
-Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name) {
+Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name, std::optional<std::chrono::seconds> lifetime) {
+  if (lifetime && role != Role::kAdministrator)
+    return Status(ErrorCode::kInvalidArgument, "only an administrator's credential can have a lifetime");
   TWINBLOCK_RETURN_IF_ERROR(validate_name("credential", name));
   if (role == Role::kAnonymous)
     return make_error(ErrorCode::kInvalidArgument, "credential {} has no role", name);
@@ -115,7 +117,7 @@ Result<Credential> issue_credential(const Credential& authority, Role role, cons
     return make_error(ErrorCode::kPermissionDenied, "{} is not the certificate authority",
                       authority.identity.name);
   }
-  return create_credential(&*issuer, role, name);
+  return create_credential(&*issuer, role, name, lifetime.value_or(kDefaultLifetime));
 }
 
 Result<Credential> parse_credential(std::string pem) {
@@ -142,6 +144,8 @@ Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the authority's credential only issues other credentials");
   }
+  if (identity.is_ok() && identity->role == Role::kAdministrator && X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0)
+    return make_error(ErrorCode::kPermissionDenied, "the credential of administrator {} has expired", identity->name);
   return identity;
 }
 

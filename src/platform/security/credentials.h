@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <chrono>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -20,11 +21,13 @@ struct Credential {
 };
 
 Result<Credential> create_certificate_authority();
-Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name);
+// Only an administrator's credential can have a `lifetime`.
+Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name, std::optional<std::chrono::seconds> lifetime = std::nullopt);
 
 Result<Credential> parse_credential(std::string pem);
 // Reads the role, name and serial number. The caller has verified `certificate` against the authority.
-// Refuses the authority's own certificate.
+// Refuses the authority's own certificate, and an administrator's that has expired. No other role depends on
+// the clock, so that a wrong one cannot stop IO.
 Result<PeerIdentity> get_certificate_identity(const X509* certificate);
 
 // Refuses a file that group or others can access.

@@ -29,6 +29,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/volumes/{name}/salvage", "salvage_volume", "name", "salvageVolume",
      "Salvage groups whose last complete copy is lost", "Volume"},
     {"GET", "/v1/nodes", "list_nodes", nullptr, "listNodes", "List the nodes", "NodeSummaries"},
+    {"POST", "/v1/nodes/{name}/fence", "fence_whole_node", "name", "fenceWholeNode", "Fence a node from all volumes; answered when the fences are complete", "Message"},
     {"GET", "/v1/top", "list_busiest", nullptr, "listBusiest", "The busiest volumes, nodes or targets", "Top"},
     {"POST", "/v1/targets/{name}/prepare-stop", "change_target", "target_name", "prepareTargetStop",
      "Move IO off a target so that it can stop", "Message", pb::TARGET_ACTION_PREPARE_STOP},

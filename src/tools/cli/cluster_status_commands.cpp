@@ -76,10 +76,10 @@ std::string format_target_state(const pb::TargetStatus& target) {
 void print_status_summary(const pb::ClusterStatus& status, const Json& managers) {
   std::vector<std::string> manager_states;
   for (const Json& manager : managers) {
-    manager_states.push_back(fmt::format("{} ({})", manager.value("id", ""),
+    manager_states.push_back(fmt::format("{} ({}){}", manager.value("id", ""),
                                          manager["leader"] == true  ? "leader"
                                          : manager["state"] == "up" ? "standby"
-                                                                    : "down"));
+                                                                    : "down", manager["version"] == "" ? "" : " " + manager.value("version", "")));
   }
   std::vector<std::vector<std::string>> rows = {
       {"health:", format_headline(status)}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};
@@ -115,7 +115,7 @@ void print_problems(const pb::ClusterStatus& status) {
       const int unlisted_count = static_cast<int>(problem.volume_count()) - problem.volumes_size();
       print_table(
           {{"volumes:", fmt::format("{}{}", fmt::join(problem.volumes(), ", "),
-                                    unlisted_count > 0 ? fmt::format(" and {} more", unlisted_count) : "")}});
+                                    unlisted_count > 0 ? fmt::format(" and {} more (`twinblock volume list --problem {}`)", unlisted_count, problem.id()) : "")}});
     }
     print_table({{"action: ", problem.action()}});
   }
@@ -123,7 +123,7 @@ void print_problems(const pb::ClusterStatus& status) {
 
 void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
   std::vector<std::vector<std::string>> rows = {{""},
-                                                {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY"}};
+                                                {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY", "VERSION"}};
   if (lists_drives) rows.back() = {"TARGET", "DRIVE", "STATE", "REPLICAS", "USED", "CAPACITY", "UUID"};
   for (const pb::TargetStatus& target : status.targets()) {
     uint64_t used_bytes = 0;
@@ -139,7 +139,7 @@ void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
     rows.push_back({target.id(), format_target_state(target), target.rack().empty() ? "-" : target.rack(),
                     fmt::format("{}/{}", std::ranges::count(target.drives(), "up", &pb::DriveStatus::state),
                                 target.drives_size()),
-                    format_size(used_bytes), format_size(capacity_bytes)});
+                    format_size(used_bytes), format_size(capacity_bytes), target.version().empty() ? "-" : target.version()});
   }
   if (!status.targets().empty()) print_table(rows);
 }

@@ -1,9 +1,11 @@
 #include "tools/cli/command.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <cmath>
+#include <iostream>
 
 #include "base/logging.h"
 #include "base/size.h"
@@ -129,6 +131,29 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
   CLI::Option* option =
       command.add_option_function<std::string>(name, store_size, description)->type_name("SIZE");
   return size_bytes == 0 ? option : option->default_str(format_size(size_bytes));
+}
+
+void add_duration_option(CLI::App& command, const std::string& name, std::optional<std::chrono::seconds>& duration, const std::string& description) {
+  const auto store_duration = [&duration, name](const std::string& text) {
+    const Result<std::chrono::seconds> parsed = parse_duration(text);
+    if (!parsed.is_ok()) throw CLI::ValidationError(name, std::string(parsed.get_status().get_message()));
+    duration = *parsed;
+  };
+  command.add_option_function<std::string>(name, store_duration, description)->type_name("DURATION");
+}
+
+void add_confirmation_flag(CLI::App& command, bool& is_confirmed) {
+  command.add_flag("-y,--yes", is_confirmed, "Do not ask on a terminal");
+}
+
+Status confirm_on_terminal(const std::string& question) {
+  if (isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) return {};
+  std::cerr << question << " [y/N] ";
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = CLI::detail::to_lower(CLI::detail::trim_copy(answer));
+  if (answer == "y" || answer == "yes") return {};
+  return {ErrorCode::kInvalidArgument, "not confirmed, so nothing was changed"};
 }
 
 void add_metrics_option(CLI::App& command, std::string& address) {

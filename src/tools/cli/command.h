@@ -12,6 +12,8 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <chrono>
+#include <optional>
 #include <functional>
 #include <string>
 
@@ -57,6 +59,12 @@ struct CommandRegistration {
 // Accepts the syntax of parse_size().
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
                              const std::string& description);
+// Accepts the syntax of parse_duration().
+void add_duration_option(CLI::App& command, const std::string& name, std::optional<std::chrono::seconds>& duration, const std::string& description);
+// Adds --yes, for a command that calls confirm_on_terminal().
+void add_confirmation_flag(CLI::App& command, bool& is_confirmed);
+// Fails unless the user agrees. Succeeds at once if the standard input or error is no terminal.
+Status confirm_on_terminal(const std::string& question);
 // Adds --metrics ADDRESS:PORT, for start_metrics_server().
 void add_metrics_option(CLI::App& command, std::string& address);
 CLI::Validator make_validator(std::function<Status(const std::string&)> validate);

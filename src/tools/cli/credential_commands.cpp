@@ -35,6 +35,8 @@ struct CredentialOptions {
   std::vector<std::string> names;
   std::string output_directory = ".";
   std::string selector;
+  std::optional<std::chrono::seconds> lifetime;
+  bool is_confirmed = false;
   uint32_t token_hours = 12;
   uint16_t api_port = kDefaultApiPort;
 };
@@ -76,7 +78,7 @@ Status issue_credentials(const CredentialOptions& options, const GlobalOptions& 
   Json entries = Json::array();
   std::vector<std::vector<std::string>> rows = {{"SERIAL", "PRINCIPAL", "FILE"}};
   for (const std::string& name : options.names) {
-    const Result<Credential> credential = issuer->issue_file(kRoles.at(options.role), name, get_path(name));
+    const Result<Credential> credential = issuer->issue_file(kRoles.at(options.role), name, get_path(name), options.lifetime);
     if (!credential.is_ok()) return credential.get_status();
     rows.push_back({std::to_string(credential->identity.certificate_serial),
                     format_principal(credential->identity), get_path(name)});
@@ -133,6 +135,24 @@ Result<std::vector<uint64_t>> select_serials(const std::string& selector, const 
   return serials;
 }
 
+// Returns whether a connected process has one of them.
+bool warn_if_in_use(AdminSession& session, const std::vector<uint64_t>& serials) {
+  bool is_in_use = false;
+  for (const uint64_t serial : serials) {
+    pb::AdminRequest request;
+    request.mutable_show_credential_use()->set_certificate_serial(serial);
+    const Result<pb::AdminReply> reply = session.send_request(request);
+    if (!reply.is_ok()) {
+      spdlog::warn("cannot check whether serial {} is in use: {}", serial, reply.get_status());
+      break;
+    }
+    if (reply->message().empty()) continue;
+    spdlog::warn("serial {} is in use: {} is connected with it, and loses its access", serial, reply->message());
+    is_in_use = true;
+  }
+  return is_in_use;
+}
+
 Status revoke_credentials(const CredentialOptions& options, const GlobalOptions& global) {
   const auto serials = select_serials(options.selector, global);
   if (!serials.is_ok()) return serials.get_status();
@@ -141,6 +161,8 @@ Status revoke_credentials(const CredentialOptions& options, const GlobalOptions&
   if (std::ranges::count(*serials, (*session)->get_config().credential.identity.certificate_serial) != 0)
     return Status(ErrorCode::kInvalidArgument,
                   "this is the credential in use; issue another and revoke this one with it");
+  if (warn_if_in_use(**session, *serials) && !options.is_confirmed)
+    TWINBLOCK_RETURN_IF_ERROR(confirm_on_terminal(fmt::format("{} is in use. Revoke it?", options.selector)));
   for (const uint64_t serial : *serials) {
     TWINBLOCK_RETURN_IF_ERROR((*session)->revoke_credential(serial));
     const std::string& directory = (*session)->get_config().local_directory;
@@ -224,8 +246,11 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   issue.add_option("--output-directory", options->output_directory, "Where to write the files")
       ->type_name("DIR")
       ->capture_default_str();
+  add_duration_option(issue, "--lifetime", options->lifetime, "For administrators: expire after this long");
   add_command("credential list", "List the credentials that have been issued", list_credentials);
-  add_command("credential revoke", "Revoke a credential and close its connections", revoke_credentials)
+  CLI::App& revoke = add_command("credential revoke", "Revoke a credential and close its connections", revoke_credentials);
+  add_confirmation_flag(revoke, options->is_confirmed);
+  revoke
       .add_option("CREDENTIAL", options->selector,
                   "A serial number, or ROLE:NAME for all credentials issued to that name")
       ->required();

@@ -12,6 +12,8 @@ namespace {
 
 // A process that has not returned by then has failed to start; catching up afterwards may take any time.
 constexpr Duration kReturnTimeout = 300s;
+// A process that still runs this long after its --exec command has not been restarted.
+constexpr Duration kExitTimeout = 20s;
 constexpr Duration kProbeInterval = 100ms;
 
 struct ServerProcess {
@@ -53,14 +55,49 @@ Status resume_on_failure(AdminSession& session, const MaintenanceOptions& option
   return status;
 }
 
-Status wait_for_manager(AdminSession& session, const std::string& name) {
-  const TimePoint deadline = session.get_environment().get_time() + kReturnTimeout;
-  while (std::ranges::count(probe_managers(session), name, &ManagerProbe::name) == 0) {
-    if (session.get_environment().get_time() > deadline)
-      return make_error(ErrorCode::kTimeout, "{} did not return", name);
-    session.sleep_for(kProbeInterval);
+Status make_restart_error(const std::string& id) {
+  return make_error(ErrorCode::kTimeout, "{} did not restart: the same process still runs; check the --exec command", id);
+}
+
+// Empty unless the manager has answered. Release 1.0.0 has the id 0.
+std::optional<uint64_t> find_process_id(AdminSession& session, const std::string& manager_name) {
+  for (const pb::ManagerLink& link : session.get_connection().list_links()) {
+    if (link.manager_name() == manager_name) return link.process_id();
   }
-  return {};
+  return std::nullopt;
+}
+
+Status restart_manager(AdminSession& session, const MaintenanceOptions& options, const ServerProcess& process) {
+  const Environment& environment = session.get_environment();
+  const TimePoint deadline = environment.get_time() + options.timeout.value_or(kReturnTimeout);
+  const std::optional<uint64_t> old_id = find_process_id(session, process.id);
+  TWINBLOCK_RETURN_IF_ERROR(restart_process(session, options, process));
+  for (TimePoint exit_deadline = environment.get_time() + kExitTimeout;; session.sleep_for(kProbeInterval)) {
+    const bool is_running = std::ranges::count(probe_managers(session), process.id, &ManagerProbe::name) > 0;
+    if (is_running && (old_id == 0 || find_process_id(session, process.id) != old_id)) return {};
+    const TimePoint now = environment.get_time();
+    if (!is_running) exit_deadline = now + kExitTimeout;
+    if (now < std::min(deadline, exit_deadline)) continue;
+    return is_running ? make_restart_error(process.id) : make_error(ErrorCode::kTimeout, "{} did not return", process.id);
+  }
+}
+
+Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& before, const StepTimer& timer) {
+  const auto wait_for_target = [&](Duration timeout, const std::function<bool(const pb::TargetStatus&)>& condition, const std::string& failure) {
+    return wait_for_status(session, "restarting", timeout, [&](const pb::ClusterStatus& status) {
+      const pb::TargetStatus* target = find_target_status(status, before.id());
+      return target != nullptr && condition(*target) ? "" : failure;
+    });
+  };
+  const auto has_exited = [&](const pb::TargetStatus& target) {
+    return target.incarnation() != before.incarnation() || target.state() == "down";
+  };
+  const auto has_returned = [&](const pb::TargetStatus& target) {
+    return target.incarnation() != before.incarnation() && target.state() != "down";
+  };
+  TWINBLOCK_RETURN_IF_ERROR(wait_for_target(std::min(timer.get_remaining_time().value_or(kExitTimeout), kExitTimeout),
+                                            has_exited, std::string(make_restart_error(before.id()).get_message())));
+  return wait_for_target(timer.get_remaining_time().value_or(kReturnTimeout), has_returned, before.id() + " has not returned");
 }
 
 // Standby managers go before the leader, so that the leadership changes once. Stopped targets stay stopped.
@@ -93,6 +130,18 @@ Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const Ma
 }
 
 }  // namespace
+
+std::optional<Duration> StepTimer::get_remaining_time() const {
+  if (!options_.timeout) return std::nullopt;
+  return std::max(start_time_ + *options_.timeout - environment_.get_time(), Duration());
+}
+
+MaintenanceOptions StepTimer::make_step(const std::string& target_name) const {
+  MaintenanceOptions step = options_;
+  step.target_name = target_name;
+  step.timeout = get_remaining_time();
+  return step;
+}
 
 void add_target_argument(CLI::App& command, MaintenanceOptions& options) {
   command.add_option("TARGET", options.target_name, "Target name")
@@ -143,11 +192,16 @@ Status change_target(AdminSession& session, const MaintenanceOptions& options, p
   change.set_target_name(options.target_name);
   change.set_drive(options.drive);
   change.set_action(action);
+  if (action == pb::TARGET_ACTION_PREPARE_STOP && options.deferral) change.set_deferral_seconds(options.deferral->count());
   return session.send_request(request, kLongAdminTimeout).get_status();
 }
 
 Status drain_replicas(AdminSession& session, const MaintenanceOptions& options) {
   TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_DRAIN));
+  return wait_for_drain(session, options);
+}
+
+Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options) {
   if (options.skips_wait) return {};
   return wait_for_status(session, "draining", options.timeout, [&](const pb::ClusterStatus& status) {
     const pb::TargetStatus* target = find_target_status(status, options.target_name);
@@ -185,6 +239,7 @@ Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& option
 }
 
 Status restart_target(AdminSession& session, const MaintenanceOptions& options) {
+  const StepTimer timer(session, options);
   const Result<pb::TargetStatus> before = fetch_target_status(session, options.target_name);
   if (!before.is_ok()) return before.get_status();
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, options.target_name));
@@ -193,31 +248,25 @@ Status restart_target(AdminSession& session, const MaintenanceOptions& options) 
     TWINBLOCK_RETURN_IF_ERROR(change_target(session, whole_target, pb::TARGET_ACTION_PREPARE_STOP));
   TWINBLOCK_RETURN_IF_ERROR(
       resume_on_failure(session, whole_target, restart_process(session, options, describe_target(*before))));
-  TWINBLOCK_RETURN_IF_ERROR(
-      wait_for_status(session, "starting", kReturnTimeout, [&](const pb::ClusterStatus& status) {
-        const pb::TargetStatus* target = find_target_status(status, options.target_name);
-        const bool has_returned =
-            target != nullptr && target->incarnation() != before->incarnation() && target->state() != "down";
-        return has_returned ? "" : options.target_name + " has not returned";
-      }));
-  return options.skips_wait ? Status() : wait_until_healthy(session, options.timeout);
+  TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(session, whole_target, wait_for_new_incarnation(session, *before, timer)));
+  return options.skips_wait ? Status() : wait_until_healthy(session, timer.get_remaining_time());
 }
 
 Status restart_cluster(AdminSession& session, const MaintenanceOptions& options) {
   const Result<std::vector<ServerProcess>> plan = plan_restarts(session, options);
   if (!plan.is_ok()) return plan.get_status();
-  MaintenanceOptions step_options = options;
+  const StepTimer timer(session, options);
   for (size_t index = 0; index < plan->size(); ++index) {
     const ServerProcess& process = (*plan)[index];
+    const MaintenanceOptions step = timer.make_step(process.id);
+    if (step.timeout == Duration()) return make_error(ErrorCode::kTimeout, "timed out before the restart of {}", process.id);
     print_progress_step("restarting " + process.id, index, plan->size());
     if (process.role == "target") {
-      step_options.target_name = process.id;
-      TWINBLOCK_RETURN_IF_ERROR(restart_target(session, step_options));
+      TWINBLOCK_RETURN_IF_ERROR(restart_target(session, step));
       continue;
     }
-    TWINBLOCK_RETURN_IF_ERROR(restart_process(session, options, process));
-    if (process.role == "manager") TWINBLOCK_RETURN_IF_ERROR(wait_for_manager(session, process.id));
-    TWINBLOCK_RETURN_IF_ERROR(wait_until_healthy(session, options.timeout));
+    TWINBLOCK_RETURN_IF_ERROR(process.role == "manager" ? restart_manager(session, step, process) : restart_process(session, step, process));
+    TWINBLOCK_RETURN_IF_ERROR(wait_until_healthy(session, timer.get_remaining_time()));
   }
   return {};
 }

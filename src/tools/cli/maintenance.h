@@ -13,6 +13,10 @@ struct MaintenanceOptions {
   std::string shell_command;
   bool skips_wait = false;
   std::optional<Duration> timeout;
+  std::optional<std::chrono::seconds> deferral{};  // Of the rebuild after a stop.
+  // For the commands that take several targets.
+  std::vector<std::string> target_names{};
+  std::string rack{};
 };
 
 void add_target_argument(CLI::App& command, MaintenanceOptions& options);
@@ -21,12 +25,28 @@ void add_drive_argument(CLI::App& command, MaintenanceOptions& options);
 void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::string& verb);
 void add_wait_options(CLI::App& command, MaintenanceOptions& options);
 
+// Gives each step of a command the time that remains of --timeout.
+class StepTimer {
+ public:
+  StepTimer(AdminSession& session, const MaintenanceOptions& options)
+      : environment_(session.get_environment()), options_(options) {}
+
+  std::optional<Duration> get_remaining_time() const;
+  MaintenanceOptions make_step(const std::string& target_name) const;
+
+ private:
+  const Environment& environment_;
+  const MaintenanceOptions& options_;
+  TimePoint start_time_ = environment_.get_time();
+};
+
 std::optional<LocalProcess> find_local_process(const std::string& local_directory, const std::string& id);
 // Returns the target or drive as text.
 std::string describe_subject(const MaintenanceOptions& options);
 
 Result<pb::TargetStatus> fetch_target_status(AdminSession& session, const std::string& name);
 Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action);
+Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options);
 Status drain_replicas(AdminSession& session, const MaintenanceOptions& options);
 
 Status check_restartable(AdminSession& session, const MaintenanceOptions& options, const std::string& id);

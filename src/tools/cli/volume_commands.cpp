@@ -3,6 +3,7 @@
 #include "base/ids.h"
 #include "base/size.h"
 #include "io/task_scope.h"
+#include "protocol/labels.h"
 #include "server/admin/admin_json.h"
 #include "tools/cli/admin_session.h"
 #include "tools/cli/output.h"
@@ -22,6 +23,12 @@ struct VolumeOptions {
   bool allows_all_nodes = false;
   uint64_t iops_limit = 0;
   uint64_t bytes_per_second_limit = 0;
+  std::vector<std::string> labels;
+  std::vector<std::string> removed_label_keys;
+  bool is_protected = false;
+  bool is_confirmed = false;
+  std::string target_name;
+  uint32_t problem_id = 0;
 };
 
 using RequestBuilder = std::function<void(const VolumeOptions&, const CLI::App&, pb::AdminRequest&)>;
@@ -33,6 +40,8 @@ void print_volume(const pb::AdminReply& reply) {
        {"size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes()), volume.size_bytes())},
        {"used:", format_size(reply.used_bytes())},
        {"copies:", std::to_string(volume.copy_count())},
+       {"protected:", volume.is_protected() ? "yes" : "no"},
+       {"labels:", volume.labels().empty() ? "none" : fmt::to_string(fmt::join(volume.labels(), ", "))},
        {"allowed nodes:",
         volume.allowed_nodes().empty() ? "all" : fmt::to_string(fmt::join(volume.allowed_nodes(), ", "))},
        {"IOPS limit:", volume.iops_limit() == 0 ? "none" : std::to_string(volume.iops_limit())},
@@ -100,8 +109,12 @@ void build_update_request(const VolumeOptions& options, const CLI::App& command,
   if (options.allows_all_nodes || !options.allowed_nodes.empty())
     update.mutable_allowed_nodes()->mutable_node_names()->Assign(options.allowed_nodes.begin(),
                                                                  options.allowed_nodes.end());
+  if (command.count("--copies") != 0) update.set_copy_count(options.copy_count);
+  if (command.count("--protect") != 0) update.set_is_protected(options.is_protected);
+  update.mutable_labels()->Assign(options.labels.begin(), options.labels.end());
+  update.mutable_removed_label_keys()->Assign(options.removed_label_keys.begin(), options.removed_label_keys.end());
   if (update.ByteSizeLong() == 0)
-    throw CLI::RequiredError("--iops-limit, --bandwidth-limit, --allow-nodes or --allow-all-nodes");
+    throw CLI::RequiredError("--copies, --protect, --no-protect, --label, --remove-label, --iops-limit, --bandwidth-limit, --allow-nodes or --allow-all-nodes");
   // A number without a unit was probably meant as MB/s, and would make all IO time out.
   if (options.bytes_per_second_limit != 0 && options.bytes_per_second_limit < kBlockSize) {
     throw CLI::ValidationError(
@@ -137,6 +150,12 @@ Result<pb::AdminReply> salvage_volume(AdminSession& session, const pb::AdminRequ
   return session.send_request(request, kSalvageTimeout);
 }
 
+Status prepare_request(AdminSession& /*session*/, const VolumeOptions& options, pb::AdminRequest& request) {
+  if (request.has_delete_volume() && !options.is_confirmed)
+    return confirm_on_terminal(fmt::format("Delete volume {} and all its data?", options.name));
+  return {};
+}
+
 class VolumeCommands {
  public:
   explicit VolumeCommands(CommandLine& command_line) : command_line_(command_line) {
@@ -155,6 +174,7 @@ class VolumeCommands {
                                                           const GlobalOptions& global) -> Status {
           pb::AdminRequest request;
           build_request(*options, *group.get_subcommand(name), request);
+          TWINBLOCK_RETURN_IF_ERROR(prepare_request(session, *options, request));
           const Result<pb::AdminReply> reply = request.has_salvage_volume()
                                                    ? salvage_volume(session, request)
                                                    : session.send_request(request, kLongAdminTimeout);
@@ -179,6 +199,24 @@ class VolumeCommands {
         ->check(make_name_validator("node"));
   }
 
+  void add_label_option(CLI::App& command, const std::string& description) {
+    command.add_option("--label", options_->labels, description)->type_name("KEY=VALUE")->allow_extra_args(false)->check(make_validator(validate_label));
+  }
+
+  void add_list_command() {
+    CLI::App& list = add_command("list", "List the volumes", [](auto& options, auto&, auto& request) {
+      pb::VolumeQuery& query = *request.mutable_list_volumes();
+      query.set_node(options.node_name);
+      query.set_target(options.target_name);
+      query.set_problem_id(options.problem_id);
+      query.mutable_label()->Assign(options.labels.begin(), options.labels.end());
+    });
+    list.add_option("--node", options_->node_name, "Only those that this node has attached")->check(make_name_validator("node"));
+    list.add_option("--target", options_->target_name, "Only those with a replica on this target")->check(make_name_validator("target"));
+    list.add_option("--problem", options_->problem_id, "Only those that the problem with this id affects");
+    add_label_option(list, "Only those with this label");
+  }
+
   void add_lifecycle_commands() {
     CLI::App& create =
         add_command("create", "Create a mirrored volume", [](auto& options, auto&, auto& request) {
@@ -193,14 +231,15 @@ class VolumeCommands {
         ->check(CLI::Range(2, 3))
         ->capture_default_str();
     add_allowed_nodes_option(create);
-    add_command("list", "List the volumes",
-                [](auto&, auto&, auto& request) { request.mutable_list_volumes(); });
+    add_label_option(create, "Add a label");
+    add_list_command();
     add_command(
         "show", "Show the attachments and replicas of a volume",
         [](auto& options, auto&, auto& request) { request.mutable_show_volume()->set_name(options.name); });
-    add_command(
+    CLI::App& deletion = add_command(
         "delete", "Delete a volume that is not attached, and free its space",
         [](auto& options, auto&, auto& request) { request.mutable_delete_volume()->set_name(options.name); });
+    add_confirmation_flag(deletion, options_->is_confirmed);
     add_command("salvage", "Recover what remains of groups whose last complete copy is lost for good",
                 [](auto& options, auto&, auto& request) {
                   request.mutable_salvage_volume()->set_name(options.name);
@@ -215,7 +254,12 @@ class VolumeCommands {
     add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB")->required();
 
     CLI::App& update =
-        add_command("update", "Change the limits or the allowed nodes of a volume", build_update_request);
+        add_command("update", "Change the copies, protection, labels, limits or allowed nodes of a volume", build_update_request);
+    update.add_option("--copies", options_->copy_count, "Number of copies")->check(CLI::Range(2, 3));
+    update.add_flag("--protect,!--no-protect", options_->is_protected, "Whether deletion is refused");
+    add_label_option(update, "Add or replace a label");
+    update.add_option("--remove-label", options_->removed_label_keys, "Remove a label")->type_name("KEY")->allow_extra_args(false)
+        ->check(make_validator([](const std::string& key) { return validate_label(key + "="); }));
     update.add_option("--iops-limit", options_->iops_limit, "Operations per second; 0 removes the limit")
         ->check(CLI::Range(0, INT32_MAX));
     add_size_option(update, "--bandwidth-limit", options_->bytes_per_second_limit,

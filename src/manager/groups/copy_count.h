@@ -1,0 +1,16 @@
+// A group has as many copies as the most demanding of its volumes. A change takes one epoch with the same
+// replicas. The group then has a replica too few or too many, as after a failure or a move, and the planner
+// treats it so.
+#pragma once
+
+#include "manager/groups/placement.h"
+
+namespace twinblock::manager {
+
+// Has a value if the volumes of the group ask for another count, and the group is stable enough to change it.
+std::optional<uint32_t> find_new_copy_count(const Group& group);
+
+// Fails unless the groups of the volume can have `copy_count` copies.
+Status check_copy_space(const ClusterState& state, Placement& placement, const Volume& volume, uint32_t copy_count);
+
+}  // namespace twinblock::manager
