@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <mutex>
@@ -185,11 +186,23 @@ class TargetProcess {
   std::atomic<uint32_t> registered_shard_count_ = 0;
 };
 
+// Does not open the drives, because a running target holds them.
+Status check_drive_paths(const TargetConfig& config) {
+  for (const std::string& path : config.drive_paths) {
+    if (access(path.c_str(), R_OK | W_OK) != 0) return make_system_error(errno, "cannot use drive " + path);
+    std::error_code error;
+    if (!std::filesystem::is_block_file(path, error) && !std::filesystem::is_regular_file(path, error))
+      return make_error(ErrorCode::kInvalidArgument, "drive {} is neither a block device nor a file", path);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status run_target_process(const std::string& config_path, bool is_check_only) {
   Result<TargetConfig> config = load_target_config(config_path);
-  if (!config.is_ok() || is_check_only) return config.get_status();
+  if (!config.is_ok()) return config.get_status();
+  if (is_check_only) return check_drive_paths(*config);
   TargetProcess(std::move(*config)).run_shards();
 }
 

@@ -121,6 +121,13 @@ void print_problems(const pb::ClusterStatus& status) {
   }
 }
 
+// target-2 goes before target-10.
+void sort_targets(pb::ClusterStatus& status) {
+  std::ranges::sort(*status.mutable_targets(), [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
+    return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
+  });
+}
+
 void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
   std::vector<std::vector<std::string>> rows = {{""},
                                                 {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY", "VERSION"}};
@@ -176,11 +183,7 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
   }
   summarize_problems(status);
   status.mutable_rebuild();
-  // target-2 goes before target-10.
-  std::ranges::sort(*status.mutable_targets(),
-                    [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
-                      return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
-                    });
+  sort_targets(status);
 
   Json output = convert_to_json(status);
   output["managers"] = Json::array();
@@ -203,19 +206,31 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
     print_json(output);
   } else {
     print_status_summary(status, output["managers"]);
+    if (!status.targets().empty()) print_table({{""}});
     print_targets(status, lists_drives);
     print_problems(status);
   }
   return fetched.get_status();
 }
 
+Status list_targets(AdminSession& session, const GlobalOptions& global) {
+  Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  sort_targets(*status);
+  global.is_json ? print_json({{"targets", convert_to_json(*status)["targets"]}}) : print_targets(*status, false);
+  return {};
+}
+
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   auto lists_drives = std::make_shared<bool>();
-  add_admin_command(command_line, "cluster status", "Show the health, what is wrong and what to do",
+  for (const char* path : {"cluster status", "status"}) {
+ add_admin_command(command_line, path, "Show the health, what is wrong and what to do",
                     [lists_drives](AdminSession& session, const GlobalOptions& global) {
                       return show_status(session, global, *lists_drives);
                     })
       .add_flag("--drives", *lists_drives, "List every drive");
+  }
+  add_admin_command(command_line, "target list", "List the targets", list_targets);
 
   auto timeout = std::make_shared<std::optional<Duration>>();
   CLI::App& wait = add_admin_command(command_line, "cluster wait", "Wait until every copy is in sync",

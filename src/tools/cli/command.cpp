@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <iostream>
+#include <numeric>
 
 #include "base/logging.h"
 #include "base/size.h"
@@ -61,6 +62,35 @@ void require_decimal_numbers(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_numbers(*subcommand);
 }
 
+size_t compute_edit_distance(std::string_view first, std::string_view second) {
+  std::vector<size_t> distances(second.size() + 1);
+  std::iota(distances.begin(), distances.end(), 0);
+  for (const char character : first) {
+    size_t diagonal = distances[0]++;
+    for (size_t index = 1; index < distances.size(); ++index) {
+      const size_t substitution = diagonal + (character == second[index - 1] ? 0 : 1);
+      diagonal = std::exchange(distances[index], std::min({substitution, distances[index] + 1, distances[index - 1] + 1}));
+    }
+  }
+  return distances.back();
+}
+
+// Names the command with the nearest spelling. Of equally near ones, it prefers that of the given group.
+void suggest_command(CLI::App& root, const std::string& word) {
+  const CLI::App* given_group = root.get_subcommands().empty() ? &root : root.get_subcommands().front();
+  std::tuple<size_t, bool, std::string> nearest(word.size() / 2 + 1, false, "");
+  const auto compare_command = [&](const CLI::App& command, const std::string& path) {
+    if (command.get_group().empty()) return;  // Hidden.
+    nearest = std::min(nearest, std::tuple(compute_edit_distance(word, command.get_name()), command.get_parent() != given_group, path));
+  };
+  for (CLI::App* group : root.get_subcommands({})) {
+    compare_command(*group, group->get_name());
+    for (const CLI::App* command : group->get_subcommands({})) compare_command(*command, group->get_name() + " " + command->get_name());
+  }
+  if (const std::string& path = std::get<std::string>(nearest); !path.empty())
+    std::cerr << "The nearest command is `twinblock " << path << "`.\n";
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(void (*register_commands)(CommandLine&)) {
@@ -79,6 +109,7 @@ CLI::App& CommandLine::add_command(const std::string& path, const std::string& d
   const size_t space_index = path.find(' ');
   CLI::App& parent = space_index == std::string::npos ? root_ : get_group(path.substr(0, space_index));
   CLI::App& command = *parent.add_subcommand(path.substr(space_index + 1), description);
+  if (command.get_name() == "list") command.alias("ls");
   add_global_options(command);
   command.callback([this, action = std::move(action)] { selected_action_ = action; });
   return command;
@@ -115,6 +146,7 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     const std::vector<std::string> unknown_arguments = root_.remaining(true);
     unknown_arguments.empty() ? root_.exit(error)
                               : root_.exit(CLI::ExtrasError(std::vector{unknown_arguments.front()}));
+    if (!unknown_arguments.empty() && !unknown_arguments.front().starts_with('-')) suggest_command(root_, unknown_arguments.front());
     return kUsageExitStatus;
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? 0 : kUsageExitStatus;

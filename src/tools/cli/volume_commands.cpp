@@ -1,7 +1,9 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/ids.h"
 #include "base/size.h"
+#include "config/credential_files.h"
 #include "io/task_scope.h"
 #include "protocol/labels.h"
 #include "server/admin/admin_json.h"
@@ -27,6 +29,7 @@ struct VolumeOptions {
   std::vector<std::string> removed_label_keys;
   bool is_protected = false;
   bool is_confirmed = false;
+  bool is_size_relative = false;
   std::string target_name;
   uint32_t problem_id = 0;
 };
@@ -150,7 +153,39 @@ Result<pb::AdminReply> salvage_volume(AdminSession& session, const pb::AdminRequ
   return session.send_request(request, kSalvageTimeout);
 }
 
-Status prepare_request(AdminSession& /*session*/, const VolumeOptions& options, pb::AdminRequest& request) {
+// Not an error, because a volume may be created before its node.
+void warn_about_unknown_nodes(AdminSession& session, const std::vector<std::string>& node_names) {
+  std::set<std::string> unknown_names(node_names.begin(), node_names.end());
+  if (const std::string& directory = session.get_config().local_directory; !directory.empty()) {
+    const auto credentials = list_issued_credentials(directory);
+    std::erase_if(unknown_names, [&](const std::string& name) {
+      return credentials.is_ok() && std::ranges::count(*credentials, "client:" + name, &IssuedCredential::principal) > 0;
+    });
+  }
+  if (unknown_names.empty()) return;
+  pb::AdminRequest request;
+  request.mutable_list_nodes();
+  const Result<pb::AdminReply> reply = session.send_request(request);
+  if (!reply.is_ok()) return spdlog::warn("cannot check --allow-nodes: {}", reply.get_status());
+  for (const pb::NodeSummary& node : reply->nodes()) unknown_names.erase(node.name());
+  for (const std::string& name : unknown_names)
+    spdlog::warn("node {} is unknown: it is not connected, and no credential is listed for it; check the name", name);
+}
+
+// The request gets the resulting size, so a resend cannot grow the volume twice.
+Status add_current_size(AdminSession& session, pb::UpdateVolume& update) {
+  pb::AdminRequest request;
+  request.mutable_show_volume()->set_name(update.name());
+  const Result<pb::AdminReply> reply = session.send_request(request);
+  if (!reply.is_ok()) return reply.get_status();
+  update.set_volume_id(reply->volume().volume().volume_id());
+  update.set_size_bytes(update.size_bytes() + reply->volume().volume().size_bytes());
+  return {};
+}
+
+Status prepare_request(AdminSession& session, const VolumeOptions& options, pb::AdminRequest& request) {
+  if (!options.allowed_nodes.empty()) warn_about_unknown_nodes(session, options.allowed_nodes);
+  if (options.is_size_relative) return add_current_size(session, *request.mutable_update_volume());
   if (request.has_delete_volume() && !options.is_confirmed)
     return confirm_on_terminal(fmt::format("Delete volume {} and all its data?", options.name));
   return {};
@@ -251,7 +286,11 @@ class VolumeCommands {
       request.mutable_update_volume()->set_name(options.name);
       request.mutable_update_volume()->set_size_bytes(options.size_bytes);
     });
-    add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB")->required();
+    add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB, or +SIZE to add")->required()
+        ->transform([options = options_](const std::string& text) {
+          options->is_size_relative = text.starts_with('+');
+          return text.substr(options->is_size_relative ? 1 : 0);
+        });
 
     CLI::App& update =
         add_command("update", "Change the copies, protection, labels, limits or allowed nodes of a volume", build_update_request);
@@ -260,10 +299,15 @@ class VolumeCommands {
     add_label_option(update, "Add or replace a label");
     update.add_option("--remove-label", options_->removed_label_keys, "Remove a label")->type_name("KEY")->allow_extra_args(false)
         ->check(make_validator([](const std::string& key) { return validate_label(key + "="); }));
-    update.add_option("--iops-limit", options_->iops_limit, "Operations per second; 0 removes the limit")
-        ->check(CLI::Range(0, INT32_MAX));
+    update.add_option_function<std::string>("--iops-limit",
+            [options = options_](const std::string& text) { options->iops_limit = *parse_count(text); },
+            "Operations per second, such as 20k; 0 removes the limit")
+        ->type_name("COUNT")
+        ->transform([](const std::string& text) { return CLI::detail::trim_copy(text); })
+        ->check(make_validator([](const std::string& text) { return parse_count(text).get_status(); }));
     add_size_option(update, "--bandwidth-limit", options_->bytes_per_second_limit,
-                    "Bytes per second; 0 removes the limit");
+                    "Bytes per second, such as 200MB/s; 0 removes the limit")
+        ->transform([](const std::string& text) { return text.ends_with("/s") ? text.substr(0, text.size() - 2) : text; });
     update.add_flag("--allow-all-nodes", options_->allows_all_nodes, "Remove the restriction to named nodes")
         ->excludes(add_allowed_nodes_option(update));
 

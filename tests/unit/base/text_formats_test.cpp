@@ -24,6 +24,7 @@ TEST(Size, ParsesUnitsInAnyCase) {
 
 TEST(Size, RoundsDecimalUnitsAndFractionalBytesUpToABlock) {
   EXPECT_EQ(*parse_size("1KB"), 4096);
+  EXPECT_EQ(*parse_size("50Gi"), 50ULL << 30);
   EXPECT_EQ(*parse_size("512 kb"), 512000);
   EXPECT_EQ(*parse_size("50GB"), 50'000'003'072);
   EXPECT_EQ(*parse_size("2TB"), 2'000'000'000'000);
@@ -46,7 +47,7 @@ TEST(Size, RejectsMalformedAndOverflowingText) {
                            " 1",
                            "1  G",
                            "1X",
-                           "1Gi",
+                           "1iB",
                            "1GBs",
                            "8192P",
                            "18446744073709551616",
@@ -74,6 +75,22 @@ TEST(Base64, RoundTripsEveryPaddingLength) {
   for (std::string bytes; bytes.size() < 8; bytes += bytes.size() % 2 == 0 ? '\0' : '\xff')
     EXPECT_EQ(decode_base64(encode_base64(bytes)), bytes);
   for (const char* text : {"=", "abc", "a*cd"}) EXPECT_FALSE(decode_base64(text)) << text;
+}
+
+TEST(CountTest, AcceptsSuffixesAndRefusesFractions) {
+  EXPECT_EQ(*parse_count("0"), 0);
+  EXPECT_EQ(*parse_count("010"), 10);
+  EXPECT_EQ(*parse_count("20k"), 20'000);
+  EXPECT_EQ(*parse_count("1.1M"), 1'100'000);
+  for (const char* text : {"", "k", "-1", "1.5", "nan", "inf", "1e3", "0x10", "3000M", "20kB"})
+    EXPECT_FALSE(parse_count(text).is_ok()) << text;
+}
+
+TEST(DurationTest, AcceptsUnits) {
+  EXPECT_EQ(parse_duration("90")->count(), 90);
+  EXPECT_EQ(parse_duration("2h")->count(), 7200);
+  for (const char* text : {"", "0", "-1", "h", "1.5h", "1y", "99999d", "99999999999"})
+    EXPECT_FALSE(parse_duration(text).is_ok()) << text;
 }
 
 }  // namespace
