@@ -36,6 +36,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   // Null until the peer has selected an export.
   virtual const Export* get_export() const = 0;
   bool is_closed() const { return stream_ == nullptr; }
+  std::string get_local_address() const { return is_closed() ? "" : stream_->get_local_address(); }
   // Precondition: the caller is not a request of this connection.
   void close();
   // The client has stated that it will not resend the requests that have been answered.

@@ -61,6 +61,8 @@ class Stream {
   // An upper bound on the sent bytes that the peer has not taken from its socket. Known only for a local
   // peer.
   virtual std::optional<size_t> get_undelivered_bytes() const { return std::nullopt; }
+  // The "HOST:PORT" of this end. Empty unless the stream is a plain TCP connection.
+  virtual std::string get_local_address() const { return {}; }
   bool has_peer_read_all() const { return get_undelivered_bytes() == 0; }
   virtual const PeerIdentity& get_peer() const = 0;
 };

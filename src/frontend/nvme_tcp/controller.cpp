@@ -17,6 +17,8 @@ constexpr uint32_t kConfigurationEnable = 1;
 constexpr uint32_t kConfigurationShutdown = 3U << 14;
 constexpr uint32_t kStatusShutdownComplete = 2U << 2;
 constexpr Duration kKeepAliveGranularity = 1s;
+// There is no sensor, and the log has no value for that.
+constexpr uint16_t kTemperatureKelvin = 293;
 
 enum LogPage : uint8_t {
   kLogErrors = 0x01,
@@ -162,13 +164,17 @@ CommandResult NvmeController::get_log_page(const nvme::Command& command) {
   nvme::StructureBuilder structure(512);
   CommandResult result;
   switch (page) {
-    case kLogDiscovery:
-      result = nvme::build_discovery_log(server_.get_exports(), server_.get_address());
+    case kLogDiscovery: {
+      // The server may listen on a wildcard address.
+      const std::string address = queues_.at(0)->get_local_address();
+      result = nvme::build_discovery_log(server_.get_exports(), address.empty() ? server_.get_address() : address);
       break;
+    }
     case kLogChangedNamespaces:
       result = read_change_log((command.dword10 & 1U << 15) != 0);
       break;
     case kLogHealth:
+      structure.set<uint16_t>(1, kTemperatureKelvin);
       structure.set<uint8_t>(3, 100);  // Available spare, in percent.
       result = structure.take_bytes();
       break;

@@ -1,5 +1,6 @@
 #include "platform/uring/socket_stream.h"
 
+#include <netdb.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -7,6 +8,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/address.h"
+#include "platform/uring/socket_address.h"
 #include "base/prefetch.h"
 #include "platform/uring/socket_delivery.h"
 
@@ -65,6 +68,18 @@ size_t SocketStream::get_unread_bytes() const {
   int socket_bytes = 0;
   ioctl(socket_.get(), FIONREAD, &socket_bytes);
   return input_.size() + socket_bytes;
+}
+
+std::string SocketStream::get_local_address() const {
+  constexpr std::string_view kMappedIpv4Prefix = "::ffff:";
+  SocketAddress address;
+  std::array<char, NI_MAXHOST> text{};
+  if (getsockname(socket_.get(), address.get_pointer(), &address.size_bytes) != 0 || address.get_family() == AF_UNIX ||
+      getnameinfo(address.get_pointer(), address.size_bytes, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST) != 0)
+    return {};
+  std::string host = text.data();
+  if (host.starts_with(kMappedIpv4Prefix) && host.find('.') != std::string::npos) host.erase(0, kMappedIpv4Prefix.size());
+  return format_address({host, get_port(address)});
 }
 
 std::optional<size_t> SocketStream::get_undelivered_bytes() const {

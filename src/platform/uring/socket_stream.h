@@ -30,6 +30,7 @@ class SocketStream final : public Stream {
   }
   size_t get_unread_bytes() const override;
   std::optional<size_t> get_undelivered_bytes() const override;
+  std::string get_local_address() const override;
   const PeerIdentity& get_peer() const override { return peer_; }
 
   // Returns the stream to its initial state, without a handler, for the user of an authenticating network.
