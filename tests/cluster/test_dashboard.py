@@ -6,6 +6,8 @@ import os
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 from harness.history import History
 from harness.machine import scale_load, wait_until
@@ -94,3 +96,61 @@ def test_dashboard_shows_load_and_failures(start_cluster):
         cluster.kill("manager-1")
         wait_for_text(browser, "#health", "unknown")
         save_screenshot(browser, "disconnected")
+
+
+def press_keys(browser, *keys):
+    webdriver.ActionChains(browser).send_keys(*keys).perform()
+
+
+def follow_link(browser, text):
+    wait_until(lambda: browser.find_elements(By.LINK_TEXT, text), f"the link {text!r}")[0].send_keys(
+        Keys.ENTER
+    )
+
+
+def test_volumes_nodes_and_problems_are_linked_on_a_phone_with_a_keyboard(cluster):
+    names = [cluster.create_volume(f"volume-{index:02}", size="1M") for index in range(60)]
+    cluster.serve(*names[:55], node="dead-node").kill()
+    cluster.serve(names[59], node="live-node")
+    with open_browser(cluster) as browser:
+        screen = {"width": 360, "height": 740, "deviceScaleFactor": 2, "mobile": True}
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+
+        def check_view(name, selector, expected_text):
+            wait_for_text(browser, selector, expected_text)
+            save_screenshot(browser, f"phone-{name}")
+            assert browser.execute_script("return document.documentElement.scrollWidth") <= screen["width"]
+
+        browser.get(cluster.run_json("cluster", "dashboard")["url"])
+        check_view("overview", "#problem-count", "1 problem, worst: warning")
+        follow_link(browser, "all 55")
+        check_view("problem", "#list-range", "1 to 50 of 55")
+        follow_link(browser, "Next")
+        wait_for_text(browser, "#list-rows", "volume-54")
+
+        follow_link(browser, "Volumes")
+        wait_for_text(browser, "#list-range", "of 60")
+        press_keys(browser, "/", "ME-59")
+        wait_for_text(browser, "#list-range", "1 to 1 of 1")
+        press_keys(browser, Keys.TAB)
+        cluster.run("volume", "update", "volume-59", label="team=<b>")
+        wait_for_text(browser, "#list-rows", "team=<b>")
+        press_keys(browser, Keys.ENTER)
+        check_view("volume", "#volume-fields", "live-node (exclusive)")
+        assert read_texts(browser, "#problems li") == []
+        target_id = cluster.get_replica_targets("volume-59")[0]
+        follow_link(browser, target_id)
+        wait_for_text(browser, "#list-title", f"on target {target_id}")
+
+        follow_link(browser, "Nodes")
+        check_view("nodes", "#list-rows .down", "down")
+        follow_link(browser, "live-node")
+        wait_for_text(browser, "#list-title", "attached by node live-node")
+        assert read_texts(browser, "#list-rows td:first-child") == ["volume-59"]
+        assert [
+            entry for entry in browser.get_log("browser") if not entry["message"].startswith("chrome://")
+        ] == []
+
+        cluster.kill("manager-1")
+        check_view("stale", "#error", "The manager cannot be reached.")
+        wait_for_text(browser, "#data-age", " s old.")

@@ -38,6 +38,16 @@ constexpr StaticFile kStaticFiles[] = {
         "text/javascript; charset=utf-8",
 #include "dashboard/dashboard.js.inc"
     },
+    {
+        "/lists.js",
+        "text/javascript; charset=utf-8",
+#include "dashboard/lists.js.inc"
+    },
+    {
+        "/page.js",
+        "text/javascript; charset=utf-8",
+#include "dashboard/page.js.inc"
+    },
 };
 
 int get_http_status(ErrorCode code) {

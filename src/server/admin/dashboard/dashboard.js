@@ -1,8 +1,8 @@
-// Polls /v1/status. Text from the cluster reaches the page only through textContent and title.
+// Polls the manager, and renders the problems, the overview and the view that the fragment of the URL names.
 "use strict";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
+const SEARCH_DELAY_MS = 150;
 const CHART_SAMPLE_COUNT = 120;
 const CHART_HEIGHT = 40;
 const STATE_CLASSES = {
@@ -17,42 +17,13 @@ const STATE_CLASSES = {
 const CLASS_SYMBOLS = { up: "", moving: "↑", warning: "!", failed: "×" };
 
 const chartSamples = { iops: [], p99: [] };
-const renderedKeys = new Map();
-const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-const getElement = (id) => document.getElementById(id);
+let pollTimer;
+let pollCount = 0;
+let lastSuccessTime;
+let failureMessage = "";
+let shouldMoveFocus = false;
+
 const getStateClass = (state) => STATE_CLASSES[state] ?? "failed";
-const formatCount = (count) => count.toLocaleString("en");
-const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
-const formatLatency = (us) => (us < 1000 ? `${us} µs` : `${(us / 1000).toFixed(1)} ms`);
-
-function formatSize(sizeBytes) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
-  const index = Math.min(Math.floor(Math.log2(Math.max(sizeBytes, 1)) / 10), units.length - 1);
-  return `${Number((sizeBytes / 1024 ** index).toPrecision(3))} ${units[index]}`;
-}
-
-function formatDuration(seconds) {
-  if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
-}
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-function setText(id, text) {
-  getElement(id).textContent = text;
-}
-
-// Rebuilds only on a change, so that tooltips and selections survive a poll.
-function replaceIfChanged(id, model, createChildren) {
-  const key = JSON.stringify(model);
-  if (renderedKeys.get(id) !== key) getElement(id).replaceChildren(...createChildren(model));
-  renderedKeys.set(id, key);
-}
 
 // Returns the highest sample.
 function appendSample(name, value) {
@@ -78,27 +49,44 @@ function renderCards(status) {
   setText("capacity-detail", `${formatSize(status.provisioned_bytes)} provisioned`);
 
   const rebuild = status.rebuild;
-  const isRebuilding = rebuild.group_count > 0;
-  setText("rebuild", isRebuilding ? `${Math.floor(100 * rebuild.completed_fraction)}% of ${formatQuantity(rebuild.group_count, "group")}` : "Idle");
-  getElement("rebuild-bar").value = isRebuilding ? rebuild.completed_fraction : 0;
+  setText("rebuild", rebuild.state === "idle" ? "Idle" : `${Math.floor(100 * rebuild.completed_fraction)}%, ${rebuild.state}`);
+  getElement("rebuild-bar").value = rebuild.completed_fraction;
   const details = [`${status.degraded_group_count} degraded, ${status.unavailable_group_count} unavailable`];
-  if (rebuild.bytes_per_second > 0) details.push(`${formatSize(rebuild.bytes_per_second)}/s, ${formatDuration(rebuild.remaining_seconds)} left`);
+  if (rebuild.bytes_per_second > 0) details.push(`${formatSize(rebuild.bytes_per_second)}/s`);
+  if (rebuild.remaining_seconds > 0) details.push(`${formatDuration(rebuild.remaining_seconds)} left`);
+  if (rebuild.reason) details.push(rebuild.reason);
   if (status.pending_move_count > 0) details.push(`${status.pending_move_count} moves pending`);
   setText("rebuild-detail", details.join(" · "));
 
-  const iops = status.replica_reads_per_second + status.replica_writes_per_second;
-  setText("iops", formatCount(iops));
-  setText("iops-detail", `${formatCount(status.replica_writes_per_second)} writes · 2-minute peak ${formatCount(appendSample("iops", iops))}`);
-  setText("p99", iops > 0 ? formatLatency(status.p99_latency_us) : "No IO");
-  setText("p99-detail", `2-minute peak ${formatLatency(appendSample("p99", status.p99_latency_us))}`);
+  // A manager that refuses to lead has no load.
+  const { load = { read_iops: 0, write_iops: 0, p99_us: 0, max_latency_us: 0 } } = status;
+  setText("iops", formatCount(getIops(load)));
+  setText("iops-detail", `${formatCount(load.write_iops)} writes · 2-minute peak ${formatCount(appendSample("iops", getIops(load)))}`);
+  setText("p99", load.p99_us > 0 ? formatLatency(load.p99_us) : "No IO");
+  setText("p99-detail", `longest ${formatLatency(load.max_latency_us)} · 2-minute peak ${formatLatency(appendSample("p99", load.p99_us))}`);
 }
 
 function createProblem(problem) {
-  const item = createElement("li", "", createElement("strong", "", problem.description), createElement("p", "", problem.action));
-  const unlistedCount = problem.volume_count - problem.volumes.length;
-  const suffix = unlistedCount > 0 ? ` and ${formatCount(unlistedCount)} more` : "";
-  if (problem.volume_count > 0) item.append(createElement("p", "detail", `Volumes: ${problem.volumes.join(", ")}${suffix}`));
+  const heading = createElement("p", "", createState(problem.severity), " ", createElement("strong", "", problem.description));
+  const item = createElement("li", "", heading, createElement("p", "", problem.action));
+  const volumeLinks = problem.volumes.map(createVolumeLink);
+  if (problem.volume_count > volumeLinks.length) {
+    volumeLinks.splice(0, Infinity, createLink("volumes", { problem_id: problem.id }, `all ${formatCount(problem.volume_count)}`));
+  }
+  const linkLists = { Volumes: volumeLinks, Targets: problem.targets.map(createTargetLink), Nodes: problem.nodes.map(createNodeLink) };
+  for (const [title, links] of Object.entries(linkLists)) {
+    if (links.length > 0) item.append(createElement("p", "detail", `${title}: `, ...joinNodes(links)));
+  }
   return item;
+}
+
+function renderProblems(status, { node, target, problem_id: problemId }) {
+  const problems = status.problems.filter(
+    (problem) =>
+      (!node || problem.nodes.includes(node)) && (!target || problem.targets.includes(target)) && (!problemId || String(problem.id) === problemId),
+  );
+  getElement("problem-section").hidden = problems.length === 0;
+  updateChildren(getElement("problems"), problems.map(createProblem));
 }
 
 function createDrive(drive) {
@@ -110,8 +98,11 @@ function createDrive(drive) {
 }
 
 function createTarget(target) {
-  const label = target.state === "up" ? target.id : `${target.id} ${target.state}`;
-  return createElement("div", `target ${getStateClass(target.state)}`, label, createElement("div", "drives", ...target.drives.map(createDrive)));
+  const state = target.cause === "none" ? target.state : target.cause.replace("target_", "").replace("_", " ");
+  const label = state === "up" ? target.id : `${target.id} ${state}`;
+  const link = createLink("volumes", { target: target.id }, label, createElement("div", "drives", ...target.drives.map(createDrive)));
+  link.className = `target ${target.cause === "planned_stop" ? "moving" : getStateClass(target.state)}`;
+  return link;
 }
 
 function createRacks(targets) {
@@ -123,14 +114,14 @@ function createRacks(targets) {
   });
 }
 
-function summarizeTarget({ id, state, rack, drives }) {
+function summarizeTarget({ id, state, cause, rack, drives }) {
   const summaries = drives.map((drive) => ({
     path: drive.path,
     state: drive.state,
     replicaCount: drive.replica_count,
     usedPercent: Math.round((100 * drive.used_bytes) / (drive.capacity_bytes || 1)),
   }));
-  return { id, state, rack, drives: summaries.sort((left, right) => compareNames(left.path, right.path)) };
+  return { id, state, cause, rack, drives: summaries.sort((left, right) => compareNames(left.path, right.path)) };
 }
 
 function renderStatus(status) {
@@ -143,43 +134,105 @@ function renderStatus(status) {
     `${formatQuantity(status.attachment_count, "attachment")} on ${formatQuantity(status.node_count, "node")}`,
   ].join(" · "));
   renderCards(status);
-  getElement("problem-section").hidden = status.problems.length === 0;
-  replaceIfChanged("problems", status.problems, (problems) => problems.map(createProblem));
-  replaceIfChanged("map", status.targets.map(summarizeTarget).sort((left, right) => compareNames(left.id, right.id)), createRacks);
+  setText("problem-count", `${formatQuantity(status.problem_count, "problem")}, worst: ${status.worst_severity}`);
+  getElement("problem-count").className = `badge ${status.worst_severity}`;
+  getElement("problem-count").hidden = status.problem_count === 0;
+  updateChildren(getElement("map"), createRacks(status.targets.map(summarizeTarget).sort((left, right) => compareNames(left.id, right.id))));
 }
 
-// The token arrives in the fragment, which a browser does not send, and is removed from the address bar.
-function getToken() {
-  if (location.hash) {
-    sessionStorage.setItem("token", location.hash.slice(1));
-    history.replaceState(null, "", location.pathname);
-  }
-  return sessionStorage.getItem("token");
+const VIEWS = new Map([
+  ["overview", { sectionId: "overview", loadView: () => () => {} }],
+  ["volumes", { sectionId: "list", loadView: loadList }],
+  ["nodes", { sectionId: "list", loadView: loadList }],
+  ["volume", { sectionId: "volume", loadView: loadVolume }],
+]);
+
+function parseLocation() {
+  const [view, query] = location.hash.slice(2).split("?");
+  return { view: VIEWS.has(view) ? view : "overview", parameters: Object.fromEntries(new URLSearchParams(query)) };
 }
 
-async function fetchStatus() {
-  const token = getToken();
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch("v1/status", { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+function showSection(view, sectionId) {
+  for (const section of document.querySelectorAll(".view")) section.hidden = section.id !== sectionId;
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${view}` ? "page" : null;
+  document.querySelector("main").hidden = false;
+  if (shouldMoveFocus) getElement(sectionId).focus({ preventScroll: view === "overview" });
+  shouldMoveFocus = false;
 }
 
-async function pollStatus() {
-  const main = document.querySelector("main");
-  let errorMessage = "";
+async function loadPage() {
+  const { view, parameters } = parseLocation();
+  let { sectionId, loadView } = VIEWS.get(view);
+  // A deleted volume or a mistyped address does not make the status stale.
+  const handleViewError = (error) => {
+    if (![400, 404].includes(error.statusCode)) throw error;
+    sectionId = "view-error";
+    return () => setText(sectionId, error.message);
+  };
+  const [status, volumeStatus, renderView] = await Promise.all([
+    fetchJson("status"),
+    view === "volume" ? fetchJson("status", { volume: parameters.name }) : null,
+    Promise.resolve(loadView(view, parameters)).catch(handleViewError),
+  ]);
+  return () => {
+    renderStatus(status);
+    renderProblems(volumeStatus ?? status, parameters);
+    renderView();
+    showSection(view, sectionId);
+  };
+}
+
+function renderFailure() {
+  setText("error-message", failureMessage);
+  const ageSeconds = Math.round((Date.now() - lastSuccessTime) / 1000);
+  setText("data-age", failureMessage && lastSuccessTime ? `The data below is ${formatDuration(ageSeconds)} old.` : "");
+  getElement("error").hidden = !failureMessage;
+  document.querySelector("main").classList.toggle("stale", Boolean(failureMessage));
+  if (failureMessage) renderHealth("unknown");
+}
+
+// A call discards the replies of earlier ones.
+async function pollManager() {
+  const pollNumber = ++pollCount;
+  clearTimeout(pollTimer);
   try {
-    renderStatus(await fetchStatus());
-    main.hidden = false;
+    const renderPage = await loadPage();
+    if (pollNumber !== pollCount) return;
+    renderPage();
+    failureMessage = "";
+    lastSuccessTime = Date.now();
   } catch (error) {
-    errorMessage = `No current status: ${error.message}. "twinblock cluster dashboard" prints a link to the leading manager.`;
-    renderHealth("unknown");
+    if (pollNumber !== pollCount) return;
+    if (!(error instanceof RequestError)) console.error(error);
+    failureMessage = error instanceof RequestError ? error.message : "This page cannot show the manager's answer. Reload it.";
   }
-  setText("error", errorMessage);
-  getElement("error").hidden = !errorMessage;
-  main.classList.toggle("stale", Boolean(errorMessage));
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
+  renderFailure();
+  pollTimer = setTimeout(pollManager, POLL_INTERVAL_MS);
 }
 
-pollStatus();
+function handleNavigation(event) {
+  storeToken();
+  shouldMoveFocus = Boolean(event);
+  getElement("search").value = parseLocation().parameters.search ?? "";
+  pollManager();
+}
+
+function handleSearch() {
+  const { view, parameters } = parseLocation();
+  history.replaceState(null, "", formatLocation(view, { ...parameters, search: getElement("search").value.trim(), offset: 0 }));
+  ++pollCount;
+  clearTimeout(pollTimer);
+  pollTimer = setTimeout(pollManager, SEARCH_DELAY_MS);
+}
+
+function handleKey(event) {
+  if (event.key !== "/" || event.target === getElement("search") || getElement("list").hidden) return;
+  event.preventDefault();
+  getElement("search").focus();
+}
+
+addEventListener("hashchange", handleNavigation);
+addEventListener("keydown", handleKey);
+getElement("search").addEventListener("input", handleSearch);
+setInterval(renderFailure, POLL_INTERVAL_MS);
+handleNavigation();

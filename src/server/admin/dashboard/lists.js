@@ -1,0 +1,91 @@
+// The views of volumes and nodes. The manager searches and pages, so their cost does not grow with the cluster.
+"use strict";
+
+const PAGE_SIZE = 50;
+const MAX_NODE_LINK_COUNT = 3;
+
+const getIops = (load) => (load ? load.read_iops + load.write_iops : 0);
+const createState = (state) => createElement("span", `badge ${state}`, state);
+
+// A phone omits the optional columns.
+const LOAD_COLUMNS = [
+  { title: "IOPS", className: "number", getCell: ({ load }) => formatCount(getIops(load)) },
+  { title: "Bytes/s", className: "number optional", getCell: ({ load }) => formatSize(load?.bytes_per_second ?? 0) },
+  { title: "p99", className: "number optional", getCell: ({ load }) => (load?.p99_us ? formatLatency(load.p99_us) : "") },
+  { title: "Errors", className: "number optional", getCell: ({ load }) => formatCount(load?.errors ?? 0) },
+];
+const VOLUME_COLUMNS = [
+  { title: "Volume", getCell: (volume) => createVolumeLink(volume.name) },
+  { title: "Health", getCell: (volume) => createState(volume.health) },
+  { title: "Nodes", getCell: createNodeLinks },
+  { title: "Labels", className: "optional", getCell: (volume) => volume.labels.join(", ") },
+  { title: "Used", className: "number optional", getCell: (volume) => formatSize(volume.used_bytes) },
+  { title: "Size", className: "number optional", getCell: (volume) => formatSize(volume.size_bytes) },
+  ...LOAD_COLUMNS,
+];
+const NODE_COLUMNS = [
+  { title: "Node", getCell: (node) => createNodeLink(node.name) },
+  { title: "State", getCell: (node) => createState(node.state) },
+  { title: "Version", className: "optional", getCell: (node) => node.version },
+  { title: "Attachments", className: "number", getCell: (node) => formatCount(node.attachment_count) },
+  ...LOAD_COLUMNS,
+];
+
+function createNodeLinks({ name, nodes }) {
+  const links = nodes.slice(0, MAX_NODE_LINK_COUNT).map(createNodeLink);
+  if (nodes.length > links.length) links.push(createLink("volume", { name }, `${nodes.length - links.length} more`));
+  return createElement("span", "", ...joinNodes(links));
+}
+
+function describeList(view, { node, target, problem_id: problemId }) {
+  if (view === "nodes") return "Nodes";
+  if (node) return `Volumes attached by node ${node}`;
+  if (target) return `Volumes with a replica on target ${target}`;
+  return problemId ? "Volumes affected by the problem" : "Volumes";
+}
+
+function renderPageLinks(view, parameters, rowCount, totalCount) {
+  const offset = Number(parameters.offset ?? 0);
+  const range = rowCount === 0 ? "No matches" : `${formatCount(offset + 1)} to ${formatCount(offset + rowCount)} of ${formatCount(totalCount)}`;
+  setText("list-range", range);
+  for (const [id, linkOffset, isNeeded] of [
+    ["previous-page", Math.max(offset - PAGE_SIZE, 0), offset > 0],
+    ["next-page", offset + PAGE_SIZE, offset + rowCount < totalCount],
+  ]) {
+    getElement(id).href = formatLocation(view, { ...parameters, offset: linkOffset });
+    getElement(id).hidden = !isNeeded;
+  }
+}
+
+// Each loader returns the function that renders its view.
+async function loadList(view, parameters) {
+  const reply = await fetchJson(view, { ...parameters, limit: PAGE_SIZE });
+  const columns = view === "nodes" ? NODE_COLUMNS : VOLUME_COLUMNS;
+  const createRow = (tag, getContent) => createElement("tr", "", ...columns.map((column) => createElement(tag, column.className ?? "", getContent(column))));
+  return () => {
+    setText("list-title", describeList(view, parameters));
+    updateChildren(getElement("list-head"), [createRow("th", (column) => column.title)]);
+    updateChildren(getElement("list-rows"), reply[view].map((entry) => createRow("td", (column) => column.getCell(entry))));
+    renderPageLinks(view, parameters, reply[view].length, reply.total_count);
+  };
+}
+
+async function loadVolume(_view, { name }) {
+  const volume = await fetchJson(`volumes/${encodeURIComponent(name)}`);
+  const targets = new Set(volume.groups.flatMap((group) => group.replicas.map((replica) => replica.target)));
+  const fields = {
+    Space: [`${formatSize(volume.used_bytes)} used of ${formatSize(volume.size_bytes)}`],
+    Copies: [String(volume.copy_count)],
+    Protected: [volume.is_protected ? "yes" : "no"],
+    Labels: volume.labels,
+    Nodes: volume.attachments.map(({ node, mode }) => createElement("span", "", createNodeLink(node), ` (${mode})`)),
+    Targets: [...targets].sort(compareNames).map(createTargetLink),
+  };
+  return () => {
+    setText("volume-title", `Volume ${name}`);
+    updateChildren(getElement("volume-fields"), Object.entries(fields).flatMap(([title, values]) => [
+      createElement("dt", "", title),
+      createElement("dd", "", ...(values.length > 0 ? joinNodes(values) : ["none"])),
+    ]));
+  };
+}
