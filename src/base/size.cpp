@@ -25,7 +25,8 @@ std::optional<Unit> parse_unit(std::string text) {
   if (text.empty() || text == "B") return Unit{};
   const size_t prefix_index = kUnitPrefixes.find(text.front());
   const std::string suffix = text.substr(1);
-  if (prefix_index == std::string_view::npos || !(suffix.empty() || suffix == "B" || suffix == "I" || suffix == "IB"))
+  if (prefix_index == std::string_view::npos ||
+      !(suffix.empty() || suffix == "B" || suffix == "I" || suffix == "IB"))
     return std::nullopt;
   Unit unit{.is_decimal = suffix == "B"};
   for (size_t index = 0; index <= prefix_index; ++index) unit.size_bytes *= unit.is_decimal ? 1000 : 1024;
@@ -65,22 +66,29 @@ Result<uint64_t> parse_size(std::string_view text) {
 }
 
 Result<uint64_t> parse_count(std::string_view text) {
-  static const std::map<std::string_view, double> kFactors{{"", 1}, {"k", 1e3}, {"K", 1e3}, {"m", 1e6}, {"M", 1e6}};
+  static const std::map<std::string_view, double> kFactors{
+      {"", 1}, {"k", 1e3}, {"K", 1e3}, {"m", 1e6}, {"M", 1e6}};
   const std::string_view digits = text.substr(text.starts_with('+') ? 1 : 0);
   double number = -1;
-  const auto factor = kFactors.find({std::from_chars(digits.begin(), digits.end(), number, std::chars_format::fixed).ptr, digits.end()});
+  const auto factor = kFactors.find(
+      {std::from_chars(digits.begin(), digits.end(), number, std::chars_format::fixed).ptr, digits.end()});
   const double count = factor == kFactors.end() ? -1 : number * factor->second;
-  if ((count == 0 || count >= 1) && count <= INT32_MAX && std::abs(count - std::round(count)) < 1e-6) return static_cast<uint64_t>(std::round(count));
-  return make_error(ErrorCode::kInvalidArgument, "expected a non-negative integer up to {}, such as 500, 20k or 1.5M, not {:?}", INT32_MAX, text);
+  if ((count == 0 || count >= 1) && count <= INT32_MAX && std::abs(count - std::round(count)) < 1e-6)
+    return static_cast<uint64_t>(std::round(count));
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected a non-negative integer up to {}, such as 500, 20k or 1.5M, not {:?}", INT32_MAX,
+                    text);
 }
 
 Result<std::chrono::seconds> parse_duration(std::string_view text) {
-  static const std::map<std::string_view, int64_t> kUnitSeconds{{"", 1}, {"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86400}};
+  static const std::map<std::string_view, int64_t> kUnitSeconds{{"", 1},     {"s", 1},    {"m", 60},
+                                                                {"min", 60}, {"h", 3600}, {"d", 86400}};
   uint32_t number = 0;
   const auto unit = kUnitSeconds.find({std::from_chars(text.begin(), text.end(), number).ptr, text.end()});
   const std::chrono::seconds duration(unit == kUnitSeconds.end() ? 0 : number * unit->second);
   if (duration.count() > 0 && duration <= std::chrono::years(30)) return duration;
-  return make_error(ErrorCode::kInvalidArgument, "invalid duration {:?}: expected 1 s to 30 years, such as 90s, 30m, 12h or 7d", text);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid duration {:?}: expected 1 s to 30 years, such as 90s, 30m, 12h or 7d", text);
 }
 
 std::string format_size(uint64_t size_bytes) {

@@ -5,7 +5,8 @@
 namespace twinblock {
 
 void LoadMeter::record_stall_end() {
-  if (tick_completion_count_ > 0 && std::exchange(is_stalled_, false)) add_samples(max_latency_, get_stall_weight());
+  if (tick_completion_count_ > 0 && std::exchange(is_stalled_, false))
+    add_samples(max_latency_, get_stall_weight());
 }
 
 void LoadMeter::run_tick(TimePoint now, bool has_outstanding_io) {

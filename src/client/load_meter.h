@@ -1,8 +1,8 @@
 // Counts the IO of one attachment between two reports to the manager.
 //
 // An application that waits for a stalled request submits no others, so a stall would be one sample among
-// thousands, and no percentile would show it. For each tick without a completion, the histogram therefore gets
-// as many samples as a recent tick had, with the age of the stall.
+// thousands, and no percentile would show it. For each tick without a completion, the histogram therefore
+// gets as many samples as a recent tick had, with the age of the stall.
 #pragma once
 
 #include <array>
@@ -38,7 +38,9 @@ class LoadMeter {
     max_latency_ = std::max(max_latency_, latency);
   }
   void record_stall_end();
-  uint32_t get_stall_weight() const { return std::max({recent_completion_counts_[0], recent_completion_counts_[1], 1U}); }
+  uint32_t get_stall_weight() const {
+    return std::max({recent_completion_counts_[0], recent_completion_counts_[1], 1U});
+  }
 
   std::array<uint32_t, 2> request_counts_{};  // Reads and writes.
   std::array<uint64_t, 2> byte_counts_{};

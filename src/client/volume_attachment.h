@@ -42,7 +42,9 @@ class VolumeAttachment final : public Attachment {
 
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
   void run_load_tick(TimePoint now) { load_meter_.run_tick(now, started_io_count_ > 0); }
-  void add_load_to_report(pb::PeerReport& report) { load_meter_.add_to_report(get_id(), get_volume_id(), report); }
+  void add_load_to_report(pb::PeerReport& report) {
+    load_meter_.add_to_report(get_id(), get_volume_id(), report);
+  }
   // Ignores a state that is not newer.
   void update_state(const pb::VolumeState& state);
   // See LimitShare. It also applies to the IO that waits for the limits.

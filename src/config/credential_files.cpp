@@ -31,7 +31,8 @@ Result<CredentialIssuer> CredentialIssuer::open(const std::filesystem::path& clu
 }
 
 Result<Credential> CredentialIssuer::issue_file(Role role, const std::string& name,
-                                                const std::filesystem::path& path, std::optional<std::chrono::seconds> lifetime) const {
+                                                const std::filesystem::path& path,
+                                                std::optional<std::chrono::seconds> lifetime) const {
   Result<Credential> credential = issue_credential(authority_, role, name, lifetime);
   if (!credential.is_ok()) return credential;
   // The list goes first, so that no credential exists unlisted.

@@ -14,7 +14,8 @@ class CredentialIssuer {
  public:
   static Result<CredentialIssuer> open(const std::filesystem::path& cluster_directory);
 
-  Result<Credential> issue_file(Role role, const std::string& name, const std::filesystem::path& path, std::optional<std::chrono::seconds> lifetime = std::nullopt) const;
+  Result<Credential> issue_file(Role role, const std::string& name, const std::filesystem::path& path,
+                                std::optional<std::chrono::seconds> lifetime = std::nullopt) const;
 
  private:
   Credential authority_;

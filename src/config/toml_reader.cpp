@@ -31,7 +31,8 @@ size_t find_byte_offset(std::string_view text, toml::source_position position) {
   return offset;
 }
 
-// toml++ takes an unquoted word for a malformed number or boolean, and describes that. Empty for other errors.
+// toml++ takes an unquoted word for a malformed number or boolean, and describes that. Empty for other
+// errors.
 std::string explain_bare_value(std::string_view text, toml::source_index line_number) {
   const size_t offset = std::min(find_byte_offset(text, {line_number, 1}), text.size());
   const std::string line(text.substr(offset, text.find_first_of("#\r\n", offset) - offset));
@@ -39,15 +40,16 @@ std::string explain_bare_value(std::string_view text, toml::source_index line_nu
   const bool has_key = separator_index != std::string::npos;
   const std::string key = has_key ? boost::trim_copy(line.substr(0, separator_index)) + " = " : "";
   const std::string value = boost::trim_copy_if(line.substr(separator_index + 1), boost::is_any_of(" \t[],"));
-  if (value.empty() || value.find_first_of("\"'{") != std::string::npos || toml::parse("key = [" + value + "]") ||
-      (!has_key && value.find_first_of("/:") == std::string::npos))
+  if (value.empty() || value.find_first_of("\"'{") != std::string::npos ||
+      toml::parse("key = [" + value + "]") || (!has_key && value.find_first_of("/:") == std::string::npos))
     return "";
   static const std::set<std::string> kTrueWords{"yes", "y", "on", "true"};
   static const std::set<std::string> kFalseWords{"no", "n", "off", "false"};
   const std::string word = boost::to_lower_copy(value);
   if (kTrueWords.contains(word) || kFalseWords.contains(word))
     return fmt::format("a boolean is true or false: write {}{}", key, kTrueWords.contains(word));
-  if (line.find_first_of("[,") != std::string::npos) return fmt::format("each string needs double quotes, as in {:?}", value.substr(0, value.find(',')));
+  if (line.find_first_of("[,") != std::string::npos)
+    return fmt::format("each string needs double quotes, as in {:?}", value.substr(0, value.find(',')));
   return fmt::format("a string needs double quotes: write {}{:?}", key, value);
 }
 
@@ -120,8 +122,9 @@ TomlReader::TomlReader(const std::filesystem::path& path) : state_(std::make_uni
     state_->table = std::move(result).table();
   } else {
     const std::string explanation = explain_bare_value(*text, result.error().source().begin.line);
-    state_->file_error = make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
-                                    result.error().source().begin.line, explanation.empty() ? result.error().description() : std::string_view(explanation));
+    state_->file_error = make_error(
+        ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(), result.error().source().begin.line,
+        explanation.empty() ? result.error().description() : std::string_view(explanation));
   }
 }
 

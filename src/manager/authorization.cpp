@@ -14,13 +14,15 @@ Status check_permission(bool is_allowed, const PeerIdentity& peer, std::string_v
 }  // namespace
 
 bool is_query(const pb::AdminRequest& request) {
-  return request.has_get_status() || request.has_list_volumes() || request.has_show_volume() || request.has_list_nodes() || request.has_list_busiest() || request.has_show_credential_use();
+  return request.has_get_status() || request.has_list_volumes() || request.has_show_volume() ||
+         request.has_list_nodes() || request.has_list_busiest() || request.has_show_credential_use();
 }
 
 Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request) {
   const pb::ChangeTarget& change = request.change_target();
   const bool is_own_stop = peer.role == Role::kTarget && change.target_name() == peer.name &&
-                           change.action() == pb::TARGET_ACTION_PREPARE_STOP && change.deferral_seconds() == 0;
+                           change.action() == pb::TARGET_ACTION_PREPARE_STOP &&
+                           change.deferral_seconds() == 0;
   return check_permission(
       peer.role == Role::kAdministrator || is_own_stop || (peer.role == Role::kManager && is_query(request)),
       peer, "administer the cluster");

@@ -338,7 +338,8 @@ class Leader final : public TermHandler {
     if (request.has_show_volume()) co_return volume_service_.show_volume(request.show_volume().name());
     if (request.has_show_credential_use()) {
       pb::AdminReply reply;
-      reply.set_message(context_.sessions.find_credential_user(request.show_credential_use().certificate_serial()));
+      reply.set_message(
+          context_.sessions.find_credential_user(request.show_credential_use().certificate_serial()));
       co_return reply;
     }
     if (request.is_health_query()) co_return get_health();

@@ -119,7 +119,8 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
 
 Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget request) {
   if (request.deferral_seconds() > kMaxDeferralSeconds) {
-    co_return make_error(ErrorCode::kInvalidArgument, "a deferral of {} s exceeds the limit of 7 days", request.deferral_seconds());
+    co_return make_error(ErrorCode::kInvalidArgument, "a deferral of {} s exceeds the limit of 7 days",
+                         request.deferral_seconds());
   }
   const TimePoint deadline = state_.environment.get_time() + kRequestTimeout;
   for (bool is_first_pass = true;; is_first_pass = false) {

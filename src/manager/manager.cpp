@@ -192,7 +192,8 @@ class ManagerServer final : public Manager, private SessionTable {
 
   std::string find_credential_user(uint64_t certificate_serial) const override {
     for (const auto& [id, session] : sessions_) {
-      if (session->get_peer().certificate_serial == certificate_serial) return format_principal(session->get_peer());
+      if (session->get_peer().certificate_serial == certificate_serial)
+        return format_principal(session->get_peer());
     }
     return {};
   }
@@ -327,7 +328,8 @@ class ManagerServer final : public Manager, private SessionTable {
     };
   }
 
-  ReplyCallback audit_preemption(const PeerIdentity& peer, const std::string& volume_name, ReplyCallback callback) {
+  ReplyCallback audit_preemption(const PeerIdentity& peer, const std::string& volume_name,
+                                 ReplyCallback callback) {
     pb::AdminRequest request;
     request.mutable_preempt_volume()->set_name(volume_name);
     return [this, peer, request, callback = std::move(callback)](pb::ControlMessage reply) {

@@ -19,9 +19,10 @@ Status validate_label(const std::string& label) {
       google::protobuf::internal::IsStructurallyValidUTF8(label) &&
       std::ranges::none_of(label, [](unsigned char character) { return character < ' '; }))
     return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid label {:?}: expected KEY=VALUE, in at most {} bytes of UTF-8 without control characters",
-                    label.substr(0, kMaxLabelBytes), kMaxLabelBytes);
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "invalid label {:?}: expected KEY=VALUE, in at most {} bytes of UTF-8 without control characters",
+      label.substr(0, kMaxLabelBytes), kMaxLabelBytes);
 }
 
 Result<Labels> change_labels(const Labels& labels, const Labels& added_labels, const Labels& removed_keys) {
@@ -33,7 +34,8 @@ Result<Labels> change_labels(const Labels& labels, const Labels& added_labels, c
     labels_by_key[label.substr(0, label.find('='))] = label;
   }
   if (labels_by_key.size() > kMaxLabelCount)
-    return make_error(ErrorCode::kInvalidArgument, "{} labels exceed the limit of {}", labels_by_key.size(), kMaxLabelCount);
+    return make_error(ErrorCode::kInvalidArgument, "{} labels exceed the limit of {}", labels_by_key.size(),
+                      kMaxLabelCount);
   Labels result;
   for (auto& [key, label] : labels_by_key) result.Add(std::move(label));
   return result;

@@ -13,6 +13,7 @@ using Labels = google::protobuf::RepeatedPtrField<std::string>;
 
 Status validate_label(const std::string& label);
 // A label in `added_labels` replaces the one with its key.
-Result<Labels> change_labels(const Labels& labels, const Labels& added_labels, const Labels& removed_keys = {});
+Result<Labels> change_labels(const Labels& labels, const Labels& added_labels,
+                             const Labels& removed_keys = {});
 
 }  // namespace twinblock

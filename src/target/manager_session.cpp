@@ -121,7 +121,8 @@ void ManagerSession::add_manager_links(pb::PeerReport& report) const {
 
 void ManagerSession::fill_report(pb::PeerReport& report) {
   add_manager_links(report);
-  for (const auto& drive : drives_) usage_reporters_[drive.get()].add_to_report(*drive, shard_.environment.get_time(), report);
+  for (const auto& drive : drives_)
+    usage_reporters_[drive.get()].add_to_report(*drive, shard_.environment.get_time(), report);
   shard_.agent.copy_client->add_link_failures(report);
   shard_.agent.repair_client->add_link_failures(report);
 }

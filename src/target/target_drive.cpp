@@ -48,7 +48,9 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   auto identity = co_await read_drive_identity(*drive_);
   if (identity.get_code() == ErrorCode::kNotFound) {
     if (!options.format_blank_drives) {
-      co_return Status(ErrorCode::kNotFound, "the drive is blank; format it and restart the target");
+      co_return Status(
+          ErrorCode::kNotFound,
+          "the drive is blank; stop the target, run `twinblock drive format` on it, and start the target");
     }
     identity = DriveIdentity{to_string(generate_uuid(shard_.environment.get_random())), options.cluster_id};
     TWINBLOCK_CO_RETURN_IF_ERROR(

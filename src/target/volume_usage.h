@@ -5,7 +5,8 @@
 
 namespace twinblock {
 
-// Reports the data of each volume on one drive, after a change. A drive with many segments reports less often.
+// Reports the data of each volume on one drive, after a change. A drive with many segments reports less
+// often.
 class VolumeUsageReporter {
  public:
   void add_to_report(TargetDrive& drive, TimePoint now, pb::PeerReport& report);

@@ -16,6 +16,20 @@ dpkg --path-include='/usr/share/*' --install "$1"/*.deb
 getent passwd twinblock
 ls /usr/share/doc/{twinblock,libtwinblock1,libtwinblock-dev}/copyright
 
+# The commands of the deployment manual that create and install files, as they are written.
+mkdir manual
+getent passwd etcd || adduser --quiet --system --no-create-home etcd
+manual_path=/usr/share/doc/twinblock/deployment.md
+{
+  echo 'ln -s etcd-authority/authority.crt .'
+  grep -E '^(twinblock (cluster init|credential issue)|export TWINBLOCK_CLUSTER=~|install |sed |cp )' $manual_path
+  grep -o 'runuser .*drive.img' $manual_path
+  echo 'twinblock credential token --cluster administrator.toml >/dev/null'
+  echo 'runuser -u twinblock -- twinblock manager run --check'
+} >manual/commands
+(cd manual && HOME=$PWD bash -e commands >/dev/null)
+rm /etc/twinblock/* /var/lib/twinblock/drive.img
+
 if command -v systemd-analyze; then
   [ -z "$(systemd-analyze verify --man=no /usr/lib/systemd/system/twinblock-*.service 2>&1 | grep twinblock || true)" ]
 fi

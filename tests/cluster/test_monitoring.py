@@ -87,10 +87,13 @@ def test_every_operation_matches_the_openapi_document(cluster):
         1 << 27,
         5000,
     )
+    assert call_operation("get", "/v1/nodes") == cluster.run_json("node", "list")
+    assert call_operation("get", "/v1/top") == cluster.run_json("top", once=True)
     assert call_operation("get", "/v1/volumes") == cluster.run_json("volume", "list")
     call_operation("post", "/v1/volumes/{name}/salvage", "data", {})
     call_operation("delete", "/v1/volumes/{name}", "data", expected_status=409)
     call_operation("post", "/v1/volumes/{name}/fence", "data", {"node_name": "node-1"})
+    call_operation("post", "/v1/nodes/{name}/fence", "node-1", {})
 
     for action, expected_states in [
         ("prepare-stop", ["stopping"]),

@@ -4,9 +4,10 @@ import shutil
 import subprocess
 import tomllib
 
+import nbd
 import pytest
 
-from frontend_support import run_program
+from frontend_support import connect_nbd, run_program
 from harness.machine import wait_until
 from operations_support import get_manager, scrape_metrics
 
@@ -79,6 +80,30 @@ def test_full_manager_disk(start_cluster, exit_stack):
     assert "metadata.db" in wait_for_problem(cluster, "metadata_store_full")["description"]
     (directory / "filler").unlink()
     wait_until(lambda: not get_problems(cluster), "a status without problems")
+
+
+def test_full_file_system_under_a_sparse_drive(start_cluster, exit_stack):
+    cluster = start_cluster(targets=2)
+    directory = mount_tmpfs(exit_stack, cluster.work_directory / "small", "192M")
+    cluster.kill("target-1")
+    drive_path = cluster.get_drive_path("target-1")
+    run_program("cp", "--sparse=always", drive_path, directory)
+    # The copy lacks the space that the store had reserved for its log.
+    run_program("fallocate", "--length=128M", directory / drive_path.name)
+    drive_path.unlink()
+    drive_path.symlink_to(directory / drive_path.name)
+    cluster.start()
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data"), node="node-1").get_uri())
+    fill_file_system(directory)
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        for index in range(256):
+            handle.pwrite(b"x" * (1 << 20), index << 20)
+    assert wait_for_problem(cluster, "file_system_full")["targets"] == ["target-1"]
+    problem = wait_for_problem(cluster, "writes_out_of_space")
+    assert (problem["nodes"], problem["volumes"], problem["severity"]) == (["node-1"], ["data"], "critical")
+    (directory / "filler").unlink()
+    handle.pwrite(b"x" * (1 << 20), 255 << 20)
+    wait_until(lambda: "file_system_full" not in get_problems(cluster), "the end of the problem")
 
 
 def test_cloned_revoked_and_misconfigured_targets(cluster):

@@ -167,7 +167,8 @@ CommandResult NvmeController::get_log_page(const nvme::Command& command) {
     case kLogDiscovery: {
       // The server may listen on a wildcard address.
       const std::string address = queues_.at(0)->get_local_address();
-      result = nvme::build_discovery_log(server_.get_exports(), address.empty() ? server_.get_address() : address);
+      result =
+          nvme::build_discovery_log(server_.get_exports(), address.empty() ? server_.get_address() : address);
       break;
     }
     case kLogChangedNamespaces:

@@ -11,6 +11,7 @@ namespace twinblock::manager {
 std::optional<uint32_t> find_new_copy_count(const Group& group);
 
 // Fails unless the groups of the volume can have `copy_count` copies.
-Status check_copy_space(const ClusterState& state, Placement& placement, const Volume& volume, uint32_t copy_count);
+Status check_copy_space(const ClusterState& state, Placement& placement, const Volume& volume,
+                        uint32_t copy_count);
 
 }  // namespace twinblock::manager

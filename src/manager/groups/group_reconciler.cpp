@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
-#include "manager/groups/damaged_sources.h"
 #include "manager/groups/copy_count.h"
+#include "manager/groups/damaged_sources.h"
 #include "manager/groups/epoch_planner.h"
 #include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"

@@ -264,7 +264,9 @@ void ClusterState::remove_volume(Volume& volume) {
   for (Group* group : volume.groups) {
     group->volumes.erase(volume.get_id());
     // A remaining volume may need fewer copies.
-    if (group->volumes.empty() || group->volumes.begin()->second->get_record().copy_count() != volume.get_record().copy_count()) wake_group(*group);
+    if (group->volumes.empty() ||
+        group->volumes.begin()->second->get_record().copy_count() != volume.get_record().copy_count())
+      wake_group(*group);
   }
   edit_volume(volume);
   if (volume.stored_base.has_patch) changes_.erased_volume_patches.insert(volume.get_id());

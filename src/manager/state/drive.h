@@ -71,7 +71,8 @@ struct Drive {
   }
   // A prepared stop defers copying for this long.
   Duration get_stop_deferral() const {
-    return stored->stop_deferral_seconds() == 0 ? kDefaultStopDeferral : std::chrono::seconds(stored->stop_deferral_seconds());
+    return stored->stop_deferral_seconds() == 0 ? kDefaultStopDeferral
+                                                : std::chrono::seconds(stored->stop_deferral_seconds());
   }
   bool is_reachable() const { return availability >= Availability::kExcluded; }
   bool is_placeable() const {

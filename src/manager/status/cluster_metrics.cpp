@@ -56,14 +56,18 @@ void collect_cluster_metrics(const ClusterState& state, const pb::ClusterStatus&
               state.fenced_attachment_count);
 }
 
-void collect_load_metrics(std::string_view subject, const MetricsSink::Labels& labels, const pb::Load& load, MetricsSink& sink) {
+void collect_load_metrics(std::string_view subject, const MetricsSink::Labels& labels, const pb::Load& load,
+                          MetricsSink& sink) {
   const auto add_gauge = [&](std::string_view name, std::string_view help, uint64_t value, double unit = 1) {
-    sink.add_gauge(fmt::format("twinblock_{}_{}", subject, name), help, labels, static_cast<double>(value) * unit);
+    sink.add_gauge(fmt::format("twinblock_{}_{}", subject, name), help, labels,
+                   static_cast<double>(value) * unit);
   };
   add_gauge("read_iops", "Reads of applications in the last second.", load.read_iops());
   add_gauge("write_iops", "Writes of applications in the last second.", load.write_iops());
-  add_gauge("io_bytes_per_second", "Bytes that applications read and wrote in the last second.", load.bytes_per_second());
-  add_gauge("io_p99_seconds", "p99 latency at the applications in the last 5 s, stalls included.", load.p99_us(), 1e-6);
+  add_gauge("io_bytes_per_second", "Bytes that applications read and wrote in the last second.",
+            load.bytes_per_second());
+  add_gauge("io_p99_seconds", "p99 latency at the applications in the last 5 s, stalls included.",
+            load.p99_us(), 1e-6);
   add_gauge("io_errors", "Requests of applications that have failed recently.", load.errors());
 }
 

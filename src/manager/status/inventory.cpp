@@ -23,10 +23,11 @@ bool matches_query(const Volume& volume, const pb::VolumeQuery& query) {
   const auto& labels = volume.get_record().labels();
   const auto matches_search = [&](const std::string& text) { return contains_text(text, query.search()); };
   return (matches_search(volume.get_name()) || std::ranges::any_of(labels, matches_search)) &&
-         (query.node().empty() ||
-          std::ranges::count(volume.get_state().attachments(), query.node(), &pb::AttachmentRecord::node_name) > 0) &&
+         (query.node().empty() || std::ranges::count(volume.get_state().attachments(), query.node(),
+                                                     &pb::AttachmentRecord::node_name) > 0) &&
          (query.target().empty() || has_replica_on(volume, query.target())) &&
-         std::ranges::all_of(query.label(), [&](const std::string& label) { return std::ranges::count(labels, label) > 0; });
+         std::ranges::all_of(query.label(),
+                             [&](const std::string& label) { return std::ranges::count(labels, label) > 0; });
 }
 
 // Returns whether the match belongs to the requested page.
@@ -64,16 +65,19 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
   *summary.mutable_labels() = record.labels();
   summary.set_is_protected(record.is_protected());
   NameSet node_names;
-  for (const pb::AttachmentRecord& attachment : volume.get_state().attachments()) node_names.insert(attachment.node_name());
+  for (const pb::AttachmentRecord& attachment : volume.get_state().attachments())
+    node_names.insert(attachment.node_name());
   summary.mutable_nodes()->Add(node_names.begin(), node_names.end());
   if (const std::optional<pb::Load> load = find_volume_load(volume)) *summary.mutable_load() = *load;
   return summary;
 }
 
-pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query, const std::vector<const Volume*>& candidates) const {
+pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
+                                       const std::vector<const Volume*>& candidates) const {
   pb::AdminReply reply;
   for (const Volume* volume : candidates) {
-    if (matches_query(*volume, query) && count_match(query, reply)) *reply.add_volumes() = summarize_volume(*volume);
+    if (matches_query(*volume, query) && count_match(query, reply))
+      *reply.add_volumes() = summarize_volume(*volume);
   }
   return reply;
 }
@@ -93,7 +97,8 @@ std::map<std::string, pb::NodeSummary> Inventory::summarize_nodes() const {
   for (const auto& [name, load] : loads_.get_node_loads()) *nodes[name].mutable_load() = load;
   for (const auto& [key, failure] : observations_.io_failures) {
     const auto node = nodes.find(key.second);
-    if (node != nodes.end()) node->second.mutable_load()->set_errors(node->second.load().errors() + failure.error_count);
+    if (node != nodes.end())
+      node->second.mutable_load()->set_errors(node->second.load().errors() + failure.error_count);
   }
   for (auto& [name, summary] : nodes) {
     summary.set_name(name);
@@ -121,18 +126,23 @@ pb::Load Inventory::get_target_load(const Target& target) const {
     for (const Drive* drive : shard->drives) traffic_bytes += drive->report.traffic_bytes_per_second();
   }
   // The traffic of a drive includes a block for the fixed cost of each request.
-  load.set_bytes_per_second(traffic_bytes - std::min(traffic_bytes, (load.read_iops() + load.write_iops()) * kBlockSize));
-  if (const auto failures = observations_.link_failures.find(target.get_name()); failures != observations_.link_failures.end())
+  load.set_bytes_per_second(traffic_bytes -
+                            std::min(traffic_bytes, (load.read_iops() + load.write_iops()) * kBlockSize));
+  if (const auto failures = observations_.link_failures.find(target.get_name());
+      failures != observations_.link_failures.end())
     load.set_errors(failures->second.nodes.size());
   return load;
 }
 
 Result<pb::AdminReply> Inventory::list_busiest(const pb::TopQuery& query) const {
   std::vector<pb::Load> rows;
-  const auto add_row = [&](const std::string& name, pb::Load load) { rows.emplace_back(std::move(load)).set_name(name); };
+  const auto add_row = [&](const std::string& name, pb::Load load) {
+    rows.emplace_back(std::move(load)).set_name(name);
+  };
   if (query.by().empty() || query.by() == "volume") {
     rows.reserve(state_.volumes.size());
-    for (const auto& [name, volume] : state_.volumes_by_name) add_row(name, find_volume_load(*volume).value_or(pb::Load()));
+    for (const auto& [name, volume] : state_.volumes_by_name)
+      add_row(name, find_volume_load(*volume).value_or(pb::Load()));
   } else if (query.by() == "node") {
     for (const auto& [name, summary] : summarize_nodes()) add_row(name, summary.load());
   } else if (query.by() == "target") {
@@ -144,9 +154,11 @@ Result<pb::AdminReply> Inventory::list_busiest(const pb::TopQuery& query) const 
   ranking.reserve(rows.size());
   for (const pb::Load& row : rows) ranking.push_back(&row);
   const size_t row_count = std::min(query.limit() == 0 ? kDefaultTopRowCount : query.limit(), rows.size());
-  std::ranges::partial_sort(ranking, ranking.begin() + static_cast<ptrdiff_t>(row_count), std::greater(), [&](const pb::Load* row) {
-    return std::tuple(row->read_iops() + row->write_iops(), row->errors(), row->p99_us(), rows.data() - row);
-  });
+  std::ranges::partial_sort(ranking, ranking.begin() + static_cast<ptrdiff_t>(row_count), std::greater(),
+                            [&](const pb::Load* row) {
+                              return std::tuple(row->read_iops() + row->write_iops(), row->errors(),
+                                                row->p99_us(), rows.data() - row);
+                            });
   pb::AdminReply reply;
   for (const pb::Load* row : std::span(ranking).first(row_count)) *reply.add_rows() = *row;
   return reply;

@@ -12,7 +12,8 @@ class Inventory {
       : state_(state), observations_(observations), loads_(loads) {}
 
   // Selects from `candidates`, which are sorted by name. Ignores query.problem_id.
-  pb::AdminReply list_volumes(const pb::VolumeQuery& query, const std::vector<const Volume*>& candidates) const;
+  pb::AdminReply list_volumes(const pb::VolumeQuery& query,
+                              const std::vector<const Volume*>& candidates) const;
   pb::AdminReply list_nodes(const pb::NodeQuery& query) const;
   Result<pb::AdminReply> list_busiest(const pb::TopQuery& query) const;
 

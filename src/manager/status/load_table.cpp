@@ -34,7 +34,8 @@ void LoadSum::add_sum(const LoadSum& other) {
   read_bytes_per_second_ += other.read_bytes_per_second_;
   write_bytes_per_second_ += other.write_bytes_per_second_;
   max_latency_us_ = std::max(max_latency_us_, other.max_latency_us_);
-  for (size_t index = 0; index < kLatencyBucketCount; ++index) bucket_counts_[index] += other.bucket_counts_[index];
+  for (size_t index = 0; index < kLatencyBucketCount; ++index)
+    bucket_counts_[index] += other.bucket_counts_[index];
 }
 
 pb::Load LoadSum::get_load() const {
@@ -45,7 +46,8 @@ pb::Load LoadSum::get_load() const {
   load.set_write_bytes_per_second(round_rate(write_bytes_per_second_));
   load.set_bytes_per_second(load.read_bytes_per_second() + load.write_bytes_per_second());
   load.set_max_latency_us(max_latency_us_);
-  const uint64_t tail_count = std::accumulate(bucket_counts_.begin(), bucket_counts_.end(), uint64_t{0}) / 100;
+  const uint64_t tail_count =
+      std::accumulate(bucket_counts_.begin(), bucket_counts_.end(), uint64_t{0}) / 100;
   size_t index = kLatencyBucketCount;
   for (uint64_t count = 0; index > 0 && count <= tail_count;) count += bucket_counts_[--index];
   load.set_p99_us(std::min<uint64_t>(get_latency_bucket_end(index) / 1us, max_latency_us_));
@@ -69,7 +71,9 @@ void LoadTable::record_loads(const Node& node, const pb::PeerReport& report) {
   latest.loads.reserve(std::min<size_t>(report.volume_loads_size(), node.attachments.size()));
   session.sum = {};
   for (const pb::VolumeLoad& load : report.volume_loads()) {
-    if (!node.attachments.contains(AttachmentId{load.attachment_id()}) || size_t{load.first_latency_bucket()} + load.latency_counts_size() > kLatencyBucketCount) continue;
+    if (!node.attachments.contains(AttachmentId{load.attachment_id()}) ||
+        size_t{load.first_latency_bucket()} + load.latency_counts_size() > kLatencyBucketCount)
+      continue;
     latest.loads.emplace(AttachmentId{load.attachment_id()}, load);
     session.sum.add_rates(load, latest.interval_ms);
   }
@@ -97,7 +101,8 @@ void LoadTable::record_usage(const Shard& shard, const pb::VolumeUsage& usage) {
 
 void LoadTable::remove_expired_entries() {
   std::erase_if(sessions_, [&](const auto& entry) {
-    return !state_.nodes.contains(entry.first) || state_.get_time() - entry.second.reports.back().time > kReportLifetime;
+    return !state_.nodes.contains(entry.first) ||
+           state_.get_time() - entry.second.reports.back().time > kReportLifetime;
   });
 }
 
@@ -110,7 +115,8 @@ pb::Load LoadTable::get_cluster_load() const {
 std::map<std::string, pb::Load> LoadTable::get_node_loads() const {
   std::map<std::string, LoadSum> sums;
   for (const auto& [id, session] : sessions_) {
-    if (const auto node = state_.nodes.find(id); node != state_.nodes.end()) sums[node->second.name].add_sum(session.sum);
+    if (const auto node = state_.nodes.find(id); node != state_.nodes.end())
+      sums[node->second.name].add_sum(session.sum);
   }
   std::map<std::string, pb::Load> loads;
   for (const auto& [name, sum] : sums) loads[name] = sum.get_load();
@@ -138,7 +144,8 @@ uint64_t LoadTable::get_used_bytes(const Volume& volume) const {
   for (const Group* group : volume.groups) {
     const auto usage = used_bytes_.find(group->get_id());
     if (usage == used_bytes_.end()) continue;
-    if (const auto entry = usage->second.find(volume.get_id()); entry != usage->second.end()) used_bytes += entry->second;
+    if (const auto entry = usage->second.find(volume.get_id()); entry != usage->second.end())
+      used_bytes += entry->second;
   }
   return std::min(used_bytes, volume.get_record().size_bytes());
 }

@@ -29,12 +29,12 @@ constexpr DriveFault kDriveFaults[] = {
      "check the device and its target's network and CPU; it is used again once probes pass, or after "
      "`twinblock drive resume`"},
     {"foreign", pb::PROBLEM_CAUSE_DRIVE_FOREIGN,
-     "it belongs to another cluster: take it out of the configuration, or format it"},
+     "it belongs to another cluster: take it out of the configuration, or stop the target and format it"},
     {"moved", pb::PROBLEM_CAUSE_DRIVE_MOVED,
      "start the target that had it; if that is gone and this is no clone, run `twinblock cluster "
      "confirm-drives`"},
     {"duplicate", pb::PROBLEM_CAUSE_DRIVE_DUPLICATE,
-     "it is a copy of another drive: take it out of the configuration, or format it"},
+     "it is a copy of another drive: take it out of the configuration, or stop the target and format it"},
 };
 
 std::string get_drive_state(const Drive& drive, TimePoint now) {

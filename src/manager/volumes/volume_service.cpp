@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "manager/groups/copy_count.h"
 #include "manager/health/group_waits.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
-#include "manager/groups/copy_count.h"
 #include "protocol/labels.h"
 #include "protocol/names.h"
 #include "protocol/uuid.h"
@@ -233,10 +233,14 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
 
 Status VolumeService::check_update(const Volume& volume, const pb::UpdateVolume& request) {
   TWINBLOCK_RETURN_IF_ERROR(validate_update(volume, request));
-  TWINBLOCK_RETURN_IF_ERROR(change_labels(volume.get_record().labels(), request.labels(), request.removed_label_keys()).get_status());
+  TWINBLOCK_RETURN_IF_ERROR(
+      change_labels(volume.get_record().labels(), request.labels(), request.removed_label_keys())
+          .get_status());
   // A manager of release 1.0.0 could take over, and would ignore both.
-  if ((request.has_copy_count() || request.is_protected()) && state_.get_feature_level() < FeatureLevel::kLevel2)
-    return {ErrorCode::kBusy, "protection and a change of the copy count need feature level 2; finish the upgrade first"};
+  if ((request.has_copy_count() || request.is_protected()) &&
+      state_.get_feature_level() < FeatureLevel::kLevel2)
+    return {ErrorCode::kBusy,
+            "protection and a change of the copy count need feature level 2; finish the upgrade first"};
   if (!request.has_copy_count()) return {};
   TWINBLOCK_RETURN_IF_ERROR(validate_copy_count(request.copy_count()));
   return check_copy_space(state_, placement_, volume, request.copy_count());
@@ -286,7 +290,9 @@ Result<pb::AdminReply> VolumeService::delete_volume(const pb::VolumeName& reques
   if (!found_volume.is_ok()) return found_volume.get_status();
   Volume& volume = **found_volume;
   if (volume.get_record().is_protected()) {
-    return make_error(ErrorCode::kBusy, "volume {0} is protected from deletion; first run `twinblock volume update {0} --no-protect`", name);
+    return make_error(
+        ErrorCode::kBusy,
+        "volume {0} is protected from deletion; first run `twinblock volume update {0} --no-protect`", name);
   }
   if (!volume.attachments.empty()) {
     return make_error(
@@ -348,7 +354,8 @@ Task<Result<pb::AdminReply>> VolumeService::fence_node(pb::FenceNode request, Co
   co_return reply;
 }
 
-Task<Result<pb::AdminReply>> VolumeService::fence_whole_node(std::string node_name, CommandExecution execution) {
+Task<Result<pb::AdminReply>> VolumeService::fence_whole_node(std::string node_name,
+                                                             CommandExecution execution) {
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", node_name));
   if (!execution.is_resumed) execution.record.set_object_version(state_.cluster->last_attachment_id());
   std::vector<Attachment*> attachments;
@@ -363,12 +370,17 @@ Task<Result<pb::AdminReply>> VolumeService::fence_whole_node(std::string node_na
         co_return make_unknown_outcome_error(fmt::format("node {} has attached a volume since", node_name));
       attachments.push_back(volume->attachments[index]);
     }
-    if (attachments.size() > previous_count || is_former_node(*volume, node_name)) volumes.push_back(volume->shared_from_this());
+    if (attachments.size() > previous_count || is_former_node(*volume, node_name))
+      volumes.push_back(volume->shared_from_this());
   }
-  if (volumes.empty() && std::ranges::none_of(state_.nodes, [&](const auto& entry) { return entry.second.name == node_name; })) {
-    co_return make_error(ErrorCode::kNotFound, "nothing was fenced: no volume has a record of node {}; see `twinblock node list`", node_name);
+  if (volumes.empty() &&
+      std::ranges::none_of(state_.nodes, [&](const auto& entry) { return entry.second.name == node_name; })) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "nothing was fenced: no volume has a record of node {}; see `twinblock node list`",
+                         node_name);
   }
-  for (Attachment* attachment : attachments) registry_.revoke_attachment(*attachment, "an administrator requested it");
+  for (Attachment* attachment : attachments)
+    registry_.revoke_attachment(*attachment, "an administrator requested it");
   const TimePoint deadline = state_.environment.get_time() + kFenceTimeout;
   for (const std::shared_ptr<Volume>& volume : volumes) {
     const Status status = co_await reconciler_.wait_for_fence(volume, deadline);

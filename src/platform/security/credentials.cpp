@@ -46,7 +46,8 @@ Result<PeerIdentity> read_identity(const X509* certificate) {
 }
 
 // Signs with `issuer`, or with the new key if it is null.
-Result<Credential> create_credential(const KeyMaterial* issuer, Role role, const std::string& name, std::chrono::seconds lifetime = kDefaultLifetime) {
+Result<Credential> create_credential(const KeyMaterial* issuer, Role role, const std::string& name,
+                                     std::chrono::seconds lifetime = kDefaultLifetime) {
   const OpensslPointer<EVP_PKEY> key(EVP_EC_gen("P-256"));
   const OpensslPointer<X509> owner(X509_new());
   X509* const certificate = owner.get();
@@ -105,7 +106,8 @@ Result<Credential> create_certificate_authority() {
   return create_credential(nullptr, Role::kAnonymous, "twinblock-authority");
 }
 
-Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name, std::optional<std::chrono::seconds> lifetime) {
+Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name,
+                                    std::optional<std::chrono::seconds> lifetime) {
   if (lifetime && role != Role::kAdministrator)
     return Status(ErrorCode::kInvalidArgument, "only an administrator's credential can have a lifetime");
   TWINBLOCK_RETURN_IF_ERROR(validate_name("credential", name));
@@ -144,8 +146,10 @@ Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the authority's credential only issues other credentials");
   }
-  if (identity.is_ok() && identity->role == Role::kAdministrator && X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0)
-    return make_error(ErrorCode::kPermissionDenied, "the credential of administrator {} has expired", identity->name);
+  if (identity.is_ok() && identity->role == Role::kAdministrator &&
+      X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0)
+    return make_error(ErrorCode::kPermissionDenied, "the credential of administrator {} has expired",
+                      identity->name);
   return identity;
 }
 

@@ -22,7 +22,8 @@ struct Credential {
 
 Result<Credential> create_certificate_authority();
 // Only an administrator's credential can have a `lifetime`.
-Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name, std::optional<std::chrono::seconds> lifetime = std::nullopt);
+Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name,
+                                    std::optional<std::chrono::seconds> lifetime = std::nullopt);
 
 Result<Credential> parse_credential(std::string pem);
 // Reads the role, name and serial number. The caller has verified `certificate` against the authority.

@@ -9,8 +9,8 @@
 #include <system_error>
 
 #include "base/address.h"
-#include "platform/uring/socket_address.h"
 #include "base/prefetch.h"
+#include "platform/uring/socket_address.h"
 #include "platform/uring/socket_delivery.h"
 
 namespace twinblock {
@@ -74,11 +74,14 @@ std::string SocketStream::get_local_address() const {
   constexpr std::string_view kMappedIpv4Prefix = "::ffff:";
   SocketAddress address;
   std::array<char, NI_MAXHOST> text{};
-  if (getsockname(socket_.get(), address.get_pointer(), &address.size_bytes) != 0 || address.get_family() == AF_UNIX ||
-      getnameinfo(address.get_pointer(), address.size_bytes, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST) != 0)
+  if (getsockname(socket_.get(), address.get_pointer(), &address.size_bytes) != 0 ||
+      address.get_family() == AF_UNIX ||
+      getnameinfo(address.get_pointer(), address.size_bytes, text.data(), text.size(), nullptr, 0,
+                  NI_NUMERICHOST) != 0)
     return {};
   std::string host = text.data();
-  if (host.starts_with(kMappedIpv4Prefix) && host.find('.') != std::string::npos) host.erase(0, kMappedIpv4Prefix.size());
+  if (host.starts_with(kMappedIpv4Prefix) && host.find('.') != std::string::npos)
+    host.erase(0, kMappedIpv4Prefix.size());
   return format_address({host, get_port(address)});
 }
 

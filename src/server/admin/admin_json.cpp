@@ -101,9 +101,14 @@ Json convert_reply_to_json(const pb::AdminRequest& request, const pb::AdminReply
     status["rebuild"] = convert_to_json(reply.status().rebuild());
     return status;
   }
-  if (request.has_list_volumes()) return {{"volumes", std::move(convert_to_json(reply)["volumes"])}, {"total_count", reply.total_count()}};
-  if (request.has_list_nodes()) return {{"nodes", std::move(convert_to_json(reply)["nodes"])}, {"total_count", reply.total_count()}};
-  if (request.has_list_busiest()) return {{"rows", std::move(convert_to_json(reply)["rows"])}};
+  const auto convert_list = [&](const char* key, bool is_page) {
+    Json list = {{key, std::move(convert_to_json(reply)[key])}};
+    if (is_page) list["total_count"] = reply.total_count();
+    return list;
+  };
+  if (request.has_list_volumes()) return convert_list("volumes", request.list_volumes().limit() != 0);
+  if (request.has_list_nodes()) return convert_list("nodes", request.list_nodes().limit() != 0);
+  if (request.has_list_busiest()) return convert_list("rows", false);
   Json result = reply.has_volume() ? convert_volume_to_json(reply) : Json::object();
   if (request.has_salvage_volume()) {
     Json fields = convert_to_json(reply);

@@ -29,8 +29,10 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/volumes/{name}/salvage", "salvage_volume", "name", "salvageVolume",
      "Salvage groups whose last complete copy is lost", "Volume"},
     {"GET", "/v1/nodes", "list_nodes", nullptr, "listNodes", "List the nodes", "NodeSummaries"},
-    {"POST", "/v1/nodes/{name}/fence", "fence_whole_node", "name", "fenceWholeNode", "Fence a node from all volumes; answered when the fences are complete", "Message"},
-    {"GET", "/v1/top", "list_busiest", nullptr, "listBusiest", "The busiest volumes, nodes or targets", "Top"},
+    {"POST", "/v1/nodes/{name}/fence", "fence_whole_node", "name", "fenceWholeNode",
+     "Fence a node from all volumes; answered when the fences are complete", "Message"},
+    {"GET", "/v1/top", "list_busiest", nullptr, "listBusiest", "The busiest volumes, nodes or targets",
+     "Top"},
     {"POST", "/v1/targets/{name}/prepare-stop", "change_target", "target_name", "prepareTargetStop",
      "Move IO off a target so that it can stop", "Message", pb::TARGET_ACTION_PREPARE_STOP},
     {"POST", "/v1/targets/{name}/drain", "change_target", "target_name", "drainTarget",
@@ -91,7 +93,8 @@ std::string convert_query_to_json(const std::string& query, const google::protob
   for (const std::string_view parameter : boost::split(parameters, query, boost::is_any_of("&"))) {
     if (parameter.empty()) continue;
     const std::string name(parameter.substr(0, parameter.find('=')));
-    const std::string value = decode_query_text(parameter.substr(std::min(name.size() + 1, parameter.size())));
+    const std::string value =
+        decode_query_text(parameter.substr(std::min(name.size() + 1, parameter.size())));
     const auto* field = type.FindFieldByName(name);
     if (field != nullptr && field->is_repeated()) {
       object[name].push_back(value);
@@ -111,11 +114,14 @@ Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view n
   pb::AdminRequest request;
   google::protobuf::Message& arguments = *pb::AdminRequest::GetReflection()->MutableMessage(
       &request, pb::AdminRequest::descriptor()->FindFieldByName(route.command));
-  const std::string json = route.method == "GET" ? convert_query_to_json(http_request.query, *arguments.GetDescriptor()) : http_request.body;
+  const std::string json = route.method == "GET"
+                               ? convert_query_to_json(http_request.query, *arguments.GetDescriptor())
+                               : http_request.body;
   if (!json.empty()) {
     const auto status = google::protobuf::util::JsonStringToMessage(json, &arguments);
     if (!status.ok())
-      return make_error(ErrorCode::kInvalidArgument, "invalid request {}: {}", route.method == "GET" ? "query" : "body", status.message().ToString());
+      return make_error(ErrorCode::kInvalidArgument, "invalid request {}: {}",
+                        route.method == "GET" ? "query" : "body", status.message().ToString());
   }
   if (route.name_field != nullptr) {
     TWINBLOCK_RETURN_IF_ERROR(validate_name("resource", name));

@@ -37,8 +37,10 @@ class SchemaBuilder {
     for (const char* key : {"groups", "lost_ranges", "unlisted_volume_names", "message", "used_bytes"})
       volume[key] = reply[key];
     schemas_["Volume"] = make_object(volume);
-    schemas_["VolumeList"] = make_object({{"volumes", reply["volumes"]}, {"total_count", reply["total_count"]}});
-    schemas_["NodeSummaries"] = make_object({{"nodes", reply["nodes"]}, {"total_count", reply["total_count"]}});
+    schemas_["VolumeList"] =
+        make_object({{"volumes", reply["volumes"]}, {"total_count", reply["total_count"]}});
+    schemas_["NodeSummaries"] =
+        make_object({{"nodes", reply["nodes"]}, {"total_count", reply["total_count"]}});
     schemas_["Top"] = make_object({{"rows", reply["rows"]}});
     schemas_["Message"] = make_object({{"message", reply["message"]}});
     schemas_["Error"] = make_object({{"error", reply["message"]}, {"message", reply["message"]}});
@@ -104,7 +106,8 @@ Json describe_operation(const ApiRoute& route, SchemaBuilder& schemas) {
   if (route.target_action != pb::TARGET_ACTION_UNSPECIFIED) body["properties"].erase("action");
   if (route.method == "GET") {
     for (const auto& [name, schema] : body["properties"].items()) {
-      if (route.name_field == nullptr) operation["parameters"].push_back({{"name", name}, {"in", "query"}, {"schema", schema}});
+      if (route.name_field == nullptr)
+        operation["parameters"].push_back({{"name", name}, {"in", "query"}, {"schema", schema}});
     }
     return operation;
   }

@@ -50,7 +50,8 @@ HttpRequest convert_request(http::request<http::string_body>& message) {
           .content_type = message[http::field::content_type],
           .idempotency_key = message["Idempotency-Key"],
           .target_set_id = message["Target-Set-Id"],
-          .body = std::move(message.body()), .query = query_offset == std::string::npos ? "" : target.substr(query_offset + 1)};
+          .body = std::move(message.body()),
+          .query = query_offset == std::string::npos ? "" : target.substr(query_offset + 1)};
 }
 
 http::response<http::string_body> convert_response(HttpResponse response, bool keep_alive) {

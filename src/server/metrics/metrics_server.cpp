@@ -26,7 +26,8 @@ void collect_process_metrics(MetricsSink& sink) {
                    cpu_time.tv_sec + cpu_time.tv_nsec / 1e9);
   sink.add_gauge("process_resident_memory_bytes", "Resident memory.", {},
                  resident_page_count * getpagesize());
-  sink.add_gauge("twinblock_build_info", "1, with the release of this process.", {{"version", get_version()}}, 1);
+  sink.add_gauge("twinblock_build_info", "1, with the release of this process.", {{"version", get_version()}},
+                 1);
   sink.add_gauge("process_start_time_seconds", "Start time since the Unix epoch.", {}, kStartTime);
 }
 

@@ -29,8 +29,12 @@ Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& clus
   auto config = load_cluster_config(cluster_path);
   if (!config.is_ok()) return config.get_status();
   // The managers would only close the connection.
-  if (config->credential.identity.role == Role::kAdministrator && config->credential.expiry_time <= std::chrono::system_clock::now()) {
-    return make_error(ErrorCode::kPermissionDenied, "the credential of administrator {} has expired; get another from `twinblock credential issue`", config->credential.identity.name);
+  if (config->credential.identity.role == Role::kAdministrator &&
+      config->credential.expiry_time <= std::chrono::system_clock::now()) {
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "the credential of administrator {} has expired; get another from `twinblock credential issue`",
+        config->credential.identity.name);
   }
   auto environment = create_uring_environment();
   if (!environment.is_ok()) return environment.get_status();
@@ -54,7 +58,8 @@ Result<pb::AdminReply> AdminSession::send_request(pb::AdminRequest request, Dura
   if (needs_current_leader(request)) {
     if (!connection_->is_connected()) TWINBLOCK_RETURN_IF_ERROR(fetch_status().get_status());
     if (connection_->get_leader_protocol_version() == kControlProtocolVersion)
-      return Status(ErrorCode::kUnsupportedVersion, "the leading manager runs release 1.0.0, which lacks this option; upgrade it");
+      return Status(ErrorCode::kUnsupportedVersion,
+                    "the leading manager runs release 1.0.0, which lacks this option; upgrade it");
   }
   // Only a reachable leader gets the long timeout.
   if (timeout > kAdminTimeout && !connection_->is_connected() && !request.has_recover_metadata())

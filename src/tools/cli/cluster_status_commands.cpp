@@ -79,7 +79,8 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
     manager_states.push_back(fmt::format("{} ({}){}", manager.value("id", ""),
                                          manager["leader"] == true  ? "leader"
                                          : manager["state"] == "up" ? "standby"
-                                                                    : "down", manager["version"] == "" ? "" : " " + manager.value("version", "")));
+                                                                    : "down",
+                                         manager["version"] == "" ? "" : " " + manager.value("version", "")));
   }
   std::vector<std::vector<std::string>> rows = {
       {"health:", format_headline(status)}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};
@@ -93,8 +94,10 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
     rows.push_back(
         {"groups:", fmt::format("{}, of which {} degraded and {} unavailable", status.group_count(),
                                 status.degraded_group_count(), status.unavailable_group_count())});
-    rows.push_back({"IO:", fmt::format("{} reads/s, {} writes/s, {}/s, p99 {} us", status.load().read_iops(),
-        status.load().write_iops(), format_size(status.load().bytes_per_second()), status.load().p99_us())});
+    rows.push_back(
+        {"IO:", fmt::format("{} reads/s, {} writes/s, {}/s, p99 {} us", status.load().read_iops(),
+                            status.load().write_iops(), format_size(status.load().bytes_per_second()),
+                            status.load().p99_us())});
     rows.push_back(
         {"replica IO:", fmt::format("{} reads/s, {} writes/s, p99 {} us", status.replica_reads_per_second(),
                                     status.replica_writes_per_second(), status.p99_latency_us())});
@@ -115,7 +118,10 @@ void print_problems(const pb::ClusterStatus& status) {
       const int unlisted_count = static_cast<int>(problem.volume_count()) - problem.volumes_size();
       print_table(
           {{"volumes:", fmt::format("{}{}", fmt::join(problem.volumes(), ", "),
-                                    unlisted_count > 0 ? fmt::format(" and {} more (`twinblock volume list --problem {}`)", unlisted_count, problem.id()) : "")}});
+                                    unlisted_count > 0
+                                        ? fmt::format(" and {} more (`twinblock volume list --problem {}`)",
+                                                      unlisted_count, problem.id())
+                                        : "")}});
     }
     print_table({{"action: ", problem.action()}});
   }
@@ -123,14 +129,15 @@ void print_problems(const pb::ClusterStatus& status) {
 
 // target-2 goes before target-10.
 void sort_targets(pb::ClusterStatus& status) {
-  std::ranges::sort(*status.mutable_targets(), [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
-    return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
-  });
+  std::ranges::sort(*status.mutable_targets(),
+                    [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
+                      return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
+                    });
 }
 
 void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
-  std::vector<std::vector<std::string>> rows = {{""},
-                                                {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY", "VERSION"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY", "VERSION"}};
   if (lists_drives) rows.back() = {"TARGET", "DRIVE", "STATE", "REPLICAS", "USED", "CAPACITY", "UUID"};
   for (const pb::TargetStatus& target : status.targets()) {
     uint64_t used_bytes = 0;
@@ -146,7 +153,8 @@ void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
     rows.push_back({target.id(), format_target_state(target), target.rack().empty() ? "-" : target.rack(),
                     fmt::format("{}/{}", std::ranges::count(target.drives(), "up", &pb::DriveStatus::state),
                                 target.drives_size()),
-                    format_size(used_bytes), format_size(capacity_bytes), target.version().empty() ? "-" : target.version()});
+                    format_size(used_bytes), format_size(capacity_bytes),
+                    target.version().empty() ? "-" : target.version()});
   }
   if (!status.targets().empty()) print_table(rows);
 }
@@ -217,18 +225,19 @@ Status list_targets(AdminSession& session, const GlobalOptions& global) {
   Result<pb::ClusterStatus> status = session.fetch_status();
   if (!status.is_ok()) return status.get_status();
   sort_targets(*status);
-  global.is_json ? print_json({{"targets", convert_to_json(*status)["targets"]}}) : print_targets(*status, false);
+  global.is_json ? print_json({{"targets", convert_to_json(*status)["targets"]}})
+                 : print_targets(*status, false);
   return {};
 }
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   auto lists_drives = std::make_shared<bool>();
   for (const char* path : {"cluster status", "status"}) {
- add_admin_command(command_line, path, "Show the health, what is wrong and what to do",
-                    [lists_drives](AdminSession& session, const GlobalOptions& global) {
-                      return show_status(session, global, *lists_drives);
-                    })
-      .add_flag("--drives", *lists_drives, "List every drive");
+    add_admin_command(command_line, path, "Show the health, what is wrong and what to do",
+                      [lists_drives](AdminSession& session, const GlobalOptions& global) {
+                        return show_status(session, global, *lists_drives);
+                      })
+        .add_flag("--drives", *lists_drives, "List every drive");
   }
   add_admin_command(command_line, "target list", "List the targets", list_targets);
 

@@ -69,7 +69,8 @@ size_t compute_edit_distance(std::string_view first, std::string_view second) {
     size_t diagonal = distances[0]++;
     for (size_t index = 1; index < distances.size(); ++index) {
       const size_t substitution = diagonal + (character == second[index - 1] ? 0 : 1);
-      diagonal = std::exchange(distances[index], std::min({substitution, distances[index] + 1, distances[index - 1] + 1}));
+      diagonal = std::exchange(distances[index],
+                               std::min({substitution, distances[index] + 1, distances[index - 1] + 1}));
     }
   }
   return distances.back();
@@ -81,11 +82,13 @@ void suggest_command(CLI::App& root, const std::string& word) {
   std::tuple<size_t, bool, std::string> nearest(word.size() / 2 + 1, false, "");
   const auto compare_command = [&](const CLI::App& command, const std::string& path) {
     if (command.get_group().empty()) return;  // Hidden.
-    nearest = std::min(nearest, std::tuple(compute_edit_distance(word, command.get_name()), command.get_parent() != given_group, path));
+    nearest = std::min(nearest, std::tuple(compute_edit_distance(word, command.get_name()),
+                                           command.get_parent() != given_group, path));
   };
   for (CLI::App* group : root.get_subcommands({})) {
     compare_command(*group, group->get_name());
-    for (const CLI::App* command : group->get_subcommands({})) compare_command(*command, group->get_name() + " " + command->get_name());
+    for (const CLI::App* command : group->get_subcommands({}))
+      compare_command(*command, group->get_name() + " " + command->get_name());
   }
   if (const std::string& path = std::get<std::string>(nearest); !path.empty())
     std::cerr << "The nearest command is `twinblock " << path << "`.\n";
@@ -146,7 +149,8 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     const std::vector<std::string> unknown_arguments = root_.remaining(true);
     unknown_arguments.empty() ? root_.exit(error)
                               : root_.exit(CLI::ExtrasError(std::vector{unknown_arguments.front()}));
-    if (!unknown_arguments.empty() && !unknown_arguments.front().starts_with('-')) suggest_command(root_, unknown_arguments.front());
+    if (!unknown_arguments.empty() && !unknown_arguments.front().starts_with('-'))
+      suggest_command(root_, unknown_arguments.front());
     return kUsageExitStatus;
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? 0 : kUsageExitStatus;
@@ -165,7 +169,8 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
   return size_bytes == 0 ? option : option->default_str(format_size(size_bytes));
 }
 
-void add_duration_option(CLI::App& command, const std::string& name, std::optional<std::chrono::seconds>& duration, const std::string& description) {
+void add_duration_option(CLI::App& command, const std::string& name,
+                         std::optional<std::chrono::seconds>& duration, const std::string& description) {
   const auto store_duration = [&duration, name](const std::string& text) {
     const Result<std::chrono::seconds> parsed = parse_duration(text);
     if (!parsed.is_ok()) throw CLI::ValidationError(name, std::string(parsed.get_status().get_message()));

@@ -13,8 +13,8 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
-#include <optional>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -60,7 +60,8 @@ struct CommandRegistration {
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
                              const std::string& description);
 // Accepts the syntax of parse_duration().
-void add_duration_option(CLI::App& command, const std::string& name, std::optional<std::chrono::seconds>& duration, const std::string& description);
+void add_duration_option(CLI::App& command, const std::string& name,
+                         std::optional<std::chrono::seconds>& duration, const std::string& description);
 // Adds --yes, for a command that calls confirm_on_terminal().
 void add_confirmation_flag(CLI::App& command, bool& is_confirmed);
 // Fails unless the user agrees. Succeeds at once if the standard input or error is no terminal.

@@ -78,7 +78,8 @@ Status issue_credentials(const CredentialOptions& options, const GlobalOptions& 
   Json entries = Json::array();
   std::vector<std::vector<std::string>> rows = {{"SERIAL", "PRINCIPAL", "FILE"}};
   for (const std::string& name : options.names) {
-    const Result<Credential> credential = issuer->issue_file(kRoles.at(options.role), name, get_path(name), options.lifetime);
+    const Result<Credential> credential =
+        issuer->issue_file(kRoles.at(options.role), name, get_path(name), options.lifetime);
     if (!credential.is_ok()) return credential.get_status();
     rows.push_back({std::to_string(credential->identity.certificate_serial),
                     format_principal(credential->identity), get_path(name)});
@@ -147,7 +148,8 @@ bool warn_if_in_use(AdminSession& session, const std::vector<uint64_t>& serials)
       break;
     }
     if (reply->message().empty()) continue;
-    spdlog::warn("serial {} is in use: {} is connected with it, and loses its access", serial, reply->message());
+    spdlog::warn("serial {} is in use: {} is connected with it, and loses its access", serial,
+                 reply->message());
     is_in_use = true;
   }
   return is_in_use;
@@ -248,7 +250,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
       ->capture_default_str();
   add_duration_option(issue, "--lifetime", options->lifetime, "For administrators: expire after this long");
   add_command("credential list", "List the credentials that have been issued", list_credentials);
-  CLI::App& revoke = add_command("credential revoke", "Revoke a credential and close its connections", revoke_credentials);
+  CLI::App& revoke =
+      add_command("credential revoke", "Revoke a credential and close its connections", revoke_credentials);
   add_confirmation_flag(revoke, options->is_confirmed);
   revoke
       .add_option("CREDENTIAL", options->selector,

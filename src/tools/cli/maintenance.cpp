@@ -56,7 +56,8 @@ Status resume_on_failure(AdminSession& session, const MaintenanceOptions& option
 }
 
 Status make_restart_error(const std::string& id) {
-  return make_error(ErrorCode::kTimeout, "{} did not restart: the same process still runs; check the --exec command", id);
+  return make_error(ErrorCode::kTimeout,
+                    "{} did not restart: the same process still runs; check the --exec command", id);
 }
 
 // Empty unless the manager has answered. Release 1.0.0 has the id 0.
@@ -67,7 +68,8 @@ std::optional<uint64_t> find_process_id(AdminSession& session, const std::string
   return std::nullopt;
 }
 
-Status restart_manager(AdminSession& session, const MaintenanceOptions& options, const ServerProcess& process) {
+Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
+                       const ServerProcess& process) {
   const Environment& environment = session.get_environment();
   const TimePoint deadline = environment.get_time() + options.timeout.value_or(kReturnTimeout);
   const std::optional<uint64_t> old_id = find_process_id(session, process.id);
@@ -78,12 +80,16 @@ Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
     const TimePoint now = environment.get_time();
     if (!is_running) exit_deadline = now + kExitTimeout;
     if (now < std::min(deadline, exit_deadline)) continue;
-    return is_running ? make_restart_error(process.id) : make_error(ErrorCode::kTimeout, "{} did not return", process.id);
+    return is_running ? make_restart_error(process.id)
+                      : make_error(ErrorCode::kTimeout, "{} did not return", process.id);
   }
 }
 
-Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& before, const StepTimer& timer) {
-  const auto wait_for_target = [&](Duration timeout, const std::function<bool(const pb::TargetStatus&)>& condition, const std::string& failure) {
+Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& before,
+                                const StepTimer& timer) {
+  const auto wait_for_target = [&](Duration timeout,
+                                   const std::function<bool(const pb::TargetStatus&)>& condition,
+                                   const std::string& failure) {
     return wait_for_status(session, "restarting", timeout, [&](const pb::ClusterStatus& status) {
       const pb::TargetStatus* target = find_target_status(status, before.id());
       return target != nullptr && condition(*target) ? "" : failure;
@@ -95,9 +101,11 @@ Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& b
   const auto has_returned = [&](const pb::TargetStatus& target) {
     return target.incarnation() != before.incarnation() && target.state() != "down";
   };
-  TWINBLOCK_RETURN_IF_ERROR(wait_for_target(std::min(timer.get_remaining_time().value_or(kExitTimeout), kExitTimeout),
-                                            has_exited, std::string(make_restart_error(before.id()).get_message())));
-  return wait_for_target(timer.get_remaining_time().value_or(kReturnTimeout), has_returned, before.id() + " has not returned");
+  TWINBLOCK_RETURN_IF_ERROR(
+      wait_for_target(std::min(timer.get_remaining_time().value_or(kExitTimeout), kExitTimeout), has_exited,
+                      std::string(make_restart_error(before.id()).get_message())));
+  return wait_for_target(timer.get_remaining_time().value_or(kReturnTimeout), has_returned,
+                         before.id() + " has not returned");
 }
 
 // Standby managers go before the leader, so that the leadership changes once. Stopped targets stay stopped.
@@ -192,7 +200,8 @@ Status change_target(AdminSession& session, const MaintenanceOptions& options, p
   change.set_target_name(options.target_name);
   change.set_drive(options.drive);
   change.set_action(action);
-  if (action == pb::TARGET_ACTION_PREPARE_STOP && options.deferral) change.set_deferral_seconds(options.deferral->count());
+  if (action == pb::TARGET_ACTION_PREPARE_STOP && options.deferral)
+    change.set_deferral_seconds(options.deferral->count());
   return session.send_request(request, kLongAdminTimeout).get_status();
 }
 
@@ -248,7 +257,8 @@ Status restart_target(AdminSession& session, const MaintenanceOptions& options) 
     TWINBLOCK_RETURN_IF_ERROR(change_target(session, whole_target, pb::TARGET_ACTION_PREPARE_STOP));
   TWINBLOCK_RETURN_IF_ERROR(
       resume_on_failure(session, whole_target, restart_process(session, options, describe_target(*before))));
-  TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(session, whole_target, wait_for_new_incarnation(session, *before, timer)));
+  TWINBLOCK_RETURN_IF_ERROR(
+      resume_on_failure(session, whole_target, wait_for_new_incarnation(session, *before, timer)));
   return options.skips_wait ? Status() : wait_until_healthy(session, timer.get_remaining_time());
 }
 
@@ -259,13 +269,15 @@ Status restart_cluster(AdminSession& session, const MaintenanceOptions& options)
   for (size_t index = 0; index < plan->size(); ++index) {
     const ServerProcess& process = (*plan)[index];
     const MaintenanceOptions step = timer.make_step(process.id);
-    if (step.timeout == Duration()) return make_error(ErrorCode::kTimeout, "timed out before the restart of {}", process.id);
+    if (step.timeout == Duration())
+      return make_error(ErrorCode::kTimeout, "timed out before the restart of {}", process.id);
     print_progress_step("restarting " + process.id, index, plan->size());
     if (process.role == "target") {
       TWINBLOCK_RETURN_IF_ERROR(restart_target(session, step));
       continue;
     }
-    TWINBLOCK_RETURN_IF_ERROR(process.role == "manager" ? restart_manager(session, step, process) : restart_process(session, step, process));
+    TWINBLOCK_RETURN_IF_ERROR(process.role == "manager" ? restart_manager(session, step, process)
+                                                        : restart_process(session, step, process));
     TWINBLOCK_RETURN_IF_ERROR(wait_until_healthy(session, timer.get_remaining_time()));
   }
   return {};

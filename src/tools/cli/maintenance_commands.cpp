@@ -11,23 +11,28 @@ namespace {
 using MaintenanceAction = Result<std::string> (*)(AdminSession&, const MaintenanceOptions&);
 
 Result<std::vector<std::string>> select_targets(AdminSession& session, const MaintenanceOptions& options) {
-  if (options.target_names.empty() == options.rack.empty()) throw CLI::RequiredError("Either TARGET or --rack");
+  if (options.target_names.empty() == options.rack.empty())
+    throw CLI::RequiredError("Either TARGET or --rack");
   const Result<pb::ClusterStatus> status = session.fetch_status();
   if (!status.is_ok()) return status.get_status();
   for (const std::string& name : options.target_names) {
-    if (find_target_status(*status, name) == nullptr) return make_error(ErrorCode::kNotFound, "the cluster has no target {:?}", name);
+    if (find_target_status(*status, name) == nullptr)
+      return make_error(ErrorCode::kNotFound, "the cluster has no target {:?}", name);
   }
   std::vector<std::string> names;
   for (const pb::TargetStatus& target : status->targets()) {
-    if (options.rack.empty() ? std::ranges::count(options.target_names, target.id()) > 0 : target.rack() == options.rack)
+    if (options.rack.empty() ? std::ranges::count(options.target_names, target.id()) > 0
+                             : target.rack() == options.rack)
       names.push_back(target.id());
   }
-  if (names.empty()) return make_error(ErrorCode::kNotFound, "the cluster has no target in rack {:?}", options.rack);
+  if (names.empty())
+    return make_error(ErrorCode::kNotFound, "the cluster has no target in rack {:?}", options.rack);
   return names;
 }
 
 // If one target is refused, those that were in service return to it.
-Status change_targets(AdminSession& session, const StepTimer& timer, const std::vector<std::string>& names, pb::TargetAction action) {
+Status change_targets(AdminSession& session, const StepTimer& timer, const std::vector<std::string>& names,
+                      pb::TargetAction action) {
   const Result<pb::ClusterStatus> before = session.fetch_status();
   if (!before.is_ok()) return before.get_status();
   for (size_t index = 0; index < names.size(); ++index) {
@@ -36,7 +41,8 @@ Status change_targets(AdminSession& session, const StepTimer& timer, const std::
     for (const std::string& name : std::span(names).first(index)) {
       const pb::TargetStatus* target = find_target_status(*before, name);
       if (target == nullptr || target->state() != "up") continue;
-      if (const Status result = change_target(session, timer.make_step(name), pb::TARGET_ACTION_RESUME); !result.is_ok())
+      if (const Status result = change_target(session, timer.make_step(name), pb::TARGET_ACTION_RESUME);
+          !result.is_ok())
         spdlog::warn("cannot return {} to service: {}", name, result);
     }
     return status;
@@ -49,13 +55,16 @@ Result<std::string> run_stop(AdminSession& session, const MaintenanceOptions& op
   if (!names.is_ok()) return names.get_status();
   const StepTimer timer(session, options);
   // No process stops unless all can.
-  if (names->size() > 1) TWINBLOCK_RETURN_IF_ERROR(change_targets(session, timer, *names, pb::TARGET_ACTION_PREPARE_STOP));
+  if (names->size() > 1)
+    TWINBLOCK_RETURN_IF_ERROR(change_targets(session, timer, *names, pb::TARGET_ACTION_PREPARE_STOP));
   std::vector<std::string> messages;
   Status failure;
   for (const std::string& name : *names) {
     const Result<bool> is_stopped = stop_target(session, timer.make_step(name));
     if (is_stopped.is_ok()) {
-      messages.push_back(name + (*is_stopped ? " has stopped" : " serves no IO now; run `systemctl stop twinblock-target` on its server"));
+      messages.push_back(
+          name + (*is_stopped ? " has stopped"
+                              : " serves no IO now; run `systemctl stop twinblock-target` on its server"));
     } else {
       failure = is_stopped.get_status();
       messages.emplace_back(failure.get_message());
@@ -71,8 +80,10 @@ Result<std::string> run_target_drain(AdminSession& session, const MaintenanceOpt
   if (!names.is_ok()) return names.get_status();
   const StepTimer timer(session, options);
   TWINBLOCK_RETURN_IF_ERROR(change_targets(session, timer, *names, pb::TARGET_ACTION_DRAIN));
-  for (const std::string& name : *names) TWINBLOCK_RETURN_IF_ERROR(wait_for_drain(session, timer.make_step(name)));
-  return fmt::format("{} {} {}", fmt::join(*names, ", "), names->size() == 1 ? "is" : "are", options.skips_wait ? "draining" : "drained");
+  for (const std::string& name : *names)
+    TWINBLOCK_RETURN_IF_ERROR(wait_for_drain(session, timer.make_step(name)));
+  return fmt::format("{} {} {}", fmt::join(*names, ", "), names->size() == 1 ? "is" : "are",
+                     options.skips_wait ? "draining" : "drained");
 }
 
 Result<std::string> run_restart(AdminSession& session, const MaintenanceOptions& options) {
@@ -145,7 +156,8 @@ CLI::App& add_maintenance_command(CommandLine& command_line,
       });
   if (action == run_stop || action == run_target_drain) {
     command.add_option("TARGET", options->target_names, "Target names")->check(make_name_validator("target"));
-    command.add_option("--rack", options->rack, "All targets of this rack")->check(make_name_validator("rack"));
+    command.add_option("--rack", options->rack, "All targets of this rack")
+        ->check(make_name_validator("rack"));
   } else if (!path.starts_with("cluster ")) {
     add_target_argument(command, *options);
   }
@@ -158,15 +170,18 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   auto options = std::make_shared<MaintenanceOptions>();
   const auto add_command = std::bind_front(add_maintenance_command, std::ref(command_line), options);
 
-  CLI::App& stop = add_command("target stop", "Move IO off targets and stop them, without starting a rebuild", run_stop);
+  CLI::App& stop =
+      add_command("target stop", "Move IO off targets and stop them, without starting a rebuild", run_stop);
   add_exec_option(stop, *options, "stop");
-  add_duration_option(stop, "--defer", options->deferral, "Rebuild only after this long (default: 5m; at most 7d)");
+  add_duration_option(stop, "--defer", options->deferral,
+                      "Rebuild only after this long (default: 5m; at most 7d)");
   CLI::App& restart = add_command(
       "target restart", "Move IO off a target, restart it and wait until it has caught up", run_restart);
   add_exec_option(restart, *options, "restart");
   add_wait_options(restart, *options);
   for (const std::string subject : {"target", "drive"}) {
-    add_wait_options(add_command(subject + " drain", "Move all replicas off a " + subject, subject == "target" ? run_target_drain : run_drain),
+    add_wait_options(add_command(subject + " drain", "Move all replicas off a " + subject,
+                                 subject == "target" ? run_target_drain : run_drain),
                      *options);
     add_command(subject + " resume", "Put a drained " + subject + " back into service", run_resume);
   }

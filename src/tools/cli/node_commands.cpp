@@ -10,11 +10,13 @@ Status list_nodes(AdminSession& session, const GlobalOptions& global) {
   request.mutable_list_nodes();
   const Result<pb::AdminReply> reply = session.send_request(request);
   if (!reply.is_ok()) return reply.get_status();
-  std::vector<std::vector<std::string>> rows = {{"NODE", "STATE", "VERSION", "ATTACHMENTS", "IOPS", "ERRORS"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"NODE", "STATE", "VERSION", "ATTACHMENTS", "IOPS", "ERRORS"}};
   for (const pb::NodeSummary& node : reply->nodes()) {
     rows.push_back({node.name(), node.state(), node.version().empty() ? "-" : node.version(),
                     std::to_string(node.attachment_count()),
-                    std::to_string(node.load().read_iops() + node.load().write_iops()), std::to_string(node.load().errors())});
+                    std::to_string(node.load().read_iops() + node.load().write_iops()),
+                    std::to_string(node.load().errors())});
   }
   global.is_json ? print_json(convert_reply_to_json(request, *reply)) : print_table(rows);
   return {};
@@ -30,9 +32,11 @@ Status fence_node(AdminSession& session, const GlobalOptions& global, const std:
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   command_line.get_group("node").description("List and fence client nodes");
-  add_admin_command(command_line, "node list", "List the nodes that are connected or hold volumes", list_nodes);
+  add_admin_command(command_line, "node list", "List the nodes that are connected or hold volumes",
+                    list_nodes);
   auto node_name = std::make_shared<std::string>();
-  add_admin_command(command_line, "node fence", "Revoke all attachments of a node, and wait until targets reject it",
+  add_admin_command(command_line, "node fence",
+                    "Revoke all attachments of a node, and wait until targets reject it",
                     [node_name](AdminSession& session, const GlobalOptions& global) {
                       return fence_node(session, global, *node_name);
                     })

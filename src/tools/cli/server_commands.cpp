@@ -15,7 +15,8 @@ void add_server_command(CommandLine& command_line, const std::string& role,
   command.add_option("--config", *config_path, "Configuration file")
       ->type_name("FILE")
       ->capture_default_str();
-  command.add_flag("--check", *is_check_only, "Check the configuration and the files that it names, and exit");
+  command.add_flag("--check", *is_check_only,
+                   "Check the configuration and the files that it names, and exit");
 }
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {

@@ -1,5 +1,5 @@
-// The bundle gets only replies of the manager, metrics, and files that are named here. So it has no key and no
-// block data, wherever those are stored.
+// The bundle gets only replies of the manager, metrics, and files that are named here. So it has no key and
+// no block data, wherever those are stored.
 #include <httplib.h>
 #include <sys/stat.h>
 
@@ -43,7 +43,8 @@ class SupportBundle {
     if (!session.is_ok()) return add_file("status.json", session.get_status());
     add_replies(**session);
     const path local_directory = (*session)->get_config().local_directory;
-    if (!local_directory.empty()) add_file(kClientConfigFileName, read_small_file(local_directory / kClientConfigFileName));
+    if (!local_directory.empty())
+      add_file(kClientConfigFileName, read_small_file(local_directory / kClientConfigFileName));
     for (const LocalProcess& process : list_local_processes(local_directory)) {
       add_log(process.id + ".log", process.directory / kProcessLogFileName);
       add_process(process.id, process.kind, process.directory / kProcessConfigFileName);
@@ -54,17 +55,21 @@ class SupportBundle {
     if (!is_existing_path(kConfigDirectory)) return;
     add_process("manager", ProcessKind::kManager, path(kConfigDirectory) / "manager.toml");
     add_process("target", ProcessKind::kTarget, path(kConfigDirectory) / "target.toml");
-    if (const path client_path = path(kConfigDirectory) / kClientConfigFileName; is_existing_path(client_path))
+    if (const path client_path = path(kConfigDirectory) / kClientConfigFileName;
+        is_existing_path(client_path))
       add_file("node.toml", read_small_file(client_path));
-    if (!run_shell(R"(journalctl --unit 'twinblock-*' --lines 50000 --output short-iso-precise >"$TWINBLOCK_OUTPUT" 2>&1)",
-                   {}, directory_ / "journal.log"))
+    if (!run_shell(
+            R"(journalctl --unit 'twinblock-*' --lines 50000 --output short-iso-precise >"$TWINBLOCK_OUTPUT" 2>&1)",
+            {}, directory_ / "journal.log"))
       omissions_ += "journal.log: journalctl failed\n";
   }
 
   Status write_archive(const path& archive_path) {
-    add_file("summary.txt", fmt::format("twinblock {} on {}\n{}", get_version(), get_host_name(), omissions_));
-    if (run_shell(R"(set -C; tar --create --gzip --directory "$TWINBLOCK_INPUT" --file - . >"$TWINBLOCK_OUTPUT")",
-                  directory_, archive_path))
+    add_file("summary.txt",
+             fmt::format("twinblock {} on {}\n{}", get_version(), get_host_name(), omissions_));
+    if (run_shell(
+            R"(set -C; tar --create --gzip --directory "$TWINBLOCK_INPUT" --file - . >"$TWINBLOCK_OUTPUT")",
+            directory_, archive_path))
       return {};
     return make_error(ErrorCode::kIoError, "tar could not write {}", archive_path.string());
   }
@@ -73,7 +78,8 @@ class SupportBundle {
 
  private:
   void add_file(const std::string& name, const Result<std::string>& content) {
-    const Status status = content.is_ok() ? write_private_file(directory_ / name, *content) : content.get_status();
+    const Status status =
+        content.is_ok() ? write_private_file(directory_ / name, *content) : content.get_status();
     if (!status.is_ok()) omissions_ += fmt::format("{}: {}\n", name, status);
   }
 
@@ -132,24 +138,29 @@ class SupportBundle {
 };
 
 Status write_bundle(const GlobalOptions& global, const std::string& archive_path) {
-  if (is_existing_path(archive_path)) return make_error(ErrorCode::kAlreadyExists, "{} already exists", archive_path);
+  if (is_existing_path(archive_path))
+    return make_error(ErrorCode::kAlreadyExists, "{} already exists", archive_path);
   umask(077);
   std::string directory = archive_path + ".XXXXXX";
-  if (mkdtemp(directory.data()) == nullptr) return make_system_error(errno, "cannot create a directory beside " + archive_path);
+  if (mkdtemp(directory.data()) == nullptr)
+    return make_system_error(errno, "cannot create a directory beside " + archive_path);
   SupportBundle bundle(directory);
   bundle.add_cluster(global.cluster_path);
   bundle.add_installed_services();
   TWINBLOCK_RETURN_IF_ERROR(bundle.write_archive(archive_path));
-  print_message(global, fmt::format("wrote {}{}", archive_path, bundle.is_complete() ? "" : "; its summary.txt lists what is missing"));
+  print_message(global, fmt::format("wrote {}{}", archive_path,
+                                    bundle.is_complete() ? "" : "; its summary.txt lists what is missing"));
   return {};
 }
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   auto archive_path = std::make_shared<std::string>();
   command_line
-      .add_command("support-bundle",
-                   "Collect the status, and this machine's configuration, logs and metrics, without keys or block data",
-                   [archive_path](const GlobalOptions& global) { return write_bundle(global, *archive_path); })
+      .add_command(
+          "support-bundle",
+          "Collect the status, and this machine's configuration, logs and metrics, without keys or block "
+          "data",
+          [archive_path](const GlobalOptions& global) { return write_bundle(global, *archive_path); })
       .add_option("FILE", *archive_path, "The .tar.gz file to create")
       ->required()
       ->check(make_nonempty_validator());

@@ -69,7 +69,8 @@ void print_volume_list(const pb::AdminReply& reply) {
   std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "COPIES", "ATTACHMENTS", "HEALTH", "USED"}};
   for (const pb::VolumeSummary& volume : reply.volumes()) {
     rows.push_back({volume.name(), format_size(volume.size_bytes()), std::to_string(volume.copy_count()),
-                    std::to_string(volume.attachment_count()), volume.health(), format_size(volume.used_bytes())});
+                    std::to_string(volume.attachment_count()), volume.health(),
+                    format_size(volume.used_bytes())});
   }
   print_table(rows);
 }
@@ -115,9 +116,12 @@ void build_update_request(const VolumeOptions& options, const CLI::App& command,
   if (command.count("--copies") != 0) update.set_copy_count(options.copy_count);
   if (command.count("--protect") != 0) update.set_is_protected(options.is_protected);
   update.mutable_labels()->Assign(options.labels.begin(), options.labels.end());
-  update.mutable_removed_label_keys()->Assign(options.removed_label_keys.begin(), options.removed_label_keys.end());
+  update.mutable_removed_label_keys()->Assign(options.removed_label_keys.begin(),
+                                              options.removed_label_keys.end());
   if (update.ByteSizeLong() == 0)
-    throw CLI::RequiredError("--copies, --protect, --no-protect, --label, --remove-label, --iops-limit, --bandwidth-limit, --allow-nodes or --allow-all-nodes");
+    throw CLI::RequiredError(
+        "--copies, --protect, --no-protect, --label, --remove-label, --iops-limit, --bandwidth-limit, "
+        "--allow-nodes or --allow-all-nodes");
   // A number without a unit was probably meant as MB/s, and would make all IO time out.
   if (options.bytes_per_second_limit != 0 && options.bytes_per_second_limit < kBlockSize) {
     throw CLI::ValidationError(
@@ -159,7 +163,8 @@ void warn_about_unknown_nodes(AdminSession& session, const std::vector<std::stri
   if (const std::string& directory = session.get_config().local_directory; !directory.empty()) {
     const auto credentials = list_issued_credentials(directory);
     std::erase_if(unknown_names, [&](const std::string& name) {
-      return credentials.is_ok() && std::ranges::count(*credentials, "client:" + name, &IssuedCredential::principal) > 0;
+      return credentials.is_ok() &&
+             std::ranges::count(*credentials, "client:" + name, &IssuedCredential::principal) > 0;
     });
   }
   if (unknown_names.empty()) return;
@@ -169,7 +174,8 @@ void warn_about_unknown_nodes(AdminSession& session, const std::vector<std::stri
   if (!reply.is_ok()) return spdlog::warn("cannot check --allow-nodes: {}", reply.get_status());
   for (const pb::NodeSummary& node : reply->nodes()) unknown_names.erase(node.name());
   for (const std::string& name : unknown_names)
-    spdlog::warn("node {} is unknown: it is not connected, and no credential is listed for it; check the name", name);
+    spdlog::warn(
+        "node {} is unknown: it is not connected, and no credential is listed for it; check the name", name);
 }
 
 // The request gets the resulting size, so a resend cannot grow the volume twice.
@@ -235,7 +241,10 @@ class VolumeCommands {
   }
 
   void add_label_option(CLI::App& command, const std::string& description) {
-    command.add_option("--label", options_->labels, description)->type_name("KEY=VALUE")->allow_extra_args(false)->check(make_validator(validate_label));
+    command.add_option("--label", options_->labels, description)
+        ->type_name("KEY=VALUE")
+        ->allow_extra_args(false)
+        ->check(make_validator(validate_label));
   }
 
   void add_list_command() {
@@ -246,8 +255,10 @@ class VolumeCommands {
       query.set_problem_id(options.problem_id);
       query.mutable_label()->Assign(options.labels.begin(), options.labels.end());
     });
-    list.add_option("--node", options_->node_name, "Only those that this node has attached")->check(make_name_validator("node"));
-    list.add_option("--target", options_->target_name, "Only those with a replica on this target")->check(make_name_validator("target"));
+    list.add_option("--node", options_->node_name, "Only those that this node has attached")
+        ->check(make_name_validator("node"));
+    list.add_option("--target", options_->target_name, "Only those with a replica on this target")
+        ->check(make_name_validator("target"));
     list.add_option("--problem", options_->problem_id, "Only those that the problem with this id affects");
     add_label_option(list, "Only those with this label");
   }
@@ -259,6 +270,7 @@ class VolumeCommands {
           volume.set_name(options.name);
           volume.set_size_bytes(options.size_bytes);
           volume.set_copy_count(options.copy_count);
+          volume.mutable_labels()->Assign(options.labels.begin(), options.labels.end());
           volume.mutable_allowed_nodes()->Assign(options.allowed_nodes.begin(), options.allowed_nodes.end());
         });
     add_size_option(create, "--size", options_->size_bytes, "Size, a multiple of 4 KiB")->required();
@@ -286,20 +298,26 @@ class VolumeCommands {
       request.mutable_update_volume()->set_name(options.name);
       request.mutable_update_volume()->set_size_bytes(options.size_bytes);
     });
-    add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB, or +SIZE to add")->required()
+    add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB, or +SIZE to add")
+        ->required()
         ->transform([options = options_](const std::string& text) {
           options->is_size_relative = text.starts_with('+');
           return text.substr(options->is_size_relative ? 1 : 0);
         });
 
     CLI::App& update =
-        add_command("update", "Change the copies, protection, labels, limits or allowed nodes of a volume", build_update_request);
+        add_command("update", "Change the copies, protection, labels, limits or allowed nodes of a volume",
+                    build_update_request);
     update.add_option("--copies", options_->copy_count, "Number of copies")->check(CLI::Range(2, 3));
     update.add_flag("--protect,!--no-protect", options_->is_protected, "Whether deletion is refused");
     add_label_option(update, "Add or replace a label");
-    update.add_option("--remove-label", options_->removed_label_keys, "Remove a label")->type_name("KEY")->allow_extra_args(false)
+    update.add_option("--remove-label", options_->removed_label_keys, "Remove a label")
+        ->type_name("KEY")
+        ->allow_extra_args(false)
         ->check(make_validator([](const std::string& key) { return validate_label(key + "="); }));
-    update.add_option_function<std::string>("--iops-limit",
+    update
+        .add_option_function<std::string>(
+            "--iops-limit",
             [options = options_](const std::string& text) { options->iops_limit = *parse_count(text); },
             "Operations per second, such as 20k; 0 removes the limit")
         ->type_name("COUNT")
@@ -307,7 +325,9 @@ class VolumeCommands {
         ->check(make_validator([](const std::string& text) { return parse_count(text).get_status(); }));
     add_size_option(update, "--bandwidth-limit", options_->bytes_per_second_limit,
                     "Bytes per second, such as 200MB/s; 0 removes the limit")
-        ->transform([](const std::string& text) { return text.ends_with("/s") ? text.substr(0, text.size() - 2) : text; });
+        ->transform([](const std::string& text) {
+          return text.ends_with("/s") ? text.substr(0, text.size() - 2) : text;
+        });
     update.add_flag("--allow-all-nodes", options_->allows_all_nodes, "Remove the restriction to named nodes")
         ->excludes(add_allowed_nodes_option(update));
 

@@ -32,11 +32,11 @@ class TomlReaderTest : public testing::Test {
 
 TEST_F(TomlReaderTest, ExplainsUnquotedStringsAndBooleans) {
   for (const auto& [text, expected] : {std::pair("rack = rack-1 # left", R"(write rack = "rack-1")"),
-        {"listen = 10.0.0.1:7410", R"(write listen = "10.0.0.1:7410")"},
-        {"drives = [/dev/a, /dev/b]", R"(as in "/dev/a")"},
-        {"drives = [\n  /dev/a,\n]", R"(:2: each string needs double quotes)"},
-        {"buffered_io = no", "write buffered_io = false"},
-        {"shards = 1\nshards = 2", "redefine"}}) {
+                                       {"listen = 10.0.0.1:7410", R"(write listen = "10.0.0.1:7410")"},
+                                       {"drives = [/dev/a, /dev/b]", R"(as in "/dev/a")"},
+                                       {"drives = [\n  /dev/a,\n]", R"(:2: each string needs double quotes)"},
+                                       {"buffered_io = no", "write buffered_io = false"},
+                                       {"shards = 1\nshards = 2", "redefine"}}) {
     EXPECT_THAT(std::string(read_text(text).get_message()), HasSubstr(expected));
   }
 }

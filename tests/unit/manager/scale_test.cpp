@@ -102,6 +102,28 @@ class ScaleTest : public ManagerFixture {
     co_await tasks.wait_for_all();
   }
 
+  // Every attachment is busy, and `top`, a dashboard and its search each poll once a second.
+  Task<> report_load_and_run_queries(int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      for (const StubNode& node : nodes) {
+        auto message = parse_message<pb::ControlMessage>("ping {} peer_report { interval_ms: 1000 }");
+        for (const auto& [attachment_id, volume_id] : node.attachments) {
+          pb::VolumeLoad& load = *message.mutable_peer_report()->add_volume_loads();
+          load.set_attachment_id(attachment_id);
+          load.set_write_count(node.volumes.at(volume_id).volume().name() == "v77" ? 1'000'000 : 100);
+          load.mutable_latency_counts()->Resize(32, 3);
+        }
+        node.connection->send(message);
+      }
+      co_await sleep(10ms);
+      const auto top = co_await call_admin("list_busiest {}");
+      busiest_volume_names.insert(top->rows(0).name());
+      co_await count_failure(call_admin("get_status {}"));
+      co_await count_failure(call_admin("list_volumes { search: '7' limit: 50 }"));
+      co_await sleep(900ms);
+    }
+  }
+
   // Waits until no node knows an epoch that names one of the targets.
   Task<> fail_targets(std::vector<StubTarget*> fault_targets) {
     std::map<uint32_t, uint32_t> old_epochs;
@@ -121,6 +143,7 @@ class ScaleTest : public ManagerFixture {
   }
 
   size_t failure_count = 0;
+  std::set<std::string> busiest_volume_names;
   const char* scale_text = std::getenv("TWINBLOCK_SCALE");
   double scale = scale_text == nullptr ? 0.1 : std::stod(scale_text);
   sim::Process& peers = simulation.add_process("peers");
@@ -137,6 +160,8 @@ TEST_F(ScaleTest, ControlPlaneMeetsDeploymentGoals) {
   fmt::print("{} groups, {} attachments, {} replicas on one target\n", status.group_count(),
              status.attachment_count(), targets[0].count_replicas());
   measure("10 s at rest", sleep(10s));
+  measure("5 s of load", report_load_and_run_queries(5));
+  EXPECT_THAT(busiest_volume_names, testing::Contains("v77"));
 
   EXPECT_LT(measure("target failover", fail_targets({&targets[0]})), 500ms);
   const size_t delta_count = std::ranges::max_element(nodes, {}, &StubNode::delta_count)->delta_count;

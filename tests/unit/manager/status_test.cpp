@@ -124,6 +124,55 @@ TEST_F(StatusTest, FailuresOfANodeAreListedByCauseAndExpire) {
   EXPECT_THAT(list_causes(), IsEmpty());
 }
 
+TEST_F(StatusTest, LongDeferralSurvivesAnotherStopRequestAndALeaderChange) {
+  start_with_one_group(4, 2);
+  StubTarget& target = get_replica_target(0);
+  expect_admin(fmt::format(
+      "change_target {{ target_name: '{}' action: TARGET_ACTION_PREPARE_STOP deferral_seconds: 600 }}",
+      target.name));
+  EXPECT_OK(change_target(target.name, "PREPARE_STOP").get_status());
+  target.crash();
+  crash_manager(wait_for_leader());
+  simulation.run_for(500s);
+  EXPECT_EQ(get_status().rebuild().state(), pb::REBUILD_STATE_DEFERRED);
+  EXPECT_TRUE(wait_for_health("ok", 120s));
+}
+
+TEST_F(StatusTest, CopyCountChangeSurvivesALeaderChangeAndAFailure) {
+  start_with_one_group(5, 2);
+  set_copies_completing(false);
+  expect_admin("update_volume { name: 'v' copy_count: 3 }");
+  crash_manager(wait_for_leader());
+  ASSERT_TRUE(wait_for_health("degraded"));
+  get_replica_target(0).crash();
+  ASSERT_TRUE(complete_copies());
+  EXPECT_EQ(get_group().replicas_size(), 3);
+  expect_admin("update_volume { name: 'v' copy_count: 2 }");
+  simulation.run_for(10s);
+  EXPECT_EQ(get_status().health(), "ok");
+  EXPECT_EQ(get_group().replicas_size(), 2);
+}
+
+TEST_F(StatusTest, ThirdCopyNeedsAThirdTarget) {
+  start(2);
+  EXPECT_EQ(run_admin("update_volume { name: 'v' copy_count: 3 }").get_code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(run_admin("update_volume { name: 'v' copy_count: 1 }").get_code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(show_volume("v").volume().volume().copy_count(), 2);
+}
+
+TEST_F(StatusTest, NodeFenceAndItsRepetitionWaitForTheReplicas) {
+  start();
+  EXPECT_OK(attach(add_node("node-1"), "EXCLUSIVE").get_status());
+  first->is_holding_repairs = true;
+  const auto fence = start_task(call_admin("fence_whole_node { name: 'node-1' }"));
+  simulation.run_for(500ms);
+  const auto repetition = start_task(call_admin("fence_whole_node { name: 'node-1' }"));
+  simulation.run_for(500ms);
+  EXPECT_FALSE(fence->has_value() || repetition->has_value());
+  first->release_repairs();
+  EXPECT_TRUE(wait_for_success(fence) && wait_for_success(repetition));
+}
+
 TEST_F(StatusTest, ListsEveryProblem) {
   start_cluster(2);
   StubTarget& target = add_target(250);

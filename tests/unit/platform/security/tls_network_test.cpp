@@ -130,6 +130,11 @@ TEST_F(TlsNetworkTest, RefusesTheAuthorityAsAPeer) {
   expect_refusal(*take_value(create_tls_context(authority)));
 }
 
+TEST_F(TlsNetworkTest, RefusesAnExpiredAdministrator) {
+  expect_refusal(*take_value(
+      create_tls_context(take_value(issue_credential(authority, Role::kAdministrator, "guest", -1s)))));
+}
+
 TEST_F(TlsNetworkTest, RefusesTls12) {
   const auto context =
       take_value(create_tls_context(take_value(issue_credential(authority, Role::kClient, "c"))));
