@@ -20,6 +20,7 @@ install(DIRECTORY ${output_directory}/man1 TYPE MAN)
 install(FILES ${output_directory}/completion/twinblock DESTINATION share/bash-completion/completions)
 install(DIRECTORY ${source_directory}/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${source_directory}/udev/ DESTINATION lib/udev/rules.d)
+install(FILES CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs/ ${source_directory}/examples TYPE DOC)
 
 # The multiarch directory is named here because GNUInstallDirs selects it only for the prefix /usr.
@@ -35,9 +36,19 @@ install(FILES ${source_directory}/library/twinblock-config.cmake ${output_direct
         DESTINATION ${library_directory}/cmake/twinblock)
 install(FILES examples/shared_log.c DESTINATION share/doc/libtwinblock-dev/examples)
 
-install(FILES ${source_directory}/copyright DESTINATION share/doc/twinblock COMPONENT program)
-install(FILES ${source_directory}/copyright DESTINATION share/doc/libtwinblock${PROJECT_VERSION_MAJOR} COMPONENT library)
-install(FILES ${source_directory}/copyright DESTINATION share/doc/libtwinblock-dev COMPONENT development)
+set(components program library development)
+set(package_names twinblock libtwinblock${PROJECT_VERSION_MAJOR} libtwinblock-dev)
+foreach(component package_name IN ZIP_LISTS components package_names)
+  install(FILES ${source_directory}/copyright ${output_directory}/changelog.gz DESTINATION share/doc/${package_name}
+          COMPONENT ${component})
+  file(READ ${source_directory}/lintian/common overrides)
+  if(EXISTS ${source_directory}/lintian/${component})
+    file(READ ${source_directory}/lintian/${component} component_overrides)
+    string(APPEND overrides "${component_overrides}")
+  endif()
+  file(WRITE ${output_directory}/lintian/${package_name} "${overrides}")
+  install(FILES ${output_directory}/lintian/${package_name} DESTINATION share/lintian/overrides COMPONENT ${component})
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Twinblock <twinblock@twinblock.invalid>")
@@ -47,6 +58,11 @@ set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+
+string(TIMESTAMP build_time "%a, %d %b %Y %H:%M:%S +0000" UTC)
+file(WRITE ${output_directory}/changelog "twinblock (${PROJECT_VERSION}) stable; urgency=medium\n\n"
+     "  * See /usr/share/doc/twinblock/CHANGELOG.md.\n\n -- ${CPACK_PACKAGE_CONTACT}  ${build_time}\n")
+execute_process(COMMAND gzip -9 --no-name --force ${output_directory}/changelog COMMAND_ERROR_IS_FATAL ANY)
 
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME twinblock)
 set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The manager, the target, the node daemon and the command line.")
@@ -58,8 +74,10 @@ file(GLOB CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${source_directory}/debian/
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libtwinblock${PROJECT_VERSION_MAJOR})
 set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The client library, with which an application writes straight to the targets.")
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
-set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
-set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+# With its own shlibs file, CPack would also add scripts that call ldconfig.
+file(WRITE ${output_directory}/shlibs
+     "libtwinblock ${PROJECT_VERSION_MAJOR} ${CPACK_DEBIAN_LIBRARY_PACKAGE_NAME} (>= ${PROJECT_VERSION})\n")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_CONTROL_EXTRA ${output_directory}/shlibs ${source_directory}/library/triggers)
 
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libtwinblock-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The headers of the client library, and its pkg-config and CMake files.")

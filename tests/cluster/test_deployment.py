@@ -140,9 +140,11 @@ def test_configuration_errors_name_the_file_line_and_key(deployment):
         assert_refused(result, f'{location} "{key}"')
     result, _ = check_config("target", "store-1", "store-1.pem", "node-1.pem")
     assert_refused(result, "expected the role target")
-    subprocess.run(
-        [TWINBLOCK, "target", "run", "--check", "--config", deployment.get_config_path("store-1")], check=True
-    )
+    check_arguments = ["target", "run", "--check", "--config", deployment.get_config_path("store-1")]
+    for name in ("store-1-first", "store-1-second"):
+        assert_refused(deployment.cluster.run(*check_arguments, check=False), name)
+        (deployment.directory / name).touch()
+    deployment.cluster.run(*check_arguments)
 
 
 def test_authority_and_credentials_are_never_overwritten(deployment):

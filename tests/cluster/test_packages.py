@@ -34,6 +34,7 @@ def test_main_job_and_library_work_from_the_installed_packages(work_directory):
         run_program(
             "cpack", "--config", BINARY_DIRECTORY.parent / "CPackConfig.cmake", "-B", package_directory
         )
+    run_program("lintian", "--fail-on=error,warning", *Path(package_directory).glob("*.deb"))
     with enter_network_namespace():
         subprocess.run(
             ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]

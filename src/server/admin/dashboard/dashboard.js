@@ -156,8 +156,10 @@ function showSection(view, sectionId) {
   for (const section of document.querySelectorAll(".view")) section.hidden = section.id !== sectionId;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${view}` ? "page" : null;
   document.querySelector("main").hidden = false;
-  if (shouldMoveFocus) getElement(sectionId).focus({ preventScroll: view === "overview" });
+  if (!shouldMoveFocus) return;
   shouldMoveFocus = false;
+  getElement(sectionId).focus({ preventScroll: true });
+  scrollTo(0, 0);
 }
 
 async function loadPage() {
