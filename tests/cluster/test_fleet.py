@@ -1,4 +1,4 @@
-"""Load per volume and node, the operations on many volumes and targets, and the spellings that people type."""
+"""Load per volume and node, operations on many volumes and targets, and the spellings that people type."""
 
 import os
 import pty
