@@ -30,7 +30,9 @@ includes the store's own writes. The last row changes two things at once.
 | Virtual time advances by the fair share; drives of 8 MiB/s | 94% | 0.69 | 0.6 s |
 
 With self-clocking, the first requests of 200 volumes have one finish time. The clock jumps there when the first of them starts, and
-a small request then waits for the other 199. The remaining spread has two levels, 3.5 and 4.9 MiB per volume.
+a small request then waits for the other 199. The remaining spread has two levels, 3.5 and 4.9 MiB per volume, because the
+drives hold different numbers of volumes. The test first bounded that ratio, which failed with another placement. It now requires 85% of
+an equal share of each volume's most crowded drive.
 
 The test's drives were made faster after it had failed at 2 MiB/s, where the initial window alone is 2 s of work. There, light
 writes also timed out after a target was killed. That case was not repeated with the final queue.

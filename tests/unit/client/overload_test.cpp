@@ -69,6 +69,22 @@ class OverloadTest : public ClientTest {
     return completed_bytes / (duration / 1s);
   }
 
+  // Each volume is due an equal share of the drive on which it has the most competitors.
+  void expect_fair_shares(Duration duration) {
+    std::vector<pb::GroupRecord> groups;
+    std::map<std::string, uint64_t> volume_counts;
+    for (const Load& load : floods_) {
+      groups.push_back(show_volume(load.client.volume->get_volume_state().volume().name()).groups(0));
+      for (const pb::Replica& replica : groups.back().replicas()) ++volume_counts[replica.target_name()];
+    }
+    for (size_t index = 0; index < floods_.size(); ++index) {
+      const uint64_t volume_count = std::max(volume_counts[groups[index].replicas(0).target_name()],
+                                             volume_counts[groups[index].replicas(1).target_name()]);
+      EXPECT_GE(floods_[index].completed_bytes,
+                kDriveBytesPerSecond * (duration / 1s) / volume_count * 85 / 100);
+    }
+  }
+
   void expect_light_latency_below(Duration limit) {
     for (const Load& load : light_loads_) {
       EXPECT_EQ(load.error_count, 0);
@@ -85,7 +101,7 @@ TEST_F(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
   const uint64_t bytes_per_second = measure_bytes_per_second(10s);
   EXPECT_GE(bytes_per_second, get_peak_bytes_per_second() * 9 / 10);
   const auto [least, most] = std::ranges::minmax_element(floods_, {}, &Load::completed_bytes);
-  EXPECT_GE(least->completed_bytes, most->completed_bytes * 2 / 3);
+  expect_fair_shares(10s);
   expect_light_latency_below(5s);
   EXPECT_EQ(show_volume().groups(0).epoch(), 1);
   fmt::print("{}% of the peak, {} to {} KiB per volume, light writes within {} ms\n",
