@@ -33,6 +33,8 @@ class Extension {
   virtual void start_workload() {}
   // All faults have ended, but the cluster may still need time or an operator.
   virtual void stop_workload() {}
+  // Whether the operator must replace each failed drive before check_healthy_cluster().
+  virtual bool needs_all_drives() const { return false; }
   // The cluster has healed. The final reads, which preempt attachments, follow.
   virtual void check_healthy_cluster() {}
   // The final reads are done, so the cluster need not heal from what this does.

@@ -11,6 +11,7 @@ constexpr Duration kMaxProbationTime = 18min;
 bool is_whole_pool_usable(const pb::ClusterStatus& status) {
   return std::ranges::none_of(status.problems(), [](const pb::Problem& problem) {
     return problem.cause() == pb::PROBLEM_CAUSE_DRIVE_SLOW ||
+           problem.cause() == pb::PROBLEM_CAUSE_TARGET_QUARANTINED ||
            problem.cause() == pb::PROBLEM_CAUSE_TARGET_LINK_FAILED;
   });
 }
@@ -22,16 +23,18 @@ class FullPool final : public Extension {
 
   void request_check() { is_requested_ = true; }
 
-  void check_healthy_cluster() override {
+  bool needs_all_drives() const override {
     const Scenario& scenario = context_.scenario;
     // Larger pools take too long to fill, and a cluster of two targets has nowhere to rebuild.
-    if (!is_requested_ || scenario.target_count != 3 || scenario.drives_per_target != 1 ||
-        scenario.drive_size_bytes != kMaxDriveBytes) {
-      return;
-    }
+    return is_requested_ && scenario.target_count == 3 && scenario.drives_per_target == 1 &&
+           scenario.drive_size_bytes == kMaxDriveBytes;
+  }
+
+  void check_healthy_cluster() override {
+    if (!needs_all_drives()) return;
     Process& process = simulation_.add_process("filler", Role::kClient);
     const auto node = create_client_node(process, process.get_networks(),
-                                         {process.get_name(), list_manager_addresses(scenario)});
+                                         {process.get_name(), list_manager_addresses(context_.scenario)});
     if (const Status status = run_check(*node); !status.is_ok())
       context_.report_violation("space", fmt::format("{}: {}", step_, status));
     attachments_.clear();

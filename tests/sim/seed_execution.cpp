@@ -63,7 +63,11 @@ class SeedExecution {
     for (const std::unique_ptr<Extension>& extension : injector_.get_extensions()) (*extension.*method)();
   }
 
-  void check_extensions() { call_extensions(&Extension::check_healthy_cluster); }
+  void check_extensions() {
+    if (std::ranges::none_of(injector_.get_extensions(), &Extension::needs_all_drives) ||
+        expect_ok("healing", "a drive is not in service", operator_.wait_for_all_drives()))
+      call_extensions(&Extension::check_healthy_cluster);
+  }
 
   void finish_extensions() { call_extensions(&Extension::finish_run); }
 

@@ -395,4 +395,17 @@ Status SimulatedOperator::wait_for_health() {
   });
 }
 
+Status SimulatedOperator::wait_for_all_drives() {
+  const auto has_unusable_drive = [this](const pb::TargetStatus& target) {
+    // The status also lists the replaced drives.
+    return static_cast<ptrdiff_t>(context_.scenario.drives_per_target) >
+           std::ranges::count_if(target.drives(), [](const pb::DriveStatus& drive) {
+             return drive.state() == "up" || drive.state() == "slow";
+           });
+  };
+  return wait_for_status([&](const pb::ClusterStatus& status) {
+    return is_healthy(status) && std::ranges::none_of(status.targets(), has_unusable_drive);
+  });
+}
+
 }  // namespace twinblock::sim

@@ -14,6 +14,8 @@ class SimulatedOperator {
   // Every group serves reads, although a destroyed target is still absent.
   Status wait_for_availability();
   Status wait_for_health();
+  // A healthy cluster may have a failed drive whose copies have been rebuilt.
+  Status wait_for_all_drives();
   void replace_destroyed_targets();
 
  private:
