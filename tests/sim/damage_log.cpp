@@ -17,6 +17,11 @@ bool shows_older_version(const DriveImage& image, const DriveImage& previous_ima
   return version && (!previous_version || *version < *previous_version);
 }
 
+bool shows_older_epoch(const DriveImage& image, const DriveImage& previous_image, GroupId group_id) {
+  return image.installed_epochs.contains(group_id) && previous_image.installed_epochs.contains(group_id) &&
+         image.installed_epochs.at(group_id) < previous_image.installed_epochs.at(group_id);
+}
+
 // An absent key yields an empty record.
 template <typename Record>
 Record parse_record(const MetadataContent& content, const std::string& key) {
@@ -94,6 +99,7 @@ const DriveImage& DamageLog::get_image(const Disk& disk) {
   CachedImage& entry = images_[disk.shared_from_this()];
   if (std::exchange(entry.change_count, disk.get_change_count()) == disk.get_change_count())
     return entry.image;
+  entry.durable_image.reset();
   entry.image = read_drive_image(disk, get_working_set());
   if (!entry.image.can_open) {
     // A power loss can still take the unsynced successor of a damaged log record, and the store then opens.
@@ -159,7 +165,11 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   }
   for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
   const DriveImage& image = event.image = get_image(disk);
-  event.has_lost_commits = kind == DamageKind::kRestore || !event.previous_image.can_open ||
+  // A zeroed header can hide the unknown tail that an earlier fault has left.
+  const bool hides_unknown_tail = kind == DamageKind::kZeroing && has_damage(event.drive_uuid) &&
+                                  image.discarded_record_count < event.previous_image.discarded_record_count;
+  event.has_lost_commits = kind == DamageKind::kRestore || hides_unknown_tail ||
+                           !event.previous_image.can_open ||
                            image.commit_sequence < event.previous_image.commit_sequence;
   event.witnessed_incarnation = find_witnessed_incarnation(event);
   spdlog::info("the commit sequence of {} ({}) changes from {} to {}{}", disk.get_path(), event.drive_uuid,
@@ -277,6 +287,19 @@ bool DamageLog::has_witness(const pb::Replica& replica) const {
           !has_started_since(seal->second));
 }
 
+// An incarnation that has rejoined after `event` never had the lost commits, so its witness does not count.
+bool DamageLog::has_witness(const Event& event, GroupId group_id) const {
+  if (!records_.contains(group_id)) return false;
+  for (const auto& [epoch, record] : records_.at(group_id) | std::views::reverse) {
+    const pb::Replica* replica = find_replica(record, event.drive_uuid);
+    if (replica == nullptr || record.phase() != pb::GROUP_PHASE_SERVING) continue;
+    const TargetNode& target = get_target(*replica);
+    if (!target.has_started_since(event.get_start_count(target), replica->incarnation()))
+      return event.witnessed_incarnation == replica->incarnation() || has_witness(*replica);
+  }
+  return has_witness(group_id, event.drive_uuid);
+}
+
 // The drive has been in_sync in a later incarnation, or the group has been whole without it.
 bool DamageLog::has_caught_up(const Event& event, GroupId group_id) const {
   if (!event.epochs.contains(group_id)) return true;
@@ -325,11 +348,17 @@ bool DamageLog::is_reverted(GroupId group_id, const std::string& drive_uuid) con
 }
 
 bool DamageLog::has_lost_version(const Disk& disk, const BlockRange& block) {
+  const pb::Replica* replica = find_serving_replica(block.segment.group_id, get_drive_uuid(disk));
+  const bool is_syncing = replica != nullptr && !is_in_sync(*replica);
   return std::ranges::any_of(
       list_open_events(block.segment.group_id, get_drive_uuid(disk)),
       [&](const Event* event) {  // A running target may have cached a map page that was damaged later.
         const bool is_known = get_image(disk).find_version(block).has_value() || event->disk != &disk;
-        return shows_older_version(is_known ? get_image(disk) : event->image, event->previous_image, block);
+        const DriveImage& image = is_known ? get_image(disk) : event->image;
+        // The lost commit has replaced the mark of a rejoin (E5).
+        const bool is_suspect_again = is_syncing && event->has_lost_commits && image.can_open &&
+                                      !image.find_version(block) && event->previous_image.find_version(block);
+        return is_suspect_again || shows_older_version(image, event->previous_image, block);
       });
 }
 
@@ -367,18 +396,44 @@ bool DamageLog::was_corrupted(const BlockRange& block) const {
   });
 }
 
+bool DamageLog::was_data_corrupted(const std::string& drive_uuid, const BlockRange& block,
+                                   Version version) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return event.drive_uuid == drive_uuid && event.previous_image.is_intact(block) &&
+           !event.image.is_intact(block) && event.image.find_version(block) == version;
+  });
+}
+
 bool DamageLog::was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
     return event.drive_uuid == drive_uuid && !event.image.find_version(block);
   });
 }
 
+// An unsynced write hides the damage of the acknowledged version only until a power loss.
+bool DamageLog::is_durable_version_damaged(const Disk& disk, const BlockRange& block) {
+  if (!has_damage(get_drive_uuid(disk))) return false;
+  const std::optional<Version> newest_version = get_image(disk).find_version(block);
+  std::optional<DriveImage>& image = images_.at(disk.shared_from_this()).durable_image;
+  if (!image) image = read_drive_image(disk, working_set_, Disk::PowerLoss::kLoseAll);
+  const std::optional<Version> version = image->find_version(block);
+  return version && version < newest_version && !image->is_intact(block);
+}
+
 DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRange& block) {
   const DriveImage& image = get_image(disk);
-  if (!has_lost_version(disk, block))
-    return image.can_open && image.is_intact(block) ? CopyState::kCurrent : CopyState::kDamaged;
   const GroupId group_id = block.segment.group_id;
   const std::string& drive_uuid = get_drive_uuid(disk);
+  // A damaged map shows no version. If the last epoch is lost too, an evicted mirror supplies an old one.
+  const auto hides_epoch = [&](const Event* event) {
+    return event->kind == DamageKind::kRestore && !event->image.find_version(block) &&
+           shows_older_epoch(event->image, event->previous_image, group_id);
+  };
+  if (!has_lost_version(disk, block) &&
+      !(is_metadata_replaced() && std::ranges::any_of(list_open_events(group_id, drive_uuid), hides_epoch)))
+    return image.can_open && image.is_intact(block) && !is_durable_version_damaged(disk, block)
+               ? CopyState::kCurrent
+               : CopyState::kDamaged;
   const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
   bool has_reverted = false;
   bool is_witnessed = false;
@@ -388,11 +443,10 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
         event->clone_target != nullptr && replica != nullptr && event->clone_target != &get_target(*replica);
     if (!event->has_lost_commits || is_unused_clone) continue;
     has_reverted |= can_revert(event->kind);
-    is_witnessed = replica != nullptr && event->witnessed_incarnation == replica->incarnation();
+    is_witnessed = has_witness(*event, group_id);
   }
-  if (!has_reverted) return CopyState::kDamaged;
-  return is_witnessed || has_witness(group_id, drive_uuid) ? CopyState::kRevertedWithWitness
-                                                           : CopyState::kReverted;
+  if (is_witnessed) return CopyState::kLostWithWitness;
+  return has_reverted ? CopyState::kReverted : CopyState::kDamaged;
 }
 
 // A clone is a copy only while the manager uses it. One that lacks the write hides nothing (E7).
@@ -482,7 +536,7 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
     const bool has_version =
         state == CopyState::kCurrent ||
         (state == CopyState::kDamaged && has_witnessed_version(replica.drive_uuid(), block));
-    return state == CopyState::kRevertedWithWitness || (has_version && has_newest_version(replica, block));
+    return state == CopyState::kLostWithWitness || (has_version && has_newest_version(replica, block));
   };
   const auto records = records_.find(block.segment.group_id);
   return records != records_.end() && std::ranges::any_of(reverted_uuids, hides_version) &&

@@ -50,6 +50,21 @@ Duration get_backoff(uint32_t exponent) {
   return std::min<Duration>(1s * (1 << std::min(exponent, 8U)), kMaxBackoff);
 }
 
+// A group that cannot change its epoch keeps the previous address, at which no node reaches the target.
+bool has_outdated_address(const Target& target) {
+  const auto is_current = [&](const pb::Replica& replica) {
+    return std::ranges::any_of(target.shards,
+                               [&](const auto& entry) { return entry.second->address == replica.address(); });
+  };
+  for (const auto& [uuid, drive] : target.drives) {
+    for (const auto& [id, group] : drive->groups) {
+      const pb::Replica* replica = group->find_assignment(uuid)->replica;
+      if (replica != nullptr && !group->volumes.empty() && !is_current(*replica)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 const char* describe_eviction_cause(pb::EvictionCause cause) {
@@ -250,7 +265,8 @@ void FailureDetector::check_unreachable_reports() {
   for (Target* target : suspects) {
     const size_t required_count = std::max(kMinReporterCount, state_.nodes.size() / kNodesPerRequiredReport);
     if ((target->unreachable_reports.size() >= required_count || is_corroborated(*target)) &&
-        now >= std::max(target->registration_time, target->excluded_until) + kReportHoldOff)
+        now >= std::max(target->registration_time, target->excluded_until) + kReportHoldOff &&
+        !has_outdated_address(*target))
       exclude_target(*target);
   }
 }
