@@ -180,7 +180,7 @@ class Leader final : public TermHandler {
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
-      if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
+      if (tick % 10 == 0) detector_.check_drives();
       if (tick % 10 == 5) status_.run_tick();
       if (!state_.quorum.is_metadata_verified) {
         if (targets_.has_lost_accepted_clone()) state_.request_round();
