@@ -19,6 +19,16 @@ None of the rejected options was built.
 | Progress | Bytes of finished, running and queued copies | The mean over running copies, as in 1.0.0, falls whenever one ends. |
 | Another copy count | A group takes the highest count of its volumes, in an epoch with unchanged replicas | Moving the volume to other groups would spare its neighbours the third copy, but needs a new data path. |
 
+## Cost
+
+`TWINBLOCK_SCALE=1 manager_test --gtest_filter='ScaleTest.*'`, with 30,000 volumes and 39,450 attachments, on a busy machine. The CPU time
+includes the stubs of all 1,360 peers, which send no `VolumeUsage`.
+
+| Phase | Cores |
+|---|---|
+| At rest | 0.04 |
+| Every attachment reports, and `top`, the status and a search each run once a second | 0.35 |
+
 ## Failures
 
 - The first test of a full file system got `EIO`, not `ENOSPC`. It had moved the drive with `cp --sparse=always`, which drops the space that the

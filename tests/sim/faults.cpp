@@ -360,6 +360,11 @@ void FaultInjector::change_volumes() {
   const VolumeScenario& volume = choose_element(random_, context_.scenario.volumes);
   pb::AdminRequest request;
   request.mutable_update_volume()->set_name(volume.name);
+  if (context_.scenario.target_count >= 3 && draw_boolean(random_)) {
+    request.mutable_update_volume()->set_copy_count(draw_boolean(random_) ? 2 : 3);
+    admin_tasks_.spawn(call_admin(request));
+    request.mutable_update_volume()->clear_copy_count();
+  }
   request.mutable_update_volume()->set_size_bytes(volume.size_bytes +
                                                   (1 + random_.draw_below(64)) * kBlockSize);
   admin_tasks_.spawn(call_admin(request));

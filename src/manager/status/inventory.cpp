@@ -1,6 +1,8 @@
 #include "manager/status/inventory.h"
 
 #include <cstring>
+#include <numeric>
+#include <span>
 
 #include "manager/status/status_service.h"
 
@@ -150,17 +152,18 @@ Result<pb::AdminReply> Inventory::list_busiest(const pb::TopQuery& query) const 
   } else {
     return Status(ErrorCode::kInvalidArgument, "`by` must be volume, node or target");
   }
-  std::vector<const pb::Load*> ranking;
-  ranking.reserve(rows.size());
-  for (const pb::Load& row : rows) ranking.push_back(&row);
+  std::vector<size_t> ranking(rows.size());
+  std::iota(ranking.begin(), ranking.end(), 0);
   const size_t row_count = std::min(query.limit() == 0 ? kDefaultTopRowCount : query.limit(), rows.size());
+  // Equal rows keep the order of their names.
+  const auto get_sort_key = [&](size_t index) {
+    const pb::Load& row = rows[index];
+    return std::tuple(row.read_iops() + row.write_iops(), row.errors(), row.p99_us(), rows.size() - index);
+  };
   std::ranges::partial_sort(ranking, ranking.begin() + static_cast<ptrdiff_t>(row_count), std::greater(),
-                            [&](const pb::Load* row) {
-                              return std::tuple(row->read_iops() + row->write_iops(), row->errors(),
-                                                row->p99_us(), rows.data() - row);
-                            });
+                            get_sort_key);
   pb::AdminReply reply;
-  for (const pb::Load* row : std::span(ranking).first(row_count)) *reply.add_rows() = *row;
+  for (const size_t index : std::span(ranking).first(row_count)) *reply.add_rows() = rows[index];
   return reply;
 }
 

@@ -396,7 +396,7 @@ class EtcdStore final : public MetadataStore {
       return Status();
     };
     for (std::vector<std::string> logged_descriptions;;) {
-      const std::vector<StoreFault> previous_faults = *faults;
+      const std::vector<StoreFault> previous_faults = std::exchange(*faults, {});
       (void)co_await member_check_worker_.run_job(find_faults);
       // One late answer is no outage.
       member_faults_ = *faults;
