@@ -4,13 +4,15 @@
  * write that succeeds is durable on every replica. A write that fails may still take effect, but never over a
  * write that was submitted after the failure was reported.
  *
- * Zero-initialized option structures select the defaults. */
+ * Zero-initialized option structures select the defaults. If a structure begins with struct_size, zero it and
+ * set that member to its sizeof: later releases append members. The other structures never change. */
 #ifndef TWINBLOCK_TWINBLOCK_H
 #define TWINBLOCK_TWINBLOCK_H
 
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <sys/uio.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -18,10 +20,14 @@ extern "C" {
 
 #define TWINBLOCK_API __attribute__((visibility("default")))
 
+/* Rises with each release that extends this header. Release 1.0.0 does not define it. */
+#define TWINBLOCK_API_LEVEL 2
+
 #define TWINBLOCK_SECTOR_SIZE 512
 #define TWINBLOCK_BLOCK_SIZE 4096
 #define TWINBLOCK_MAX_TRANSFER_SIZE (32 << 20) /* Of one read or write. */
 #define TWINBLOCK_MAX_PENDING_REQUESTS 4096    /* Per volume. */
+#define TWINBLOCK_MAX_BUFFER_COUNT 1024        /* Of one vectored request. */
 #define TWINBLOCK_MAX_NAME_LENGTH 64
 
 typedef enum twinblock_status {
@@ -43,7 +49,8 @@ typedef enum twinblock_status {
   TWINBLOCK_FENCED = 12,
   TWINBLOCK_READ_ONLY = 13,
   TWINBLOCK_MISCOMPARE = 14, /* Nothing was written. */
-  TWINBLOCK_RESERVATION_CONFLICT = 15
+  TWINBLOCK_RESERVATION_CONFLICT = 15,
+  TWINBLOCK_ALREADY_EXISTS = 16 /* Only from twinblock_create_volume. */
 } twinblock_status;
 
 /* Returns a static string. */
@@ -51,6 +58,27 @@ TWINBLOCK_API const char* twinblock_get_status_name(twinblock_status status);
 /* Describes the last failed call of this thread or, inside a callback, the failure that it reports. Valid
  * until the thread's next call to this library. */
 TWINBLOCK_API const char* twinblock_get_last_error(void);
+
+/* The release of the loaded library, as a static string "MAJOR.MINOR.PATCH". */
+TWINBLOCK_API const char* twinblock_get_version(void);
+/* The TWINBLOCK_API_LEVEL of the loaded library. */
+TWINBLOCK_API uint32_t twinblock_get_api_level(void);
+
+typedef enum twinblock_log_level {
+  TWINBLOCK_LOG_DEBUG = 0,
+  TWINBLOCK_LOG_INFO = 1,
+  TWINBLOCK_LOG_WARNING = 2,
+  TWINBLOCK_LOG_ERROR = 3
+} twinblock_log_level;
+
+/* Runs on the thread that logs, one call at a time. It must not block, fork or call this library. `message`
+ * has no timestamp and no newline, and is valid during the call. */
+typedef void (*twinblock_log_callback)(twinblock_log_level level, const char* message, void* user_data);
+
+/* Sends the messages of all nodes to `callback`, or to standard error if it is NULL. The previous callback
+ * does not run after the return. A program that sets spdlog's default logger gets the messages there instead.
+ */
+TWINBLOCK_API twinblock_status twinblock_set_log_callback(twinblock_log_callback callback, void* user_data);
 
 /* ---- Nodes. A node has one event loop, and one connection per target shard for all of its volumes. */
 
@@ -87,6 +115,34 @@ TWINBLOCK_API twinblock_status twinblock_close_node(twinblock_node* node);
  * does not wait, and a negative value waits indefinitely. `callback_count` may be NULL. */
 TWINBLOCK_API twinblock_status twinblock_poll(twinblock_node* node, int64_t timeout_us,
                                               size_t* callback_count);
+/* For TWINBLOCK_THREADING_CALLER: a descriptor for poll, epoll or io_uring that is readable whenever the
+ * event loop has work, timers included. Call twinblock_poll with a timeout of 0 then. Do not read or close
+ * it; it is valid until twinblock_close_node. */
+TWINBLOCK_API twinblock_status twinblock_get_poll_descriptor(twinblock_node* node, int* file_descriptor);
+
+/* Of all volumes of a node, since it was opened. Writes include write-zeroes and compare-and-write. A
+ * miscompare is no error, and a request that is refused before it starts is not counted. */
+typedef struct twinblock_statistics {
+  size_t struct_size; /* The call lowers it to the size that the library supports, and zeroes the rest. */
+  uint64_t read_count;
+  uint64_t read_bytes;
+  uint64_t read_error_count;
+  uint64_t read_latency_sum_ns;
+  uint64_t read_latency_p99_ns;
+  uint64_t write_count;
+  uint64_t write_bytes;
+  uint64_t write_error_count;
+  uint64_t write_latency_sum_ns;
+  uint64_t write_latency_p99_ns;
+  /* Current values. */
+  uint64_t attachment_count;
+  uint64_t fenced_attachment_count;
+  uint64_t pending_request_count; /* Asynchronous IO. */
+} twinblock_statistics;
+
+/* A blocking function, although it sends no message. */
+TWINBLOCK_API twinblock_status twinblock_get_statistics(twinblock_node* node,
+                                                        twinblock_statistics* statistics);
 
 /* ---- Volumes */
 
@@ -115,6 +171,63 @@ TWINBLOCK_API twinblock_status twinblock_detach(twinblock_volume* volume);
 /* Follows a resize. */
 TWINBLOCK_API uint64_t twinblock_get_size_bytes(const twinblock_volume* volume);
 TWINBLOCK_API bool twinblock_is_fenced(const twinblock_volume* volume);
+/* Unique in the cluster, and never 0. */
+TWINBLOCK_API uint64_t twinblock_get_attachment_id(const twinblock_volume* volume);
+
+/* Runs on the thread of the event loop. It may submit requests, but must not block, and blocking functions of
+ * the same node fail inside it. */
+typedef void (*twinblock_callback)(twinblock_status status, void* user_data);
+
+typedef enum twinblock_event_type {
+  TWINBLOCK_EVENT_FENCED = 1, /* At most once, when twinblock_is_fenced becomes true. */
+  TWINBLOCK_EVENT_RESIZED = 2
+} twinblock_event_type;
+
+typedef struct twinblock_event {
+  size_t struct_size;
+  twinblock_volume* volume;
+  uint64_t size_bytes;       /* The current size of the volume. */
+  twinblock_event_type type; /* Ignore unknown values. */
+  uint32_t reserved;
+} twinblock_event;
+
+/* The rules of twinblock_callback apply to these two. `event` is valid during the call. */
+typedef void (*twinblock_event_callback)(const twinblock_event* event, void* user_data);
+/* `volume` is NULL after a failure. */
+typedef void (*twinblock_attach_callback)(twinblock_status status, twinblock_volume* volume, void* user_data);
+
+#define TWINBLOCK_ATTACH_PREEMPT 1U /* See twinblock_attach_options.preempt. */
+
+typedef struct twinblock_attach_request {
+  size_t struct_size;
+  const char* volume_name;
+  twinblock_mode mode;
+  uint32_t flags;         /* TWINBLOCK_ATTACH_* */
+  uint32_t io_timeout_ms; /* Both as in twinblock_attach_options. */
+  uint32_t attach_timeout_ms;
+  /* If not 0, the request changes nothing unless the volume still has this attachment. It fails with
+   * TWINBLOCK_BUSY if the volume has a conflicting one instead, and otherwise with TWINBLOCK_NOT_FOUND. */
+  uint64_t expected_attachment_id;
+  /* May be NULL. It can run before twinblock_attach_volume has returned, but not before the callback of
+   * twinblock_submit_attach, and not for a change during the detach. */
+  twinblock_event_callback event_callback;
+  void* event_user_data;
+} twinblock_attach_request;
+
+/* twinblock_attach with events and a condition. */
+TWINBLOCK_API twinblock_status twinblock_attach_volume(twinblock_node* node,
+                                                       const twinblock_attach_request* request,
+                                                       twinblock_volume** volume);
+/* These two do not block, so callbacks may call them. After TWINBLOCK_OK, `callback` runs exactly once, never
+ * inside the call, and at the latest in twinblock_close_node. This one copies `request` and its name. A node
+ * takes TWINBLOCK_MAX_PENDING_REQUESTS at a time. */
+TWINBLOCK_API twinblock_status twinblock_submit_attach(twinblock_node* node,
+                                                       const twinblock_attach_request* request,
+                                                       twinblock_attach_callback callback, void* user_data);
+/* As twinblock_detach. `callback` is the last callback of the volume, which is freed when it returns. No
+ * other thread may be inside a call on the volume. */
+TWINBLOCK_API twinblock_status twinblock_submit_detach(twinblock_volume* volume, twinblock_callback callback,
+                                                       void* user_data);
 
 /* ---- Asynchronous IO */
 
@@ -128,10 +241,6 @@ typedef enum twinblock_operation {
   /* Completed writes are already durable, so this only asks the targets whether the attachment is fenced. */
   TWINBLOCK_OPERATION_FLUSH = 5
 } twinblock_operation;
-
-/* Runs on the thread of the event loop. It may submit requests, but must not block, and blocking functions of
- * the same node fail inside it. */
-typedef void (*twinblock_callback)(twinblock_status status, void* user_data);
 
 typedef struct twinblock_request {
   twinblock_operation operation;
@@ -150,6 +259,27 @@ typedef struct twinblock_request {
  * order. */
 TWINBLOCK_API twinblock_status twinblock_submit(twinblock_volume* volume, const twinblock_request* request);
 
+/* Like twinblock_request, with several buffers and the result of a miscompare. */
+typedef struct twinblock_io_request {
+  size_t struct_size;
+  twinblock_operation operation;
+  uint32_t flags; /* None is defined. */
+  uint64_t offset_bytes;
+  uint64_t size_bytes;
+  /* The output of READ, or the data of WRITE and COMPARE_AND_WRITE. Each may have any length, and the lengths
+   * add up to size_bytes. */
+  const struct iovec* buffers;
+  size_t buffer_count;
+  const void* expected; /* COMPARE_AND_WRITE */
+  void* current;        /* COMPARE_AND_WRITE: see twinblock_compare_and_exchange. May be NULL. */
+  twinblock_callback callback;
+  void* user_data;
+} twinblock_io_request;
+
+/* As twinblock_submit. It also copies the array `buffers`. */
+TWINBLOCK_API twinblock_status twinblock_submit_io(twinblock_volume* volume,
+                                                   const twinblock_io_request* request);
+
 /* ---- Blocking IO */
 
 TWINBLOCK_API twinblock_status twinblock_read(twinblock_volume* volume, uint64_t offset_bytes, void* output,
@@ -164,7 +294,65 @@ TWINBLOCK_API twinblock_status twinblock_discard(twinblock_volume* volume, uint6
 TWINBLOCK_API twinblock_status twinblock_compare_and_write(twinblock_volume* volume, uint64_t offset_bytes,
                                                            const void* expected, const void* data,
                                                            size_t size_bytes);
+/* As twinblock_compare_and_write. With TWINBLOCK_MISCOMPARE, and only then, it stores the bytes that it
+ * compared in `current`, which may be the same buffer as `expected`. */
+TWINBLOCK_API twinblock_status twinblock_compare_and_exchange(twinblock_volume* volume, uint64_t offset_bytes,
+                                                              const void* expected, const void* data,
+                                                              size_t size_bytes, void* current);
+/* Each buffer may have any length. The sum is a multiple of 512 bytes. */
+TWINBLOCK_API twinblock_status twinblock_read_vectored(twinblock_volume* volume, uint64_t offset_bytes,
+                                                       const struct iovec* buffers, size_t buffer_count);
+TWINBLOCK_API twinblock_status twinblock_write_vectored(twinblock_volume* volume, uint64_t offset_bytes,
+                                                        const struct iovec* buffers, size_t buffer_count);
 TWINBLOCK_API twinblock_status twinblock_flush(twinblock_volume* volume);
+
+/* ---- Control. These calls block for at most `timeout_ms`, where 0 selects 30 s. A change that fails with
+ * TWINBLOCK_TIMEOUT or TWINBLOCK_UNAVAILABLE may still take effect. */
+
+typedef struct twinblock_attachment_info {
+  size_t struct_size;
+  uint64_t attachment_id;
+  const char* volume_name;
+  const char* node_name;
+  twinblock_mode mode;
+  uint32_t reserved;
+} twinblock_attachment_info;
+
+/* Runs on the calling thread, for each attachment in the order of their ids, once the whole list has arrived.
+ * It may call blocking functions. `info` and its strings are valid during the call. */
+typedef void (*twinblock_attachment_visitor)(const twinblock_attachment_info* info, void* user_data);
+
+/* Both cover only the volumes that `node` is allowed to attach. */
+TWINBLOCK_API twinblock_status twinblock_list_volume_attachments(twinblock_node* node,
+                                                                 const char* volume_name, uint32_t timeout_ms,
+                                                                 twinblock_attachment_visitor visitor,
+                                                                 void* user_data);
+TWINBLOCK_API twinblock_status twinblock_list_node_attachments(twinblock_node* node, const char* node_name,
+                                                               uint32_t timeout_ms,
+                                                               twinblock_attachment_visitor visitor,
+                                                               void* user_data);
+
+typedef struct twinblock_volume_definition {
+  size_t struct_size;
+  const char* volume_name;
+  uint64_t size_bytes;
+  uint32_t copy_count; /* 0 selects 2. */
+  uint32_t flags;      /* None is defined. */
+  const char* const* allowed_nodes;
+  size_t allowed_node_count; /* 0 allows all nodes. */
+} twinblock_volume_definition;
+
+/* These three need a node with the credential of an administrator. */
+TWINBLOCK_API twinblock_status twinblock_create_volume(twinblock_node* node,
+                                                       const twinblock_volume_definition* definition,
+                                                       uint32_t timeout_ms);
+/* Refuses to shrink the volume. */
+TWINBLOCK_API twinblock_status twinblock_resize_volume(twinblock_node* node, const char* volume_name,
+                                                       uint64_t size_bytes, uint32_t timeout_ms);
+/* Ends the attachments of `node_name` to the volume. On success, none of their writes can take effect any
+ * more. */
+TWINBLOCK_API twinblock_status twinblock_fence_node(twinblock_node* node, const char* volume_name,
+                                                    const char* node_name, uint32_t timeout_ms);
 
 /* ---- Reservations, with the semantics of NVMe. A registration belongs to the node name. All calls block. */
 

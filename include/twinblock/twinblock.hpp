@@ -1,5 +1,5 @@
-// Owning C++20 handles over twinblock.h, which documents the operations. Constructors throw twinblock::Error;
-// all other functions return the status.
+// Owning C++20 handles over twinblock.h, which documents the operations. A function that does not return the
+// status throws twinblock::Error.
 #pragma once
 
 #include <twinblock/twinblock.h>
@@ -44,6 +44,17 @@ class Node {
     throw_if_error(twinblock_poll(get_handle(), timeout_us, &callback_count));
     return callback_count;
   }
+  int get_poll_descriptor() {
+    int file_descriptor = -1;
+    throw_if_error(twinblock_get_poll_descriptor(get_handle(), &file_descriptor));
+    return file_descriptor;
+  }
+  twinblock_statistics get_statistics() {
+    twinblock_statistics statistics{};
+    statistics.struct_size = sizeof(statistics);
+    throw_if_error(twinblock_get_statistics(get_handle(), &statistics));
+    return statistics;
+  }
 
  private:
   std::unique_ptr<twinblock_node, decltype(&twinblock_close_node)> handle_{nullptr, twinblock_close_node};
@@ -57,8 +68,20 @@ class Volume {
     throw_if_error(twinblock_attach(node.get_handle(), name.c_str(), &options, &volume));
     handle_.reset(volume);
   }
+  // Sets request.struct_size.
+  Volume(Node& node, twinblock_attach_request request) {
+    request.struct_size = sizeof(request);
+    twinblock_volume* volume = nullptr;
+    throw_if_error(twinblock_attach_volume(node.get_handle(), &request, &volume));
+    handle_.reset(volume);
+  }
+  // Takes ownership of the result of twinblock_submit_attach.
+  explicit Volume(twinblock_volume* volume) { handle_.reset(volume); }
 
   twinblock_volume* get_handle() const { return handle_.get(); }
+  // Gives up ownership, for twinblock_submit_detach.
+  [[nodiscard]] twinblock_volume* release_handle() { return handle_.release(); }
+  uint64_t get_attachment_id() const { return twinblock_get_attachment_id(get_handle()); }
   uint64_t get_size_bytes() const { return twinblock_get_size_bytes(get_handle()); }
   bool is_fenced() const { return twinblock_is_fenced(get_handle()); }
 
@@ -75,6 +98,19 @@ class Volume {
                                                    std::span<const std::byte> data) {
     if (expected.size() != data.size()) return TWINBLOCK_INVALID_ARGUMENT;
     return twinblock_compare_and_write(get_handle(), offset_bytes, expected.data(), data.data(), data.size());
+  }
+  // A miscompare replaces `expected` with the current bytes.
+  [[nodiscard]] twinblock_status compare_and_exchange(uint64_t offset_bytes, std::span<std::byte> expected,
+                                                      std::span<const std::byte> data) {
+    if (expected.size() != data.size()) return TWINBLOCK_INVALID_ARGUMENT;
+    return twinblock_compare_and_exchange(get_handle(), offset_bytes, expected.data(), data.data(),
+                                          data.size(), expected.data());
+  }
+  [[nodiscard]] twinblock_status read_vectored(uint64_t offset_bytes, std::span<const iovec> buffers) {
+    return twinblock_read_vectored(get_handle(), offset_bytes, buffers.data(), buffers.size());
+  }
+  [[nodiscard]] twinblock_status write_vectored(uint64_t offset_bytes, std::span<const iovec> buffers) {
+    return twinblock_write_vectored(get_handle(), offset_bytes, buffers.data(), buffers.size());
   }
   [[nodiscard]] twinblock_status flush() { return twinblock_flush(get_handle()); }
   [[nodiscard]] twinblock_status change_reservation(const twinblock_reservation_change& change) {

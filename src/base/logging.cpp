@@ -20,6 +20,31 @@ constexpr Duration kFlushTimeout = 1s;
 std::mutex sink_mutex;
 // Never destroyed, because other threads keep running during exit().
 LogQueue* log_queue = nullptr;
+// Guards log_handler, and is held while that runs. It is taken before sink_mutex.
+std::mutex handler_mutex;
+LogHandler* log_handler = nullptr;  // Never destroyed either.
+thread_local bool is_handler_running = false;
+
+// Returns false if there is no handler, or if the message comes from the handler itself.
+bool pass_to_handler(spdlog::level::level_enum level, const std::string& text) {
+  if (is_handler_running) return false;
+  const std::lock_guard lock(handler_mutex);
+  if (!*log_handler) return false;
+  is_handler_running = true;
+  (*log_handler)(level, text);
+  is_handler_running = false;
+  return true;
+}
+
+void lock_before_fork() {
+  handler_mutex.lock();
+  sink_mutex.lock();
+}
+
+void unlock_after_fork() {
+  sink_mutex.unlock();
+  handler_mutex.unlock();
+}
 
 // The parent writes the lines that it has queued, and its writer thread may hold the queue's mutex.
 void reset_after_fork() {
@@ -30,13 +55,14 @@ void reset_after_fork() {
   static AbandonedQueue* volatile abandoned_queues = nullptr;  // Keeps them reachable for leak checkers.
   abandoned_queues = new AbandonedQueue{log_queue, abandoned_queues};
   log_queue = new LogQueue(STDERR_FILENO);
-  sink_mutex.unlock();
+  unlock_after_fork();
 }
 
 // The priority makes it run before all other static initializers, whose checks may fail.
 [[gnu::constructor(101)]] void create_log_queue() {
   log_queue = new LogQueue(STDERR_FILENO);
-  pthread_atfork([] { sink_mutex.lock(); }, [] { sink_mutex.unlock(); }, reset_after_fork);
+  log_handler = new LogHandler;
+  pthread_atfork(lock_before_fork, unlock_after_fork, reset_after_fork);
 }
 
 // Runs after the exit handlers, which may log.
@@ -45,10 +71,14 @@ void reset_after_fork() {
 class QueueSink final : public spdlog::sinks::sink {
  public:
   void log(const spdlog::details::log_msg& message) override {
-    const std::optional<std::string> line = format_admitted_message(message);
-    if (!line) return;
-    if (message.level == spdlog::level::critical) return write_fatal_message(*line);
-    log_queue->push_line(*line);
+    const std::optional<std::string> text = admit_message(message);
+    if (!text) return;
+    if (message.level == spdlog::level::critical) {
+      write_fatal_message(format_line(message, *text));
+      pass_to_handler(message.level, *text);
+    } else if (!pass_to_handler(message.level, *text)) {
+      log_queue->push_line(format_line(message, *text));
+    }
   }
   void flush() override { flush_log(); }
   void set_pattern(const std::string& pattern) override {
@@ -60,7 +90,7 @@ class QueueSink final : public spdlog::sinks::sink {
   }
 
  private:
-  std::optional<std::string> format_admitted_message(spdlog::details::log_msg message) {
+  std::optional<std::string> admit_message(const spdlog::details::log_msg& message) {
     std::string text(message.payload.data(), message.payload.size());
     const std::lock_guard lock(sink_mutex);
     if (message.level >= spdlog::level::info && message.level <= spdlog::level::err) {
@@ -68,6 +98,11 @@ class QueueSink final : public spdlog::sinks::sink {
       if (!suppressed_count) return std::nullopt;
       if (*suppressed_count > 0) text += fmt::format(" ({} similar messages suppressed)", *suppressed_count);
     }
+    return text;
+  }
+
+  std::string format_line(spdlog::details::log_msg message, const std::string& text) {
+    const std::lock_guard lock(sink_mutex);
     message.payload = text;
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
@@ -83,6 +118,13 @@ class QueueSink final : public spdlog::sinks::sink {
 void install_default_logger() {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("twinblock", std::make_shared<QueueSink>()));
 }
+
+void set_log_handler(LogHandler handler) {
+  const std::lock_guard lock(handler_mutex);
+  *log_handler = std::move(handler);
+}
+
+bool is_in_log_handler() { return is_handler_running; }
 
 void flush_log() { log_queue->wait_until_empty(kFlushTimeout); }
 

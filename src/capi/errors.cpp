@@ -21,8 +21,9 @@ constexpr std::array kErrorCodes = {ErrorCode::kOk,
                                     ErrorCode::kFenced,
                                     ErrorCode::kReadOnly,
                                     ErrorCode::kMiscompare,
-                                    ErrorCode::kReservationConflict};
-static_assert(kErrorCodes.size() == TWINBLOCK_RESERVATION_CONFLICT + 1);
+                                    ErrorCode::kReservationConflict,
+                                    ErrorCode::kAlreadyExists};
+static_assert(kErrorCodes.size() == TWINBLOCK_ALREADY_EXISTS + 1);
 
 // Has no destructor, because exit handlers and other destructors may still call the library.
 thread_local std::array<char, 2048> last_error{};

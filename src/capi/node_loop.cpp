@@ -7,6 +7,8 @@
 #include <csignal>
 #include <mutex>
 
+#include "base/logging.h"
+
 namespace twinblock {
 namespace {
 
@@ -127,6 +129,8 @@ Status NodeLoop::check_caller(bool is_blocking) const {
             "the node belongs to the parent process; open a new node after fork"};
   }
   if (is_halted_) return make_exit_error();
+  if (is_in_log_handler())
+    return {ErrorCode::kInvalidArgument, "a log callback must not use a node or a volume"};
   if (!is_loop_thread()) {
     if (has_own_thread_) return {};
     return {ErrorCode::kInvalidArgument,
@@ -147,12 +151,13 @@ Task<> NodeLoop::complete_task(Task<Status> task, Completion& completion) {
 Status NodeLoop::run_blocking(const std::function<Task<Status>()>& create_task) {
   TWINBLOCK_RETURN_IF_ERROR(check_caller(true));
   Completion completion;
-  const auto start_task = [&] { spawn(complete_task(create_task(), completion)); };
+  const auto spawn_task = [&] { spawn(complete_task(create_task(), completion)); };
   if (has_own_thread_) {
-    post(std::cref(start_task));
+    post(std::cref(spawn_task));
   } else {
-    start_task();
+    spawn_task();
     while (!completion.is_complete()) state_->environment->run_once(kNoDeadline);
+    state_->environment->signal_wait_descriptor();
   }
   return completion.wait(is_halted_);
 }
@@ -165,7 +170,16 @@ Result<size_t> NodeLoop::poll(TimePoint deadline) {
   do {
     state_->environment->run_once(deadline);
   } while (callback_count_ == 0 && get_environment().get_time() < deadline);
+  state_->environment->update_wait_descriptor();
   return callback_count_;
+}
+
+Result<int> NodeLoop::get_poll_descriptor() {
+  if (has_own_thread_)
+    return Status(ErrorCode::kInvalidArgument,
+                  "twinblock_get_poll_descriptor requires TWINBLOCK_THREADING_CALLER");
+  TWINBLOCK_RETURN_IF_ERROR(check_caller(false));
+  return state_->environment->get_wait_descriptor();
 }
 
 }  // namespace twinblock

@@ -29,10 +29,19 @@ class NodeLoop {
 
   // From another thread.
   void post(std::function<void()> function) { state_->environment->post(std::move(function)); }
+  // Starts the task that `create_task` returns on the loop, from any thread that check_caller() accepts.
+  template <typename Function>
+  void start_task(Function create_task) {
+    if (!is_loop_thread())
+      return post([this, create_task = std::move(create_task)]() mutable { spawn(create_task()); });
+    spawn(create_task());
+    if (!is_in_callback_) state_->environment->signal_wait_descriptor();
+  }
   // Runs the task that `create_task` returns on the loop, and waits for it.
   Status run_blocking(const std::function<Task<Status>()>& create_task);
   // Returns how many application callbacks ran.
   Result<size_t> poll(TimePoint deadline);
+  Result<int> get_poll_descriptor();
 
   // On the loop's thread.
   Environment& get_environment() const { return *state_->environment; }

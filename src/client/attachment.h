@@ -51,6 +51,12 @@ class Attachment {
   // Atomic, within one block. Fails with kMiscompare, and writes nothing, if the bytes differ from
   // `expected`.
   virtual Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) = 0;
+  // The same, but a miscompare stores the compared bytes in `current`, which is empty or as large as `data`.
+  // It may overlap `expected`.
+  virtual Task<Status> compare_and_exchange(uint64_t /*offset_bytes*/, ByteSpan /*expected*/,
+                                            ByteSpan /*data*/, MutableByteSpan /*current*/) {
+    co_return Status(ErrorCode::kInvalidArgument, "this attachment has no compare-and-exchange");
+  }
   // Completed writes are already durable, so this only reports a fence that this node knows of.
   virtual Task<Status> flush() = 0;
   // Fails with kFenced if a fence was reported to anyone before this call. Takes one round trip.

@@ -36,7 +36,9 @@ bool apply_update(const BlockUpdate& update, MutableByteSpan block) {
 Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& block) {
   block.resize(kBlockSize);
   TWINBLOCK_RETURN_IF_ERROR(copy_read_result(base, update.range, 0, block));
-  return apply_update(update, block) ? ErrorCode::kOk : ErrorCode::kMiscompare;
+  if (apply_update(update, block)) return {};
+  std::copy_n(block.data() + update.offset_bytes, update.current.size(), update.current.data());
+  return ErrorCode::kMiscompare;
 }
 
 bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base) {

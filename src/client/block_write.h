@@ -26,6 +26,7 @@ struct BlockUpdate {
   size_t offset_bytes = 0;
   ByteSpan expected;  // Empty for a partial write.
   ByteSpan data;
+  MutableByteSpan current;  // Receives the compared bytes when merge_update() miscompares. May be empty.
 };
 
 // Returns false, and changes nothing, on a miscompare.

@@ -41,6 +41,13 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) override {
     return detach(attachment_id, volume_id, kMaxManagerCallTimeout);
   }
+  Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) override;
+  Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) override {
+    manager_message_count_ += 2;
+    return manager_.call_admin(std::move(request), environment_.get_time() + timeout);
+  }
+  const IoMetrics& get_read_metrics() const override { return read_metrics_; }
+  const IoMetrics& get_write_metrics() const override { return write_metrics_; }
   ClientStatistics get_statistics() const override {
     return {manager_message_count_, connections_.get_attempt_counts()};
   }
@@ -103,6 +110,7 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   request.set_volume_name(options.volume_name);
   request.set_mode(options.mode);
   request.set_preempt(options.preempt);
+  request.set_expected_attachment_id(to_integer(options.expected_attachment_id));
   request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
   if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
 
@@ -137,6 +145,14 @@ Task<Result<std::unique_ptr<Attachment>>> Node::attach(AttachOptions options) {
 Task<Result<pb::ControlMessage>> Node::call_manager(pb::ControlMessage request, Duration timeout) {
   manager_message_count_ += 2;
   return manager_.call(std::move(request), environment_.get_time() + timeout);
+}
+
+Task<Result<pb::AttachmentList>> Node::list_attachments(pb::AttachmentQuery query, Duration timeout) {
+  pb::ControlMessage message;
+  *message.mutable_attachment_query() = std::move(query);
+  auto reply = co_await call_manager(std::move(message), timeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  co_return std::move(*reply->mutable_attachment_list());
 }
 
 void Node::send_to_manager(const pb::ControlMessage& message) {

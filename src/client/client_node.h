@@ -6,8 +6,10 @@
 
 #include "base/metrics_sink.h"
 #include "client/attachment.h"
+#include "client/io_metrics.h"
 #include "io/environment.h"
 #include "io/network.h"
+#include "protocol/admin.pb.h"
 
 namespace twinblock {
 
@@ -25,6 +27,7 @@ struct AttachOptions {
   // F3: an attachment of an earlier process, to be fenced and replaced atomically. Attaching fails with
   // kFenced if someone else has fenced it.
   AttachmentId resumed_attachment_id{};
+  AttachmentId expected_attachment_id{};  // See pb::AttachRequest.
 };
 
 struct ClientStatistics {
@@ -42,6 +45,11 @@ class ClientNode {
   virtual Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) = 0;
   // As Attachment::detach(), for an attachment of this node that has no object. It may have ended already.
   virtual Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) = 0;
+  virtual Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) = 0;
+  // Needs the credential of an administrator.
+  virtual Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) = 0;
+  virtual const IoMetrics& get_read_metrics() const = 0;
+  virtual const IoMetrics& get_write_metrics() const = 0;
   virtual ClientStatistics get_statistics() const = 0;
   virtual void collect_metrics(MetricsSink& sink) const = 0;
 };

@@ -17,6 +17,8 @@ constexpr Duration kContentionWindow = 500ms;
 constexpr int kMaxTryLockCount = 3;
 constexpr Duration kMinimumBackoff = 50us;
 constexpr Duration kMaximumBackoff = 20ms;
+constexpr Duration kHolderQueryWindow = 500ms;  // Before the deadline.
+constexpr Duration kHolderQueryInterval = 200ms;
 
 }  // namespace
 
@@ -115,7 +117,33 @@ Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const B
   co_return Status();
 }
 
+// A queued lock request gets no reply, so its timeout would blame the target. Runs until it is cancelled.
+Task<> LockedWriter::track_lock_holder(const IoContext& io, BlockRange range, Status& conflict) {
+  const Duration window = std::min(kHolderQueryWindow, io_state_.io_timeout / 2);
+  co_await sleep_until(io.get_environment(), io.get_deadline() - window);
+  for (;;) {
+    if (const EpochContext context(io, group_); context.members.is_serving) {
+      ReplicaFanOut fan_out(context, range);
+      fan_out.get_header().flags |= kRequestTryLock;
+      fan_out.send(context.members.all, Opcode::kProbe);
+      const Status status = co_await fan_out;
+      if (status.is_ok()) conflict = fan_out.get_last_refusal();
+    }
+    co_await sleep_for(io.get_environment(), kHolderQueryInterval);
+  }
+}
+
 Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& update) {
+  Status conflict;
+  TaskScope holder_query(io.get_environment());
+  holder_query.spawn(track_lock_holder(io, update.range, conflict));
+  const Status status = co_await run_update(io, update);
+  if (status.get_code() != ErrorCode::kTimeout || conflict.get_code() != ErrorCode::kLockBusy)
+    co_return status;
+  co_return group_.make_timeout_error(conflict.get_message());
+}
+
+Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& update) {
   struct SentWrite {
     Version base_version;
     Version own_version;

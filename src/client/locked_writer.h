@@ -17,6 +17,8 @@ class LockedWriter {
   class BlockLock;
   struct LockedRead;
 
+  Task<Status> run_update(const IoContext& io, const BlockUpdate& update);
+  Task<> track_lock_holder(const IoContext& io, BlockRange range, Status& conflict);
   Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, LockedRead& read);
   Task<Status> write_under_lock(const EpochContext& context, const BlockLock& lock,
                                 const VersionedWrite& write);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/latency_histogram.h"
+#include "client/io_metrics.h"
 #include "client/mirror_group.h"
 #include "protocol/control.pb.h"
 
@@ -9,13 +9,6 @@ namespace twinblock {
 class VolumeAttachment;
 
 constexpr Duration kMaxManagerCallTimeout = 30s;
-
-struct IoMetrics {
-  LatencyHistogram latency;
-  uint64_t transferred_bytes = 0;
-  uint64_t error_count = 0;
-  TimePoint last_small_io_time = TimePoint::min();  // Of its completion.
-};
 
 // What a ClientNode provides to its attachments.
 class NodeServices {

@@ -181,6 +181,7 @@ void ReplicaFanOut::handle_rejection(ReplicaCall& call, const DataReply& reply) 
       return replica.connection->submit(call);
     case ErrorCode::kLockBusy:
     case ErrorCode::kLockNotHeld:
+      if (call.opcode == Opcode::kProbe) last_refusal_ = decode_rejection(reply, *replica.connection);
       refused_mask_ |= to_mask(call.replica_index);
       return complete_call(call);
     case ErrorCode::kStaleEpoch:

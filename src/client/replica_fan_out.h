@@ -39,6 +39,8 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   const ReplyHeader& get_reply(int replica_index) const { return calls_[replica_index]->reply; }
   // Replicas whose last answer was kLockBusy or kLockNotHeld. Those do not fail the fan-out.
   ReplicaMask get_refused_mask() const { return refused_mask_; }
+  // Includes the text with which a replica has refused a probe.
+  const Status& get_last_refusal() const { return last_refusal_; }
   ReplicaMask get_superseded_mask() const { return superseded_mask_; }
 
   struct Awaiter {

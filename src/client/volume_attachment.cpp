@@ -432,7 +432,9 @@ Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size
   co_return io.complete(co_await run_chunks(io.context, chunks));
 }
 
-Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
+Task<Status> VolumeAttachment::compare_and_exchange(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                                    MutableByteSpan current) {
+  TWINBLOCK_CHECK(current.empty() || current.size() == data.size());
   const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kBlockSize, true));
   if (data.empty() || expected.size() != data.size() ||
@@ -448,7 +450,7 @@ Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan
   const Buffer stable_data(data);
   if (io.is_throttled()) co_await io.wait_for_limits();
   const BlockUpdate update{layout_->locate_blocks(offset_bytes / kBlockSize, 1), offset_bytes % kBlockSize,
-                           stable_expected, stable_data};
+                           stable_expected, stable_data, current};
   Status status = co_await get_channel(update.range).update_block(io.context, update);
   if (needs_complete_fence(io.context, status)) status = co_await wait_for_complete_fence(io.context);
   co_return io.complete(std::move(status));

@@ -32,7 +32,11 @@ class VolumeAttachment final : public Attachment {
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
   Task<Status> write(uint64_t offset_bytes, ByteSpan data) override;
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
-  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override;
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override {
+    return compare_and_exchange(offset_bytes, expected, data, {});
+  }
+  Task<Status> compare_and_exchange(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                    MutableByteSpan current) override;
   Task<Status> flush() override;
   Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t max_count) override;
   Task<Status> check_attachment() override;

@@ -49,6 +49,7 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
     case pb::ControlMessage::kAttachRequest:
     case pb::ControlMessage::kDetachRequest:
     case pb::ControlMessage::kReservationRequest:
+    case pb::ControlMessage::kAttachmentQuery:
       return check_permission(is_node, peer, "act as a client node");
     default:
       return check_permission(false, peer,

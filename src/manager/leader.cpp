@@ -227,6 +227,8 @@ class Leader final : public TermHandler {
       serve(node_service_.detach_volume(node.id, message.detach_request()));
     } else if (message.has_reservation_request()) {
       serve(node_service_.change_reservation(node.id, message.reservation_request()));
+    } else if (message.has_attachment_query()) {
+      serve(node_service_.list_attachments(node.id, message.attachment_query()));
     }
   }
 

@@ -55,7 +55,9 @@ constexpr Opcode kLastOpcode = Opcode::kRepairingRead;
 enum RequestFlag : uint8_t {
   kRequestCountsAsGrant = 1 << 0,  // kRead of one block before an exclusive partial write (T6).
   kRequestBackground = 1 << 1,     // Copy, scrub or verification traffic (R6).
-  kRequestTryLock = 1 << 2,        // kLock: the lock owner also answers kLockBusy instead of queuing.
+  // kLock: the lock owner also answers kLockBusy instead of queuing. kProbe: answers kLockBusy, with a text
+  // that names the holder, if another attachment has locked the block. Release 1.0.0 ignores it there.
+  kRequestTryLock = 1 << 2,
   // L6, kToken and kProbe: revokes the range locks in `range`. A probe also refuses future ones up to
   // `lock_id`.
   kRequestRevokesRangeLocks = 1 << 3,

@@ -251,6 +251,15 @@ void ManagerConnection::replace_silent_links() {
 
 void ManagerConnection::transmit_call(PendingCall& call) {
   if (leader_ == nullptr) return;
+  // Release 1.0.0 would close the connection for the query, and would preempt without the condition.
+  if (leader_protocol_version_ == kControlProtocolVersion &&
+      (call.request.has_attachment_query() || call.request.attach_request().expected_attachment_id() != 0)) {
+    *call.reply.mutable_error() =
+        encode_error({ErrorCode::kUnsupportedVersion,
+                      "the leading manager runs release 1.0.0, which lacks this request; upgrade it"});
+    call.completion.notify_one();
+  }
+  if (call.reply.has_error()) return;
   ++transmission_count_;
   call.request.set_request_term(highest_term_);
   send(call.request);
@@ -362,6 +371,7 @@ std::string ManagerConnection::describe_links() const {
 Task<Result<pb::ControlMessage>> ManagerConnection::call(pb::ControlMessage request, TimePoint deadline) {
   PendingCall pending(*this, std::move(request));
   transmit_call(pending);
+  if (pending.reply.has_error()) co_return decode_error(pending.reply.error());
   if (!co_await pending.completion.wait(deadline)) {
     if (is_connected())
       co_return Status(ErrorCode::kTimeout, "the manager did not complete the request in time");

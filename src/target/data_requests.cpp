@@ -44,6 +44,17 @@ bool has_newer_run(RunSpan runs, const BlockRange& window, RunSpan stored_runs) 
   return false;
 }
 
+Status check_probed_lock(const RequestHeader& header, const LockTable& locks, VolumeTable& volumes) {
+  if ((header.flags & kRequestTryLock) == 0) return {};
+  const auto holder = locks.find_holder(header.range);
+  if (!holder || holder->first == header.attachment_id) return {};
+  const auto [attachment_id, duration] = *holder;
+  const AttachmentEntry* attachment = volumes.find_attachment(attachment_id);
+  return make_error(ErrorCode::kLockBusy, "attachment {} of {} has held the lock of the block for {} ms",
+                    to_integer(attachment_id),
+                    attachment != nullptr ? *attachment->principal : "a fenced node", duration / 1ms);
+}
+
 }  // namespace
 
 void DataConnection::handle_request(DataRequest& request) {
@@ -91,6 +102,8 @@ void DataConnection::execute_request(DataRequest& request, Replica* replica) {
       locks.get_combiner().note_settled_runs(header.range.segment, to_span(request.runs));
       return replica->get_drive().get_store().settle(header.range.segment, to_span(request.runs));
     case Opcode::kProbe:
+      if (const Status status = check_probed_lock(header, locks, shard_.volumes); !status.is_ok())
+        return send_error(header, replica, status);
       return handle_probe(header, *replica);
     case Opcode::kToken:
       return handle_token_request(header, *replica);

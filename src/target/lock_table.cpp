@@ -123,6 +123,12 @@ std::optional<uint64_t> LockTable::find_token(const BlockRange& block, const Loc
   return entry->second.token;
 }
 
+std::optional<std::pair<AttachmentId, Duration>> LockTable::find_holder(const BlockRange& block) const {
+  const auto entry = locks_.find(block);
+  if (entry == locks_.end()) return std::nullopt;
+  return std::pair(entry->second.holder.attachment_id, environment_.get_time() - entry->second.grant_time);
+}
+
 LockTable::LockMap::iterator LockTable::release_lock(LockMap::iterator entry) {
   BlockLock& lock = entry->second;
   --attachments_.at(lock.holder.attachment_id).lock_count;

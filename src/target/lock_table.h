@@ -77,6 +77,8 @@ class LockTable {
   Outcome request_lock(const BlockRange& block, QueueEntry& entry, bool is_lock_owner);
   // The token of the grant (0 on another replica than the lock owner), if `holder` holds the lock.
   std::optional<uint64_t> find_token(const BlockRange& block, const LockHolder& holder) const;
+  // The attachment that holds the lock, and for how long.
+  std::optional<std::pair<AttachmentId, Duration>> find_holder(const BlockRange& block) const;
   // Releases the lock, cancels its queued requests, and refuses its future ones.
   void unlock(const BlockRange& block, const LockHolder& holder);
 

@@ -1,5 +1,16 @@
 # These need a running cluster, so tests/cluster/test_library.py runs them and ctest does not.
-add_executable(library_scenarios library_scenarios.cpp lifetime_scenarios.cpp)
-target_link_libraries(library_scenarios PRIVATE twinblock_shared GTest::gmock GTest::gtest_main)
+add_executable(library_scenarios control_scenarios.cpp event_loop_scenarios.cpp library_scenarios.cpp
+               lifetime_scenarios.cpp)
+target_link_libraries(library_scenarios PRIVATE twinblock_shared GTest::gmock GTest::gtest_main PkgConfig::liburing)
 add_executable(library_benchmark library_benchmark.cpp)
 target_link_libraries(library_benchmark PRIVATE twinblock_shared fmt::fmt)
+
+add_executable(abi_program_current abi_program.c)
+add_executable(abi_program_1_0_0 abi_program.c)
+target_include_directories(abi_program_1_0_0 BEFORE PRIVATE ${PROJECT_SOURCE_DIR}/tests/fixtures/1.0.0-include)
+foreach(program abi_program_current abi_program_1_0_0)
+  target_link_libraries(${program} PRIVATE twinblock_shared)
+  # A sanitized library needs the C++ part of the sanitizer runtime.
+  set_target_properties(${program} PROPERTIES LINKER_LANGUAGE CXX)
+  add_dependencies(library_scenarios ${program})
+endforeach()

@@ -9,31 +9,14 @@
 #include <latch>
 #include <random>
 #include <thread>
-#include <twinblock/twinblock.hpp>
 #include <vector>
+
+#include "scenario_support.h"
 
 namespace twinblock {
 namespace {
 
-using Bytes = std::vector<std::byte>;
 using testing::HasSubstr;
-
-constexpr uint64_t kVolumeSize = 64 << 20;
-constexpr size_t kBlock = TWINBLOCK_BLOCK_SIZE;
-constexpr size_t kSector = TWINBLOCK_SECTOR_SIZE;
-constexpr twinblock_attach_options kShared{.mode = TWINBLOCK_MODE_SHARED};
-
-Bytes make_random_bytes(std::mt19937_64& random, size_t size_bytes) {
-  Bytes bytes(size_bytes);
-  for (std::byte& value : bytes) value = static_cast<std::byte>(random());
-  return bytes;
-}
-
-Bytes read_bytes(Volume& volume, uint64_t offset_bytes, size_t size_bytes) {
-  Bytes bytes(size_bytes, std::byte{0xee});
-  throw_if_error(volume.read(offset_bytes, bytes));
-  return bytes;
-}
 
 void check_random_operations(twinblock_mode mode, twinblock_threading threading) {
   constexpr size_t kSectorCount = 4096;
@@ -80,6 +63,114 @@ TEST(Library, TransfersMaximumSize) {
   const Bytes data = make_random_bytes(random, TWINBLOCK_MAX_TRANSFER_SIZE);
   ASSERT_EQ(volume.write(kSector, data), TWINBLOCK_OK);
   EXPECT_TRUE(read_bytes(volume, kSector, data.size()) == data);
+}
+
+// Buffers of random lengths, some of them empty, in the reverse order of their addresses.
+std::vector<iovec> split_into_buffers(std::mt19937_64& random, std::span<std::byte> bytes) {
+  std::vector<iovec> buffers;
+  for (size_t split_count = random() % 20; split_count > 0; --split_count) {
+    const size_t size_bytes = random() % 4 == 0 ? 0 : random() % bytes.size() / 2;
+    buffers.push_back({bytes.last(size_bytes).data(), size_bytes});
+    bytes = bytes.first(bytes.size() - size_bytes);
+  }
+  buffers.push_back({bytes.data(), bytes.size()});
+  return buffers;
+}
+
+Bytes concatenate_buffers(std::span<const iovec> buffers) {
+  Bytes bytes;
+  for (const iovec& buffer : buffers) {
+    const auto* start = static_cast<const std::byte*>(buffer.iov_base);
+    bytes.insert(bytes.end(), start, start + buffer.iov_len);
+  }
+  return bytes;
+}
+
+// Frees the array of the buffers before it waits.
+twinblock_status run_io_request(Volume& volume, twinblock_io_request request, std::vector<iovec> buffers) {
+  using Promise = std::promise<twinblock_status>;
+  Promise promise;
+  std::future<twinblock_status> result = promise.get_future();
+  request.struct_size = sizeof(request);
+  request.buffers = buffers.data();
+  request.buffer_count = buffers.size();
+  request.callback = [](twinblock_status status, void* user_data) {
+    Promise(std::move(*static_cast<Promise*>(user_data))).set_value(status);
+  };
+  request.user_data = &promise;
+  const twinblock_status status = twinblock_submit_io(volume.get_handle(), &request);
+  buffers = std::vector<iovec>();
+  return status == TWINBLOCK_OK ? result.get() : status;
+}
+
+TEST(Library, TransfersVectors) {
+  Node node;
+  Volume volume(node, "data");
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 60; ++iteration) {
+    const uint64_t offset = random() % 64 * kSector;
+    Bytes data = make_random_bytes(random, (1 + random() % 600) * kSector);
+    Bytes output(data.size());
+    const std::vector<iovec> inputs = split_into_buffers(random, data);
+    const std::vector<iovec> outputs = split_into_buffers(random, output);
+    if (iteration % 2 == 0) {
+      ASSERT_EQ(volume.write_vectored(offset, inputs), TWINBLOCK_OK);
+      ASSERT_EQ(volume.read_vectored(offset, outputs), TWINBLOCK_OK);
+    } else {
+      twinblock_io_request request{
+          .operation = TWINBLOCK_OPERATION_WRITE, .offset_bytes = offset, .size_bytes = data.size()};
+      ASSERT_EQ(run_io_request(volume, request, inputs), TWINBLOCK_OK);
+      request.operation = TWINBLOCK_OPERATION_READ;
+      ASSERT_EQ(run_io_request(volume, request, outputs), TWINBLOCK_OK);
+    }
+    const Bytes stored = read_bytes(volume, offset, data.size());
+    ASSERT_TRUE(stored == concatenate_buffers(inputs) && stored == concatenate_buffers(outputs));
+  }
+
+  ASSERT_EQ(
+      run_io_request(volume, {.operation = TWINBLOCK_OPERATION_WRITE_ZEROES, .size_bytes = kVolumeSize}, {}),
+      TWINBLOCK_OK);
+  Bytes ones(kSector, std::byte{1});
+  const iovec sector{ones.data(), kSector};
+  const std::vector<std::vector<iovec>> invalid_vectors = {
+      {sector, {ones.data(), 1}},
+      {sector, {nullptr, kSector}},
+      {sector, {ones.data(), SIZE_MAX}, {ones.data(), 1}},
+      std::vector(TWINBLOCK_MAX_BUFFER_COUNT + 1, sector)};
+  for (const auto& buffers : invalid_vectors)
+    EXPECT_EQ(volume.write_vectored(0, buffers), TWINBLOCK_INVALID_ARGUMENT);
+  EXPECT_EQ(run_io_request(volume, {.operation = TWINBLOCK_OPERATION_WRITE, .size_bytes = kBlock}, {sector}),
+            TWINBLOCK_INVALID_ARGUMENT);
+  EXPECT_EQ(run_io_request(volume, {.operation = TWINBLOCK_OPERATION_FLUSH, .flags = 1}, {}),
+            TWINBLOCK_INVALID_ARGUMENT);
+  EXPECT_EQ(twinblock_write_vectored(volume.get_handle(), 0, nullptr, 1), TWINBLOCK_INVALID_ARGUMENT);
+  EXPECT_EQ(volume.write_vectored(0, {}), TWINBLOCK_OK);
+  EXPECT_TRUE(read_bytes(volume, 0, kBlock) == Bytes(kBlock));
+}
+
+TEST(Library, MiscompareReturnsTheCurrentBytes) {
+  std::mt19937_64 random(1);
+  for (const twinblock_mode mode : {TWINBLOCK_MODE_EXCLUSIVE, TWINBLOCK_MODE_SHARED}) {
+    Node node;
+    Volume volume(node, "data", {.mode = mode});
+    const uint64_t offset = mode * kBlock + 3 * kSector;
+    const Bytes first = make_random_bytes(random, 2 * kSector);
+    Bytes second = make_random_bytes(random, first.size());
+    Bytes expected = first;
+    ASSERT_EQ(volume.compare_and_exchange(offset, expected, first), TWINBLOCK_MISCOMPARE);
+    ASSERT_EQ(volume.compare_and_exchange(offset, expected, first), TWINBLOCK_OK);
+    EXPECT_TRUE(expected == Bytes(first.size()));
+
+    Bytes current(first.size());
+    const twinblock_io_request request{.operation = TWINBLOCK_OPERATION_COMPARE_AND_WRITE,
+                                       .offset_bytes = offset,
+                                       .size_bytes = second.size(),
+                                       .expected = expected.data(),
+                                       .current = current.data()};
+    ASSERT_EQ(run_io_request(volume, request, split_into_buffers(random, second)), TWINBLOCK_MISCOMPARE);
+    EXPECT_TRUE(current == first);
+    EXPECT_TRUE(read_bytes(volume, offset, first.size()) == first);
+  }
 }
 
 constexpr int kCounterNodeCount = 64;

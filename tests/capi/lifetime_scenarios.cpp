@@ -9,16 +9,15 @@
 #include <functional>
 #include <list>
 #include <thread>
-#include <twinblock/twinblock.hpp>
 #include <vector>
+
+#include "scenario_support.h"
 
 namespace twinblock {
 namespace {
 
 using namespace std::chrono_literals;
 using Block = std::array<std::byte, TWINBLOCK_BLOCK_SIZE>;
-
-constexpr twinblock_attach_options kShared{.mode = TWINBLOCK_MODE_SHARED};
 
 Block make_block(uint8_t value) {
   Block block{};
@@ -55,8 +54,16 @@ void expect_every_call_to_fail(twinblock_node* node, twinblock_volume* volume) {
   const twinblock_reservation_change change{.action = TWINBLOCK_ACTION_REGISTER};
   twinblock_reservation reservation{};
   twinblock_volume* other_volume = nullptr;
+  const twinblock_attach_request attach_request = make_attach_request();
+  const twinblock_attach_callback ignore_attach = [](twinblock_status, twinblock_volume*, void*) {};
+  twinblock_statistics statistics{sizeof(statistics)};
+  int file_descriptor = -1;
   for (const twinblock_status status :
-       {twinblock_write(volume, 0, block.data(), block.size()), twinblock_submit(volume, &request),
+       {twinblock_submit_attach(node, &attach_request, ignore_attach, nullptr),
+        twinblock_submit_detach(volume, ignore_completion, nullptr),
+        twinblock_get_poll_descriptor(node, &file_descriptor), twinblock_get_statistics(node, &statistics),
+        twinblock_fence_node(node, "data", "node-1", 0),
+        twinblock_write(volume, 0, block.data(), block.size()), twinblock_submit(volume, &request),
         twinblock_read(volume, 0, block.data(), block.size()), twinblock_discard(volume, 0, block.size()),
         twinblock_compare_and_write(volume, 0, block.data(), block.data(), block.size()),
         twinblock_flush(volume), twinblock_change_reservation(volume, &change),

@@ -1,21 +1,36 @@
 """The public C and C++ library against real processes. The scenarios are in tests/capi."""
 
 import os
+import re
 import subprocess
 
 import pytest
-from harness.machine import BINARY_DIRECTORY
+from harness.machine import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
+from test_upgrade import PREVIOUS_BINARY_DIRECTORY
 
 SANITIZED_SCENARIOS = [
+    "AcceptsStructuresOfLaterReleases",
+    "AdministersAndListsWithinItsPermissions",
+    "BoundsPendingAttachCalls",
     "CallbacksMayUseEveryVolumeDuringClose",
+    "CloseCompletesPendingAttachAndDetach",
+    "CountsIo",
     "ExitHandlerMayCloseANode",
     "ExitsFromACallback",
     "ExitsWithOpenNodes",
+    "FenceEventMayDetachTheVolume",
     "ForkedChildCannotUseInheritedNode",
     "ForkedChildOpensItsOwnNode",
     "MatchesReference",
+    "MiscompareReturnsTheCurrentBytes",
+    "OneConditionalPreemptionSucceeds",
+    "PassesMessagesToTheLogCallback",
     "RefusesBlockingCallInCallback",
     "RejectsBadRequestsAndChangesNothing",
+    "ReportsResizeAndFenceWithoutIo",
+    "RunsInAnEpollLoop",
+    "RunsInAnIoUringLoop",
+    "TransfersVectors",
 ]
 OTHER_SCENARIOS = [
     "BoundsPendingRequestsAndDrainsThemOnDetach",
@@ -42,15 +57,43 @@ def run_program(cluster, name, *arguments):
     return result.stdout
 
 
+def run_scenario(cluster, scenario):
+    cluster.create_volume("data", size="64M")
+    output = run_program(cluster, "library_scenarios", f"--gtest_filter=Library.{scenario}")
+    assert "[  PASSED  ] 1 test" in output
+    cluster.verify_volume("data")
+
+
+def list_declared_functions(include_directory):
+    text = (REPOSITORY_DIRECTORY / include_directory / "twinblock/twinblock.h").read_text()
+    return set(re.findall(r"^TWINBLOCK_API [^(]*\b(twinblock_\w+)\(", text, re.MULTILINE))
+
+
 @pytest.mark.parametrize(
     "scenario",
     [*(pytest.param(name, marks=pytest.mark.sanitizer) for name in SANITIZED_SCENARIOS), *OTHER_SCENARIOS],
 )
 def test_scenario(cluster, scenario):
-    cluster.create_volume("data", size="64M")
-    output = run_program(cluster, "library_scenarios", f"--gtest_filter=Library.{scenario}")
-    assert "[  PASSED  ] 1 test" in output
-    cluster.verify_volume("data")
+    run_scenario(cluster, scenario)
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY_DIRECTORY.exists(), reason="needs scripts/build-previous-release")
+def test_previous_manager_gets_no_conditional_preemption(stopped_cluster):
+    stopped_cluster.binary_path = PREVIOUS_BINARY_DIRECTORY / "twinblock"
+    stopped_cluster.start()
+    run_scenario(stopped_cluster, "RefusesRequestsThatTheManagerLacks")
+
+
+@pytest.mark.sanitizer
+def test_program_with_first_header_runs_unchanged(cluster):
+    cluster.create_volume("data", size="1M")
+    assert run_program(cluster, "abi_program_1_0_0") == "header 1.0.0\n"
+
+
+def test_program_with_current_header_gets_the_version(cluster):
+    cluster.create_volume("data", size="1M")
+    version = cluster.run("--version").stdout.split()[-1]
+    assert run_program(cluster, "abi_program_current") == f"library {version}\n"
 
 
 def test_example_appends_to_shared_log(cluster):
@@ -60,9 +103,10 @@ def test_example_appends_to_shared_log(cluster):
     assert output.splitlines() == ["0 node-1: first", "1 node-1: second", "2 node-2: third"]
 
 
-def test_library_exports_only_its_c_functions():
+def test_library_exports_only_its_c_functions_with_their_versions():
     library_path = BINARY_DIRECTORY.parent / "lib" / "libtwinblock.so"
     output = subprocess.check_output(["nm", "--dynamic", "--defined-only", library_path], text=True)
-    names = [line.split()[-1] for line in output.splitlines()]
-    assert "twinblock_submit@@TWINBLOCK_1" in names
-    assert [name for name in names if not name.lower().startswith("twinblock_")] == []
+    first_functions = list_declared_functions("tests/fixtures/1.0.0-include")
+    expected = {f"{name}@@TWINBLOCK_1" for name in first_functions}
+    expected |= {f"{name}@@TWINBLOCK_2" for name in list_declared_functions("include") - first_functions}
+    assert {line.split()[-1] for line in output.splitlines()} == expected

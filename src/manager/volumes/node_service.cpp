@@ -18,14 +18,31 @@ bool are_in_conflict(pb::AttachmentMode first, pb::AttachmentMode second) {
          (first == pb::ATTACHMENT_MODE_EXCLUSIVE || second == pb::ATTACHMENT_MODE_EXCLUSIVE);
 }
 
-Status validate_request(const Volume& volume, const Node& node, const pb::AttachRequest& request) {
-  if (!pb::AttachmentMode_IsValid(request.mode()) || !pb::ResumeKind_IsValid(request.resume_kind())) {
-    return {ErrorCode::kInvalidArgument, "the attachment mode or the resume kind is unknown"};
-  }
+Status check_node_allowed(const Volume& volume, const Node& node) {
   const auto& allowed_nodes = volume.get_record().allowed_nodes();
   if (allowed_nodes.empty() || std::ranges::count(allowed_nodes, node.name) > 0) return {};
   return make_error(ErrorCode::kPermissionDenied, "node {} is not allowed to attach volume {}", node.name,
                     volume.get_name());
+}
+
+Status validate_request(const Volume& volume, const Node& node, const pb::AttachRequest& request) {
+  if (!pb::AttachmentMode_IsValid(request.mode()) || !pb::ResumeKind_IsValid(request.resume_kind())) {
+    return {ErrorCode::kInvalidArgument, "the attachment mode or the resume kind is unknown"};
+  }
+  return check_node_allowed(volume, node);
+}
+
+Status check_expected_attachment(const Volume& volume, const pb::AttachRequest& request) {
+  const uint64_t expected_id = request.expected_attachment_id();
+  const auto& records = volume.get_state().attachments();
+  if (expected_id == 0 || std::ranges::count(records, expected_id, &pb::AttachmentRecord::attachment_id) > 0)
+    return {};
+  for (const pb::AttachmentRecord& record : records) {
+    if (!are_in_conflict(record.mode(), request.mode())) continue;
+    return make_error(ErrorCode::kBusy, "volume {} has no attachment {}; node {} holds it with attachment {}",
+                      volume.get_name(), expected_id, record.node_name(), record.attachment_id());
+  }
+  return make_error(ErrorCode::kNotFound, "volume {} has no attachment {}", volume.get_name(), expected_id);
 }
 
 Attachment* find_earlier_result(const Volume& volume, const Node& node, uint64_t idempotency_key) {
@@ -105,6 +122,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
     return make_error(ErrorCode::kFenced, "the attachment of volume {} was fenced before its reply arrived",
                       volume.get_name());
   }
+  TWINBLOCK_RETURN_IF_ERROR(check_expected_attachment(volume, request));
   const AttachmentId preempted_id = find_last_preempted_id(volume, request);
   if (request.has_last_preemptible_attachment_id() &&
       preempted_id > AttachmentId{request.last_preemptible_attachment_id()})
@@ -298,6 +316,36 @@ Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId sessi
   *reply.mutable_reservation_reply()->mutable_reservation() = volume_state.reservation();
   TWINBLOCK_CO_RETURN_IF_ERROR(
       co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kRequestTimeout));
+  co_return reply;
+}
+
+Task<Result<pb::ControlMessage>> NodeService::list_attachments(SessionId session_id,
+                                                               pb::AttachmentQuery query) {
+  const auto node = find_node(session_id);
+  if (!node.is_ok()) co_return node.get_status();
+  std::vector<const Attachment*> attachments;
+  if (query.has_node_name()) {
+    for (const auto& [id, attachment] : state_.attachments) {
+      if (attachment.volume->get_attachment_record(attachment).node_name() == query.node_name() &&
+          check_node_allowed(*attachment.volume, **node).is_ok())
+        attachments.push_back(&attachment);
+    }
+  } else {
+    const auto volume = state_.find_volume_by_name(query.volume_name());
+    if (!volume.is_ok()) co_return volume.get_status();
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_node_allowed(**volume, **node));
+    attachments.assign((*volume)->attachments.begin(), (*volume)->attachments.end());
+  }
+  std::ranges::sort(attachments, {}, &Attachment::id);
+  pb::ControlMessage reply;
+  pb::AttachmentList& list = *reply.mutable_attachment_list();
+  for (const Attachment* attachment : attachments) {
+    pb::AttachmentSummary& summary = *list.add_attachments();
+    summary.set_attachment_id(to_integer(attachment->id));
+    summary.set_volume_name(attachment->volume->get_name());
+    summary.set_node_name(attachment->volume->get_attachment_record(*attachment).node_name());
+    summary.set_mode(attachment->mode);
+  }
   co_return reply;
 }
 

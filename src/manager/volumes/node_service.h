@@ -19,6 +19,7 @@ class NodeService {
   Task<Result<pb::ControlMessage>> attach_volume(SessionId session_id, pb::AttachRequest request);
   Task<Result<pb::ControlMessage>> detach_volume(SessionId session_id, pb::DetachRequest request);
   Task<Result<pb::ControlMessage>> change_reservation(SessionId session_id, pb::ReservationRequest request);
+  Task<Result<pb::ControlMessage>> list_attachments(SessionId session_id, pb::AttachmentQuery query);
 
  private:
   struct PendingAttach : AutoUnlinkHook {

@@ -80,9 +80,19 @@ void Ring::enter(Duration timeout) {
     TWINBLOCK_CHECK(
         is_expected_result(io_uring_submit_and_wait_timeout(&ring_, &completion, 1, &time, nullptr)));
   } else if (has_unsubmitted_requests() || has_events()) {
-    TWINBLOCK_CHECK(is_expected_result(io_uring_submit_and_get_events(&ring_)));
+    return collect_completions();
   }
   dispatch_completions();
+}
+
+void Ring::collect_completions() {
+  TWINBLOCK_CHECK(is_expected_result(io_uring_submit_and_get_events(&ring_)));
+  dispatch_completions();
+}
+
+Status Ring::register_event_descriptor(int file_descriptor) {
+  const int result = io_uring_register_eventfd(&ring_, file_descriptor);
+  return result < 0 ? make_system_error(-result, "io_uring_register_eventfd") : Status();
 }
 
 void Ring::enqueue(const io_uring_sqe& request, uint64_t id) {

@@ -53,6 +53,10 @@ class Ring {
   bool has_unsubmitted_requests() const { return io_uring_sq_ready(&ring_) != 0; }
   // Submits the queued requests, waits up to `timeout` for a completion, and dispatches all completions.
   void enter(Duration timeout);
+  // As enter(0ns), but does not rely on has_events().
+  void collect_completions();
+  // The kernel signals this eventfd for each completion from now on, also for a deferred one.
+  Status register_event_descriptor(int file_descriptor);
 
  private:
   // The generation distinguishes a late completion of a cancelled request from the next user of the slot.

@@ -15,6 +15,7 @@
 #include "platform/uring/loop_context.h"
 #include "platform/uring/socket_network.h"
 #include "platform/uring/socket_stream.h"
+#include "platform/uring/wait_descriptor.h"
 
 namespace twinblock {
 namespace {
@@ -72,6 +73,26 @@ class EventLoop final : public UringEnvironment {
     context_.inline_read_excess_bytes = 0;
     context_.remaining_reply_poll_count = kMaxReplyPollCount;
     run_ready_work();
+  }
+
+  Result<int> get_wait_descriptor() override {
+    if (!wait_descriptor_) {
+      Result<WaitDescriptor> descriptor = WaitDescriptor::create(*ring_);
+      if (!descriptor.is_ok()) return descriptor.get_status();
+      wait_descriptor_.emplace(std::move(*descriptor)).set_readable();
+    }
+    return wait_descriptor_->get_descriptor();
+  }
+  void signal_wait_descriptor() override {
+    if (wait_descriptor_) wait_descriptor_->set_readable();
+  }
+  void update_wait_descriptor() override {
+    if (!wait_descriptor_) return;
+    wait_descriptor_->reset_until(get_next_deadline());
+    ring_->collect_completions();  // The reset may have consumed their signal.
+    if (has_ready_work() || ring_->has_events() || ring_->has_unsubmitted_requests() ||
+        get_next_deadline() <= get_time())
+      wait_descriptor_->set_readable();
   }
 
   Duration get_total_idle_time() const override { return total_idle_time_; }
@@ -146,6 +167,7 @@ class EventLoop final : public UringEnvironment {
   }
 
   std::unique_ptr<Ring> ring_;
+  std::optional<WaitDescriptor> wait_descriptor_;
   LoopContext context_;
   PollingPolicy polling_policy_;
   long context_switch_count_ = 0;

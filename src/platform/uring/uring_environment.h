@@ -40,6 +40,13 @@ class UringEnvironment : public Environment {
   // Runs one iteration, waiting for an event until `deadline`.
   virtual void run_once(TimePoint deadline) = 0;
 
+  // For a thread that waits in another event loop: a descriptor that is readable when run_once() has work.
+  virtual Result<int> get_wait_descriptor() = 0;
+  // Call one of these two between any use of this loop and that wait. The first makes the descriptor
+  // readable, and costs nothing when it is repeated. Both do nothing before get_wait_descriptor().
+  virtual void signal_wait_descriptor() = 0;
+  virtual void update_wait_descriptor() = 0;
+
   // The only thread-safe member: runs `function` on the loop's thread.
   virtual void post(std::function<void()> function) = 0;
   // Runs a blocking function on a worker thread. Cancelling waits for it to return.
