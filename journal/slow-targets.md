@@ -67,6 +67,14 @@ A review found three gaps in these checks. B only ever crashed, so no seed let i
 also paused or cut off. The oracle allowed the wait even if B was intact and had a witness. And `r9_handover` was listed as a rule that no
 fault needs, although the third seed fails to heal without it.
 
+Half a million seeds then showed three ways in which a repeated salvage could not prove what the first had. None returned wrong data.
+
+| Cause | Fix |
+|---|---|
+| B counted as complete only through the epoch before its first salvage. | Each automatic salvage epoch extends that. |
+| A version that the first attempt had copied to A looked like a dropped or resent write. | What a source has applied since it joined is proven. |
+| A restarted, and the settles that its log had dropped at the end of a zone were gone. | The handover starts a checkpoint. Waiting for it, on a slow drive, would prolong the time without any protection. |
+
 If B dies before the handover, or a write that reached only A is never resent, the group still waits.
 
 ## Partial partitions

@@ -128,9 +128,13 @@ class LogStructuredStore final : public BlockStore {
                                                      .flags = kRunZero})};
       entry.extent.entry_kind = to_integer(EntryKind::kSettle);
       if (!entry.extent.is_valid(state_.geometry)) continue;
-      state_.log.append_lazily(entry);
+      if (!state_.log.append_lazily(entry)) has_dropped_settle_ = true;
       space_.notify_append();
     }
+  }
+
+  void checkpoint_dropped_settles() override {
+    if (std::exchange(has_dropped_settle_, false)) space_.request_checkpoint();
   }
 
   std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const override {
@@ -282,6 +286,7 @@ class LogStructuredStore final : public BlockStore {
 
   const DriveIdentity identity_;
   StoreState state_;
+  bool has_dropped_settle_ = false;
   SpaceManager space_{state_};
   BlockWriter writer_{state_, space_};
   BlockReader reader_{state_};

@@ -104,6 +104,9 @@ class BlockStore {
   // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Not durable at
   // once.
   virtual void settle(SegmentId segment, RunSpan runs) = 0;
+  // The log drops the settles that would need a new zone. If it has, this starts a checkpoint, which stores
+  // them.
+  virtual void checkpoint_dropped_settles() = 0;
   // From memory, and including writes that have started but are not yet durable.
   virtual std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const = 0;
 

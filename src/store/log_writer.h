@@ -30,8 +30,8 @@ class LogWriter {
   void append(std::span<const LogEntry> entries);
   // Sets the sector of `entry`.
   void append_block(LogEntry& entry, ByteSpan data);
-  // Waits for the next commit instead of causing one. Dropped if it needs a new zone.
-  void append_lazily(const LogEntry& entry);
+  // Waits for the next commit instead of causing one. Returns false, and drops it, if it needs a new zone.
+  bool append_lazily(const LogEntry& entry);
   // Starts the commit of a large batch at once, because a shard with a backlog does not become idle. On an
   // inline drive the commit also completes within this call.
   void commit_large_batch() {

@@ -20,6 +20,7 @@ class SpaceManager {
   Task<> wait_for_background_space();
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
+  void request_checkpoint();
   // Call after appending to the log.
   void notify_append();
   // See StoreStatistics.
@@ -30,7 +31,6 @@ class SpaceManager {
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
   void update_limits();
-  void request_checkpoint();
   void run_periodic_work();
   Task<> write_checkpoints();
   Task<> back_zones();

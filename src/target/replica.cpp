@@ -380,7 +380,9 @@ Task<> Replica::list_unsettled_blocks(pb::Handover query) {
   };
   const Semaphore::Permit permit = co_await transition_lock_.acquire();
   if (!is_usable()) co_return;
-  // The commit follows all admitted writes, and makes the settles durable.
+  // Only a restart during the salvage needs these, so the handover does not wait for them.
+  drive_.get_store().checkpoint_dropped_settles();
+  // The commit follows all admitted writes, and makes the other settles durable.
   if (!co_await store_record()) co_return;
   pb::UnmirroredWrites writes = co_await list_unmirrored_writes(drive_.get_store(), group_id_);
   if (writes.is_truncated() || !is_usable()) co_return;

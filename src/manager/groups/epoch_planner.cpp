@@ -487,8 +487,10 @@ class EpochPlanner {
       return;
     }
     // After a metadata recovery, only the record of the interrupted salvage has it.
-    source.set_complete_through_epoch(std::max(
-        source.complete_through_epoch(), assignment.replica->salvage_source().complete_through_epoch()));
+    uint32_t recorded_epoch = assignment.replica->salvage_source().complete_through_epoch();
+    if (group_.get_active().is_automatic_salvage() && recorded_epoch + 1 == group_.get_active().epoch())
+      recorded_epoch = record_.epoch() - 1;
+    source.set_complete_through_epoch(std::max(source.complete_through_epoch(), recorded_epoch));
     source.set_continuous_since_epoch(group_.get_active().phase() == pb::GROUP_PHASE_SALVAGING
                                           ? assignment.replica->salvage_source().continuous_since_epoch()
                                           : assignment.replica->join_epoch());

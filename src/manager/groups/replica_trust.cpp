@@ -232,7 +232,7 @@ bool is_handover_complete(const Group& group, const HandoverPair& pair) {
 }
 
 bool is_complete_former_replica(const Group& group, const ReplicaAssignment& assignment) {
-  return group.get_active().is_automatic_salvage() && assignment.replica == nullptr &&
+  return group.get_active().is_automatic_salvage() &&
          assignment.stored->complete_through_epoch() + 1 == group.get_active().epoch();
 }
 
@@ -244,7 +244,8 @@ std::vector<const ReplicaAssignment*> find_automatic_salvage_sources(const Group
     return {pair->evicted, pair->successor};
   // The in_sync replica may return while the salvage cannot continue.
   const auto returned = std::ranges::find_if(group.assignments, [&](const ReplicaAssignment& assignment) {
-    return is_complete_former_replica(group, assignment) && assignment.drive->is_reachable();
+    return assignment.replica == nullptr && is_complete_former_replica(group, assignment) &&
+           assignment.drive->is_reachable();
   });
   if (returned == group.assignments.end() || is_automatic_salvage_running(group)) return {};
   std::vector<const ReplicaAssignment*> sources{&*returned};

@@ -36,6 +36,15 @@ bool has_continuous_copy(const pb::GroupRecord& group, RunSpan runs) {
   return false;
 }
 
+// A former replica has received only proven versions since it joined an automatic salvage, which may be
+// repeated.
+bool is_salvaged(const pb::GroupRecord& group, RunSpan runs, int index) {
+  const pb::Replica& replica = group.replicas(index);
+  return group.is_automatic_salvage() && replica.salvage_source().continuous_since_epoch() == 0 &&
+         replica.salvage_source().complete_through_epoch() != 0 &&
+         runs[index].applied_epoch >= replica.join_epoch();
+}
+
 // Whether the replicas together received every acknowledged write.
 bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
   uint32_t complete_through_epoch = 0;
@@ -45,7 +54,8 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
     if (runs[index].has_flag(kRunSuspect)) continue;
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
     // A resent write may have replaced a suspect block that had a higher, acknowledged version.
-    const bool may_hide_version = runs[index].applied_epoch > source.complete_through_epoch() &&
+    const bool may_hide_version = !is_salvaged(group, runs, index) &&
+                                  runs[index].applied_epoch > source.complete_through_epoch() &&
                                   may_be_superseded(runs[index], source.complete_through_epoch() + 1);
     if (!may_hide_version) {
       complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
@@ -63,7 +73,7 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
 bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
   const pb::SalvageSource& source = group.replicas(index).salvage_source();
   const uint32_t since_epoch = source.continuous_since_epoch();
-  return runs[index].has_flag(kRunUnsettled) &&
+  return runs[index].has_flag(kRunUnsettled) && !is_salvaged(group, runs, index) &&
          (since_epoch == 0 || runs[index].applied_epoch < since_epoch) &&
          source.complete_through_epoch() + 1 < group.epoch();
 }
