@@ -98,7 +98,7 @@ bool is_automatic_salvage_running(const Group& group) {
   return group.get_active().is_automatic_salvage() &&
          std::ranges::all_of(group.assignments, [&](const ReplicaAssignment& assignment) {
            return assignment.replica == nullptr ||
-                  (assignment.is_running() &&
+                  (assignment.is_running() && !group.is_out_of_space(assignment) &&
                    assignment.copy.unprovable_epoch() != group.get_active().epoch());
          });
 }
@@ -240,7 +240,7 @@ std::vector<const ReplicaAssignment*> find_automatic_salvage_sources(const Group
   if (!may_salvage(group) || group.stored->is_unproven) return {};
   if (const std::optional<HandoverPair> pair = find_handover_pair(group);
       pair && is_handover_complete(group, *pair) && !needs_former_replica(group) &&
-      has_physical_space(*pair->evicted->drive))
+      has_physical_space(*pair->evicted->drive, pair->successor->used_bytes))
     return {pair->evicted, pair->successor};
   // The in_sync replica may return while the salvage cannot continue.
   const auto returned = std::ranges::find_if(group.assignments, [&](const ReplicaAssignment& assignment) {
