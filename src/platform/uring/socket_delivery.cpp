@@ -27,16 +27,34 @@ void copy_host(const SocketAddress& address, void* destination) {
   }
 }
 
+struct DiagRequest {
+  nlmsghdr header{
+      .nlmsg_len = sizeof(DiagRequest), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
+  inet_diag_req_v2 query{.sdiag_family = AF_INET, .sdiag_protocol = IPPROTO_TCP};
+};
+
+// A lookup fails with ENOENT for a missing socket too. A dump of no states does so only without the module.
+bool is_tcp_diag_missing(int netlink) {
+  DiagRequest request;
+  request.header.nlmsg_flags |= NLM_F_DUMP;
+  struct {
+    nlmsghdr header;  // NLMSG_DONE or NLMSG_ERROR.
+    int error;
+  } reply{};
+  return send(netlink, &request, sizeof(request), 0) > 0 &&
+         recv(netlink, &reply, sizeof(reply), 0) == sizeof(reply) && reply.error == -ENOENT;
+}
+
 // Looks up the other end of a TCP connection with sock_diag(7).
 std::optional<size_t> get_peer_receive_queue_bytes(const SocketAddress& local, const SocketAddress& peer) {
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 query;
-  } request{};
-  request.header = {
-      .nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
+  const FileDescriptor netlink(
+      socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
+  if (netlink.get() < 0) return std::nullopt;
+  // Without tcp_diag, each request blocks while the kernel runs modprobe.
+  static const bool kIsModuleMissing = is_tcp_diag_missing(netlink.get());
+  if (kIsModuleMissing) return std::nullopt;
+  DiagRequest request;
   request.query.sdiag_family = peer.get_family();
-  request.query.sdiag_protocol = IPPROTO_TCP;
   request.query.id = {.idiag_sport = htons(get_port(peer)),
                       .idiag_dport = htons(get_port(local)),
                       .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
@@ -46,8 +64,6 @@ std::optional<size_t> get_peer_receive_queue_bytes(const SocketAddress& local, c
     nlmsghdr header;
     inet_diag_msg socket;
   } reply{};
-  const FileDescriptor netlink(
-      socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
   // If no connection matches, the kernel reports a listener on the same port.
   const bool is_found = send(netlink.get(), &request, sizeof(request), 0) > 0 &&
                         recv(netlink.get(), &reply, sizeof(reply), 0) == sizeof(reply) &&
