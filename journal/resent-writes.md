@@ -146,8 +146,12 @@ now also get an error if it restores the data of a resent write within a window.
 ## Commands that never started
 
 An NVMe command that a drain had deferred, or that waited for its data, left no record. After a lost connection its resend survived a Preempt and Abort.
-It now leaves a record of its range that matches any data, and that only an abort makes fail. A request whose range the daemon has not
-parsed leaves none: one that is still in the socket, an NBD write with an incomplete payload, or a Dataset Management command without its ranges.
+It now leaves a record of its range that matches any data, and that only an abort makes fail.
+
+A request whose range the daemon had not parsed left none, and its resend replaced another node's write after an abort. On a shared export, an NBD write
+with an incomplete payload now leaves such a record too. Other unread input, and a Dataset Management command without its ranges, leave a record
+without a range. It matches every write, so it applies only after an abort, only in resend windows, and expires like a matched record.
+Leaving one for every lost connection would also cover commands that never arrived, but would fail the first writes of every node that returns from a fence.
 
 A write that an ending export refused had no record either. Its error was lost, and its resend reached the next export after another node's
 reservation. It now has the record of a cancelled write.

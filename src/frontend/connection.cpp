@@ -135,9 +135,22 @@ void Connection::close_if_lost() {
   if (!is_closed() && !is_disconnected_ && stream_->has_peer_closed()) close();
 }
 
+void Connection::record_unread_input(ExportRequest& request, size_t /*unread_bytes*/) {
+  request.record_unparsed_write(WriteRecord::Kind::kData);
+  request.record_unparsed_write(WriteRecord::Kind::kZeroes);
+}
+
 void Connection::close() {
   if (is_closed()) return;
   if (session_) session_->poll_delivery();
+  // F4: an abort covers the resends of unread commands. Only a shared export outlasts another node's write.
+  if (session_ && !is_disconnected_ && session_->get_export().is_shared() &&
+      stream_->get_unread_bytes() > 0) {
+    check_access();
+    ExportRequest request(*session_);
+    if (aborted_input_bytes_ > 0) request.abort_writes();
+    record_unread_input(request, stream_->get_unread_bytes());
+  }
   stream_.reset();
   state_changes_.notify_all();
   handle_close();

@@ -63,6 +63,8 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   virtual size_t handle_message(ByteSpan bytes) = 0;
   // Called before the requests are cancelled.
   virtual void handle_close() {}
+  // Records the writes that the unread input of a lost connection may contain.
+  virtual void record_unread_input(ExportRequest& request, size_t unread_bytes);
   // A planned restart is about to close the connection, with requests unanswered.
   virtual void handle_drain_timeout() {}
   // Whether a request has started that has no task yet.
@@ -81,6 +83,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   ExportRequest bind_request(uint64_t tag);
   // The client has stated that it ends the connection, so it will resend nothing.
   void mark_disconnected() { is_disconnected_ = true; }
+  bool is_disconnected() const { return is_disconnected_; }
   void start_request(Task<> task) { requests_.spawn(std::move(task)); }
   void complete_handshake() { close_timer_.cancel(); }
   // Reads nothing more, and closes once all replies are sent.

@@ -47,6 +47,18 @@ void Export::handle_attachment_change() {
   }
 }
 
+Status Export::mark_selected_as_default() {
+  if (std::exchange(was_selected_as_default_, true) || !default_name_callbacks_.save_selection) return {};
+  Status status = default_name_callbacks_.save_selection();
+  was_selected_as_default_ = status.is_ok();
+  return status;
+}
+
+void Export::report_lost_nbd_connection() const {
+  if (was_selected_as_default_ && default_name_callbacks_.restrict_name)
+    default_name_callbacks_.restrict_name();
+}
+
 void Export::fail(std::string_view cause) {
   if (!status_.is_ok()) return;
   stop_io(cause);

@@ -22,6 +22,11 @@ class Export {
   // How long a matched record waits for a client that is reconnecting. It is Linux's default ctrl_loss_tmo.
   static constexpr Duration kMatchedRecordTimeout = 600s;
 
+  struct DefaultNameCallbacks {
+    std::function<Status()> save_selection;
+    std::function<void()> restrict_name;
+  };
+
   Export(Environment& environment, std::unique_ptr<Attachment> attachment, uint64_t instance_id,
          std::unique_ptr<WriteRecordStorage> storage = std::make_unique<VolatileWriteRecordStorage>());
 
@@ -38,12 +43,12 @@ class Export {
   const Attachment& get_attachment() const { return *attachment_; }
   // Whether an NBD client has selected the export without naming it.
   bool was_selected_as_default() const { return was_selected_as_default_; }
-  void mark_selected_as_default() {
-    if (!std::exchange(was_selected_as_default_, true) && default_selection_callback_)
-      default_selection_callback_();
-  }
-  void set_default_selection_callback(std::function<void()> callback) {
-    default_selection_callback_ = std::move(callback);
+  // Fails, and marks nothing, if the selection cannot be saved.
+  Status mark_selected_as_default();
+  // For an NBD connection that ended without NBD_CMD_DISC, whose client may reconnect.
+  void report_lost_nbd_connection() const;
+  void set_default_name_callbacks(DefaultNameCallbacks callbacks) {
+    default_name_callbacks_ = std::move(callbacks);
   }
   WriteTable& get_write_table() { return writes_; }
 
@@ -96,7 +101,7 @@ class Export {
   std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
   bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;
-  std::function<void()> default_selection_callback_;
+  DefaultNameCallbacks default_name_callbacks_;
   WriteTable writes_;
   OperationGate gate_;
   IntrusiveList<AutoUnlinkHook> sessions_;

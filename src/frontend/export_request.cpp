@@ -63,11 +63,13 @@ ByteSpan ExportRequest::Write::get_content(uint64_t position, size_t size_bytes)
   return data.empty() ? get_zeros(size_bytes) : data.subspan(position, size_bytes);
 }
 
-ExportRequest::ExportRequest(ExportSession& session, uint64_t tag)
+ExportRequest::ExportRequest(ExportSession& session)
     : session_(session),
       export_(session.get_export()),
-      tag_(tag),
-      access_generation_(export_.attachment_->get_access_generation()) {
+      access_generation_(export_.attachment_->get_access_generation()) {}
+
+ExportRequest::ExportRequest(ExportSession& session, uint64_t tag) : ExportRequest(session) {
+  tag_ = tag;
   session_.record_command(tag);
   arrived_in_resend_window_ = session_.may_be_resending();
 }
@@ -174,6 +176,15 @@ void ExportRequest::record_held_write(Kind kind, const ByteRange& range) {
   const uint8_t abort_flag = access_generation_ ? 0 : WriteRecord::kAborted;
   record_unstarted_write({kind, range}, WriteRecord::kInvisible | WriteRecord::kAnyData | abort_flag);
   session_.held_writes_.splice(session_.held_writes_.end(), writes_);
+}
+
+// No write can be identified as its resend, so the record is matched from the start, and expires.
+void ExportRequest::record_unparsed_write(Kind kind) {
+  const uint8_t abort_flag = access_generation_ ? 0 : WriteRecord::kAborted;
+  record_unstarted_write({kind, WriteRecord::kUnknownRange},
+                         WriteRecord::kInvisible | WriteRecord::kMatched | abort_flag);
+  session_.held_writes_.splice(session_.held_writes_.end(), writes_);
+  export_.retain_matched_records();
 }
 
 Task<Status> ExportRequest::execute_write(Write write) {
@@ -383,6 +394,10 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
     const uint8_t match_flags =
         WriteRecord::kMatched | (record.range == write.range ? 0 : WriteRecord::kMatchedInside);
     if ((record.flags & match_flags) != 0 && !includes_matched) continue;
+    if (record.range == WriteRecord::kUnknownRange) {
+      if (was_aborted(entry)) originals.push_back(entry);
+      continue;
+    }
     if (std::exchange(checksum_range, record.range) != record.range)
       checksum = write.compute_checksum(record.range);
     if (record.checksum == checksum || (record.flags & WriteRecord::kAnyData) != 0)

@@ -14,6 +14,8 @@ class ExportRequest {
 
   // `tag` is the client's identifier for the command. `session` must outlive the request.
   ExportRequest(ExportSession& session, uint64_t tag);
+  // For a command whose tag is unknown. It must get no reply.
+  explicit ExportRequest(ExportSession& session);
   // Precondition: no operation of `other` is running.
   ExportRequest(ExportRequest&& other) = default;
   // Abandons the writes if record_reply() was not called.
@@ -26,6 +28,8 @@ class ExportRequest {
   void record_reply() { session_.record_reply(tag_, writes_); }
   // For a write that this session will not start, so that an abort also covers its resend.
   void record_held_write(WriteRecord::Kind kind, const ByteRange& range);
+  // The same if its range is unknown. After an abort, every write of `kind` in a resend window then fails.
+  void record_unparsed_write(WriteRecord::Kind kind);
 
   // As in Attachment, except that an empty range is allowed. A write that may be a resend, and cannot be
   // applied again, fails with kIoError.
@@ -84,7 +88,7 @@ class ExportRequest {
 
   ExportSession& session_;
   Export& export_;
-  uint64_t tag_;
+  uint64_t tag_ = 0;
   std::optional<uint32_t> access_generation_;
   bool arrived_in_resend_window_ = false;
   WriteTable::EntryList writes_;

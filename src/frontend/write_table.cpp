@@ -140,6 +140,11 @@ WriteTable::Entries WriteTable::find_equal_entries(uint64_t offset_bytes, uint32
 
 WriteTable::Entries WriteTable::find_abandoned_entries(const ByteRange& range) {
   Entries found;
+  if (!range.contains(WriteRecord::kUnknownRange)) {
+    for (auto [position, end] = abandoned_index_.equal_range(0); position != end; ++position) {
+      if (position->range == WriteRecord::kUnknownRange) found.push_back(&*position);
+    }
+  }
   for (auto position = abandoned_index_.lower_bound(range.offset_bytes);
        position != abandoned_index_.end() && position->range.offset_bytes < range.get_end(); ++position) {
     if (range.contains(position->range)) found.push_back(&*position);

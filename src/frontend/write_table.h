@@ -40,6 +40,7 @@ struct WriteRecord {
     kMatched = 64,       // An equal write has arrived, so it applies only to sessions that may be resending.
     kAnyData = 128,      // Its data is unknown, so every checksum matches.
   };
+  static constexpr ByteRange kUnknownRange{};
 
   ByteRange range;
   uint32_t checksum = 0;      // Of the data.
@@ -144,7 +145,7 @@ class WriteTable {
   // Makes a write visible to find_equal_entries() for as long as it has its session.
   void index_content(Entry& entry) { content_index_.insert(entry); }
   Entries find_equal_entries(uint64_t offset_bytes, uint32_t checksum);
-  // Returns the abandoned writes that lie within `range`, by offset.
+  // Returns the abandoned writes that lie within `range` or have kUnknownRange, by offset.
   Entries find_abandoned_entries(const ByteRange& range);
 
  private:

@@ -192,7 +192,8 @@ def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon,
     assert other.pread(4096, 0) == NEW_BLOCK
 
 
-def test_write_in_the_socket_of_a_paused_node_does_not_outlast_a_reservation(cluster, daemon):
+@pytest.mark.parametrize("is_resent", [False, True])
+def test_write_in_the_socket_of_a_paused_node_does_not_outlast_a_reservation(cluster, daemon, is_resent):
     other = cluster.serve(
         "volume", node="other", mode="shared", nvme_tcp="0", nvme_host_nqn=HOST_NQN, json=True
     )
@@ -211,6 +212,8 @@ def test_write_in_the_socket_of_a_paused_node_does_not_outlast_a_reservation(clu
     cookie = start_write(handle, OLD_BLOCK * 1024)
     assert queue.write(0, NEW_BLOCK)[0] == "ok"
     assert queue.execute_command(release, write_exclusive, struct.pack("<Q", 1))[0] == "ok"
+    if is_resent:
+        del handle
     daemon.process.resume()
 
     def has_write_access():
@@ -220,7 +223,10 @@ def test_write_in_the_socket_of_a_paused_node_does_not_outlast_a_reservation(clu
 
     wait_until(has_write_access, "the release of the reservation")
     with pytest.raises(nbd.Error, match="EPERM"):
-        wait_for_reply(handle, cookie)
+        if is_resent:
+            connect_nbd(daemon.get_uri("volume")).pwrite(OLD_BLOCK * 1024, 0)
+        else:
+            wait_for_reply(handle, cookie)
     assert queue.read(0, 4096) == ("ok", NEW_BLOCK)
 
 

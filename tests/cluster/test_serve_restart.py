@@ -62,6 +62,41 @@ def test_empty_name_selects_no_other_volume_after_a_crash_and_a_stop(cluster, so
     connect_nbd(default_uri).pwrite(BLOCK, 0)
 
 
+@pytest.mark.parametrize("sends_disconnect", [False, True])
+def test_empty_name_stays_with_its_volume_after_a_lost_connection(cluster, socket_path, sends_disconnect):
+    for name in ("volume", "other"):
+        cluster.create_volume(name)
+    default_uri = f"nbd+unix:///?socket={socket_path}"
+    server, endpoints = start_server(cluster, socket_path)
+    handle = connect_nbd(default_uri)
+    if sends_disconnect:
+        handle.shutdown()
+    del handle
+    os.kill(server.pid, signal.SIGUSR1)
+    wait_until(lambda: server.stdout_path.read_text().splitlines() == 2 * endpoints, "the planned restart")
+    assert server.terminate() == 0
+    start_server(cluster, socket_path, volume_name="other")
+    if sends_disconnect:
+        connect_nbd(default_uri).pwrite(BLOCK, 0)
+    else:
+        with pytest.raises(nbd.Error):
+            connect_nbd(default_uri)
+
+
+def test_empty_name_is_refused_until_its_selection_is_saved(cluster, socket_path):
+    cluster.create_volume("volume")
+    default_uri = f"nbd+unix:///?socket={socket_path}"
+    _, (uri,) = start_server(cluster, socket_path)
+    state_directory = socket_path.with_name("nbd.sock.state")
+    renamed_directory = state_directory.rename(socket_path.with_name("renamed"))
+    for _ in range(2):
+        with pytest.raises(nbd.Error):
+            connect_nbd(default_uri)
+    connect_nbd(uri).shutdown()
+    renamed_directory.rename(state_directory)
+    connect_nbd(default_uri).pwrite(BLOCK, 0)
+
+
 def test_client_that_outlives_a_stop_does_not_reach_a_new_volume_of_the_same_name(cluster, socket_path):
     cluster.create_volume("volume")
     for _ in range(2):

@@ -44,6 +44,7 @@ class SimulatedStream final : public Stream {
     queued_.append(bytes);
     process_.schedule_when_idle(flush_callback_);
   }
+  size_t get_unread_bytes() const override { return unconsumed_.size(); }
   size_t get_queued_bytes() const override { return queued_.size(); }
   void set_receiving(bool is_receiving) override {
     if (std::exchange(is_receiving_, is_receiving) != is_receiving && is_receiving) present_again();

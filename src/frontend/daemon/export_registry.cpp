@@ -126,8 +126,12 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
   }
   entry.exported = std::make_shared<Export>(environment_, std::move(*attachment), entry.record.instance_id(),
                                             std::move(*storage));
-  if (entry.record.was_selected_as_default()) entry.exported->mark_selected_as_default();
-  entry.exported->set_default_selection_callback([this] { std::ignore = save_state_(); });
+  if (entry.record.was_selected_as_default()) std::ignore = entry.exported->mark_selected_as_default();
+  // The restriction needs no save: after a crash, resume_export() derives it from the saved selection.
+  const auto restrict_name = [this, record = entry.record] {
+    nbd_names_.restrict_name(NbdNames::kDefaultName, record, NbdNames::Successor::kSameVolume);
+  };
+  entry.exported->set_default_name_callbacks({save_state_, restrict_name});
   if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
       contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
     entry.record.set_nbd_export_name(nbd_names_.select_name(entry.record));
@@ -247,7 +251,7 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   } else if (has_clients) {
     constexpr auto kSuccessor = NbdNames::Successor::kSameVolume;
     if (has_volume_name) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
-    // The first of these facts is lost if its save failed. This restriction makes a stopping daemon leave its
+    // Release 1.0.0 did not save the first of these facts. This restriction makes a stopping daemon leave its
     // socket file.
     if (exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {
       nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);

@@ -112,6 +112,18 @@ void NbdConnection::handle_drain_timeout() {
   }
 }
 
+void NbdConnection::handle_close() {
+  if (export_ != nullptr && !is_disconnected()) export_->report_lost_nbd_connection();
+}
+
+void NbdConnection::record_unread_input(ExportRequest& request, size_t unread_bytes) {
+  if (incomplete_write_ && unread_bytes <= sizeof(nbd::Request) + incomplete_write_->size_bytes) {
+    request.record_held_write(WriteRecord::Kind::kData, *incomplete_write_);
+  } else {
+    Connection::record_unread_input(request, unread_bytes);
+  }
+}
+
 size_t NbdConnection::reject_peer(std::string_view reason) {
   spdlog::warn("closing an NBD connection: {}", reason);
   close_after_replies();
@@ -170,7 +182,10 @@ void NbdConnection::handle_export_name(std::string_view name) {
 // other.
 Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::string_view name,
                                     uint32_t option) {
-  if (name.empty()) exported->mark_selected_as_default();
+  if (const Status status = name.empty() ? exported->mark_selected_as_default() : Status(); !status.is_ok()) {
+    reject_peer(fmt::format("cannot save the selection of the empty export name: {}", status));
+    co_return;
+  }
   complete_handshake();
   is_selecting_export_ = true;
   co_await get_owner().wait_for_closed_connections(*exported);
@@ -257,7 +272,11 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
     skipped_payload_bytes_ = payload_bytes;
     return sizeof(request);
   }
-  if (bytes.size() < sizeof(request) + payload_bytes) return 0;
+  if (bytes.size() < sizeof(request) + payload_bytes) {
+    incomplete_write_ = ByteRange{request.offset_bytes, payload_bytes};
+    return 0;
+  }
+  incomplete_write_.reset();
   if (!is_valid_request(request)) {
     send_reply(request, nbd::kInvalid);
   } else if (requires_allocation(request) && (request.flags & nbd::kFlagFastZero) != 0) {

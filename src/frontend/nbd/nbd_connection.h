@@ -21,6 +21,8 @@ class NbdConnection final : public Connection {
  private:
   size_t handle_message(ByteSpan bytes) override;
   void handle_drain_timeout() override;
+  void handle_close() override;
+  void record_unread_input(ExportRequest& request, size_t unread_bytes) override;
   bool has_partial_request() const override { return skipped_payload_bytes_ > 0; }
   bool save_state(pb::ConnectionState& state) const override;
   size_t reject_peer(std::string_view reason);
@@ -43,7 +45,8 @@ class NbdConnection final : public Connection {
   std::shared_ptr<Export> export_;
   bool is_selecting_export_ = false;
   bool has_written_ = false;
-  size_t skipped_payload_bytes_ = 0;  // What remains of an oversized write.
+  std::optional<ByteRange> incomplete_write_;  // Its header starts the unread input.
+  size_t skipped_payload_bytes_ = 0;           // What remains of an oversized write.
   nbd::Request oversized_request_{};
 };
 

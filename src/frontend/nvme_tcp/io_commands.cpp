@@ -142,6 +142,8 @@ bool is_data_modifying(const Command& command) {
 void record_held_command(ExportRequest& request, const Command& command, ByteSpan data) {
   if (!is_data_modifying(command) || command.get_fusion() != kNotFused)
     return;  // Linux resends no fused pair.
+  if (command.opcode == kDatasetManagement && data.size() < command.sgl_size_bytes)
+    return request.record_unparsed_write(WriteRecord::Kind::kZeroes);
   std::vector<ByteRange> ranges{{get_offset_bytes(command), get_size_bytes(command)}};
   if (command.opcode == kDatasetManagement)
     ranges = parse_deallocated_ranges(command, data).value_or(std::vector<ByteRange>());

@@ -257,8 +257,7 @@ void SocketStream::report_close(const Status& status) {
   write_poll_.cancel();
   end_hold();
   flush_call_.unlink();
-  input_ = Buffer();
-  output_ = Buffer();
+  output_ = Buffer();  // input_ stays, because on_close() may call get_unread_bytes().
   sent_bytes_ = 0;
   handler_->on_close(status);
 }

@@ -69,6 +69,31 @@ TEST_F(NbdTest, NoHoleWritesZerosAsDataAndIsNeverFast) {
   EXPECT_EQ(volume->started_write_count, 3);
 }
 
+TEST_F(NbdTest, AbortCoversTheResendOfAnIncompleteWrite) {
+  enum class Abort : uint8_t { kNever, kBeforeClose, kAfterClose };
+  Buffer message(get_object_bytes(
+      nbd::Request{.command = nbd::kWrite, .offset_bytes = kBlockSize, .size_bytes = kBlockSize}));
+  message.append(block);
+  for (const size_t sent_bytes : {sizeof(nbd::Request) - 1, message.size() - 1}) {
+    for (const Abort abort_time : {Abort::kNever, Abort::kBeforeClose, Abort::kAfterClose}) {
+      replace_export(pb::ATTACHMENT_MODE_SHARED);
+      auto client = connect();
+      client->send_bytes(ByteSpan(message).first(sent_bytes));
+      simulation.run_for(1s);
+      if (abort_time == Abort::kBeforeClose) ++volume->access_generation;
+      client->close();
+      simulation.run_for(1s);
+      if (abort_time == Abort::kAfterClose) ++volume->access_generation;
+      client = connect();
+      const bool is_aborted = abort_time != Abort::kNever;
+      EXPECT_EQ(run(client->write(kBlockSize, block)), is_aborted ? nbd::kNotPermitted : nbd::kSuccess);
+      EXPECT_EQ(is_volume_zero(), is_aborted);
+      if (sent_bytes < sizeof(nbd::Request)) simulation.run_for(Export::kMatchedRecordTimeout);
+      EXPECT_EQ(run(client->write(0, block)), nbd::kSuccess);
+    }
+  }
+}
+
 TEST_F(NbdTest, WrongMagicClosesOnlyThatConnection) {
   const auto other = connect();
   EXPECT_EQ(run(connect()->execute_request({.magic = 0})), kConnectionLost);

@@ -453,6 +453,32 @@ TEST_F(NvmeTest, AbortCoversTheResendOfACommandThatNeverStarted) {
   }
 }
 
+TEST_F(NvmeTest, AbortCoversTheResendOfADeallocationWithoutItsRanges) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  const nvme::Command command{
+      .opcode = nvme::kDatasetManagement, .namespace_id = nvme::kNamespaceId, .dword11 = 4};
+  const std::array<uint32_t, 4> range{0, kBlockSize / kSectorSize, kBlockSize / kSectorSize, 0};
+  {
+    NvmeConnectOptions options = make_options();
+    options.max_capsule_data_bytes = 0;
+    const Host lost_host = connect(options);
+    lost_host.io->ignore_transfer_requests();
+    const auto send_command = [&]() -> Task<> {
+      co_await lost_host.io->execute_command(command, get_object_bytes(range));
+    };
+    TaskScope commands(process);
+    commands.spawn(send_command());
+    simulation.run_for(1s);
+  }
+  simulation.run_for(1s);
+  ++volume->access_generation;
+  const Host host = connect();
+  EXPECT_EQ(run(host.io->write(kBlockSize, block)), nvme::kSuccess);
+  EXPECT_EQ(run(host.io->execute_command(command, get_object_bytes(range))).status,
+            nvme::kReservationConflict);
+  EXPECT_TRUE(contains_bytes(kBlockSize, block));
+}
+
 TEST_F(NvmeTest, FlushConflictsWithAReservationThatExcludesWrites) {
   const Host host = connect();
   const nvme::Command flush{.opcode = nvme::kFlush, .namespace_id = nvme::kNamespaceId};
