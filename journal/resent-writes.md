@@ -184,4 +184,6 @@ later replaced an acknowledged discard. It also needs no write access, so a stal
 | A compare-and-write of each block (chosen) | Its lock grant stops the failed write (T6), and needs write access. |
 
 A compare-and-write of zeros over an unallocated block writes nothing, or a repeated discard would allocate its range. The cost is a lock for each
-block, 256 at a time, and one operation of the IOPS limit. A very large repeated discard reaches its timeout sooner; that size was not measured.
+block, 256 at a time, and one operation of the IOPS limit. On a loaded machine, a repeated discard of a shared volume took 0.36 s for 64 MiB, 1.25 s for 256 MiB
+and 9.0 s for 2 GiB, against a timeout of 9.75 s, and all other IO of the export waited. Above 32 MiB it therefore no longer runs alone, and only its
+steps have timeouts: 4 GiB failed before, and now takes 13 s. It is no faster: that needs a lock request for a range of blocks.

@@ -110,6 +110,7 @@ Task<Status> ExportRequest::limit_duration(Task<Status> task) {
   for (Duration elapsed{}; !scope.is_empty();) {
     if (elapsed >= OperationGate::kRequestTimeout) co_return ErrorCode::kTimeout;
     co_await completion.wait(environment.get_time() + kTimeoutTick);
+    if (large_comparison_count_ > 0) continue;
     const pb::VolumeRecord& volume = export_.get_volume();
     if (volume.iops_limit() == 0 && volume.bytes_per_second_limit() == 0) elapsed += kTimeoutTick;
   }
@@ -296,8 +297,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
       }
     }
   } else if (is_compared) {
-    status = co_await compare_content(write);
-    if (status.is_ok()) status = co_await rewrite_equal_content(write);
+    status = co_await confirm_equal_content(write, operation);
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
@@ -368,6 +368,20 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write) {
     co_await tasks.wait_for_all();
   }
   co_return first_error;
+}
+
+// Gigabytes take longer than kRequestTimeout without any stall. No step changes data, so other IO continues
+// beside such a range, and only the timeout of each step applies.
+Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation& operation) {
+  const bool is_large = write.range.size_bytes > kMaxIoSizeBytes;
+  if (is_large) {
+    operation.leave_gate();
+    ++large_comparison_count_;
+  }
+  Status status = co_await compare_content(write);
+  if (status.is_ok()) status = co_await rewrite_equal_content(write);
+  if (is_large) --large_comparison_count_;
+  co_return status;
 }
 
 // A resend on one NBD connection can be read before the end of the connection that has its original.
@@ -504,7 +518,8 @@ void ExportRequest::record_write_end(Entry& entry, const Operation& operation, c
   export_.gate_.report_status(status);
   if (status.get_code() == ErrorCode::kReservationConflict)
     export_.writes_.get_record(entry).flags |= WriteRecord::kAborted;
-  if (!status.is_ok()) return;
+  // An operation that has left the gate has changed no data.
+  if (!status.is_ok() || !operation.is_linked()) return;
   for (Entry* other : find_overlapping_writes(entry.range)) {
     if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;
     // Equal data sets no kOverwritten, so later writes must still find that record.

@@ -71,6 +71,7 @@ class ExportRequest {
   Task<Status> write_zero_chunks(ByteRange range);
   Task<Status> compare_content(const Write& write);
   Task<Status> rewrite_equal_content(const Write& write);
+  Task<Status> confirm_equal_content(const Write& write, OperationGate::Operation& operation);
 
   void close_lost_sessions(const Write& write) const;
   WriteTable::Entries find_originals(const Write& write) const;
@@ -91,6 +92,7 @@ class ExportRequest {
   uint64_t tag_ = 0;
   std::optional<uint32_t> access_generation_;
   bool arrived_in_resend_window_ = false;
+  size_t large_comparison_count_ = 0;  // Those in progress. They suspend limit_duration().
   WriteTable::EntryList writes_;
 };
 

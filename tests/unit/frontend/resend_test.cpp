@@ -422,6 +422,29 @@ TEST_F(ResendTest, EqualWriteFailsIfAccessEndsDuringItsComparison) {
   EXPECT_EQ(result, ErrorCode::kReservationConflict);
 }
 
+TEST_F(ResendTest, LargeRepeatedDiscardNeitherTimesOutNorStallsOtherWrites) {
+  constexpr uint64_t kSizeBytes = kMaxIoSizeBytes + kBlockSize;
+  const auto discard_range = [](ExportRequest& request) { return request.write_zeroes(0, kSizeBytes); };
+  for (const bool is_overlapping : {false, true}) {
+    replace_export(pb::ATTACHMENT_MODE_SHARED);
+    volume->resize(kSizeBytes + kBlockSize);
+    reconnect();
+    run(execute_request(*first, discard_range));
+    reconnect();
+    volume->latency = 500ms;
+    std::optional<ErrorCode> result;
+    TaskScope resend(process);
+    resend.spawn(store_value(execute_request(*first, discard_range), result));
+    const uint64_t offset_bytes = is_overlapping ? 0 : kSizeBytes;
+    simulation.run_for(1s);
+    EXPECT_EQ(write_bytes(*second, new_block, offset_bytes), ErrorCode::kOk);
+    EXPECT_FALSE(result.has_value());
+    run(resend.wait_for_all());
+    EXPECT_EQ(result, is_overlapping ? ErrorCode::kIoError : ErrorCode::kOk);
+    EXPECT_TRUE(contains_bytes(offset_bytes, new_block));
+  }
+}
+
 TEST_F(ResendTest, UnalignedEqualWriteRewritesEachOfItsBlocks) {
   replace_export(pb::ATTACHMENT_MODE_SHARED);
   reconnect();
