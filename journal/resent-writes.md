@@ -152,6 +152,8 @@ A request whose range the daemon had not parsed left none, and its resend replac
 with an incomplete payload now leaves such a record too. Other unread input, and a Dataset Management command without its ranges, leave a record
 without a range. It matches every write, so it applies only after an abort, only in resend windows, and expires like a matched record.
 Leaving one for every lost connection would also cover commands that never arrived, but would fail the first writes of every node that returns from a fence.
+The next export inherits these records only after an abort. At first it always did, and failed new writes of other data
+(seed 4819 at 1f94aef, with only front-end faults). So a reservation between two exports does not cover a request that the first never parsed.
 
 A write that an ending export refused had no record either. Its error was lost, and its resend reached the next export after another node's
 reservation. It now has the record of a cancelled write.

@@ -463,11 +463,9 @@ TEST_F(NvmeTest, AbortCoversTheResendOfADeallocationWithoutItsRanges) {
     options.max_capsule_data_bytes = 0;
     const Host lost_host = connect(options);
     lost_host.io->ignore_transfer_requests();
-    const auto send_command = [&]() -> Task<> {
-      co_await lost_host.io->execute_command(command, get_object_bytes(range));
-    };
+    std::optional<NvmeResponse> response;
     TaskScope commands(process);
-    commands.spawn(send_command());
+    commands.spawn(store_value(lost_host.io->execute_command(command, get_object_bytes(range)), response));
     simulation.run_for(1s);
   }
   simulation.run_for(1s);

@@ -185,6 +185,20 @@ TEST_F(ResendTest, UnstartedWriteDoesNotOutlastAnAttachmentBetweenTwoExports) {
   }
 }
 
+TEST_F(ResendTest, NextExportInheritsAWriteOfUnknownDataOnlyAfterAnAbort) {
+  for (const bool is_aborted : {false, true}) {
+    replace_export(pb::ATTACHMENT_MODE_SHARED);
+    reconnect();
+    ExportRequest(first->session).record_held_write(WriteRecord::Kind::kData, {0, kBlockSize});
+    reconnect();
+    if (is_aborted) ++volume->access_generation;
+    exports["volume"]->record_other_attachments();
+    crash_daemon();
+    exports["volume"]->get_write_table().inherit_entries(2);
+    EXPECT_EQ(write_bytes(*first, old_block), is_aborted ? ErrorCode::kReservationConflict : ErrorCode::kOk);
+  }
+}
+
 TEST_F(ResendTest, ExportWithoutNbdNamePassesOnOnlyInheritedRecords) {
   for (const bool is_inherited : {false, true}) {
     replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
