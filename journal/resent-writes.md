@@ -146,8 +146,14 @@ now also get an error if it restores the data of a resent write within a window.
 ## Commands that never started
 
 An NVMe command that a drain had deferred, or that waited for its data, left no record. After a lost connection its resend survived a Preempt and Abort.
-It now leaves a record of its range that matches any data, and that only an abort makes fail. A request whose range the daemon has not
-parsed leaves none: one that is still in the socket, an NBD write with an incomplete payload, or a Dataset Management command without its ranges.
+It now leaves a record of its range that matches any data, and that only an abort makes fail.
+
+A request whose range the daemon had not parsed left none, and its resend replaced another node's write after an abort. On a shared export, an NBD write
+with an incomplete payload now leaves such a record too. Other unread input, and a Dataset Management command without its ranges, leave a record
+without a range. It matches every write, so it applies only after an abort, only in resend windows, and expires like a matched record.
+Leaving one for every lost connection would also cover commands that never arrived, but would fail the first writes of every node that returns from a fence.
+The next export inherits these records only after an abort. At first it always did, and failed new writes of other data
+(seed 4819 at 1f94aef, with only front-end faults). So a reservation between two exports does not cover a request that the first never parsed.
 
 A write that an ending export refused had no record either. Its error was lost, and its resend reached the next export after another node's
 reservation. It now has the record of a cancelled write.
@@ -180,4 +186,6 @@ later replaced an acknowledged discard. It also needs no write access, so a stal
 | A compare-and-write of each block (chosen) | Its lock grant stops the failed write (T6), and needs write access. |
 
 A compare-and-write of zeros over an unallocated block writes nothing, or a repeated discard would allocate its range. The cost is a lock for each
-block, 256 at a time, and one operation of the IOPS limit. A very large repeated discard reaches its timeout sooner; that size was not measured.
+block, 256 at a time, and one operation of the IOPS limit. On a loaded machine, a repeated discard of a shared volume took 0.36 s for 64 MiB, 1.25 s for 256 MiB
+and 9.0 s for 2 GiB, against a timeout of 9.75 s, and all other IO of the export waited. Above 32 MiB it therefore no longer runs alone, and only its
+steps have timeouts: 4 GiB failed before, and now takes 13 s. It is no faster: that needs a lock request for a range of blocks.

@@ -29,6 +29,7 @@ class Attachment {
 
   virtual AttachmentId get_id() const = 0;
   virtual pb::AttachmentMode get_mode() const = 0;
+  // It may lack the registrants, and the attachments of other nodes.
   virtual const pb::VolumeState& get_volume_state() const = 0;
   virtual bool is_fenced() const = 0;
   // Called after a resize, a reservation change or the fence. It must not destroy the attachment.
@@ -50,6 +51,12 @@ class Attachment {
   // Atomic, within one block. Fails with kMiscompare, and writes nothing, if the bytes differ from
   // `expected`.
   virtual Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) = 0;
+  // The same, but a miscompare stores the compared bytes in `current`, which is empty or as large as `data`.
+  // It may overlap `expected`.
+  virtual Task<Status> compare_and_exchange(uint64_t /*offset_bytes*/, ByteSpan /*expected*/,
+                                            ByteSpan /*data*/, MutableByteSpan /*current*/) {
+    co_return Status(ErrorCode::kInvalidArgument, "this attachment has no compare-and-exchange");
+  }
   // Completed writes are already durable, so this only reports a fence that this node knows of.
   virtual Task<Status> flush() = 0;
   // Fails with kFenced if a fence was reported to anyone before this call. Takes one round trip.

@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "base/version.h"
 #include "client/attach_call.h"
+#include "client/slow_replica_reporter.h"
 #include "client/volume_attachment.h"
 #include "protocol/manager_connection.h"
 #include "protocol/names.h"
+#include "protocol/slowness.h"
 
 namespace twinblock {
 namespace {
@@ -38,6 +41,13 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) override {
     return detach(attachment_id, volume_id, kMaxManagerCallTimeout);
   }
+  Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) override;
+  Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) override {
+    manager_message_count_ += 2;
+    return manager_.call_admin(std::move(request), environment_.get_time() + timeout);
+  }
+  const IoMetrics& get_read_metrics() const override { return read_metrics_; }
+  const IoMetrics& get_write_metrics() const override { return write_metrics_; }
   ClientStatistics get_statistics() const override {
     return {manager_message_count_, connections_.get_attempt_counts()};
   }
@@ -51,6 +61,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
 
   PauseClock& get_clock() override { return clock_; }
   GroupDirectory& get_groups() override { return groups_; }
+  const TimePoint& get_busy_time() const override { return connections_.get_busy_time(); }
   IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
   Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) override;
   Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) override;
@@ -61,6 +72,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
 
   void on_leader_connected() override;
   void on_leader_message(pb::ControlMessage& message) override;
+  void fill_report(pb::PeerReport& report) override;
 
   Task<Result<std::unique_ptr<VolumeAttachment>>> create_attachment(const AttachOptions& options);
   void send_to_manager(const pb::ControlMessage& message);
@@ -68,6 +80,8 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void apply_delta(const pb::TopologyDelta& delta);
   void run_tick();
   void report_unreachable_targets();
+  void report_activity();
+  void report_slow_replicas();
   void handle_pause(Duration gap);
   Task<> release_attachment(AttachmentId attachment_id, VolumeId volume_id);
 
@@ -80,6 +94,8 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   IntrusiveList<DeltaLog> delta_logs_;
   std::vector<std::string> reported_targets_;
   TimePoint next_report_time_;
+  TimePoint load_report_time_ = environment_.get_time();
+  SlowReplicaReporter slow_replicas_;
   uint64_t tick_count_ = 0;
   uint64_t session_count_ = 0;
   uint64_t manager_message_count_ = 0;
@@ -94,6 +110,7 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   request.set_volume_name(options.volume_name);
   request.set_mode(options.mode);
   request.set_preempt(options.preempt);
+  request.set_expected_attachment_id(to_integer(options.expected_attachment_id));
   request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
   if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
 
@@ -130,6 +147,14 @@ Task<Result<pb::ControlMessage>> Node::call_manager(pb::ControlMessage request, 
   return manager_.call(std::move(request), environment_.get_time() + timeout);
 }
 
+Task<Result<pb::AttachmentList>> Node::list_attachments(pb::AttachmentQuery query, Duration timeout) {
+  pb::ControlMessage message;
+  *message.mutable_attachment_query() = std::move(query);
+  auto reply = co_await call_manager(std::move(message), timeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  co_return std::move(*reply->mutable_attachment_list());
+}
+
 void Node::send_to_manager(const pb::ControlMessage& message) {
   if (!manager_.is_connected()) return;
   ++manager_message_count_;
@@ -156,12 +181,15 @@ void Node::register_node() {
   pb::ControlMessage message;
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name_);
+  message.mutable_peer_report()->set_version(get_version());
+  *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
     if (attachment->is_fenced()) continue;
     pb::HeldAttachment& held = *registration.add_attachments();
     held.set_attachment_id(to_integer(id));
     held.set_volume_id(to_integer(attachment->get_volume_id()));
     held.set_state_version(attachment->get_volume_state().state_version());
+    held.set_is_idle(attachment->is_idle());
   }
   for (const MirrorGroup* group : groups_.list_groups()) {
     pb::GroupEpoch& known = *registration.add_groups();
@@ -177,10 +205,14 @@ void Node::on_leader_message(pb::ControlMessage& message) {
   const std::shared_ptr<const pb::TopologyDelta> delta(message.release_topology_delta());
   for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);
   apply_delta(*delta);
-  if (delta->has_revocations()) {
-    const auto& serials = delta->revocations().certificate_serials();
-    connections_.set_revoked_serials({serials.begin(), serials.end()});
-  }
+  if (delta->has_revocations()) connections_.update_revoked_serials(delta->revocations());
+}
+
+void Node::fill_report(pb::PeerReport& report) {
+  for (const auto& [id, attachment] : attachments_) attachment->add_load_to_report(report);
+  const TimePoint now = environment_.get_time();
+  const Duration interval = now - std::exchange(load_report_time_, now);
+  if (!report.volume_loads().empty()) report.set_interval_ms(interval / 1ms);
 }
 
 void Node::apply_delta(const pb::TopologyDelta& delta) {
@@ -195,14 +227,20 @@ void Node::apply_delta(const pb::TopologyDelta& delta) {
         attachment->update_state(state);
     }
   }
+  for (const pb::LimitShare& share : delta.limit_shares()) {
+    const auto entry = attachments_.find(AttachmentId{share.attachment_id()});
+    if (entry != attachments_.end()) entry->second->set_limit_share_count(share.share_count());
+  }
   for (const pb::GroupRecord& group : delta.groups()) groups_.update_group(group);
 }
 
 void Node::run_tick() {
   connections_.run_tick();
   report_unreachable_targets();
+  report_activity();
+  if (++tick_count_ % (kLatencyWindow / PauseClock::kTickInterval) == 0) report_slow_replicas();
   if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
-  uint64_t phase = ++tick_count_;  // Spreads the attachments over the ticks.
+  uint64_t phase = tick_count_;  // Spreads the attachments over the ticks.
   for (const auto& [id, attachment] : attachments_) {
     if (++phase % kTicksPerKeepalive == 0 && !attachment->is_fenced()) attachment->send_keepalive();
   }
@@ -217,7 +255,29 @@ void Node::report_unreachable_targets() {
   next_report_time_ = now + kReportInterval;
   pb::ControlMessage message;
   message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
+  connections_.add_link_failures(*message.mutable_peer_report());
   send_to_manager(message);
+}
+
+void Node::report_activity() {
+  pb::ControlMessage message;
+  const TimePoint now = environment_.get_time();
+  for (const auto& [id, attachment] : attachments_) {
+    attachment->run_load_tick(now);
+    if (!attachment->update_activity(now)) continue;
+    pb::AttachmentActivity& activity = *message.mutable_activity_report()->add_attachments();
+    activity.set_attachment_id(to_integer(id));
+    activity.set_is_idle(attachment->is_idle());
+  }
+  // A manager of release 1.0.0 would close the connection.
+  if (message.has_activity_report() && manager_.get_leader_protocol_version() > kControlProtocolVersion)
+    send_to_manager(message);
+}
+
+void Node::report_slow_replicas() {
+  pb::ControlMessage message;
+  slow_replicas_.add_slow_replicas(groups_, environment_.get_time(), *message.mutable_node_report());
+  if (message.node_report().slow_replicas_size() > 0) send_to_manager(message);
 }
 
 void Node::handle_pause(Duration gap) {
@@ -235,7 +295,9 @@ void Node::handle_pause(Duration gap) {
 Task<> Node::release_attachment(AttachmentId attachment_id, VolumeId volume_id) {
   co_await sleep_for(environment_, 0s);  // A pause is noticed in the middle of other work.
   for (;;) {
-    const ErrorCode code = (co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout)).get_code();
+    const Status status = co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout);
+    const ErrorCode code = status.get_code();
+    if (!status.is_ok()) spdlog::warn("cannot release attachment {}: {}", to_integer(attachment_id), status);
     if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable) co_return;
     co_await sleep_for(environment_, kReleaseRetryDelay);
   }

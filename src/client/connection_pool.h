@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "client/target_connection.h"
+#include "protocol/peer_report.pb.h"
+#include "protocol/topology.pb.h"
 
 namespace twinblock {
 
@@ -32,14 +34,19 @@ class ConnectionPool {
     dead_connection_callback_ = std::move(callback);
   }
   // Closes and refuses the connections to targets with these certificates.
-  void set_revoked_serials(std::set<uint64_t> certificate_serials);
+  void update_revoked_serials(const pb::CredentialRevocations& revocations);
 
   // Targets that have left requests unanswered for over a second. Sorted and distinct.
   std::vector<std::string> list_unreachable_targets() const;
+  // Adds the error of each connection to those targets.
+  void add_link_failures(pb::PeerReport& report) const;
   size_t get_connection_count() const { return connections_.size(); }
   const std::map<std::string, uint64_t>& get_attempt_counts() const { return attempt_counts_; }
+  // T8: when a target last sent a busy notice.
+  const TimePoint& get_busy_time() const { return busy_time_; }
 
   // For TargetConnection.
+  void record_busy_notice() { busy_time_ = environment_.get_time(); }
   Environment& get_environment() const { return environment_; }
   Task<Result<std::unique_ptr<Stream>>> connect(const std::string& target_name, const std::string& address,
                                                 TimePoint deadline);
@@ -64,6 +71,7 @@ class ConnectionPool {
   TaggedList<TargetConnection, BusyConnectionTag> busy_connections_;
   TaggedList<TargetConnection, SettlingConnectionTag> settling_connections_;
   bool needs_expiry_checks_ = false;
+  TimePoint busy_time_ = TimePoint::min();
   uint64_t tick_count_ = 0;
   uint64_t next_redial_tick_ = 0;
   uint64_t mass_redial_end_tick_ = 0;

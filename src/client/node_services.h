@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/latency_histogram.h"
+#include "client/io_metrics.h"
 #include "client/mirror_group.h"
 #include "protocol/control.pb.h"
 
@@ -10,13 +10,6 @@ class VolumeAttachment;
 
 constexpr Duration kMaxManagerCallTimeout = 30s;
 
-struct IoMetrics {
-  LatencyHistogram latency;
-  uint64_t transferred_bytes = 0;
-  uint64_t error_count = 0;
-  TimePoint last_small_io_time = TimePoint::min();  // Of its completion.
-};
-
 // What a ClientNode provides to its attachments.
 class NodeServices {
  public:
@@ -25,6 +18,8 @@ class NodeServices {
   virtual PauseClock& get_clock() = 0;
   virtual GroupDirectory& get_groups() = 0;
   virtual IoMetrics& get_io_metrics(bool is_write) = 0;
+  // See ConnectionPool::get_busy_time().
+  virtual const TimePoint& get_busy_time() const = 0;
   virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;
   // Returns once the fence of F1 is complete.
   virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) = 0;

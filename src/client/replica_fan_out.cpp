@@ -34,6 +34,7 @@ ReplicaFanOut::ReplicaFanOut(const EpochContext& context, const BlockRange& rang
   // Observing the time also lets a shared attachment fence itself before it sends after a pause (F2).
   const TimePoint now = context.io.get_clock().observe_time();
   poll_time_ = now + kStallCheckInterval;
+  send_time_ = now;
   if (const Status& fence_status = get_requester().fence_status; !fence_status.is_ok()) {
     status_ = fence_status;
   } else if (context.io.has_expired(now)) {
@@ -63,6 +64,7 @@ void ReplicaFanOut::send(ReplicaMask mask, Opcode opcode, ReadMode read_mode) {
   if (status_.is_ok() && !get_requester().fence_status.is_ok()) status_ = get_requester().fence_status;
   if (status_.is_ok() && !context_.is_current()) status_ = ErrorCode::kStaleEpoch;
   if (!status_.is_ok()) return;
+  if (first_reply_time_) send_time_.reset();
   for (ReplicaMask rest = mask; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
     ReplicaCall& call = calls_[index].emplace(*this, index);
@@ -92,15 +94,19 @@ void ReplicaFanOut::send_write(Opcode opcode) {
 }
 
 // A write that only a full replica refuses would be repaired into that replica's reserve. So such a replica
-// is asked first, and the others only once it has accepted.
+// is asked first, and the others only once it has accepted. Among several, a syncing one comes first, because
+// only there does an overwrite need space.
 void ReplicaFanOut::send_deferred_writes() {
   ReplicaMask mask = deferred_mask_;
-  TimePoint latest_time = context_.io.get_clock().get_next_tick_time() - kNoSpaceWindow;
+  const TimePoint window_start = context_.io.get_clock().get_next_tick_time() - kNoSpaceWindow;
+  std::pair best_rank(false, window_start);
   for (ReplicaMask rest = deferred_mask_; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
     const TimePoint no_space_time = context_.group.get_replica(index).connection->get_no_space_time();
-    if (no_space_time <= latest_time) continue;
-    latest_time = no_space_time;
+    if (no_space_time <= window_start) continue;
+    const std::pair rank(!has_replica(context_.members.in_sync, index), no_space_time);
+    if (rank <= best_rank) continue;
+    best_rank = rank;
     mask = to_mask(index);
   }
   deferred_mask_ &= ~mask;
@@ -115,11 +121,13 @@ void ReplicaFanOut::wait_for_next_epoch() {
 void ReplicaFanOut::handle_reply(ReplicaCall& call, const DataReply& reply) {
   call.reply = reply.header;
   if (reply.header.code != ErrorCode::kOk) [[unlikely]] {
+    send_time_.reset();
     return handle_rejection(call, reply);
   }
   MirrorGroup::Replica& replica = context_.group.get_replica(call.replica_index);
   replica.grant_count = std::max(replica.grant_count, reply.header.grant_count);
   if (is_waiting_for_epoch_) return delay_call(call, {});
+  if (send_time_) measure_reply(call);
   if (views_ != nullptr || !runs_.empty())
     replica.history.commit_sequence = std::max(replica.history.commit_sequence, reply.header.commit_sequence);
   if (views_ != nullptr) {
@@ -131,6 +139,39 @@ void ReplicaFanOut::handle_reply(ReplicaCall& call, const DataReply& reply) {
   complete_call(call);
 }
 
+// The lock owner may hold a token or lock round for other nodes, and a data read has no counterpart.
+std::optional<LagKind> ReplicaFanOut::get_lag_kind(const ReplicaCall& call) {
+  if (call.opcode == Opcode::kWrite || call.opcode == Opcode::kLockedWrite) return LagKind::kWrite;
+  if (call.opcode == Opcode::kRead && call.read_mode == ReadMode::kUnsettled) return LagKind::kProbe;
+  return std::nullopt;
+}
+
+void ReplicaFanOut::measure_reply(const ReplicaCall& call) {
+  const TimePoint now = context_.io.get_environment().get_time();
+  if (!first_reply_time_) first_reply_time_ = now;
+  record_lag(call, now);
+  if (call.opcode == Opcode::kRead && call.read_mode == ReadMode::kData && call.reply.data_size_bytes > 0 &&
+      header_.range.block_count < kMinLargeReadBlockCount)
+    record_read(call.replica_index, now);
+}
+
+void ReplicaFanOut::record_lag(const ReplicaCall& call, TimePoint now) {
+  if (const std::optional<LagKind> kind = get_lag_kind(call)) {
+    context_.group.get_replica(call.replica_index)
+        .lag[to_integer(*kind)]
+        .add({now - *send_time_, *first_reply_time_ - *send_time_, 1});
+  }
+}
+
+void ReplicaFanOut::record_read(int replica_index, TimePoint now) {
+  Duration mirror_latency = now - *send_time_;
+  for (ReplicaMask rest = context_.members.in_sync & ~to_mask(replica_index); rest != 0; rest &= rest - 1) {
+    mirror_latency =
+        std::min(mirror_latency, context_.group.get_replica(std::countr_zero(rest)).reads.get_latency());
+  }
+  context_.group.get_replica(replica_index).reads.record_read(*send_time_, now, mirror_latency);
+}
+
 void ReplicaFanOut::handle_rejection(ReplicaCall& call, const DataReply& reply) {
   MirrorGroup::Replica& replica = context_.group.get_replica(call.replica_index);
   switch (reply.header.code) {
@@ -140,6 +181,7 @@ void ReplicaFanOut::handle_rejection(ReplicaCall& call, const DataReply& reply) 
       return replica.connection->submit(call);
     case ErrorCode::kLockBusy:
     case ErrorCode::kLockNotHeld:
+      if (call.opcode == Opcode::kProbe) last_refusal_ = decode_rejection(reply, *replica.connection);
       refused_mask_ |= to_mask(call.replica_index);
       return complete_call(call);
     case ErrorCode::kStaleEpoch:
@@ -285,6 +327,9 @@ void ReplicaFanOut::run() {
     return std::exchange(handle_, nullptr).resume();
   }
   const TimePoint now = context_.io.get_environment().get_time();
+  // A reply that takes seconds would otherwise leave most windows without a sample.
+  for (ReplicaMask rest = pending_mask_; rest != 0 && send_time_ && first_reply_time_; rest &= rest - 1)
+    record_lag(*calls_[std::countr_zero(rest)], now);
   if (now >= poll_time_) poll_epoch(now);
   if (now >= resend_time_) {
     resend_time_ = kNoDeadline;

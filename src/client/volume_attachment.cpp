@@ -18,6 +18,7 @@ constexpr uint64_t kSharedWriteWindowSize = 4;
 constexpr size_t kMaxSmallIoBytes = 32 << 10;
 constexpr Duration kSmallIoWindow = 10ms;
 constexpr Duration kContactTimeout = 1s;
+constexpr Duration kIdleDelay = 2s;
 constexpr Duration kFenceQueryDelay = 1s;
 constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 
@@ -66,19 +67,37 @@ class VolumeAttachment::Io {
         start_time_(std::max(attachment.operation_limiter_.reserve_units(now, 1),
                              attachment.byte_limiter_.reserve_units(now, size_bytes))),
         size_bytes_(size_bytes),
+        is_write_(is_write),
         metrics_(attachment.node_.get_io_metrics(is_write)),
-        channel_use_(attachment) {}
+        channel_use_(attachment),
+        ticket_(attachment.congestion_window_) {
+    if (!is_rate_limited()) ticket_.try_admit(now);
+  }
   // Otherwise a caller that cancels and retries would wait longer each time.
   ~Io() {
-    if (!is_throttled() || attachment_.environment_.get_time() >= start_time_) return;
+    if (!is_rate_limited() || attachment_.environment_.get_time() >= start_time_) return;
     attachment_.operation_limiter_.release_units(1);
     attachment_.byte_limiter_.release_units(size_bytes_);
   }
 
-  bool is_throttled() const { return start_time_ > submission_time_; }
-  // The timeout starts afterwards: a limit slows IO down and does not fail it.
+  bool is_throttled() const { return !ticket_.is_admitted(); }
+  // An IO that expires here fails in its first step, which sends nothing.
   Task<> wait_for_limits() {
-    co_await attachment_.fence_notification_.wait(start_time_);
+    if (is_rate_limited()) co_await wait_for_rate_limits();
+    while (is_throttled() && !context.has_expired())
+      co_await ticket_.wait_for_admission(context.get_deadline());
+  }
+
+  bool is_rate_limited() const { return start_time_ > submission_time_; }
+  // The timeout starts afterwards: a limit slows IO down and does not fail it.
+  Task<> wait_for_rate_limits() {
+    for (double share_count = attachment_.limit_share_count_;;) {
+      const bool is_notified = co_await attachment_.throttled_io_.wait(start_time_);
+      if (!is_notified || attachment_.is_fenced()) break;
+      start_time_ = RateLimiter::scale_start_time(attachment_.environment_.get_time(), start_time_,
+                                                  attachment_.limit_share_count_ / share_count);
+      share_count = attachment_.limit_share_count_;
+    }
     context.set_deadline(attachment_.io_state_.clock.observe_time() + attachment_.io_state_.io_timeout);
   }
 
@@ -88,8 +107,10 @@ class VolumeAttachment::Io {
       metrics_.latency.record(now - submission_time_);
       if (size_bytes_ > 0 && size_bytes_ <= kMaxSmallIoBytes) metrics_.last_small_io_time = now;
       metrics_.transferred_bytes += size_bytes_;
+      attachment_.load_meter_.record_completion(is_write_, size_bytes_, now - submission_time_);
     } else {
       ++metrics_.error_count;
+      attachment_.load_meter_.record_failure(status);
     }
     return status;
   }
@@ -101,8 +122,10 @@ class VolumeAttachment::Io {
   TimePoint submission_time_;
   TimePoint start_time_;
   uint64_t size_bytes_;
+  bool is_write_;
   IoMetrics& metrics_;
   ChannelUse channel_use_;
+  CongestionWindow::Ticket ticket_;
 };
 
 VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& options,
@@ -111,6 +134,7 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
       environment_(node.get_clock().get_environment()),
       mode_(options.mode),
       manager_timeout_(std::min(options.attach_timeout, kMaxManagerCallTimeout)),
+      congestion_window_(environment_, node.get_busy_time(), options.io_timeout),
       chunk_window_(environment_, kChunkWindowSize),
       fence_notification_(environment_),
       idle_notification_(environment_),
@@ -122,6 +146,7 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
   io_state_.requester.attachment_id = AttachmentId{reply.attachment_id()};
   io_state_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
   io_state_.requester.on_fenced_by_target = [this] { fence("was fenced: a target rejects it"); };
+  set_limit_share_count(reply.volume().total_attachment_count());
   update_state(reply.volume());
   change_notification_.unlink();
 }
@@ -134,9 +159,9 @@ VolumeAttachment::~VolumeAttachment() {
 void VolumeAttachment::update_state(const pb::VolumeState& state) {
   if (layout_ && state.state_version() <= state_.state_version()) return;
   const pb::VolumeRecord& volume = state.volume();
-  const bool has_changed =
-      volume.size_bytes() != state_.volume().size_bytes() ||
-      state.reservation().SerializeAsString() != state_.reservation().SerializeAsString();
+  const bool has_changed = volume.size_bytes() != state_.volume().size_bytes() ||
+                           state.reservation().type() != state_.reservation().type() ||
+                           state.reservation().generation() != state_.reservation().generation();
   if (has_changed) environment_.schedule(change_notification_);
   state_ = state;
   if (is_fenced()) return;
@@ -149,9 +174,10 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
       channel = std::make_unique<GroupChannel>(io_state_, node_.get_groups().acquire_group(group_id),
                                                get_volume_id());
   }
-  const double share = 1.0 / std::max(1, state.attachments_size());
-  operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()) * share);
-  byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()) * share);
+  operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()));
+  byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()));
+  // A manager of release 1.0.0 lists all attachments, and sends no LimitShare.
+  if (state.total_attachment_count() == 0) set_limit_share_count(state.attachments_size());
 
   const auto record =
       std::ranges::find(state.attachments(), to_integer(get_id()), &pb::AttachmentRecord::attachment_id);
@@ -163,12 +189,29 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   }
 }
 
+void VolumeAttachment::set_limit_share_count(uint32_t share_count) {
+  share_count = std::max(share_count, 1U);
+  if (std::exchange(limit_share_count_, share_count) == share_count) return;
+  const TimePoint now = environment_.get_time();
+  operation_limiter_.set_share_count(now, share_count);
+  byte_limiter_.set_share_count(now, share_count);
+  throttled_io_.notify_all();
+}
+
+bool VolumeAttachment::update_activity(TimePoint now) {
+  const bool is_idle = !operation_limiter_.has_units_after(now - kIdleDelay) &&
+                       !byte_limiter_.has_units_after(now - kIdleDelay);
+  return std::exchange(is_idle_, is_idle) != is_idle;
+}
+
 void VolumeAttachment::stop_io(std::string_view reason) {
   io_state_.requester.fence_status =
       make_error(ErrorCode::kFenced, "attachment {} of volume {} {}", to_integer(get_id()),
                  state_.volume().name(), is_detaching_ ? "is detached" : reason);
   for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(io_state_.requester);
   fence_notification_.notify_all();
+  throttled_io_.notify_all();
+  congestion_window_.remove_limit();
   environment_.schedule(group_release_);
 }
 
@@ -389,7 +432,9 @@ Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size
   co_return io.complete(co_await run_chunks(io.context, chunks));
 }
 
-Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
+Task<Status> VolumeAttachment::compare_and_exchange(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                                    MutableByteSpan current) {
+  TWINBLOCK_CHECK(current.empty() || current.size() == data.size());
   const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kBlockSize, true));
   if (data.empty() || expected.size() != data.size() ||
@@ -405,7 +450,7 @@ Task<Status> VolumeAttachment::compare_and_write(uint64_t offset_bytes, ByteSpan
   const Buffer stable_data(data);
   if (io.is_throttled()) co_await io.wait_for_limits();
   const BlockUpdate update{layout_->locate_blocks(offset_bytes / kBlockSize, 1), offset_bytes % kBlockSize,
-                           stable_expected, stable_data};
+                           stable_expected, stable_data, current};
   Status status = co_await get_channel(update.range).update_block(io.context, update);
   if (needs_complete_fence(io.context, status)) status = co_await wait_for_complete_fence(io.context);
   co_return io.complete(std::move(status));

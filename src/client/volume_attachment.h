@@ -3,7 +3,9 @@
 #include <boost/container/flat_map.hpp>
 
 #include "client/client_node.h"
+#include "client/congestion_window.h"
 #include "client/group_channel.h"
+#include "client/load_meter.h"
 #include "client/node_services.h"
 #include "client/rate_limiter.h"
 #include "protocol/control_channel.h"
@@ -30,7 +32,11 @@ class VolumeAttachment final : public Attachment {
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
   Task<Status> write(uint64_t offset_bytes, ByteSpan data) override;
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
-  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override;
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override {
+    return compare_and_exchange(offset_bytes, expected, data, {});
+  }
+  Task<Status> compare_and_exchange(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                    MutableByteSpan current) override;
   Task<Status> flush() override;
   Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t max_count) override;
   Task<Status> check_attachment() override;
@@ -39,8 +45,18 @@ class VolumeAttachment final : public Attachment {
   Task<Status> detach() override;
 
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
+  void run_load_tick(TimePoint now) { load_meter_.run_tick(now, started_io_count_ > 0); }
+  void add_load_to_report(pb::PeerReport& report) {
+    load_meter_.add_to_report(get_id(), get_volume_id(), report);
+  }
   // Ignores a state that is not newer.
   void update_state(const pb::VolumeState& state);
+  // See LimitShare. It also applies to the IO that waits for the limits.
+  void set_limit_share_count(uint32_t share_count);
+  // See AttachmentActivity.
+  bool is_idle() const { return is_idle_; }
+  // Returns whether is_idle() has changed.
+  bool update_activity(TimePoint now);
   // Fails all started and future IO (C2).
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
@@ -81,10 +97,14 @@ class VolumeAttachment final : public Attachment {
   FenceProgress fence_progress_ = FenceProgress::kUnknown;
   size_t started_io_count_ = 0;
   size_t keepalive_count_ = 0;
+  bool is_idle_ = true;
+  uint32_t limit_share_count_ = 1;
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
+  CongestionWindow congestion_window_;
   Semaphore chunk_window_;
   WaitQueue fence_notification_;
+  WaitQueue throttled_io_{environment_};  // Notified by a fence and by a new limit share.
   WaitQueue idle_notification_;
   std::optional<VolumeLayout> layout_;
   boost::container::small_flat_map<GroupId, std::unique_ptr<GroupChannel>, kTypicalGroupCount> channels_;
@@ -93,6 +113,7 @@ class VolumeAttachment final : public Attachment {
   std::function<void()> change_callback_;
   Callback change_notification_;
   Callback group_release_{[this] { release_groups(); }};
+  LoadMeter load_meter_;
   AttachmentIoState io_state_;  // Last, because its background tasks use the channels.
 };
 

@@ -36,6 +36,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   // Null until the peer has selected an export.
   virtual const Export* get_export() const = 0;
   bool is_closed() const { return stream_ == nullptr; }
+  std::string get_local_address() const { return is_closed() ? "" : stream_->get_local_address(); }
   // Precondition: the caller is not a request of this connection.
   void close();
   // The client has stated that it will not resend the requests that have been answered.
@@ -62,6 +63,8 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   virtual size_t handle_message(ByteSpan bytes) = 0;
   // Called before the requests are cancelled.
   virtual void handle_close() {}
+  // Records the writes that the unread input of a lost connection may contain.
+  virtual void record_unread_input(ExportRequest& request, size_t unread_bytes);
   // A planned restart is about to close the connection, with requests unanswered.
   virtual void handle_drain_timeout() {}
   // Whether a request has started that has no task yet.
@@ -80,6 +83,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   ExportRequest bind_request(uint64_t tag);
   // The client has stated that it ends the connection, so it will resend nothing.
   void mark_disconnected() { is_disconnected_ = true; }
+  bool is_disconnected() const { return is_disconnected_; }
   void start_request(Task<> task) { requests_.spawn(std::move(task)); }
   void complete_handshake() { close_timer_.cancel(); }
   // Reads nothing more, and closes once all replies are sent.

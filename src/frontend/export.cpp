@@ -47,6 +47,18 @@ void Export::handle_attachment_change() {
   }
 }
 
+Status Export::mark_selected_as_default() {
+  if (std::exchange(was_selected_as_default_, true) || !default_name_callbacks_.save_selection) return {};
+  Status status = default_name_callbacks_.save_selection();
+  was_selected_as_default_ = status.is_ok();
+  return status;
+}
+
+void Export::report_lost_nbd_connection() const {
+  if (was_selected_as_default_ && default_name_callbacks_.restrict_name)
+    default_name_callbacks_.restrict_name();
+}
+
 void Export::fail(std::string_view cause) {
   if (!status_.is_ok()) return;
   stop_io(cause);
@@ -116,7 +128,8 @@ Task<Status> Export::refresh_volume_state(Duration timeout) {
 
 uint8_t Export::get_foreign_flags(uint32_t attach_count) const {
   const pb::VolumeState& volume = attachment_->get_volume_state();
-  const bool was_alone = volume.attachments_size() <= 1 && volume.attach_count() == attach_count;
+  const bool was_alone = volume.attachments_size() <= 1 && volume.total_attachment_count() <= 1 &&
+                         volume.attach_count() == attach_count;
   if (!is_shared()) return was_alone ? 0 : WriteRecord::kObserved;
   // The count stays 0 under a manager of release 1.0.0.
   return was_alone && attach_count != 0 ? 0 : kConflictFlags;
@@ -143,6 +156,11 @@ void Export::record_other_attachments() {
     WriteRecord& record = writes_.get_record(entry);
     record.flags |= get_foreign_flags(record.attach_count);
     record.attach_count = attachment_->get_volume_state().attach_count();
+    if ((record.flags & WriteRecord::kAnyData) == 0 && record.range != WriteRecord::kUnknownRange) continue;
+    // It would fail writes of any data, so the next export inherits it only after a known abort.
+    if (record.access_generation < attachment_->get_access_generation())
+      record.flags |= WriteRecord::kAborted;
+    if ((record.flags & WriteRecord::kAborted) == 0) record.ends_with_export = 1;
   }
 }
 

@@ -63,11 +63,13 @@ ByteSpan ExportRequest::Write::get_content(uint64_t position, size_t size_bytes)
   return data.empty() ? get_zeros(size_bytes) : data.subspan(position, size_bytes);
 }
 
-ExportRequest::ExportRequest(ExportSession& session, uint64_t tag)
+ExportRequest::ExportRequest(ExportSession& session)
     : session_(session),
       export_(session.get_export()),
-      tag_(tag),
-      access_generation_(export_.attachment_->get_access_generation()) {
+      access_generation_(export_.attachment_->get_access_generation()) {}
+
+ExportRequest::ExportRequest(ExportSession& session, uint64_t tag) : ExportRequest(session) {
+  tag_ = tag;
   session_.record_command(tag);
   arrived_in_resend_window_ = session_.may_be_resending();
 }
@@ -108,6 +110,7 @@ Task<Status> ExportRequest::limit_duration(Task<Status> task) {
   for (Duration elapsed{}; !scope.is_empty();) {
     if (elapsed >= OperationGate::kRequestTimeout) co_return ErrorCode::kTimeout;
     co_await completion.wait(environment.get_time() + kTimeoutTick);
+    if (large_comparison_count_ > 0) continue;
     const pb::VolumeRecord& volume = export_.get_volume();
     if (volume.iops_limit() == 0 && volume.bytes_per_second_limit() == 0) elapsed += kTimeoutTick;
   }
@@ -174,6 +177,15 @@ void ExportRequest::record_held_write(Kind kind, const ByteRange& range) {
   const uint8_t abort_flag = access_generation_ ? 0 : WriteRecord::kAborted;
   record_unstarted_write({kind, range}, WriteRecord::kInvisible | WriteRecord::kAnyData | abort_flag);
   session_.held_writes_.splice(session_.held_writes_.end(), writes_);
+}
+
+// No write can be identified as its resend, so the record is matched from the start, and expires.
+void ExportRequest::record_unparsed_write(Kind kind) {
+  const uint8_t abort_flag = access_generation_ ? 0 : WriteRecord::kAborted;
+  record_unstarted_write({kind, WriteRecord::kUnknownRange},
+                         WriteRecord::kInvisible | WriteRecord::kMatched | abort_flag);
+  session_.held_writes_.splice(session_.held_writes_.end(), writes_);
+  export_.retain_matched_records();
 }
 
 Task<Status> ExportRequest::execute_write(Write write) {
@@ -285,8 +297,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
       }
     }
   } else if (is_compared) {
-    status = co_await compare_content(write);
-    if (status.is_ok()) status = co_await rewrite_equal_content(write);
+    status = co_await confirm_equal_content(write, operation);
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
@@ -359,6 +370,20 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write) {
   co_return first_error;
 }
 
+// Gigabytes take longer than kRequestTimeout without any stall. No step changes data, so other IO continues
+// beside such a range, and only the timeout of each step applies.
+Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation& operation) {
+  const bool is_large = write.range.size_bytes > kMaxIoSizeBytes;
+  if (is_large) {
+    operation.leave_gate();
+    ++large_comparison_count_;
+  }
+  Status status = co_await compare_content(write);
+  if (status.is_ok()) status = co_await rewrite_equal_content(write);
+  if (is_large) --large_comparison_count_;
+  co_return status;
+}
+
 // A resend on one NBD connection can be read before the end of the connection that has its original.
 void ExportRequest::close_lost_sessions(const Write& write) const {
   boost::container::small_vector<ExportSession*, 4> sessions;
@@ -383,6 +408,10 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
     const uint8_t match_flags =
         WriteRecord::kMatched | (record.range == write.range ? 0 : WriteRecord::kMatchedInside);
     if ((record.flags & match_flags) != 0 && !includes_matched) continue;
+    if (record.range == WriteRecord::kUnknownRange) {
+      if (was_aborted(entry)) originals.push_back(entry);
+      continue;
+    }
     if (std::exchange(checksum_range, record.range) != record.range)
       checksum = write.compute_checksum(record.range);
     if (record.checksum == checksum || (record.flags & WriteRecord::kAnyData) != 0)
@@ -494,7 +523,8 @@ void ExportRequest::record_write_end(Entry& entry, const Operation& operation, c
   export_.gate_.report_status(status);
   if (status.get_code() == ErrorCode::kReservationConflict)
     export_.writes_.get_record(entry).flags |= WriteRecord::kAborted;
-  if (!status.is_ok()) return;
+  // An operation that has left the gate has changed no data.
+  if (!status.is_ok() || !operation.is_linked()) return;
   for (Entry* other : find_overlapping_writes(entry.range)) {
     if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;
     // Equal data sets no kOverwritten, so later writes must still find that record.

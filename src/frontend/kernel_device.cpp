@@ -1,20 +1,18 @@
 #include "frontend/kernel_device.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <fstream>
+
+#include "frontend/device_helper.h"
 
 namespace twinblock {
 
 Task<bool> LinuxDevice::is_in_use() const {
-  bool is_busy = false;
-  co_await environment_.run_blocking([&, path = get_path()] {
-    const FileDescriptor device(open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-    is_busy = !device.is_valid() && errno == EBUSY;
-  });
-  co_return is_busy;
+  pb::DeviceCall call;
+  call.set_exclusive_open_path(get_path());
+  const Status status = co_await call_device_helper(environment_, std::move(call));
+  co_return status.get_code() == ErrorCode::kBusy;
 }
 
 uint64_t LinuxDevice::read_size_bytes() const {
@@ -24,11 +22,29 @@ uint64_t LinuxDevice::read_size_bytes() const {
 }
 
 Task<> LinuxDevice::shorten_request_timeout() const {
-  co_await environment_.run_blocking([path = fmt::format("/sys/block/{}/queue/io_timeout", get_name())] {
-    if (!(std::ofstream(path) << kRequestTimeout / 1ms << std::flush)) {
-      spdlog::warn("cannot write {}: IO may stall for 30 s when the daemon restarts", path);
-    }
-  });
+  const Status status = co_await set_request_timeout(kRequestTimeout);
+  if (!status.is_ok()) spdlog::warn("{}; IO may stall for 30 s when the daemon restarts", status);
+}
+
+Task<Status> LinuxDevice::set_request_timeout(Duration timeout) const {
+  return write_attribute("io_timeout", timeout / 1ms);
+}
+
+// The kernel freezes the queue to store any of its limits. This one keeps its default.
+Task<Status> LinuxDevice::drain_queue() const { return write_attribute("add_random", 0); }
+
+Task<Status> LinuxDevice::write_attribute(const char* name, int64_t value) const {
+  pb::DeviceCall call;
+  call.mutable_sysfs_write()->set_path(get_attribute_path(name));
+  call.mutable_sysfs_write()->set_value(value);
+  return call_device_helper(environment_, std::move(call));
+}
+
+Task<Duration> LinuxDevice::read_request_timeout() const {
+  int64_t timeout_ms = 0;
+  const std::string path = get_attribute_path("io_timeout");
+  co_await environment_.run_blocking([&] { std::ifstream(path) >> timeout_ms; });
+  co_return timeout_ms * 1ms;
 }
 
 }  // namespace twinblock

@@ -61,6 +61,8 @@ class Stream {
   // An upper bound on the sent bytes that the peer has not taken from its socket. Known only for a local
   // peer.
   virtual std::optional<size_t> get_undelivered_bytes() const { return std::nullopt; }
+  // The "HOST:PORT" of this end. Empty unless the stream is a plain TCP connection.
+  virtual std::string get_local_address() const { return {}; }
   bool has_peer_read_all() const { return get_undelivered_bytes() == 0; }
   virtual const PeerIdentity& get_peer() const = 0;
 };
@@ -81,6 +83,8 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address, AcceptCallback callback) = 0;
   // Fails with kUnavailable (refused or reset), kTimeout or kPermissionDenied (handshake).
   virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address, TimePoint deadline) = 0;
+  // Keeps `host_name` resolved in the background, so that a first connection works during a DNS outage.
+  virtual void prefetch_host(const std::string& /*host_name*/) {}
 
   // A control network may keep the serial numbers of revoked certificates across restarts. Its users enforce
   // them.

@@ -6,11 +6,13 @@
 #include "manager/authorization.h"
 #include "manager/groups/group_reconciler.h"
 #include "manager/groups/unrecorded_epochs.h"
-#include "manager/health/cluster_status.h"
+#include "manager/health/slow_drive_detector.h"
 #include "manager/health/target_registry.h"
 #include "manager/maintenance_service.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
+#include "manager/query_pacer.h"
+#include "manager/status/status_service.h"
 #include "manager/target_set.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
@@ -24,7 +26,6 @@ namespace {
 constexpr int kMaxRequestsPerRound = 256;
 constexpr size_t kMaxOutstandingRequestCount = 1 << 18;
 constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
-constexpr int kMaxRevokedSerialCount = 50000;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
 constexpr Duration kRegistrationBatchTime = 2s;
@@ -50,10 +51,7 @@ DriveList list_drives(ClusterState& state) {
 class Leader final : public TermHandler {
  public:
   Leader(const TermContext& context, std::unique_ptr<ClusterState> state)
-      : context_(context),
-        owned_state_(std::move(state)),
-        state_(*owned_state_),
-        revoked_serials_(state_.revoked_serials->values().begin(), state_.revoked_serials->values().end()) {}
+      : context_(context), owned_state_(std::move(state)), state_(*owned_state_) {}
 
   Task<Status> run() override {
     tasks_.spawn(run_ticks());
@@ -99,20 +97,29 @@ class Leader final : public TermHandler {
   bool is_leading() const override { return true; }
   uint64_t get_command_sequence() const override { return state_.commands.get_committed_sequence(); }
   bool is_revoked(const PeerIdentity& peer) const override {
-    return revoked_serials_.contains(peer.certificate_serial);
+    return state_.revoked_serials->contains(peer.certificate_serial);
+  }
+  void record_revoked_peer(const PeerIdentity& peer) override {
+    status_.get_observations().record_revoked_peer(peer);
   }
 
   Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                         ReplyCallback callback) override {
     if (message.has_register_shard()) {
       if (state_.shards.contains(id)) volumes_.restart_repairs(id);
-      return targets_.register_shard(id, peer.name, message.register_shard());
+      Status status = targets_.register_shard(id, peer.name, message.register_shard());
+      if (status.get_code() == ErrorCode::kAlreadyExists)
+        status_.get_observations().record_duplicate_target(peer, message.register_shard().address());
+      status_.record_message(id, message);
+      return status;
     }
     if (message.has_register_node()) {
       TWINBLOCK_RETURN_IF_ERROR(attachments_.register_node(id, peer, message.register_node()));
       state_.nodes.at(id).protocol_version = context_.sessions.get_protocol_version(id);
+      status_.record_message(id, message);
       return {};
     }
+    status_.record_message(id, message);
     // Messages that precede the registration were meant for an earlier term.
     if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {
       handle_shard_message(shard->second, message);
@@ -126,8 +133,13 @@ class Leader final : public TermHandler {
                             ReplyCallback callback) override {
     RequestKind kind = is_query(request) ? RequestKind::kQuery : RequestKind::kChange;
     if (request.has_get_status()) kind = RequestKind::kStatus;
-    tasks_.spawn(serve_request(format_principal(peer), kind, answer_admin_request(peer, std::move(request)),
-                               std::move(callback)));
+    QueryPacer& pacer =
+        kind == RequestKind::kStatus && request.is_health_query() ? health_query_pacer_ : query_pacer_;
+    auto answer = answer_admin_request(peer, std::move(request));
+    tasks_.spawn(
+        serve_request(format_principal(peer), kind,
+                      kind == RequestKind::kChange ? std::move(answer) : pacer.run_query(std::move(answer)),
+                      std::move(callback)));
   }
 
   void handle_close(SessionId id, bool is_closed_by_peer) override {
@@ -139,7 +151,7 @@ class Leader final : public TermHandler {
   }
 
   void collect_metrics(MetricsSink& sink) const override {
-    collect_cluster_metrics(state_, sink);
+    status_.collect_metrics(sink);
     sink.add_histogram("twinblock_manager_commit_seconds", "Latency of metadata commits in this term.", {},
                        commit_latencies_);
     sink.add_counter("twinblock_manager_committed_records_total", "Metadata records written in this term.",
@@ -168,11 +180,13 @@ class Leader final : public TermHandler {
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
-      if (tick % 10 == 0) detector_.check_drives(10 * kTickInterval);
+      if (tick % 10 == 0) detector_.check_drives();
+      if (tick % 10 == 5) status_.run_tick();
       if (!state_.quorum.is_metadata_verified) {
         if (targets_.has_lost_accepted_clone()) state_.request_round();
         continue;
       }
+      if (tick % (kLatencyWindow / kTickInterval) == 0) slow_drives_.close_window();
       if (tick % 2 == 0) maintenance_.start_moves();
       if (tick % 2 == 1) attachments_.fence_silent_attachments();
       if (tick % 5 == 0) raise_feature_level(state_);
@@ -204,12 +218,17 @@ class Leader final : public TermHandler {
     };
     if (message.has_node_report()) {
       detector_.handle_unreachable_report(node, message.node_report().unreachable_targets());
+      slow_drives_.handle_report(node, message.node_report());
+    } else if (message.has_activity_report()) {
+      attachments_.handle_activity_report(node, message.activity_report());
     } else if (message.has_attach_request()) {
       serve(node_service_.attach_volume(node.id, message.attach_request()));
     } else if (message.has_detach_request()) {
       serve(node_service_.detach_volume(node.id, message.detach_request()));
     } else if (message.has_reservation_request()) {
       serve(node_service_.change_reservation(node.id, message.reservation_request()));
+    } else if (message.has_attachment_query()) {
+      serve(node_service_.list_attachments(node.id, message.attachment_query()));
     }
   }
 
@@ -303,6 +322,7 @@ class Leader final : public TermHandler {
     auto reply = co_await execution;
     if (!reply.is_ok()) co_return reply.get_status();
     volume_service_.expand_volume_summary(*reply);
+    status_.add_used_bytes(*reply);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
     pb::ControlMessage message;
     *message.mutable_admin_reply() = std::move(*reply);
@@ -320,9 +340,18 @@ class Leader final : public TermHandler {
   // A metadata recovery outlasts the log, so the cluster record has its key.
   Task<Result<pb::AdminReply>> answer_query(const pb::AdminRequest& request) {
     if (request.has_recover_metadata()) co_return co_await recover_if_unverified(request);
-    if (request.has_list_volumes()) co_return volume_service_.list_volumes();
+    if (request.has_list_volumes()) co_return status_.list_volumes(request.list_volumes());
+    if (request.has_list_nodes()) co_return status_.get_inventory().list_nodes(request.list_nodes());
+    if (request.has_list_busiest()) co_return status_.get_inventory().list_busiest(request.list_busiest());
     if (request.has_show_volume()) co_return volume_service_.show_volume(request.show_volume().name());
-    co_return get_status();
+    if (request.has_show_credential_use()) {
+      pb::AdminReply reply;
+      reply.set_message(
+          context_.sessions.find_credential_user(request.show_credential_use().certificate_serial()));
+      co_return reply;
+    }
+    if (request.is_health_query()) co_return get_health();
+    co_return get_status(request.get_status());
   }
 
   Task<Result<pb::AdminReply>> execute_command(const PeerIdentity& peer, const pb::AdminRequest& request,
@@ -341,6 +370,8 @@ class Leader final : public TermHandler {
         co_return delete_unknown_volumes(state_, outbox_, request.delete_unknown_volumes());
       case pb::AdminRequest::kFenceNode:
         co_return co_await volume_service_.fence_node(request.fence_node(), execution);
+      case pb::AdminRequest::kFenceWholeNode:
+        co_return co_await volume_service_.fence_whole_node(request.fence_whole_node().name(), execution);
       case pb::AdminRequest::kSalvageVolume:
         co_return co_await volume_service_.salvage_volume(request.salvage_volume(), execution);
       case pb::AdminRequest::kChangeTarget:
@@ -362,17 +393,16 @@ class Leader final : public TermHandler {
     }
   }
 
-  pb::AdminReply get_status() const {
+  pb::AdminReply get_health() {
     pb::AdminReply reply;
-    *reply.mutable_status() = build_cluster_status(state_);
-    reply.mutable_status()->set_pending_move_count(maintenance_.count_pending_moves());
+    *reply.mutable_status() = status_.build_health_summary();
+    return reply;
+  }
+
+  pb::AdminReply get_status(const pb::StatusQuery& query) {
+    pb::AdminReply reply;
+    *reply.mutable_status() = status_.build_status(query);
     reply.mutable_status()->set_target_set_id(build_target_set().compute_id());
-    add_unknown_volume_problem(state_, *reply.mutable_status());
-    for (const std::string& description : context_.store.list_foreign_members()) {
-      pb::Problem& problem = *reply.mutable_status()->add_problems();
-      problem.set_description(description + ", and is not used");
-      problem.set_action("stop it, and add it again with `twinblock cluster replace-etcd-member`");
-    }
     return reply;
   }
 
@@ -388,17 +418,18 @@ class Leader final : public TermHandler {
           "it with a new credential",
           state_.options.manager_name, serial);
     }
-    if (state_.revoked_serials->values_size() >= kMaxRevokedSerialCount) {
-      return make_error(ErrorCode::kNoSpace, "the limit of {} revoked credentials is reached",
-                        kMaxRevokedSerialCount);
-    }
-    if (revoked_serials_.insert(serial).second) {
-      state_.edit_revoked_serials().add_values(serial);
-      for (auto& [id, shard] : state_.shards) outbox_.send_revocations(shard);
-      for (auto& [id, node] : state_.nodes) {
-        node.needs_revocations = true;
-        outbox_.send_delta(node);
+    if (!state_.revoked_serials->contains(serial)) {
+      const size_t max_count = state_.get_feature_level() < FeatureLevel::kLevel2
+                                   ? kMaxLevel1RevokedSerialCount
+                                   : kMaxRevokedSerialCount;
+      if (state_.revoked_serials->get_count() >= max_count) {
+        return make_error(ErrorCode::kNoSpace,
+                          "the limit of {} revoked credentials at feature level {} is reached", max_count,
+                          to_integer(state_.get_feature_level()));
       }
+      state_.edit_revoked_serials().add_serial(serial);
+      for (auto& [id, shard] : state_.shards) outbox_.send_revocations(shard);
+      for (auto& [id, node] : state_.nodes) outbox_.send_delta(node);
     }
     pb::AdminReply reply;
     reply.set_message("the credential is revoked");
@@ -453,12 +484,12 @@ class Leader final : public TermHandler {
   TermContext context_;
   std::unique_ptr<ClusterState> owned_state_;
   ClusterState& state_;
-  std::set<uint64_t> revoked_serials_;
   TimePoint start_time_ = context_.environment.get_time();
   Outbox outbox_{state_};
   RevisionQuorum quorum_{state_, outbox_};
   Placement placement_{state_};
   FailureDetector detector_{state_, context_.startup_timeout};
+  SlowDriveDetector slow_drives_{state_, detector_, outbox_};
   GroupReconciler groups_{state_, placement_, detector_, outbox_};
   VolumeReconciler volumes_{state_, outbox_};
   DriveRegistry drives_{state_, detector_, outbox_};
@@ -468,9 +499,12 @@ class Leader final : public TermHandler {
   VolumeService volume_service_{state_, placement_, attachments_, volumes_, outbox_};
   WitnessService witnesses_{state_, detector_, drives_, outbox_};
   MaintenanceService maintenance_{state_, placement_, detector_};
+  mutable StatusService status_{state_, context_.store, maintenance_};  // Queries update its caches.
 
   WaitQueue registration_end_{context_.environment};
   WaitQueue admission_{context_.environment};
+  QueryPacer query_pacer_{context_.environment};
+  QueryPacer health_query_pacer_{context_.environment};
   int admitted_count_ = 0;
   size_t outstanding_request_count_ = 0;
   std::map<std::string, size_t> request_counts_;  // By principal.

@@ -18,6 +18,8 @@ class SessionTable {
   virtual void close(SessionId id, const Status& reason) = 0;
   // Precondition: the session is open.
   virtual uint32_t get_protocol_version(SessionId id) const = 0;
+  // The principal of a connected peer with this credential, or an empty string.
+  virtual std::string find_credential_user(uint64_t certificate_serial) const = 0;
   // Tells all peers, unless they know. Precondition: the level is committed.
   virtual void announce_feature_level(FeatureLevel level) = 0;
 };
@@ -33,6 +35,8 @@ class TermHandler {
   // See ControlMessage.command_sequence.
   virtual uint64_t get_command_sequence() const { return 0; }
   virtual bool is_revoked(const PeerIdentity& peer) const = 0;
+  // The peer has been refused because is_revoked().
+  virtual void record_revoked_peer(const PeerIdentity& /*peer*/) {}
   // The peer's role may send this kind of message. An error closes the session.
   virtual Status handle_message(SessionId id, const PeerIdentity& peer, pb::ControlMessage& message,
                                 ReplyCallback callback) = 0;

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/failure_streak.h"
+#include "base/version.h"
 #include "io/task_scope.h"
+#include "protocol/byte_patch.h"
 
 namespace twinblock {
 namespace {
@@ -16,6 +19,11 @@ constexpr Duration kMinimumBackoff = 20ms;
 constexpr Duration kMaximumBackoff = 500ms;
 
 }  // namespace
+
+void apply_revocations(const pb::CredentialRevocations& revocations, std::set<uint64_t>& serials) {
+  if (!revocations.is_addition()) serials.clear();
+  serials.insert(revocations.certificate_serials().begin(), revocations.certificate_serials().end());
+}
 
 // The connection to one manager.
 class ManagerConnection::Link final : private ControlChannel::Handler {
@@ -35,7 +43,15 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   uint32_t get_protocol_version() const { return protocol_version_; }
   const Status& get_last_error() const { return last_error_; }
   std::string describe_state() const {
+    if (channel_ && report_.has_store_problem()) return report_.store_problem().description();
     return fmt::format("{}: {}", address_, channel_ ? "not the leader" : last_error_.get_message());
+  }
+  pb::ManagerLink make_report() const {
+    pb::ManagerLink report = report_;
+    report.set_address(address_);
+    if (!channel_) report.clear_store_problem();
+    if (failures_.is_persistent()) report.set_error_message(last_failure_message_);
+    return report;
   }
 
   void close_if_revoked() {
@@ -75,6 +91,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       } else {
         co_await run_session(std::move(*stream));
       }
+      record_failure(last_error_.get_message());
       owner_.fail_calls_if_refused();
       co_await sleep_for(environment, environment.get_random().add_jitter(backoff_));
     }
@@ -82,19 +99,57 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
 
   Task<> run_session(std::unique_ptr<Stream> stream) {
     last_error_ = {};
+    patch_bases_.clear();
     unanswered_ping_count_ = 0;
     ControlChannel::Handler& handler = *this;
     channel_ = std::make_unique<ControlChannel>(owner_.environment_, std::move(stream), handler);
     send_hello();
-    pb::ControlMessage ping;
-    ping.mutable_ping();
     while (channel_) {
       if (co_await closure_.wait(owner_.environment_.get_time() + kPingInterval)) continue;
-      ++unanswered_ping_count_;
+      if (++unanswered_ping_count_ > 1) record_failure("pings are not answered");
       close_if_silent(kMaxUnansweredPingCount);
-      send(ping);
+      send_ping();
       // A leader whose term is below one that this peer has followed must hear of that, or it stays ignored.
       if (!owner_.is_connected() && reported_term_ < owner_.highest_term_) send_hello();
+    }
+  }
+
+  void send_ping() {
+    pb::ControlMessage ping;
+    ping.mutable_ping();
+    // A manager of release 1.0.0 would send the report back.
+    if (owner_.leader_ == this && owner_.handler_ != nullptr && protocol_version_ > kControlProtocolVersion) {
+      owner_.handler_->fill_report(*ping.mutable_peer_report());
+      if (ping.peer_report().ByteSizeLong() == 0) ping.clear_peer_report();
+    }
+    send(ping);
+  }
+
+  // A command prints the error of its call instead.
+  void record_failure(std::string_view message) {
+    last_failure_message_ = message;
+    if (failures_.record_failure(owner_.environment_.get_time()) && owner_.handler_ != nullptr) {
+      spdlog::warn("cannot reach the manager at {}{}: {}", address_,
+                   owner_.is_connected() ? "" : ", or any other that leads", message);
+    }
+  }
+
+  void record_answer(const pb::ControlMessage& message) {
+    // A manager answers the Hello of a peer that it then refuses, so only a ping proves success.
+    if (message.has_ping()) failures_.record_success();
+    report_.clear_store_problem();
+    if (message.has_store_problem()) *report_.mutable_store_problem() = message.store_problem();
+    if (message.has_leadership()) {
+      const pb::Leadership& leadership = message.leadership();
+      report_.set_manager_name(channel_->get_peer().name);
+      report_.set_version(leadership.version().empty() ? kUnreportedVersion : leadership.version());
+      if (report_.process_id() != leadership.process_id()) failures_.record_success();
+      report_.set_process_id(leadership.process_id());
+    } else if (owner_.is_connected()) {
+      leaderless_pings_.record_success();
+    } else if (leaderless_pings_.record_failure(owner_.environment_.get_time()) &&
+               owner_.handler_ != nullptr) {
+      spdlog::warn("no leading manager is reachable ({})", owner_.describe_links());
     }
   }
 
@@ -108,8 +163,26 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       return;
     }
     if (message.has_leadership()) protocol_version_ = message.leadership().protocol_version();
+    if (message.has_leadership() || message.has_ping()) record_answer(message);
     if (message.has_ping()) backoff_ = kMinimumBackoff;
+    if (message.has_target_update() && !expand_volume_patches(*message.mutable_target_update())) {
+      spdlog::error("manager {} sent a volume state patch that does not match its base", address_);
+      on_close({ErrorCode::kUnavailable, "a volume state patch does not match its base"});
+      return;
+    }
     owner_.handle_message(*this, message);
+  }
+
+  bool expand_volume_patches(pb::TargetUpdate& update) {
+    for (const pb::VolumeStatePatch& entry : update.volume_patches()) {
+      std::string& base = patch_bases_[entry.volume_id()];
+      std::optional<std::string> encoded_state = apply_patch(base, entry.patch());
+      if (!encoded_state || !update.add_volumes()->ParseFromString(*encoded_state)) return false;
+      base = std::move(*encoded_state);
+    }
+    update.clear_volume_patches();
+    for (const uint64_t volume_id : update.deleted_volume_ids()) patch_bases_.erase(volume_id);
+    return true;
   }
 
   void on_close(const Status& status) override {
@@ -122,10 +195,15 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   ManagerConnection& owner_;
   std::string address_;
   Status last_error_{ErrorCode::kUnavailable, "no answer"};
+  pb::ManagerLink report_;
+  FailureStreak failures_;
+  FailureStreak leaderless_pings_;
+  std::string last_failure_message_;
   Duration backoff_ = kMinimumBackoff;
   uint32_t protocol_version_ = 0;  // Of the last session.
   int unanswered_ping_count_ = 0;
   uint64_t reported_term_ = 0;
+  std::map<uint64_t, std::string> patch_bases_;  // By volume id.
   std::unique_ptr<ControlChannel> channel_;
   WaitQueue closure_;
   TaskScope tasks_;
@@ -173,6 +251,15 @@ void ManagerConnection::replace_silent_links() {
 
 void ManagerConnection::transmit_call(PendingCall& call) {
   if (leader_ == nullptr) return;
+  // Release 1.0.0 would close the connection for the query, and would preempt without the condition.
+  if (leader_protocol_version_ == kControlProtocolVersion &&
+      (call.request.has_attachment_query() || call.request.attach_request().expected_attachment_id() != 0)) {
+    *call.reply.mutable_error() =
+        encode_error({ErrorCode::kUnsupportedVersion,
+                      "the leading manager runs release 1.0.0, which lacks this request; upgrade it"});
+    call.completion.notify_one();
+  }
+  if (call.reply.has_error()) return;
   ++transmission_count_;
   call.request.set_request_term(highest_term_);
   send(call.request);
@@ -226,12 +313,14 @@ void ManagerConnection::handle_message(Link& link, pb::ControlMessage& message) 
 }
 
 void ManagerConnection::record_revocations(const pb::ControlMessage& message) {
-  const auto& serials = message.has_target_update()
-                            ? message.target_update().revocations().certificate_serials()
-                            : message.topology_delta().revocations().certificate_serials();
+  const pb::CredentialRevocations& revocations = message.has_target_update()
+                                                     ? message.target_update().revocations()
+                                                     : message.topology_delta().revocations();
+  const auto& serials = revocations.certificate_serials();
   if (serials.empty()) return;
+  revocation_cursor_ = revocations.cursor();
   revoked_serials_.insert(serials.begin(), serials.end());
-  network_.save_revoked_serials(revoked_serials_);
+  network_.save_revoked_serials({serials.begin(), serials.end()});
   // A leader refuses to revoke its own credential.
   for (const auto& link : links_) {
     if (link.get() != leader_) link->close_if_revoked();
@@ -265,6 +354,13 @@ std::vector<std::string> ManagerConnection::list_outdated_managers() const {
   return addresses;
 }
 
+std::vector<pb::ManagerLink> ManagerConnection::list_links() const {
+  std::vector<pb::ManagerLink> reports;
+  reports.reserve(links_.size());
+  for (const auto& link : links_) reports.push_back(link->make_report());
+  return reports;
+}
+
 std::string ManagerConnection::describe_links() const {
   std::vector<std::string> states;
   states.reserve(links_.size());
@@ -275,6 +371,7 @@ std::string ManagerConnection::describe_links() const {
 Task<Result<pb::ControlMessage>> ManagerConnection::call(pb::ControlMessage request, TimePoint deadline) {
   PendingCall pending(*this, std::move(request));
   transmit_call(pending);
+  if (pending.reply.has_error()) co_return decode_error(pending.reply.error());
   if (!co_await pending.completion.wait(deadline)) {
     if (is_connected())
       co_return Status(ErrorCode::kTimeout, "the manager did not complete the request in time");

@@ -66,7 +66,8 @@ class LogStructuredStore final : public BlockStore {
             .commit_count = latencies.get_count(),
             .total_commit_time = latencies.get_sum(),
             .oldest_drive_io_start = state_.drive.get_oldest_io_start(),
-            .failure = state_.drive.get_failure()};
+            .failure = state_.drive.get_failure(),
+            .is_file_system_full = space_.is_file_system_full()};
   }
 
   void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const override {
@@ -127,9 +128,13 @@ class LogStructuredStore final : public BlockStore {
                                                      .flags = kRunZero})};
       entry.extent.entry_kind = to_integer(EntryKind::kSettle);
       if (!entry.extent.is_valid(state_.geometry)) continue;
-      state_.log.append_lazily(entry);
+      if (!state_.log.append_lazily(entry)) has_dropped_settle_ = true;
       space_.notify_append();
     }
+  }
+
+  void checkpoint_dropped_settles() override {
+    if (std::exchange(has_dropped_settle_, false)) space_.request_checkpoint();
   }
 
   std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const override {
@@ -281,6 +286,7 @@ class LogStructuredStore final : public BlockStore {
 
   const DriveIdentity identity_;
   StoreState state_;
+  bool has_dropped_settle_ = false;
   SpaceManager space_{state_};
   BlockWriter writer_{state_, space_};
   BlockReader reader_{state_};
@@ -290,11 +296,26 @@ class LogStructuredStore final : public BlockStore {
 }  // namespace
 }  // namespace store
 
+Result<uint32_t> select_write_unit(const Drive& drive, uint64_t requested_bytes) {
+  if (requested_bytes == 0)
+    requested_bytes = drive.get_preferred_write_bytes() > kSectorSize ? kBlockSize : kSectorSize;
+  if ((requested_bytes != kSectorSize && requested_bytes != kBlockSize) ||
+      requested_bytes < drive.get_alignment_bytes()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "drive {}: the write unit must be {} or {} bytes and at least the sector size of {}, not {}",
+        drive.get_path(), kSectorSize, kBlockSize, drive.get_alignment_bytes(), requested_bytes);
+  }
+  return static_cast<uint32_t>(requested_bytes);
+}
+
 Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity identity,
                           StoreOptions options, bool overwrite) {
   using store::Superblock;
+  const Result<uint32_t> write_unit_bytes = select_write_unit(drive, options.write_unit_bytes);
+  if (!write_unit_bytes.is_ok()) co_return write_unit_bytes.get_status();
   const Result<store::Geometry> geometry =
-      store::compute_geometry(drive.get_size_bytes(), drive.get_alignment_bytes(), options.log_size_bytes);
+      store::compute_geometry(drive.get_size_bytes(), *write_unit_bytes, options.log_size_bytes);
   if (!geometry.is_ok()) {
     co_return make_error(geometry.get_code(), "drive {}: {}", drive.get_path(), geometry.get_status());
   }

@@ -33,6 +33,8 @@ struct DriveIdentity {
 struct StoreOptions {
   uint64_t log_size_bytes = 0;  // Fixed when the drive is formatted.
   uint64_t cache_size_bytes = 0;
+  // Used only by format_drive(). 0 selects it from the drive.
+  uint64_t write_unit_bytes = 0;
 };
 
 enum class WriteClass : uint8_t {
@@ -71,6 +73,7 @@ struct StoreStatistics {
   Duration total_commit_time{};
   std::optional<TimePoint> oldest_drive_io_start;  // Of the outstanding drive operations.
   Status failure;
+  bool is_file_system_full = false;  // A sparse file needs to grow, and its last attempt has failed.
 };
 
 class BlockStore {
@@ -101,6 +104,9 @@ class BlockStore {
   // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Not durable at
   // once.
   virtual void settle(SegmentId segment, RunSpan runs) = 0;
+  // The log drops the settles that would need a new zone. If it has, this starts a checkpoint, which stores
+  // them.
+  virtual void checkpoint_dropped_settles() = 0;
   // From memory, and including writes that have started but are not yet durable.
   virtual std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const = 0;
 
@@ -145,6 +151,9 @@ class BlockStore {
   // Called when a commit is durable, before any operation that depends on it completes.
   virtual void set_commit_callback(std::function<void(uint64_t commit_sequence)> callback) = 0;
 };
+
+// Validates `requested_bytes`, or derives the write unit from the drive if it is 0.
+Result<uint32_t> select_write_unit(const Drive& drive, uint64_t requested_bytes);
 
 // Fails with kAlreadyExists if the drive is not blank, unless `overwrite` is set.
 Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity identity,

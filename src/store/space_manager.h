@@ -20,15 +20,17 @@ class SpaceManager {
   Task<> wait_for_background_space();
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
+  void request_checkpoint();
   // Call after appending to the log.
   void notify_append();
+  // See StoreStatistics.
+  bool is_file_system_full() const;
 
  private:
   bool has_free_space(const SpaceRequest& request) const;
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
   void update_limits();
-  void request_checkpoint();
   void run_periodic_work();
   Task<> write_checkpoints();
   Task<> back_zones();
@@ -48,6 +50,8 @@ class SpaceManager {
   uint64_t ineffective_checkpoint_count_ = 0;
   bool is_checkpoint_requested_ = false;
   bool is_space_short_ = false;
+  // By the last checkpoint, on a sparse file. Only the next one can evacuate the zones that held them.
+  uint64_t merged_removed_block_count_ = 0;
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
   int idle_period_count_ = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/control_channel.h"
+#include "protocol/manager_connection.h"
 #include "target/data_connection.h"
 
 namespace twinblock {
@@ -11,6 +12,8 @@ namespace {
 
 // Enough for every node to reconnect at once.
 constexpr size_t kClosedConnectionCount = 8192;
+constexpr Duration kBusyNoticeInterval = 200ms;
+constexpr Duration kOverloadReportTime = 3s;
 
 }  // namespace
 
@@ -19,7 +22,9 @@ DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<Ta
       drives_(drives),
       admitted_bytes_(drives.size()),
       closed_request_times_(kClosedConnectionCount),
-      connection_cleanup_([this] { destroy_finished_connections(); }) {}
+      connection_cleanup_([this] { destroy_finished_connections(); }) {
+  while (queues_.size() < drives.size()) queues_.emplace_back(shard.environment);
+}
 
 DataServer::~DataServer() = default;
 
@@ -64,14 +69,29 @@ std::optional<TimePoint> DataServer::find_last_request_time(uint64_t connection_
   return std::nullopt;
 }
 
-void DataServer::set_revoked_serials(std::set<uint64_t> certificate_serials) {
-  revoked_serials_ = std::move(certificate_serials);
+void DataServer::update_revoked_serials(const pb::CredentialRevocations& revocations) {
+  apply_revocations(revocations, revoked_serials_);
   for (const auto& [connection_id, connection] : connections_) {
     if (revoked_serials_.contains(connection->get_peer().identity.certificate_serial)) connection->close();
   }
 }
 
+void DataServer::schedule_busy_notices() {
+  if (!notice_timer_.is_armed())
+    shard_.environment.arm_timer(notice_timer_, shard_.environment.get_time() + kBusyNoticeInterval);
+}
+
+void DataServer::send_busy_notices() {
+  for (const auto& [connection_id, connection] : connections_) {
+    if (connection->send_busy_notice())
+      shard_.agent.overloaded_until = shard_.environment.get_time() + kOverloadReportTime;
+  }
+}
+
 void DataServer::resume_connections() {
+  for (const auto& drive : drives_) {
+    if (!drive->is_healthy()) queues_[drive->get_index()].release_entries();
+  }
   for (const auto& [connection_id, connection] : connections_) connection->resume_if_possible();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/version.h"
 #include "protocol/volume_descriptor.h"
 #include "target/replica.h"
 
@@ -21,10 +22,12 @@ std::string get_advertised_address(const std::string& bound_address, const std::
 }  // namespace
 
 ManagerSession::ManagerSession(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives,
-                               DataServer& server)
+                               DataServer& server, Network& data_network)
     : shard_(shard),
       drives_(drives),
       server_(server),
+      data_network_(data_network),
+      prober_(shard.environment, data_network, drives),
       drain_states_(drives.size()),
       result_sender_([this] { send_pending_result(); }),
       heartbeat_sender_([this] { send_heartbeat(); }),
@@ -70,11 +73,15 @@ void ManagerSession::send_registration() {
   const TargetShardOptions& options = shard_.options;
   pb::ControlMessage message;
   pb::RegisterShard& registration = *message.mutable_register_shard();
+  *registration.mutable_revocation_cursor() = connection_->get_revocation_cursor();
+  message.mutable_peer_report()->set_version(get_version());
+  add_manager_links(*message.mutable_peer_report());
   registration.set_incarnation(options.incarnation);
   registration.set_shard_index(options.shard_index);
   registration.set_shard_count(options.shard_count);
   registration.set_address(get_advertised_address(server_.get_address(), options.advertised_host));
   registration.set_rack(options.rack);
+  usage_reporters_.clear();
   voter_.add_to_registration(registration);
   std::map<VolumeId, pb::VolumeVersion> versions;
   for (const auto& drive : drives_) {
@@ -107,15 +114,38 @@ void ManagerSession::on_leader_message(pb::ControlMessage& message) {
   if (message.has_target_update()) apply_update(message.target_update());
 }
 
+void ManagerSession::add_manager_links(pb::PeerReport& report) const {
+  if (shard_.options.shard_index != 0) return;
+  for (pb::ManagerLink& link : connection_->list_links()) *report.add_manager_links() = std::move(link);
+}
+
+void ManagerSession::fill_report(pb::PeerReport& report) {
+  add_manager_links(report);
+  for (const auto& drive : drives_)
+    usage_reporters_[drive.get()].add_to_report(*drive, shard_.environment.get_time(), report);
+  shard_.agent.copy_client->add_link_failures(report);
+  shard_.agent.repair_client->add_link_failures(report);
+}
+
 Task<> ManagerSession::send_heartbeats() {
+  Environment& environment = shard_.environment;
+  TimePoint window_start_time = environment.get_time();
+  Duration window_idle_time = environment.get_total_idle_time();
   for (uint64_t count = 1;; ++count) {
-    co_await sleep_for(shard_.environment, kHeartbeatInterval);
+    co_await sleep_for(environment, kHeartbeatInterval);
     for (const auto& drive : drives_) {
       if (drive->check_health()) server_.resume_connections();
     }
     if (count % kHeartbeatsPerLatencyWindow == 0) {
+      const Duration window_time = environment.get_time() - window_start_time;
+      const Duration idle_time = environment.get_total_idle_time() - window_idle_time;
+      window_start_time += window_time;
+      window_idle_time += idle_time;
+      // The time by which the heartbeats were late is a pause, and no work.
+      const Duration busy_time = kHeartbeatsPerLatencyWindow * kHeartbeatInterval - idle_time;
+      busy_percent_ = 100 * std::max(busy_time, Duration()) / window_time;
       const auto latencies = std::make_unique<LatencyHistogram>();
-      for (const auto& drive : drives_) drive->close_latency_window(*latencies);
+      for (const auto& drive : drives_) drive->close_latency_window(window_time, *latencies);
       p99_latency_ = latencies->get_quantile(0.99);
     }
     send_heartbeat();
@@ -128,7 +158,7 @@ void ManagerSession::send_heartbeat() {
   pb::ShardHeartbeat& heartbeat = *message.mutable_shard_heartbeat();
   std::map<AttachmentId, TimePoint> grant_times;
   for (const auto& drive : drives_) {
-    *heartbeat.add_drives() = drive->make_report();
+    *heartbeat.add_drives() = drive->make_heartbeat_report();
     heartbeat.set_read_count(heartbeat.read_count() + drive->get_request_count(RequestKind::kRead));
     heartbeat.set_write_count(heartbeat.write_count() + drive->get_request_count(RequestKind::kWrite));
   }
@@ -148,6 +178,9 @@ void ManagerSession::send_heartbeat() {
   heartbeat.set_repaired_block_count(agent.counters.repaired_block_count);
   heartbeat.set_unreadable_block_count(agent.counters.lost_block_count);
   heartbeat.set_p99_latency_us(p99_latency_ / 1us);
+  heartbeat.set_is_overloaded(agent.is_overloaded());
+  heartbeat.set_busy_percent(busy_percent_);
+  prober_.add_to_heartbeat(heartbeat);
   std::set<std::string> unreachable_targets;
   for (const MirrorClient* client : {agent.copy_client.get(), agent.repair_client.get()}) {
     for (std::string& name : client->list_unreachable_targets()) unreachable_targets.insert(std::move(name));

@@ -9,17 +9,19 @@
 #include "protocol/manager_connection.h"
 #include "target/data_server.h"
 #include "target/deletion_records.h"
+#include "target/prober.h"
 #include "target/revision_voter.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 #include "target/target_stop.h"
+#include "target/volume_usage.h"
 
 namespace twinblock {
 
 class ManagerSession final : public ManagerReporter, private ManagerConnection::Handler {
  public:
   ManagerSession(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives,
-                 DataServer& server);
+                 DataServer& server, Network& data_network);
 
   // Precondition: every drive is open or has failed.
   void connect(Network& network);
@@ -50,6 +52,8 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   }
   void on_leader_connected() override { send_registration(); }
   void on_leader_message(pb::ControlMessage& message) override;
+  void fill_report(pb::PeerReport& report) override;
+  void add_manager_links(pb::PeerReport& report) const;
   Task<> send_heartbeats();
   void send_heartbeat();
   void send_pending_result();
@@ -73,6 +77,8 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   DataServer& server_;
+  Network& data_network_;
+  Prober prober_;
   RevisionVoter voter_{shard_, drives_};
   ShardSeal seal_{shard_, drives_};
   pb::ControlMessage pending_result_;
@@ -80,8 +86,10 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   uint64_t last_drain_id_ = 0;
   std::vector<DrainState> drain_states_;  // By drive.
   Duration p99_latency_{};
+  uint32_t busy_percent_ = 0;
   Callback result_sender_;
   Callback heartbeat_sender_;
+  std::map<const TargetDrive*, VolumeUsageReporter> usage_reporters_;
   std::unique_ptr<ManagerConnection> connection_;
   DeletionRecords deletion_records_{shard_.environment, drives_};
   TaskScope tasks_;

@@ -15,7 +15,11 @@ namespace {
 
 // Heartbeats, not time, so that a pause of the process is not mistaken for a hung drive: about 3 s.
 constexpr int kHungCheckCount = 15;
+// The usage of the replicas is reported at this interval, and after a change by this part of the capacity.
+constexpr Duration kUsageReportInterval = 5s;
+constexpr uint64_t kUsageStepsPerDrive = 256;
 constexpr Duration kNoSpaceRetryDelay = 250ms;
+constexpr std::string_view kProbeKey = "probe";  // No record has it.
 
 }  // namespace
 
@@ -44,7 +48,9 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   auto identity = co_await read_drive_identity(*drive_);
   if (identity.get_code() == ErrorCode::kNotFound) {
     if (!options.format_blank_drives) {
-      co_return Status(ErrorCode::kNotFound, "the drive is blank; format it and restart the target");
+      co_return Status(
+          ErrorCode::kNotFound,
+          "the drive is blank; stop the target, run `twinblock drive format` on it, and start the target");
     }
     identity = DriveIdentity{to_string(generate_uuid(shard_.environment.get_random())), options.cluster_id};
     TWINBLOCK_CO_RETURN_IF_ERROR(
@@ -238,6 +244,16 @@ Task<bool> TargetDrive::erase_unused_descriptors() {
   co_return true;
 }
 
+Task<> TargetDrive::run_probe() {
+  if (is_failed() || final_commit_sequence_) co_return;
+  check_result(co_await store_->put_record(std::string(kProbeKey), std::nullopt));
+  // A random offset avoids the cache of the device. The store handles errors in the sectors that it uses.
+  const uint64_t block_count = store_->get_statistics().used_bytes / kBlockSize + 1;
+  Buffer block(kBlockSize);
+  std::ignore =
+      co_await drive_->read(shard_.environment.get_random().draw_below(block_count) * kBlockSize, block);
+}
+
 uint64_t TargetDrive::get_request_count(RequestKind kind) const {
   return total_latencies_[to_integer(kind)].get_count() + window_latencies_[to_integer(kind)].get_count();
 }
@@ -261,12 +277,14 @@ bool TargetDrive::check_health() {
   return true;
 }
 
-void TargetDrive::close_latency_window(LatencyHistogram& shard_latencies) {
+void TargetDrive::close_latency_window(Duration window_time, LatencyHistogram& shard_latencies) {
   if (!is_open()) return;
   const StoreStatistics statistics = store_->get_statistics();
   const auto commit_count = static_cast<int64_t>(statistics.commit_count - window_commit_count_);
   mean_commit_latency_ =
       (statistics.total_commit_time - window_commit_time_) / std::max<int64_t>(commit_count, 1);
+  commit_busy_percent_ = 100 * (statistics.total_commit_time - window_commit_time_) / window_time;
+  traffic_bytes_per_second_ = std::exchange(window_traffic_bytes_, 0) * 1000 / (window_time / 1ms);
   window_commit_count_ = statistics.commit_count;
   window_commit_time_ = statistics.total_commit_time;
 
@@ -292,15 +310,44 @@ pb::DriveReport TargetDrive::make_report() const {
   const StoreStatistics statistics = store_->get_statistics();
   report.set_capacity_bytes(statistics.capacity_bytes);
   report.set_used_bytes(statistics.used_bytes);
+  report.set_is_file_system_full(statistics.is_file_system_full);
   report.set_commit_sequence(statistics.commit_sequence);
   if (final_commit_sequence_) report.set_final_commit_sequence(*final_commit_sequence_);
+  report.set_traffic_bytes_per_second(traffic_bytes_per_second_);
+  report.set_commit_busy_percent(commit_busy_percent_);
   report.set_mean_commit_latency_us((mean_commit_latency_ + 999ns) / 1us);
+  return report;
+}
+
+pb::ReplicaUsage TargetDrive::measure_replica_usage() const {
+  pb::ReplicaUsage usage;
+  for (const auto& [group_id, replica] : replicas_) {
+    uint64_t used_bytes = 0;
+    for (const SegmentId& segment : store_->list_segments(group_id))
+      used_bytes += store_->get_used_bytes(segment);
+    if (used_bytes > 0) (*usage.mutable_used_bytes())[to_integer(group_id)] = used_bytes;
+  }
+  return usage;
+}
+
+pb::DriveReport TargetDrive::make_heartbeat_report() {
+  pb::DriveReport report = make_report();
+  const TimePoint now = shard_.environment.get_time();
+  const uint64_t change_bytes = std::max(report.used_bytes(), reported_used_bytes_) -
+                                std::min(report.used_bytes(), reported_used_bytes_);
+  if (is_open() &&
+      (now >= next_usage_report_time_ || change_bytes > report.capacity_bytes() / kUsageStepsPerDrive)) {
+    *report.mutable_replica_usage() = measure_replica_usage();
+    reported_used_bytes_ = report.used_bytes();
+    next_usage_report_time_ = now + kUsageReportInterval;
+  }
   return report;
 }
 
 pb::DriveInventory TargetDrive::make_inventory() const {
   pb::DriveInventory inventory;
   *inventory.mutable_report() = make_report();
+  if (is_open()) *inventory.mutable_report()->mutable_replica_usage() = measure_replica_usage();
   if (is_open()) inventory.set_replica_term_id(decode_replica_term_id(store_->get_records()));
   inventory.set_opened_commit_sequence(opened_commit_sequence_);
   witness_.add_to_inventory(inventory);

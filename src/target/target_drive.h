@@ -37,6 +37,7 @@ class TargetDrive {
   // Precondition: is_open().
   BlockStore& get_store() const { return *store_; }
   uint64_t get_opened_commit_sequence() const { return opened_commit_sequence_; }
+  Duration get_mean_commit_latency() const { return mean_commit_latency_; }
   DriveBudget& get_budget() { return budget_; }
   // Fails the drive if a store operation ended with `status` because of the device. Returns status.is_ok().
   bool check_result(const Status& status);
@@ -59,16 +60,21 @@ class TargetDrive {
   // Erases the descriptors of the volumes that have no replica left on this drive.
   Task<bool> erase_unused_descriptors();
 
-  void record_latency(RequestKind kind, Duration latency) {
+  void record_latency(RequestKind kind, Duration latency, size_t size_bytes) {
+    window_traffic_bytes_ += kBlockSize + size_bytes;
     window_latencies_[to_integer(kind)].record(latency);
     budget_.throttle.record_foreground_latency(latency);
   }
+  // One commit and one read that change nothing.
+  Task<> run_probe();
   uint64_t get_request_count(RequestKind kind) const;
   // Called for each periodic heartbeat. Returns whether the health has changed.
   bool check_health();
   // Called about once a second. Adds the foreground latencies since the last call to `shard_latencies`.
-  void close_latency_window(LatencyHistogram& shard_latencies);
+  void close_latency_window(Duration window_time, LatencyHistogram& shard_latencies);
   pb::DriveReport make_report() const;
+  // The same, with the usage of the replicas when that is due.
+  pb::DriveReport make_heartbeat_report();
   pb::DriveInventory make_inventory() const;
   void collect_metrics(MetricsSink& sink) const;
 
@@ -77,6 +83,7 @@ class TargetDrive {
   Task<> write_descriptor(VolumeId volume_id);
   Task<> write_metadata_revision();
   Task<bool> erase_descriptor(VolumeId volume_id);
+  pb::ReplicaUsage measure_replica_usage() const;
   void set_failed(const Status& reason);
 
   ShardContext& shard_;
@@ -94,8 +101,13 @@ class TargetDrive {
   uint64_t window_commit_count_ = 0;
   Duration window_commit_time_{};
   Duration mean_commit_latency_{};
+  uint64_t window_traffic_bytes_ = 0;
+  uint64_t traffic_bytes_per_second_ = 0;
+  uint32_t commit_busy_percent_ = 0;
   std::array<LatencyHistogram, 2> window_latencies_;  // By RequestKind.
   std::array<LatencyHistogram, 2> total_latencies_;
+  TimePoint next_usage_report_time_;
+  uint64_t reported_used_bytes_ = 0;  // With the last usage of the replicas.
   DriveBudget budget_;
   uint64_t stored_revision_ = 0;
   std::set<VolumeId> described_volume_ids_;

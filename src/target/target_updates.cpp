@@ -10,10 +10,8 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   deletion_records_.apply_update(update);
   voter_.adopt_revision(update);
   seal_.handle_update(update);
-  if (update.has_revocations()) {
-    const auto& serials = update.revocations().certificate_serials();
-    server_.set_revoked_serials({serials.begin(), serials.end()});
-  }
+  if (update.has_revocations()) server_.update_revoked_serials(update.revocations());
+  for (const std::string& host_name : update.peer_host_names()) data_network_.prefetch_host(host_name);
   // All states of the update share one drain of each drive.
   const uint64_t drain_id = ++last_drain_id_;
   for (const pb::VolumeState& state : update.volumes()) apply_volume_state(state);
@@ -29,6 +27,15 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
     if (Replica* replica = shard_.find_replica(GroupId{permission.group_id()}))
       replica->permit_copy(permission);
   }
+  for (const pb::Handover& query : update.handover_queries()) {
+    if (Replica* replica = shard_.find_replica(GroupId{query.group_id()}))
+      replica->answer_handover_query(query);
+  }
+  for (const pb::Handover& handover : update.handovers()) {
+    if (Replica* replica = shard_.find_replica(GroupId{handover.group_id()}))
+      replica->start_handover(handover);
+  }
+  if (update.has_probe_request() && !is_sealed()) prober_.handle_request(update.probe_request());
   for (const pb::RepairRequest& request : update.repairs()) {
     if (Replica* replica = shard_.find_replica(GroupId{request.group_id()})) {
       replica->request_repair(request);

@@ -14,6 +14,8 @@ PEER_LINK_PORTS = (7000, 7001)
 class GuestNode(VirtualMachine):
     """The two nodes of a test reach each other at `address`."""
 
+    awaited_write_count = 200
+
     def __init__(self, image, cluster, index):
         self.name = f"node{index}"
         self.address = f"192.168.0.{index + 1}"
@@ -38,6 +40,9 @@ class GuestNode(VirtualMachine):
             install -D /mnt/twinblock /run/bin/twinblock
             """
         )
+        self.start_services()
+
+    def start_services(self):
         self.start_daemon()
 
     def start_daemon(self):
@@ -71,7 +76,7 @@ class GuestNode(VirtualMachine):
             f"""
             nvme connect {NVME_OPTIONS} --nqn {nqn} --reconnect-delay 1 {options} >/dev/null
             controller=$(dirname $(grep -lx {nqn} /sys/class/nvme/*/subsysnqn))
-            until [ -b /dev/$(basename $controller/nvme*n1) ]; do sleep 0.1; done
+            until [ -b "/dev/$(basename $controller/nvme*n1)" ]; do sleep 0.1; done
             echo /dev/$(basename $controller/nvme*n1)
             """
         )
@@ -93,7 +98,7 @@ class GuestNode(VirtualMachine):
         return int(fields[4]), int(fields[8])
 
     def wait_for_writes(self, device):
-        expected_count = self.read_block_statistics(device)[0] + 200
+        expected_count = self.read_block_statistics(device)[0] + self.awaited_write_count
         wait_until(lambda: self.read_block_statistics(device)[0] >= expected_count, f"writes to {device}")
 
     def wait_for_size(self, device, size_bytes):

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/copy_count.h"
 #include "manager/groups/damaged_sources.h"
 #include "manager/groups/epoch_planner.h"
+#include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
@@ -31,7 +33,7 @@ bool have_same_replicas(const pb::GroupRecord& first, const pb::GroupRecord& sec
     return std::tuple(std::string_view(replica.drive_uuid()), replica.incarnation(), replica.state(),
                       replica.join_epoch());
   };
-  return first.phase() == second.phase() &&
+  return first.phase() == second.phase() && first.is_automatic_salvage() == second.is_automatic_salvage() &&
          std::ranges::equal(first.replicas(), second.replicas(), {}, get_fields, get_fields);
 }
 
@@ -65,15 +67,6 @@ bool has_lost_replica(const Group& group) {
   });
 }
 
-// R6: it is in a planned stop, has not failed, is not being drained, and its target has not restarted without
-// it.
-bool is_expected_back(const Drive& drive) {
-  if (drive.stored->is_draining() || drive.report.health() == pb::DRIVE_HEALTH_FAILED) return false;
-  return drive.stored->is_stopping() && std::ranges::all_of(drive.target->shards, [&](const auto& entry) {
-           return entry.second->incarnation == drive.stored->incarnation();
-         });
-}
-
 // Fewer than half of the targets have stayed up during the last minute.
 bool is_cold_start(const ClusterState& state) {
   const size_t stable_count = std::ranges::count_if(state.targets, [&](const auto& entry) {
@@ -97,9 +90,9 @@ void set_membership(std::set<GroupId>& ids, const Group& group, bool is_member) 
 bool is_steady(const Group& group) {
   return group.is_fully_replicated() && group.get_active().replicas_size() == group.get_copy_count() &&
          group.stored->move_source == nullptr && !group.is_salvage_requested &&
-         !needs_former_replica(group) &&
+         !needs_former_replica(group) && !find_new_copy_count(group) &&
          std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
-           return assignment.drive->is_placeable();
+           return assignment.drive->is_placeable() && assignment.drive->target->blocked_peers_until.empty();
          });
 }
 
@@ -134,6 +127,7 @@ void update_history(const Group& group, const pb::GroupRecord& next, const Repli
     stored.set_complete_through_epoch(next.epoch() - 1);
     stored.set_complete_incarnation(serving_incarnation);
   } else if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING) {
+    if (is_complete_former_replica(group, assignment)) stored.set_complete_through_epoch(next.epoch() - 1);
     if (next.phase() != pb::GROUP_PHASE_SALVAGING) stored.set_complete_through_epoch(0);
   } else if (!group.acknowledges_writes() && stored.complete_through_epoch() != 0 &&
              stored.complete_through_epoch() + 1 == group.get_active().epoch()) {
@@ -172,6 +166,20 @@ std::string describe_record(const pb::GroupRecord& record) {
 
 }  // namespace
 
+bool is_expected_back(const Drive& drive) {
+  if (drive.stored->is_draining() || drive.report.health() == pb::DRIVE_HEALTH_FAILED) return false;
+  return drive.stored->is_stopping() && std::ranges::all_of(drive.target->shards, [&](const auto& entry) {
+           return entry.second->incarnation == drive.stored->incarnation();
+         });
+}
+
+bool awaits_stopped_original(const Group& group) {
+  return std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
+    return assignment.replica == nullptr && assignment.stored->was_in_sync() &&
+           is_expected_back(*assignment.drive);
+  });
+}
+
 void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
                                         const std::function<void(Group&, ReplicaAssignment&)>& visit) {
   Group* group = state_.find_group(group_id);
@@ -195,6 +203,7 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
       add_unmirrored_writes(state_.edit_group(group).unmirrored_writes, writes);
     });
   }
+  handle_handover_results(state_, outbox_, shard, result);
   for (const pb::GroupEpoch& entry : result.installs())
     confirm_epoch(entry, &AssignmentProgress::install_confirmed);
   for (const pb::GroupEpoch& entry : result.activations()) {
@@ -283,6 +292,7 @@ void GroupReconciler::reconcile(Group& group) {
   if (!is_pending_epoch_valid(group) && !is_steady(group)) update_plan(group);
   if (!group.needs_epoch() && group.get_active().epoch() != 0) {
     publish_active_epoch(group);
+    request_handover(state_, outbox_, group);
     permit_copies(group);
     if (may_delete_former_replicas(group)) delete_former_replicas(group);
   }
@@ -341,6 +351,14 @@ bool GroupReconciler::should_wait_for_replicas(Group& group) {
   return false;
 }
 
+// R9: the in_sync replica may only be restarting, and it is faster than the evicted one.
+bool GroupReconciler::should_delay_salvage(const Group& group) {
+  const TimePoint deadline = group.change_start_time.value_or(state_.get_time()) + kAbsentReplicaTimeout;
+  if (state_.get_time() >= deadline) return false;
+  state_.wake_group_at(group, deadline);
+  return true;
+}
+
 void GroupReconciler::update_plan(Group& group) {
   if (group.pending) {
     mark_coverage("manager_abandoned_epoch");
@@ -354,6 +372,7 @@ void GroupReconciler::update_plan(Group& group) {
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
   // An install stops the active epoch, so none is sent whose activation would have to wait for more targets.
   if (!record || (!state_.quorum.has_majority && state_.needs_majority(*record))) return;
+  if (record->is_automatic_salvage() && should_delay_salvage(group)) return;
   if (group.stored->move_source != nullptr &&
       (find_replica(*record, group.stored->move_source->get_uuid()) == nullptr ||
        find_replica(*record, group.stored->move_destination->get_uuid()) == nullptr ||
@@ -363,6 +382,9 @@ void GroupReconciler::update_plan(Group& group) {
   }
   if (group.needs_epoch() || !have_same_replicas(*record, group.get_active()) ||
       names_damaged_replica(group, *record)) {
+    propose_epoch(group, std::move(*record));
+  } else if (const std::optional<uint32_t> copy_count = find_new_copy_count(group)) {
+    record->set_copy_count(*copy_count);
     propose_epoch(group, std::move(*record));
   } else {
     group.is_salvage_requested = false;
@@ -406,6 +428,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
   if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
   if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
+  if (record.is_automatic_salvage()) mark_coverage("manager_automatic_salvage");
   if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.get_active()) ||
       group.has_slow_drive()) {
     group.last_outage_time = state_.get_time();
@@ -458,12 +481,14 @@ void GroupReconciler::start_confirmation_timer(const Group& group, ReplicaAssign
 
 void GroupReconciler::permit_copies(Group& group) {
   std::vector<ReplicaAssignment*> syncing_assignments;
-  bool is_original_stopping = false;
   for (ReplicaAssignment& assignment : group.assignments) {
-    if (assignment.is_running() && !is_in_sync(*assignment.replica))
+    if (must_stop_copy(group, assignment)) {
+      // A permission ends with its epoch.
+      group.is_epoch_requested = true;
+      return state_.wake_group(group);
+    }
+    if (assignment.is_running() && !is_in_sync(*assignment.replica) && !is_copy_blocked(group, assignment))
       syncing_assignments.push_back(&assignment);
-    is_original_stopping |= assignment.replica == nullptr && assignment.stored->was_in_sync() &&
-                            is_expected_back(*assignment.drive);
   }
   const int copy_count = group.count_running_copies();
   if (syncing_assignments.empty() || copy_count == 0) return;
@@ -478,7 +503,7 @@ void GroupReconciler::permit_copies(Group& group) {
   if (syncing_assignments.size() > missing_count) syncing_assignments.resize(missing_count);
   for (ReplicaAssignment* assignment : syncing_assignments) {
     if (!assignment->stored->was_in_sync() && group.stored->move_source == nullptr) {
-      if (is_original_stopping) {
+      if (awaits_stopped_original(group)) {
         // No event of this group shows that the target has returned without the drive.
         state_.wake_group_at(group, std::chrono::floor<std::chrono::seconds>(state_.get_time()) + 1s);
         continue;

@@ -199,6 +199,7 @@ void ClusterState::set_allocations(Group& group, std::vector<Group::DriveAllocat
   const auto apply_allocations = [&](int sign) {
     for (const auto [drive, is_copying] : group.allocations) {
       drive->provisioned_bytes += sign * group.provisioned_bytes;
+      drive->allocated_used_bytes += sign * group.used_bytes;
       drive->replica_count += sign;
       if (is_copying) {
         drive->incoming_copy_count += sign;
@@ -216,10 +217,17 @@ void ClusterState::set_allocations(Group& group, std::vector<Group::DriveAllocat
 
 void ClusterState::add_provisioned_bytes(Group& group, int64_t size_bytes) {
   group.provisioned_bytes += size_bytes;
+  set_used_bytes(group, std::min(group.used_bytes, group.provisioned_bytes));
   for (const Group::DriveAllocation& allocation : group.allocations) {
     allocation.drive->provisioned_bytes += size_bytes;
     reindex_drive(*this, *allocation.drive);
   }
+}
+
+void ClusterState::set_used_bytes(Group& group, uint64_t used_bytes) {
+  for (const Group::DriveAllocation& allocation : group.allocations)
+    allocation.drive->allocated_used_bytes += used_bytes - group.used_bytes;
+  group.used_bytes = used_bytes;
 }
 
 Volume& ClusterState::add_volume(pb::StoredVolume stored) {
@@ -255,9 +263,13 @@ void ClusterState::remove_volume(Volume& volume) {
   }
   for (Group* group : volume.groups) {
     group->volumes.erase(volume.get_id());
-    if (group->volumes.empty()) wake_group(*group);
+    // A remaining volume may need fewer copies.
+    if (group->volumes.empty() ||
+        group->volumes.begin()->second->get_record().copy_count() != volume.get_record().copy_count())
+      wake_group(*group);
   }
   edit_volume(volume);
+  if (volume.stored_base.has_patch) changes_.erased_volume_patches.insert(volume.get_id());
   volume.is_deleted = true;
   volume.changes.notify_all();
   volumes_by_name.erase(volume.get_name());
@@ -312,8 +324,8 @@ pb::StoredVoters& ClusterState::edit_voters() {
   return voters.record_;
 }
 
-pb::StoredNumbers& ClusterState::edit_revoked_serials() {
-  changes_.has_revocations = true;
+RevokedSerials& ClusterState::edit_revoked_serials() {
+  if (!changes_.first_revocation_index) changes_.first_revocation_index = revoked_serials->get_count();
   request_round();
   return revoked_serials.record_;
 }

@@ -9,8 +9,7 @@
 
 namespace twinblock::manager {
 
-// A prepared stop defers copying for this long.
-constexpr Duration kMaxStopTime = 5min;
+constexpr Duration kDefaultStopDeferral = 5min;
 
 struct Group;
 
@@ -21,6 +20,18 @@ enum class Availability : uint8_t {
   kExcluded,     // Stopping, stuck, or unreachable for nodes. Kept only as the last in_sync replica.
   kQuarantined,  // Flapping. Added to a group only if writes would otherwise stall.
   kUp,
+};
+
+// See SlowDriveDetector.
+struct DriveSlowness {
+  std::map<std::string, TimePoint> report_times;  // By node name.
+  TimePoint suspicion_time;                       // Of the last report.
+  uint64_t slow_windows = 0;                      // One bit for each window. The lowest is the latest.
+  uint64_t busy_windows = 0;                      // Those of them that its load explains.
+  uint64_t reported_windows = 0;                  // Those in which any node has reported it.
+  uint64_t probed_windows = 0;                    // Those in which a probe was slow.
+  Duration slow_commit_duration{};
+  Duration healthy_duration{};  // On probation: since the last probe that it did not pass.
 };
 
 struct Drive {
@@ -37,6 +48,11 @@ struct Drive {
   uint64_t sent_revision = 0;
   boost::container::flat_map<GroupId, Group*> groups;  // Those in which it is an assignment.
   uint64_t provisioned_bytes = 0;
+  uint64_t allocated_used_bytes = 0;  // The used bytes of the groups that provisioned_bytes includes.
+  uint64_t unattributed_bytes = 0;    // Used, but by no replica.
+  uint64_t usage_total_bytes = 0;     // report.used_bytes when it was last attributed to the replicas.
+  uint64_t usage_incarnation = 0;     // The last one that has reported the usage of its replicas.
+  bool is_drain_blocked = false;      // No move runs, and a replica has no destination.
   uint32_t replica_count = 0;
   uint32_t incoming_copy_count = 0;
   std::optional<LoadKey> load_key;  // Its entry in ClusterState::placeable_drives.
@@ -45,15 +61,23 @@ struct Drive {
   TimePoint excluded_until;
   TimePoint last_confirmation_time;  // Of an install or an activation.
   TimePoint stop_deadline;
-  Duration slow_duration{};
+  DriveSlowness slowness;
+  FailureHistory eviction_history;
 
   const std::string& get_uuid() const { return stored->uuid(); }
   // Its incarnation will not serve again.
   bool is_stopped() const {
     return shard != nullptr && (shard->is_seal_requested || report.has_final_commit_sequence());
   }
+  // A prepared stop defers copying for this long.
+  Duration get_stop_deferral() const {
+    return stored->stop_deferral_seconds() == 0 ? kDefaultStopDeferral
+                                                : std::chrono::seconds(stored->stop_deferral_seconds());
+  }
   bool is_reachable() const { return availability >= Availability::kExcluded; }
-  bool is_placeable() const { return availability == Availability::kUp && !stored->is_draining(); }
+  bool is_placeable() const {
+    return availability == Availability::kUp && !stored->is_draining() && !stored->is_slow();
+  }
 };
 
 }  // namespace twinblock::manager

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 #include <list>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct ReplicaAssignment {
   const pb::Replica* replica = nullptr;  // In the active record.
   AssignmentProgress progress;
   pb::CopyProgress copy;
+  uint64_t used_bytes = 0;
   // R8: it left as a complete, running member that the group did not need, so it can repair nothing more.
   bool is_superfluous = false;
   bool has_displaced_member = false;  // It joined in place of another drive of its target.
@@ -88,6 +90,7 @@ struct Group {
   std::string encoded_active;  // Saves a deep copy for each message that carries it.
   boost::container::flat_map<VolumeId, Volume*> volumes;
   uint64_t provisioned_bytes = 0;
+  uint64_t used_bytes = 0;                   // Of one complete replica.
   std::vector<DriveAllocation> allocations;  // The drives whose provisioned_bytes include this group.
   Health health = Health::kOk;
   // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.
@@ -95,6 +98,7 @@ struct Group {
   bool may_serve_elsewhere = false;        // See may_originals_serve.
   std::vector<pb::LostRange> lost_ranges;  // Of the last salvage in this term. The targets have them too.
   boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
+  std::unique_ptr<pb::Handover> completed_handover;            // R9
 
   // Scheduling.
   std::optional<pb::GroupRecord> pending;
@@ -106,6 +110,7 @@ struct Group {
   std::optional<ReplicaWait> replica_wait;
   TimePoint copy_start_time;  // For a replica that has to copy everything.
   TimePoint last_outage_time;
+  TimePoint next_handover_time;
 
   const pb::GroupRecord& get_active() const { return stored->active; }
   GroupId get_id() const { return GroupId{get_active().group_id()}; }

@@ -98,12 +98,23 @@ EtcdClient::EtcdClient(EtcdConfig config) : config_(std::move(config)) {}
 
 EtcdClient::~EtcdClient() = default;
 
-Status retry_etcd_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt) {
+void EtcdClient::record_write_latency(Duration latency) {
+  *write_latency_ = std::clamp(latency, write_latency_->load() / 2, kMaxEtcdWriteLatency);
+}
+
+Duration EtcdClient::get_timeout_extension() const {
+  const Duration latency = *write_latency_;
+  return latency < kSlowEtcdWriteLatency ? Duration::zero() : kEtcdTimeoutExtensionFactor * latency;
+}
+
+Status EtcdClient::retry_call(const std::stop_token& stop,
+                              const std::function<Status(Duration timeout)>& attempt) const {
   const TimePoint start_time = std::chrono::steady_clock::now();
   const auto get_elapsed_time = [&] { return std::chrono::steady_clock::now() - start_time; };
   while (!stop.stop_requested()) {
-    Status status = attempt(std::max(kFirstAttemptTimeout, get_elapsed_time() / 2));
-    if (status.get_code() != ErrorCode::kUnavailable || get_elapsed_time() > kEtcdUnreachableTimeout)
+    Status status = attempt(std::max(kFirstAttemptTimeout + get_timeout_extension(), get_elapsed_time() / 2));
+    if (status.get_code() != ErrorCode::kUnavailable ||
+        get_elapsed_time() > kEtcdUnreachableTimeout + get_timeout_extension())
       return status;
     std::this_thread::sleep_for(kRetryInterval);
   }
@@ -126,7 +137,7 @@ Result<json> EtcdClient::send_request(const std::string& method, const json& req
 Result<json> EtcdClient::send_with_retries(const std::string& method, const json& request,
                                            const std::stop_token& stop) {
   Result<json> reply = json();
-  TWINBLOCK_RETURN_IF_ERROR(retry_etcd_call(stop, [&](Duration timeout) {
+  TWINBLOCK_RETURN_IF_ERROR(retry_call(stop, [&](Duration timeout) {
     reply = send_request(method, request, timeout);
     return reply.get_status();
   }));
@@ -189,8 +200,30 @@ Status EtcdClient::identify_member(size_t index, Duration timeout) {
   return {};
 }
 
-void EtcdClient::identify_members() {
-  for (size_t index = 0; index < clients_.size(); ++index) (void)identify_member(index, kFirstAttemptTimeout);
+std::vector<StoreFault> EtcdClient::check_members() {
+  std::vector<StoreFault> faults;
+  bool is_over_quota = false;
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    std::string error_message;
+    if (const Status status = identify_member(index, kFirstAttemptTimeout + get_timeout_extension());
+        !status.is_ok()) {
+      error_message = status.get_message();
+    } else if (const auto reply =
+                   send_to_member(index, "maintenance/status", json::object(), kFirstAttemptTimeout);
+               reply.is_ok()) {
+      for (const json& error : get_etcd_array(*reply, "/errors")) {
+        const std::string text = get_etcd_string(error, "");
+        const bool is_quota_alarm = text.find("NOSPACE") != std::string::npos;
+        is_over_quota |= is_quota_alarm;
+        if (!is_quota_alarm) error_message = text;
+      }
+    }
+    if (!error_message.empty())
+      faults.push_back({StoreFault::Kind::kMemberDown, endpoints_->get_url(index), error_message});
+  }
+  if (is_over_quota)
+    faults.push_back({StoreFault::Kind::kQuotaExceeded, "", "etcd is over its space quota (alarm NOSPACE)"});
+  return faults;
 }
 
 Status EtcdClient::verify_member(size_t index, Duration timeout) {

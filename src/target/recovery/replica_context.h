@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/failure_streak.h"
 #include "client/mirror_client.h"
 #include "protocol/volume_layout.h"
 #include "store/block_store.h"
@@ -43,6 +44,9 @@ struct RecoveryAgent {
   std::unique_ptr<MirrorClient> copy_client;
   std::unique_ptr<MirrorClient> repair_client;
   RecoveryCounters counters;
+  TimePoint overloaded_until{};  // T8: a few seconds after the shard's last busy notice.
+
+  bool is_overloaded() const { return environment.get_time() < overloaded_until; }
 };
 
 struct DriveBudget {
@@ -64,9 +68,11 @@ struct ReplicaContext {
   pb::GroupRecord group;
   int replica_index = 0;
   uint32_t copy_priority = 0;
+  FailureStreak failures{};
   bool is_out_of_space = false;        // A step has failed with kNoSpace, and no block data was stored since.
   uint32_t disproved_source_mask = 0;  // See pb::CopyComplete.
   uint32_t rolled_back_source_mask = 0;
+  bool has_unprovable_block = false;                             // R9: the automatic salvage has stopped.
   std::function<void(const SegmentId&, RunSpan)> copy_observer;  // Called before runs are stored.
 
   GroupId get_group_id() const { return GroupId{group.group_id()}; }

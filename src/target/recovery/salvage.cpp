@@ -36,6 +36,15 @@ bool has_continuous_copy(const pb::GroupRecord& group, RunSpan runs) {
   return false;
 }
 
+// A former replica has received only proven versions since it joined an automatic salvage, which may be
+// repeated.
+bool is_salvaged(const pb::GroupRecord& group, RunSpan runs, int index) {
+  const pb::Replica& replica = group.replicas(index);
+  return group.is_automatic_salvage() && replica.salvage_source().continuous_since_epoch() == 0 &&
+         replica.salvage_source().complete_through_epoch() != 0 &&
+         runs[index].applied_epoch >= replica.join_epoch();
+}
+
 // Whether the replicas together received every acknowledged write.
 bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
   uint32_t complete_through_epoch = 0;
@@ -45,7 +54,8 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
     if (runs[index].has_flag(kRunSuspect)) continue;
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
     // A resent write may have replaced a suspect block that had a higher, acknowledged version.
-    const bool may_hide_version = runs[index].applied_epoch > source.complete_through_epoch() &&
+    const bool may_hide_version = !is_salvaged(group, runs, index) &&
+                                  runs[index].applied_epoch > source.complete_through_epoch() &&
                                   may_be_superseded(runs[index], source.complete_through_epoch() + 1);
     if (!may_hide_version) {
       complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
@@ -63,7 +73,7 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
 bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
   const pb::SalvageSource& source = group.replicas(index).salvage_source();
   const uint32_t since_epoch = source.continuous_since_epoch();
-  return runs[index].has_flag(kRunUnsettled) &&
+  return runs[index].has_flag(kRunUnsettled) && !is_salvaged(group, runs, index) &&
          (since_epoch == 0 || runs[index].applied_epoch < since_epoch) &&
          source.complete_through_epoch() + 1 < group.epoch();
 }
@@ -126,6 +136,11 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
   return has_complete_history(group, runs) ? best_index : std::nullopt;
 }
 
+bool is_already_lost(RunSpan runs, int index) {
+  return runs[index].has_flag(kRunLost) &&
+         std::ranges::none_of(runs, [&](const BlockRun& run) { return is_newer(run, runs[index]); });
+}
+
 struct SalvagePlan {
   RunList dataless_runs;
   std::vector<RunList> fetched_runs;  // By source.
@@ -153,7 +168,7 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
-    } else {
+    } else if (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index)) {
       // Above all earlier versions, which a replica outside this epoch or a resent write can bring back.
       Version version{make_token(context.get_epoch(), 0), 0};
       for (const BlockRun& run : runs)
@@ -175,6 +190,12 @@ Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window
     lists[index] = std::move(*list);
   }
   SalvagePlan plan = plan_window(context, window, lists);
+  // R9: only an operator gives up a block, which the absent replica may still have.
+  context.has_unprovable_block = context.group.is_automatic_salvage() && !plan.lost_runs.empty();
+  if (context.has_unprovable_block) {
+    co_return make_error(ErrorCode::kDataLoss, "no source proves {}",
+                         describe_block(get_run_range(window.segment, plan.lost_runs.front())));
+  }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.lost_runs));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.dataless_runs));
   // Only adjacent blocks share a fetch: a block in between may be stale on that source.

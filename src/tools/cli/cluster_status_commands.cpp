@@ -3,6 +3,7 @@
 #include "base/size.h"
 #include "config/local_cluster.h"
 #include "config/process_config.h"
+#include "protocol/problem.h"
 #include "server/admin/admin_json.h"
 #include "tools/cli/cluster_status.h"
 #include "tools/cli/output.h"
@@ -60,16 +61,29 @@ void add_local_processes(const std::vector<LocalProcess>& processes, bool has_le
   }
 }
 
+std::string format_headline(const pb::ClusterStatus& status) {
+  if (status.problems().empty()) return status.health();
+  return fmt::format("{}, {} problem{} (worst: {})", status.health(), status.problem_count(),
+                     status.problem_count() == 1 ? "" : "s", get_severity_name(status.worst_severity()));
+}
+
+std::string format_target_state(const pb::TargetStatus& target) {
+  const std::string cause = get_cause_name(target.cause());
+  if (target.cause() == pb::PROBLEM_CAUSE_NONE || cause == "target_" + target.state()) return target.state();
+  return fmt::format("{} ({})", target.state(), cause);
+}
+
 void print_status_summary(const pb::ClusterStatus& status, const Json& managers) {
   std::vector<std::string> manager_states;
   for (const Json& manager : managers) {
-    manager_states.push_back(fmt::format("{} ({})", manager.value("id", ""),
+    manager_states.push_back(fmt::format("{} ({}){}", manager.value("id", ""),
                                          manager["leader"] == true  ? "leader"
                                          : manager["state"] == "up" ? "standby"
-                                                                    : "down"));
+                                                                    : "down",
+                                         manager["version"] == "" ? "" : " " + manager.value("version", "")));
   }
   std::vector<std::vector<std::string>> rows = {
-      {"health:", status.health()}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};
+      {"health:", format_headline(status)}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};
   if (!status.leader().empty()) {
     rows.push_back(
         {"capacity:", fmt::format("{} used and {} provisioned of {}, counting every copy",
@@ -80,6 +94,10 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
     rows.push_back(
         {"groups:", fmt::format("{}, of which {} degraded and {} unavailable", status.group_count(),
                                 status.degraded_group_count(), status.unavailable_group_count())});
+    rows.push_back(
+        {"IO:", fmt::format("{} reads/s, {} writes/s, {}/s, p99 {} us", status.load().read_iops(),
+                            status.load().write_iops(), format_size(status.load().bytes_per_second()),
+                            status.load().p99_us())});
     rows.push_back(
         {"replica IO:", fmt::format("{} reads/s, {} writes/s, p99 {} us", status.replica_reads_per_second(),
                                     status.replica_writes_per_second(), status.p99_latency_us())});
@@ -92,20 +110,34 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
 
 void print_problems(const pb::ClusterStatus& status) {
   for (const pb::Problem& problem : status.problems()) {
-    print_table({{""}, {"problem:", problem.description()}});
+    print_table({{""},
+                 {"problem:", problem.description()},
+                 {"cause:", fmt::format("{} ({})", get_cause_name(problem.cause()),
+                                        get_severity_name(problem.severity()))}});
     if (problem.volume_count() != 0) {
       const int unlisted_count = static_cast<int>(problem.volume_count()) - problem.volumes_size();
       print_table(
           {{"volumes:", fmt::format("{}{}", fmt::join(problem.volumes(), ", "),
-                                    unlisted_count > 0 ? fmt::format(" and {} more", unlisted_count) : "")}});
+                                    unlisted_count > 0
+                                        ? fmt::format(" and {} more (`twinblock volume list --problem {}`)",
+                                                      unlisted_count, problem.id())
+                                        : "")}});
     }
     print_table({{"action: ", problem.action()}});
   }
 }
 
+// target-2 goes before target-10.
+void sort_targets(pb::ClusterStatus& status) {
+  std::ranges::sort(*status.mutable_targets(),
+                    [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
+                      return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
+                    });
+}
+
 void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
-  std::vector<std::vector<std::string>> rows = {{""},
-                                                {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"TARGET", "STATE", "RACK", "DRIVES UP", "USED", "CAPACITY", "VERSION"}};
   if (lists_drives) rows.back() = {"TARGET", "DRIVE", "STATE", "REPLICAS", "USED", "CAPACITY", "UUID"};
   for (const pb::TargetStatus& target : status.targets()) {
     uint64_t used_bytes = 0;
@@ -118,10 +150,11 @@ void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
                       format_size(drive.used_bytes()), format_size(drive.capacity_bytes()), drive.uuid()});
     }
     if (lists_drives) continue;
-    rows.push_back({target.id(), target.state(), target.rack().empty() ? "-" : target.rack(),
+    rows.push_back({target.id(), format_target_state(target), target.rack().empty() ? "-" : target.rack(),
                     fmt::format("{}/{}", std::ranges::count(target.drives(), "up", &pb::DriveStatus::state),
                                 target.drives_size()),
-                    format_size(used_bytes), format_size(capacity_bytes)});
+                    format_size(used_bytes), format_size(capacity_bytes),
+                    target.version().empty() ? "-" : target.version()});
   }
   if (!status.targets().empty()) print_table(rows);
 }
@@ -147,17 +180,18 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
     return fetched.get_status();
   } else {
     status.set_health("unavailable");
-    pb::Problem& problem = *status.add_problems();
-    problem.set_description(std::string(fetched.get_status().get_message()));
-    problem.set_action(
-        "Start the managers and read their logs. Attached volumes keep working until a target fails.");
+    for (const pb::ManagerLink& link : session.get_connection().list_links()) {
+      if (link.has_store_problem()) *status.add_problems() = link.store_problem();
+    }
+    if (status.problems().empty()) {
+      *status.add_problems() = make_problem(
+          pb::PROBLEM_CAUSE_NO_LEADER, std::string(fetched.get_status().get_message()),
+          "Start the managers and read their logs. Attached volumes keep working until a target fails.");
+    }
   }
+  summarize_problems(status);
   status.mutable_rebuild();
-  // target-2 goes before target-10.
-  std::ranges::sort(*status.mutable_targets(),
-                    [](const pb::TargetStatus& left, const pb::TargetStatus& right) {
-                      return strverscmp(left.id().c_str(), right.id().c_str()) < 0;
-                    });
+  sort_targets(status);
 
   Json output = convert_to_json(status);
   output["managers"] = Json::array();
@@ -171,23 +205,41 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
   } else {
     add_local_processes(processes, fetched.is_ok(), output);
   }
+  for (Json& manager : output["managers"]) {
+    const auto entry = std::ranges::find(status.managers(), manager.value("id", ""), &pb::ManagerStatus::id);
+    manager["version"] = entry == status.managers().end() ? "" : entry->version();
+    if (entry != status.managers().end() && entry->state() == "down") manager["state"] = "down";
+  }
   if (global.is_json) {
     print_json(output);
   } else {
     print_status_summary(status, output["managers"]);
+    if (!status.targets().empty()) print_table({{""}});
     print_targets(status, lists_drives);
     print_problems(status);
   }
   return fetched.get_status();
 }
 
+Status list_targets(AdminSession& session, const GlobalOptions& global) {
+  Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  sort_targets(*status);
+  global.is_json ? print_json({{"targets", convert_to_json(*status)["targets"]}})
+                 : print_targets(*status, false);
+  return {};
+}
+
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   auto lists_drives = std::make_shared<bool>();
-  add_admin_command(command_line, "cluster status", "Show the health, what is wrong and what to do",
-                    [lists_drives](AdminSession& session, const GlobalOptions& global) {
-                      return show_status(session, global, *lists_drives);
-                    })
-      .add_flag("--drives", *lists_drives, "List every drive");
+  for (const char* path : {"cluster status", "status"}) {
+    add_admin_command(command_line, path, "Show the health, what is wrong and what to do",
+                      [lists_drives](AdminSession& session, const GlobalOptions& global) {
+                        return show_status(session, global, *lists_drives);
+                      })
+        .add_flag("--drives", *lists_drives, "List every drive");
+  }
+  add_admin_command(command_line, "target list", "List the targets", list_targets);
 
   auto timeout = std::make_shared<std::optional<Duration>>();
   CLI::App& wait = add_admin_command(command_line, "cluster wait", "Wait until every copy is in sync",

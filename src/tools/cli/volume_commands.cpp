@@ -1,8 +1,11 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/ids.h"
 #include "base/size.h"
+#include "config/credential_files.h"
 #include "io/task_scope.h"
+#include "protocol/labels.h"
 #include "server/admin/admin_json.h"
 #include "tools/cli/admin_session.h"
 #include "tools/cli/output.h"
@@ -22,6 +25,13 @@ struct VolumeOptions {
   bool allows_all_nodes = false;
   uint64_t iops_limit = 0;
   uint64_t bytes_per_second_limit = 0;
+  std::vector<std::string> labels;
+  std::vector<std::string> removed_label_keys;
+  bool is_protected = false;
+  bool is_confirmed = false;
+  bool is_size_relative = false;
+  std::string target_name;
+  uint32_t problem_id = 0;
 };
 
 using RequestBuilder = std::function<void(const VolumeOptions&, const CLI::App&, pb::AdminRequest&)>;
@@ -31,7 +41,10 @@ void print_volume(const pb::AdminReply& reply) {
   print_table(
       {{"name:", volume.name()},
        {"size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes()), volume.size_bytes())},
+       {"used:", format_size(reply.used_bytes())},
        {"copies:", std::to_string(volume.copy_count())},
+       {"protected:", volume.is_protected() ? "yes" : "no"},
+       {"labels:", volume.labels().empty() ? "none" : fmt::to_string(fmt::join(volume.labels(), ", "))},
        {"allowed nodes:",
         volume.allowed_nodes().empty() ? "all" : fmt::to_string(fmt::join(volume.allowed_nodes(), ", "))},
        {"IOPS limit:", volume.iops_limit() == 0 ? "none" : std::to_string(volume.iops_limit())},
@@ -53,10 +66,11 @@ void print_volume(const pb::AdminReply& reply) {
 }
 
 void print_volume_list(const pb::AdminReply& reply) {
-  std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "COPIES", "ATTACHMENTS", "HEALTH"}};
+  std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "COPIES", "ATTACHMENTS", "HEALTH", "USED"}};
   for (const pb::VolumeSummary& volume : reply.volumes()) {
     rows.push_back({volume.name(), format_size(volume.size_bytes()), std::to_string(volume.copy_count()),
-                    std::to_string(volume.attachment_count()), volume.health()});
+                    std::to_string(volume.attachment_count()), volume.health(),
+                    format_size(volume.used_bytes())});
   }
   print_table(rows);
 }
@@ -99,8 +113,15 @@ void build_update_request(const VolumeOptions& options, const CLI::App& command,
   if (options.allows_all_nodes || !options.allowed_nodes.empty())
     update.mutable_allowed_nodes()->mutable_node_names()->Assign(options.allowed_nodes.begin(),
                                                                  options.allowed_nodes.end());
+  if (command.count("--copies") != 0) update.set_copy_count(options.copy_count);
+  if (command.count("--protect") != 0) update.set_is_protected(options.is_protected);
+  update.mutable_labels()->Assign(options.labels.begin(), options.labels.end());
+  update.mutable_removed_label_keys()->Assign(options.removed_label_keys.begin(),
+                                              options.removed_label_keys.end());
   if (update.ByteSizeLong() == 0)
-    throw CLI::RequiredError("--iops-limit, --bandwidth-limit, --allow-nodes or --allow-all-nodes");
+    throw CLI::RequiredError(
+        "--copies, --protect, --no-protect, --label, --remove-label, --iops-limit, --bandwidth-limit, "
+        "--allow-nodes or --allow-all-nodes");
   // A number without a unit was probably meant as MB/s, and would make all IO time out.
   if (options.bytes_per_second_limit != 0 && options.bytes_per_second_limit < kBlockSize) {
     throw CLI::ValidationError(
@@ -136,6 +157,46 @@ Result<pb::AdminReply> salvage_volume(AdminSession& session, const pb::AdminRequ
   return session.send_request(request, kSalvageTimeout);
 }
 
+// Not an error, because a volume may be created before its node.
+void warn_about_unknown_nodes(AdminSession& session, const std::vector<std::string>& node_names) {
+  std::set<std::string> unknown_names(node_names.begin(), node_names.end());
+  if (const std::string& directory = session.get_config().local_directory; !directory.empty()) {
+    const auto credentials = list_issued_credentials(directory);
+    std::erase_if(unknown_names, [&](const std::string& name) {
+      return credentials.is_ok() &&
+             std::ranges::count(*credentials, "client:" + name, &IssuedCredential::principal) > 0;
+    });
+  }
+  if (unknown_names.empty()) return;
+  pb::AdminRequest request;
+  request.mutable_list_nodes();
+  const Result<pb::AdminReply> reply = session.send_request(request);
+  if (!reply.is_ok()) return spdlog::warn("cannot check --allow-nodes: {}", reply.get_status());
+  for (const pb::NodeSummary& node : reply->nodes()) unknown_names.erase(node.name());
+  for (const std::string& name : unknown_names)
+    spdlog::warn(
+        "node {} is unknown: it is not connected, and no credential is listed for it; check the name", name);
+}
+
+// The request gets the resulting size, so a resend cannot grow the volume twice.
+Status add_current_size(AdminSession& session, pb::UpdateVolume& update) {
+  pb::AdminRequest request;
+  request.mutable_show_volume()->set_name(update.name());
+  const Result<pb::AdminReply> reply = session.send_request(request);
+  if (!reply.is_ok()) return reply.get_status();
+  update.set_volume_id(reply->volume().volume().volume_id());
+  update.set_size_bytes(update.size_bytes() + reply->volume().volume().size_bytes());
+  return {};
+}
+
+Status prepare_request(AdminSession& session, const VolumeOptions& options, pb::AdminRequest& request) {
+  if (!options.allowed_nodes.empty()) warn_about_unknown_nodes(session, options.allowed_nodes);
+  if (options.is_size_relative) return add_current_size(session, *request.mutable_update_volume());
+  if (request.has_delete_volume() && !options.is_confirmed)
+    return confirm_on_terminal(fmt::format("Delete volume {} and all its data?", options.name));
+  return {};
+}
+
 class VolumeCommands {
  public:
   explicit VolumeCommands(CommandLine& command_line) : command_line_(command_line) {
@@ -154,6 +215,7 @@ class VolumeCommands {
                                                           const GlobalOptions& global) -> Status {
           pb::AdminRequest request;
           build_request(*options, *group.get_subcommand(name), request);
+          TWINBLOCK_RETURN_IF_ERROR(prepare_request(session, *options, request));
           const Result<pb::AdminReply> reply = request.has_salvage_volume()
                                                    ? salvage_volume(session, request)
                                                    : session.send_request(request, kLongAdminTimeout);
@@ -178,6 +240,29 @@ class VolumeCommands {
         ->check(make_name_validator("node"));
   }
 
+  void add_label_option(CLI::App& command, const std::string& description) {
+    command.add_option("--label", options_->labels, description)
+        ->type_name("KEY=VALUE")
+        ->allow_extra_args(false)
+        ->check(make_validator(validate_label));
+  }
+
+  void add_list_command() {
+    CLI::App& list = add_command("list", "List the volumes", [](auto& options, auto&, auto& request) {
+      pb::VolumeQuery& query = *request.mutable_list_volumes();
+      query.set_node(options.node_name);
+      query.set_target(options.target_name);
+      query.set_problem_id(options.problem_id);
+      query.mutable_label()->Assign(options.labels.begin(), options.labels.end());
+    });
+    list.add_option("--node", options_->node_name, "Only those that this node has attached")
+        ->check(make_name_validator("node"));
+    list.add_option("--target", options_->target_name, "Only those with a replica on this target")
+        ->check(make_name_validator("target"));
+    list.add_option("--problem", options_->problem_id, "Only those that the problem with this id affects");
+    add_label_option(list, "Only those with this label");
+  }
+
   void add_lifecycle_commands() {
     CLI::App& create =
         add_command("create", "Create a mirrored volume", [](auto& options, auto&, auto& request) {
@@ -185,6 +270,7 @@ class VolumeCommands {
           volume.set_name(options.name);
           volume.set_size_bytes(options.size_bytes);
           volume.set_copy_count(options.copy_count);
+          volume.mutable_labels()->Assign(options.labels.begin(), options.labels.end());
           volume.mutable_allowed_nodes()->Assign(options.allowed_nodes.begin(), options.allowed_nodes.end());
         });
     add_size_option(create, "--size", options_->size_bytes, "Size, a multiple of 4 KiB")->required();
@@ -192,14 +278,15 @@ class VolumeCommands {
         ->check(CLI::Range(2, 3))
         ->capture_default_str();
     add_allowed_nodes_option(create);
-    add_command("list", "List the volumes",
-                [](auto&, auto&, auto& request) { request.mutable_list_volumes(); });
+    add_label_option(create, "Add a label");
+    add_list_command();
     add_command(
         "show", "Show the attachments and replicas of a volume",
         [](auto& options, auto&, auto& request) { request.mutable_show_volume()->set_name(options.name); });
-    add_command(
+    CLI::App& deletion = add_command(
         "delete", "Delete a volume that is not attached, and free its space",
         [](auto& options, auto&, auto& request) { request.mutable_delete_volume()->set_name(options.name); });
+    add_confirmation_flag(deletion, options_->is_confirmed);
     add_command("salvage", "Recover what remains of groups whose last complete copy is lost for good",
                 [](auto& options, auto&, auto& request) {
                   request.mutable_salvage_volume()->set_name(options.name);
@@ -211,14 +298,36 @@ class VolumeCommands {
       request.mutable_update_volume()->set_name(options.name);
       request.mutable_update_volume()->set_size_bytes(options.size_bytes);
     });
-    add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB")->required();
+    add_size_option(resize, "--size", options_->size_bytes, "New size, a multiple of 4 KiB, or +SIZE to add")
+        ->required()
+        ->transform([options = options_](const std::string& text) {
+          options->is_size_relative = text.starts_with('+');
+          return text.substr(options->is_size_relative ? 1 : 0);
+        });
 
     CLI::App& update =
-        add_command("update", "Change the limits or the allowed nodes of a volume", build_update_request);
-    update.add_option("--iops-limit", options_->iops_limit, "Operations per second; 0 removes the limit")
-        ->check(CLI::Range(0, INT32_MAX));
+        add_command("update", "Change the copies, protection, labels, limits or allowed nodes of a volume",
+                    build_update_request);
+    update.add_option("--copies", options_->copy_count, "Number of copies")->check(CLI::Range(2, 3));
+    update.add_flag("--protect,!--no-protect", options_->is_protected, "Whether deletion is refused");
+    add_label_option(update, "Add or replace a label");
+    update.add_option("--remove-label", options_->removed_label_keys, "Remove a label")
+        ->type_name("KEY")
+        ->allow_extra_args(false)
+        ->check(make_validator([](const std::string& key) { return validate_label(key + "="); }));
+    update
+        .add_option_function<std::string>(
+            "--iops-limit",
+            [options = options_](const std::string& text) { options->iops_limit = *parse_count(text); },
+            "Operations per second, such as 20k; 0 removes the limit")
+        ->type_name("COUNT")
+        ->transform([](const std::string& text) { return CLI::detail::trim_copy(text); })
+        ->check(make_validator([](const std::string& text) { return parse_count(text).get_status(); }));
     add_size_option(update, "--bandwidth-limit", options_->bytes_per_second_limit,
-                    "Bytes per second; 0 removes the limit");
+                    "Bytes per second, such as 200MB/s; 0 removes the limit")
+        ->transform([](const std::string& text) {
+          return text.ends_with("/s") ? text.substr(0, text.size() - 2) : text;
+        });
     update.add_flag("--allow-all-nodes", options_->allows_all_nodes, "Remove the restriction to named nodes")
         ->excludes(add_allowed_nodes_option(update));
 

@@ -56,6 +56,18 @@ class NvmeTest : public FrontendFixture {
 
 using StatusPair = std::pair<uint32_t, uint32_t>;
 
+TEST_F(NvmeTest, ControllerIdsWrapAndSkipThoseInUse) {
+  constexpr uint32_t kMaxControllerId = 0xffef;
+  const Host host = connect();
+  const auto connect_controller = [&] {
+    return run(open_connection<NvmeInitiator>()->connect_queue(make_options())).value;
+  };
+  for (uint32_t expected_id = 2; expected_id <= kMaxControllerId; ++expected_id)
+    ASSERT_EQ(connect_controller(), expected_id);
+  EXPECT_EQ(connect_controller(), 2);
+  EXPECT_EQ(run(host.io->write(0, block)), nvme::kSuccess);
+}
+
 TEST_F(NvmeTest, TransfersDataInEveryFraming) {
   NvmeConnectOptions options = make_options();
   for (options.digest_flags = 0; options.digest_flags < 4; ++options.digest_flags) {
@@ -247,6 +259,21 @@ TEST_F(NvmeTest, HostCannotReconnectAfterAFenceEvenIfTheVolumeIsAttachedAgain) {
   EXPECT_TRUE(is_volume_zero());
 }
 
+TEST_F(NvmeTest, HostThatRetriesARefusedReconnectGetsErrorsAndCannotWrite) {
+  const NvmeConnectOptions options = make_options();
+  replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  EXPECT_EQ(get_connect_status(options), nvme::kConnectInvalidParameters);
+  simulation.run_for(1s);
+  const Host host = connect(options);
+  EXPECT_EQ(run(host.io->write(0, block)), nvme::kNamespaceNotReady);
+  EXPECT_TRUE(is_volume_zero());
+
+  NvmeConnectOptions replacement_options = make_options();
+  replacement_options.controller_id = 1;
+  replacement_options.queue_id = 2;
+  EXPECT_EQ(get_connect_status(replacement_options), nvme::kConnectInvalidParameters);
+}
+
 TEST_F(NvmeTest, WriteOfALostConnectionCannotOvertakeTheReconnectedHost) {
   for (const pb::AttachmentMode mode : {pb::ATTACHMENT_MODE_EXCLUSIVE, pb::ATTACHMENT_MODE_SHARED}) {
     replace_export(mode);
@@ -424,6 +451,30 @@ TEST_F(NvmeTest, AbortCoversTheResendOfACommandThatNeverStarted) {
     EXPECT_TRUE(is_volume_zero());
     EXPECT_EQ(run(host.io->write(kBlockSize, block)), nvme::kSuccess);
   }
+}
+
+TEST_F(NvmeTest, AbortCoversTheResendOfADeallocationWithoutItsRanges) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  const nvme::Command command{
+      .opcode = nvme::kDatasetManagement, .namespace_id = nvme::kNamespaceId, .dword11 = 4};
+  const std::array<uint32_t, 4> range{0, kBlockSize / kSectorSize, kBlockSize / kSectorSize, 0};
+  {
+    NvmeConnectOptions options = make_options();
+    options.max_capsule_data_bytes = 0;
+    const Host lost_host = connect(options);
+    lost_host.io->ignore_transfer_requests();
+    std::optional<NvmeResponse> response;
+    TaskScope commands(process);
+    commands.spawn(store_value(lost_host.io->execute_command(command, get_object_bytes(range)), response));
+    simulation.run_for(1s);
+  }
+  simulation.run_for(1s);
+  ++volume->access_generation;
+  const Host host = connect();
+  EXPECT_EQ(run(host.io->write(kBlockSize, block)), nvme::kSuccess);
+  EXPECT_EQ(run(host.io->execute_command(command, get_object_bytes(range))).status,
+            nvme::kReservationConflict);
+  EXPECT_TRUE(contains_bytes(kBlockSize, block));
 }
 
 TEST_F(NvmeTest, FlushConflictsWithAReservationThatExcludesWrites) {

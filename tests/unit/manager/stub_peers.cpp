@@ -15,8 +15,22 @@ pb::DriveReport make_report(const StubDrive& drive, size_t index, bool is_sealed
   report.set_capacity_bytes(drive.capacity_bytes);
   report.set_used_bytes(drive.used_bytes);
   report.set_commit_sequence(drive.commit_sequence);
+  report.set_traffic_bytes_per_second(drive.traffic_bytes_per_second);
+  report.set_commit_busy_percent(drive.commit_busy_percent);
   report.set_mean_commit_latency_us(drive.latency_us);
   return report;
+}
+
+void add_replica_usage(const StubTarget& target, const StubDrive& drive, pb::DriveReport& report) {
+  auto& usage = *report.mutable_replica_usage()->mutable_used_bytes();
+  for (const auto& [id, replica] : drive.replicas) {
+    const pb::Replica* member = find_replica(replica.active_record(), drive.uuid);
+    const bool is_copied = target.completes_copies && target.copy_epochs.contains(id);
+    if (member == nullptr || !(is_in_sync(*member) || is_copied) || !target.group_bytes->contains(id))
+      continue;
+    usage[id] = target.group_bytes->at(id);
+    report.set_used_bytes(report.used_bytes() + usage[id]);
+  }
 }
 
 }  // namespace
@@ -75,6 +89,7 @@ size_t StubTarget::count_replicas() const {
 void StubTarget::on_leader_connected() {
   pb::ControlMessage message;
   pb::RegisterShard& registration = *message.mutable_register_shard();
+  *registration.mutable_revocation_cursor() = connection_->get_revocation_cursor();
   registration.set_incarnation(incarnation_);
   registration.set_address(address);
   registration.set_rack(rack);
@@ -181,7 +196,8 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   store_revision(update, result);
   if (update.is_seal_requested()) seal();
   if (update.has_revocations()) {
-    revoked_serials.assign(update.revocations().certificate_serials().begin(),
+    if (!update.revocations().is_addition()) revoked_serials.clear();
+    revoked_serials.insert(revoked_serials.end(), update.revocations().certificate_serials().begin(),
                            update.revocations().certificate_serials().end());
   }
   for (const pb::VolumeState& state : update.volumes()) {
@@ -244,8 +260,11 @@ void StubTarget::send_result(pb::TargetUpdateResult result) {
 }
 
 void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
-  for (size_t index = 0; index < drives.size(); ++index)
-    *heartbeat.add_drives() = make_report(drives[index], index, is_sealed_);
+  for (size_t index = 0; index < drives.size(); ++index) {
+    pb::DriveReport& report = *heartbeat.add_drives() = make_report(drives[index], index, is_sealed_);
+    if (group_bytes != nullptr) add_replica_usage(*this, drives[index], report);
+  }
+  heartbeat.set_busy_percent(busy_percent);
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
   heartbeat.mutable_unreadable_blocks()->Add(unreadable_blocks.begin(), unreadable_blocks.end());
   const std::vector<std::string> addresses = connection_->list_outdated_managers();
@@ -307,6 +326,7 @@ void StubNode::on_leader_connected() {
   pb::ControlMessage message;
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name);
+  *registration.mutable_revocation_cursor() = connection->get_revocation_cursor();
   for (const auto& [attachment_id, volume_id] : attachments) {
     pb::HeldAttachment& held = *registration.add_attachments();
     held.set_attachment_id(attachment_id);
@@ -326,6 +346,8 @@ void StubNode::on_leader_message(pb::ControlMessage& message) {
   const pb::TopologyDelta& delta = message.topology_delta();
   for (const pb::GroupRecord& group : delta.groups()) epochs[group.group_id()] = group.epoch();
   for (const pb::VolumeState& state : delta.volumes()) volumes[state.volume().volume_id()] = state;
+  for (const pb::LimitShare& share : delta.limit_shares()) limit_share_count = share.share_count();
+  if (delta.has_revocations()) apply_revocations(delta.revocations(), revoked_serials);
   fenced_attachments.insert(delta.fenced_attachment_ids().begin(), delta.fenced_attachment_ids().end());
 }
 

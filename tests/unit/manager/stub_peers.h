@@ -18,6 +18,8 @@ struct StubDrive {
   uint64_t commit_sequence = 1;
   uint64_t discarded_record_count = 0;
   uint32_t latency_us = 100;
+  uint64_t traffic_bytes_per_second = 0;
+  uint32_t commit_busy_percent = 0;
   pb::DriveHealth health = pb::DRIVE_HEALTH_OK;
   std::map<uint32_t, pb::ReplicaReport> replicas;
   pb::IncarnationHistory history;
@@ -51,6 +53,9 @@ class StubTarget final : private ManagerConnection::Handler {
   std::string address = name + ":1";
   std::string rack;
   std::vector<StubDrive> drives;
+  // The bytes in each in_sync replica, by group id. Without it, drives report only a total, as in
+  // release 1.0.0.
+  const std::map<uint32_t, uint64_t>* group_bytes = nullptr;
   std::map<uint64_t, pb::VolumeState> volumes;
   uint64_t metadata_revision = 0;
   VolumeIdSet recorded_deletions;
@@ -68,6 +73,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::vector<pb::VersionedRange> unsettled_ranges;
   std::set<uint64_t> active_attachments;  // Reported as just used.
   std::vector<std::string> unreachable_targets;
+  uint32_t busy_percent = 0;
   std::vector<pb::UnreadableBlocks> unreadable_blocks;
   std::function<void(const pb::TargetUpdate&)> update_observer;
 
@@ -120,6 +126,8 @@ class StubNode final : private ManagerConnection::Handler {
   std::map<uint64_t, pb::VolumeState> volumes;
   std::map<uint32_t, uint32_t> epochs;
   std::set<uint64_t> fenced_attachments;
+  std::set<uint64_t> revoked_serials;
+  uint32_t limit_share_count = 0;
   size_t delta_count = 0;
   std::unique_ptr<ManagerConnection> connection;  // Resetting it is a crash.
 
