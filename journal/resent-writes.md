@@ -153,7 +153,7 @@ with an incomplete payload now leaves such a record too. Other unread input, and
 without a range. It matches every write, so it applies only after an abort, only in resend windows, and expires like a matched record.
 Leaving one for every lost connection would also cover commands that never arrived, but would fail the first writes of every node that returns from a fence.
 The next export inherits these records only after an abort. At first it always did, and failed new writes of other data
-(seed 4819 at 1f94aef, with only front-end faults). So a reservation between two exports does not cover a request that the first never parsed.
+(seeds 4819 at 1f94aef and, after a crash, 8551 at 91ea319, with only front-end faults). So a reservation between two exports does not cover a request that the first never parsed.
 
 A write that an ending export refused had no record either. Its error was lost, and its resend reached the next export after another node's
 reservation. It now has the record of a cancelled write.

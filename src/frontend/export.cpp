@@ -157,10 +157,9 @@ void Export::record_other_attachments() {
     record.flags |= get_foreign_flags(record.attach_count);
     record.attach_count = attachment_->get_volume_state().attach_count();
     if ((record.flags & WriteRecord::kAnyData) == 0 && record.range != WriteRecord::kUnknownRange) continue;
-    // It would fail writes of any data, so the next export inherits it only after a known abort.
     if (record.access_generation < attachment_->get_access_generation())
       record.flags |= WriteRecord::kAborted;
-    if ((record.flags & WriteRecord::kAborted) == 0) record.ends_with_export = 1;
+    if ((record.flags & WriteRecord::kAborted) != 0) record.ends_with_export = 0;
   }
 }
 

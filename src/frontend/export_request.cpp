@@ -70,6 +70,7 @@ ExportRequest::ExportRequest(ExportSession& session)
 
 ExportRequest::ExportRequest(ExportSession& session, uint64_t tag) : ExportRequest(session) {
   tag_ = tag;
+  is_parsed_ = true;
   session_.record_command(tag);
   arrived_in_resend_window_ = session_.may_be_resending();
 }
@@ -169,7 +170,11 @@ Status ExportRequest::admit_write(const Write& write) {
 
 void ExportRequest::record_unstarted_write(const Write& write, uint8_t flags) {
   const Result<Entry*> entry = add_record(write, flags);
-  if (entry.is_ok()) (*entry)->end_sequence = export_.gate_.advance_sequence();
+  if (!entry.is_ok()) return;
+  (*entry)->end_sequence = export_.gate_.advance_sequence();
+  // The record of an unparsed command matches any data, so the next export inherits it only after an abort.
+  if (!is_parsed_ && (flags & WriteRecord::kAborted) == 0)
+    export_.writes_.get_record(**entry).ends_with_export = 1;
 }
 
 void ExportRequest::record_held_write(Kind kind, const ByteRange& range) {

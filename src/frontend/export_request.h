@@ -90,6 +90,7 @@ class ExportRequest {
   ExportSession& session_;
   Export& export_;
   uint64_t tag_ = 0;
+  bool is_parsed_ = false;
   std::optional<uint32_t> access_generation_;
   bool arrived_in_resend_window_ = false;
   size_t large_comparison_count_ = 0;  // Those in progress. They suspend limit_duration().

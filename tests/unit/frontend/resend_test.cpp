@@ -202,8 +202,10 @@ TEST_F(ResendTest, NextExportInheritsAWriteOfUnknownDataOnlyAfterAnAbort) {
     reconnect();
     ExportRequest(first->session).record_held_write(WriteRecord::Kind::kData, {0, kBlockSize});
     reconnect();
-    if (is_aborted) ++volume->access_generation;
-    exports["volume"]->record_other_attachments();
+    if (is_aborted) {
+      ++volume->access_generation;
+      exports["volume"]->record_other_attachments();
+    }
     crash_daemon();
     exports["volume"]->get_write_table().inherit_entries(2);
     EXPECT_EQ(write_bytes(*first, old_block), is_aborted ? ErrorCode::kReservationConflict : ErrorCode::kOk);
