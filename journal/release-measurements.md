@@ -136,3 +136,19 @@ checked operations, no IO error, and a longest stall of 2.8 s.
 | Client | 19.3 | 19.3 | 19.3 |
 
 Each process has between 8 and 40 open files, with no trend.
+
+## Default encryption against release 1.0.0
+
+`bench/run --seconds 2 encryption B4`, at commit `5dab82e` and alternating with release 1.0.0. The host was slower than for the
+other measurements, so compare only within this table. Block data is encrypted with AES-128-GCM in TLS 1.3.
+
+| | Release 1.0.0 | Current |
+|---|---|---|
+| Plain text: IOPS at 4 x 32 | 342k (255k to 363k) | 334k (320k to 339k) |
+| Plain text: IOPS per core | 44k (35k to 47k) | 45k (42k to 46k) |
+| Plain text: depth-1 p50, µs | 29.7 (29.7 to 34.8) | 30.7 (30.7 to 31.7) |
+| Encrypted: IOPS at 4 x 32 | 220k (197k to 258k) | 230k (202k to 233k) |
+| Encrypted: IOPS per core | 27k (25k to 32k) | 29k (25k to 29k) |
+| Encrypted: depth-1 p50, µs | 54 (47 to 74) | 43 (40 to 53) |
+| B4 with default settings: p99, ms | Plain text: 10 (2.2 to 40) | Encrypted: **772** (377 to 1,107) |
+| The same at half the load: p99, µs | Plain text: 172 (172 to 410) | Encrypted: 852 (639 to 2,753) |
