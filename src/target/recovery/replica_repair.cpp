@@ -167,11 +167,12 @@ void ReplicaRepair::queue_damaged_blocks(const std::vector<BlockRange>& blocks) 
 }
 
 Task<> ReplicaRepair::restore_damaged_blocks() {
-  while (!damaged_blocks_.empty()) {
+  // Round-robin: a block whose repair lacks space is queued again, and must not starve the higher ones.
+  for (auto position = damaged_blocks_.begin(); !damaged_blocks_.empty();) {
+    if (position == damaged_blocks_.end()) position = damaged_blocks_.begin();
     // The block stays in the set meanwhile, because the repair reads it again.
-    const BlockRange block = *damaged_blocks_.begin();
-    co_await restore_damaged_block(block);
-    damaged_blocks_.erase(block);
+    co_await restore_damaged_block(*position);
+    position = damaged_blocks_.erase(position);
   }
 }
 

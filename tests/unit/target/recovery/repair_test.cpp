@@ -79,6 +79,27 @@ TEST_F(RepairTest, RejoinDropsHalfWrittenBlockWhoseOnlyCopyIsDamaged) {
   EXPECT_EQ(read_block(0, 0), "o");
 }
 
+TEST_F(RepairTest, RetriesOfLowerBlocksDoNotStarveADamagedHalfWrittenBlock) {
+  constexpr uint32_t kUnreadableBlockCount = 64;
+  write({0, 1}, make_write(0, take_version(), 'u', kUnreadableBlockCount), false);
+  simulation.run_for(300ms);
+  for (const int index : {0, 1}) {
+    corrupt_blocks(index, 'u');
+    for (uint32_t block = 0; block < kUnreadableBlockCount; ++block)
+      ASSERT_EQ(read_block(index, block), "damaged");
+  }
+  // One retry of all those blocks now takes longer than the interval between retries.
+  simulation.get_fabric().options.delay = 20ms;
+  simulation.run_for(20s);
+  write({0}, make_write(9000, take_version(), 'r'), false);
+  simulation.run_for(300ms);
+  corrupt_blocks(0, 'r');
+  ASSERT_EQ(read_block(0, 9000), "damaged");
+  simulation.run_for(20s);
+  ASSERT_EQ(targets[0]->heartbeat.epoch_requests_size(), 1);
+  EXPECT_TRUE(targets[0]->heartbeat.epoch_requests(0).is_rejoin_requested());
+}
+
 TEST_F(RepairTest, FenceRepairWaitsForTheRejoinThatUncoversAHalfWrittenBlock) {
   activate_epoch({{0}, {1}, {2}});
   write({0, 1, 2}, make_write(0, take_version(), 'o'));
