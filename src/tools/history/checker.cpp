@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -10,7 +11,15 @@ namespace twinblock::history {
 namespace {
 
 constexpr size_t kContextOperationCount = 16;
-constexpr uint64_t kQuickBacktrackLimit = 20'000;
+// A backtrack costs more as failed states accumulate, so every order first runs with a low limit.
+constexpr std::array<uint64_t, 3> kQuickBacktrackLimits{200, 2000, 20'000};
+constexpr std::array<SearchOptions, 5> kQuickSearchOrders{{
+    {.tries_earliest_deadline_first = true},
+    {},
+    {.tries_failed_writes_first = true},
+    {.is_greedy = true},
+    {.tries_failed_writes_first = true, .is_greedy = true},
+}};
 
 struct FenceInterval {
   int64_t report_ns = 0;
@@ -131,14 +140,10 @@ std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> op
 // The cost of a search depends heavily on its order, so several short ones precede the long one.
 std::pair<Verdict, Anomaly> decide_block(std::span<const TimedOperation> operations,
                                          const CheckOptions& options) {
-  auto deadline_result =
-      check_constraints(operations, AmbiguousObservations::kInclude,
-                        {.backtrack_limit = kQuickBacktrackLimit, .tries_earliest_deadline_first = true});
-  if (deadline_result.first != Verdict::kUndecided) return deadline_result;
-  for (const bool is_greedy : {false, true}) {
-    for (const bool tries_failed_writes_first : {false, true}) {
-      auto result = check_constraints(operations, AmbiguousObservations::kInclude,
-                                      {kQuickBacktrackLimit, tries_failed_writes_first, is_greedy});
+  for (const uint64_t backtrack_limit : kQuickBacktrackLimits) {
+    for (SearchOptions search_options : kQuickSearchOrders) {
+      search_options.backtrack_limit = backtrack_limit;
+      auto result = check_constraints(operations, AmbiguousObservations::kInclude, search_options);
       if (result.first != Verdict::kUndecided) return result;
     }
   }
