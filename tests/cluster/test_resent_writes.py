@@ -168,7 +168,7 @@ def test_reader_beside_an_exclusive_export_is_no_writer_for_the_next_export(clus
 
 @pytest.mark.parametrize("ending", ["detach", "SIGTERM", pytest.param("drain limit", marks=pytest.mark.slow)])
 def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon, ending):
-    cluster.run("volume", "update", "volume", iops_limit=20)
+    cluster.run("volume", "update", "volume", iops_limit=10)
     other = connect_nbd(cluster.serve("volume", node="other", mode="shared").get_uri())
     daemon.attach("volume", mode="shared")
     handle = connect_nbd(daemon.get_uri("volume"))
