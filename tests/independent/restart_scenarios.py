@@ -227,10 +227,9 @@ class OutageScenario(RestartScenario):
             self.start_all_except(absent_id)
             self.wait_for_targets(len(self.target_ids) - 1)
             self.activate_idle_readers()
+            self.run_advised_command("cluster confirm-drives")
             if is_clean_stop:  # This only shortens the 60 s wait of a cold start.
                 cluster.run("target", "drain", absent_id)
-            else:
-                self.run_advised_command("cluster confirm-drives")
             self.wait_for_progress()
             self.read_volumes(next(self.labels))
             cluster.start()

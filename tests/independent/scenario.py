@@ -13,6 +13,7 @@ from harness.machine import IS_FAST_MACHINE, create_work_directory
 from harness.network import enter_network_namespace
 
 from checker import load_events, report_violations
+from eviction_scenario import EvictionScenario
 from failover_scenario import FailoverScenario
 from mutations import check_mutations
 from resend_scenario import ResendScenario
@@ -23,6 +24,7 @@ SCENARIOS = {
     "resend": ResendScenario,
     "damage": DamageScenario,
     "outage": OutageScenario,
+    "eviction": EvictionScenario,
 }
 # The drives are much smaller than the volumes, so that their zones are reused.
 OVERCOMMIT = 100
