@@ -54,6 +54,9 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | Only a group with a restarted replica must skip epochs. | The only replica never opened again, and a salvage reissued its epoch: seed 502006517 with `--destroy-data` | Simulator | Every group skips. |
 | The history id keeps two histories apart. | Data requests do not carry it. Both issued volume 1, epoch 1 and attachment 1, so a partitioned client of the first could pass admission in the second. | Review of the simulator's E1 limit | The first attachment id of a history is random too, out of 2^24. |
 | A replica with the last vote knows of its eviction. | A backup had only the proposal, so its leader had no eviction to send. With the survivor lost and the replacement restored, a forced recovery served the former replica: seed 1107024351 at 2091dfe with `--destroy-data` | Simulator | The target list names each group that waits by M4 or M5, and a recovery needs all its replicas. |
+| The newest reported target list shows which drives are missing. | Only one shard of each target stores the current list. With those drives erased, an old list hid a missing replica that had served alone: seed 1706014191 with `--destroy-data` | Simulator | A list that lacks a replica's drive is older than the record, so the recovery needs all its replicas. |
+| A salvage may ignore a node that knows a later epoch. | The replica that a backup listed as `in_sync` served old data, and no block was listed as lost. | Review | The salvage marks every block. Its epoch exceeds the node's, skipping at most 65,536, because the claim may be false. |
+| The request for a salvage can end the wait. | A registration before the activation reset `is_rolled_back`, so the old replica served. | Review | Only the activation ends it. |
 
 ## Cost
 

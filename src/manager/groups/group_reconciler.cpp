@@ -47,7 +47,7 @@ bool is_promotion(const pb::GroupRecord& previous, const pb::GroupRecord& next) 
 }
 
 bool is_pending_epoch_valid(const Group& group) {
-  return group.pending && !group.is_epoch_requested && !group.is_epoch_disputed &&
+  return group.pending && !group.is_epoch_requested && !group.is_blocked_by_dispute() &&
          std::ranges::all_of(group.pending->replicas(), [&](const pb::Replica& replica) {
            const Drive& drive = *group.find_assignment(replica.drive_uuid())->drive;
            return drive.is_reachable() && drive.stored->incarnation() == replica.incarnation();
@@ -280,7 +280,7 @@ void GroupReconciler::reconcile_woken_groups() {
 
 void GroupReconciler::reconcile(Group& group) {
   // A replica that has registered with this leader without proving the metadata stale knows no newer epoch.
-  group.is_epoch_disputed = group.is_epoch_disputed && !group.is_salvage_requested &&
+  group.is_epoch_disputed = group.is_epoch_disputed &&
                             std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
                               return assignment.replica != nullptr && !assignment.drive->has_been_reachable;
                             });
@@ -368,7 +368,7 @@ void GroupReconciler::update_plan(Group& group) {
     if (group.has_data()) state_.update_allocations(group);
   }
   if (!state_.quorum.is_metadata_verified || may_have_unrecorded_epoch(group)) return;
-  if (group.is_epoch_disputed || should_wait_for_replicas(group)) return;
+  if (group.is_blocked_by_dispute() || should_wait_for_replicas(group)) return;
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
   // An install stops the active epoch, so none is sent whose activation would have to wait for more targets.
   if (!record || (!state_.quorum.has_majority && state_.needs_majority(*record))) return;
@@ -451,6 +451,8 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   const bool is_urgent = !is_promotion(group.get_active(), record);
   state_.set_active_record(group, std::move(record));
   state_.edit_group(group).is_missing = false;
+  state_.edit_group(group).is_unproven = false;
+  group.is_epoch_disputed = false;
   group.is_salvage_requested = false;
   group.replica_wait.reset();
   ++state_.activated_epoch_count;

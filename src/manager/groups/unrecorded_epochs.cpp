@@ -9,6 +9,9 @@
 namespace twinblock::manager {
 namespace {
 
+// Limits the epoch numbers that a node's false claim can consume.
+constexpr uint32_t kMaxDisputedEpochCount = 1 << 16;
+
 // A drive that knew a later activation would have proved the metadata stale, and not have been registered.
 bool has_registered(const Drive& drive) { return drive.has_been_reachable || drive.shard != nullptr; }
 
@@ -57,6 +60,28 @@ void raise_required_proofs(ClusterState& state, const std::string& missed_drive_
   }
 }
 
+// Any block may have been written in the unrecorded epoch, so no source proves one current (R5). Call it
+// until the salvage epoch is active, because each registration resets `is_rolled_back`.
+void invalidate_salvage_sources(ClusterState& state, Group& group) {
+  for (ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.stored->is_rolled_back() && assignment.stored->complete_through_epoch() == 0) continue;
+    pb::StoredAssignment& stored = state.edit_assignment(group, assignment);
+    stored.set_is_rolled_back(true);
+    stored.set_complete_through_epoch(0);
+    group.is_epoch_requested = true;
+  }
+}
+
+void prepare_disputed_salvage(ClusterState& state, Group& group) {
+  invalidate_salvage_sources(state, group);
+  // The versions of the lost blocks must exceed those of the disputed epoch.
+  const uint32_t last_epoch =
+      std::min({group.disputed_epoch, group.get_active().epoch() + kMaxDisputedEpochCount, kMaxEpoch});
+  if (group.stored->last_epoch >= last_epoch) return;
+  state.edit_group(group).last_epoch = last_epoch;
+  group.is_epoch_requested = true;
+}
+
 }  // namespace
 
 void store_proposal(ClusterState& state, Group& group) {
@@ -80,7 +105,7 @@ bool has_inherited_proposal(const Group& group) {
 }
 
 bool may_have_unrecorded_epoch(const Group& group) {
-  return has_inherited_proposal(group) || group.stored->is_unproven;
+  return group.stored->is_unproven ? !group.is_salvage_requested : has_inherited_proposal(group);
 }
 
 void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
@@ -89,6 +114,7 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
     if (has_inherited_proposal(group)) ++state.drive_set_version;  // The target list may name the group.
     store_proposal(state, group);
   }
+  if (group.is_epoch_disputed && group.is_salvage_requested) prepare_disputed_salvage(state, group);
   if (!group.stored->is_unproven) return;
   // Once this metadata knows the rollbacks too, E2 enforces them, and recognizes an intact image that
   // returns.
@@ -104,14 +130,11 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
       std::ranges::any_of(group.assignments, is_unreported_replica)) {
     if (!group.is_salvage_requested) return;
     mark_coverage("manager_unproven_group_salvaged");
-    // Any block may have been written in the unrecorded epoch, so no source proves one current (R5).
-    for (ReplicaAssignment& assignment : group.assignments) {
-      pb::StoredAssignment& stored = state.edit_assignment(group, assignment);
-      stored.set_is_rolled_back(true);
-      stored.set_complete_through_epoch(0);
-    }
+    invalidate_salvage_sources(state, group);
     // Otherwise it would start as an empty group, and return zeros.
-    if (group.get_active().epoch() == 0) state.edit_group(group).is_missing = true;
+    if (group.get_active().epoch() == 0 && !group.stored->is_missing)
+      state.edit_group(group).is_missing = true;
+    return;
   }
   state.edit_group(group).is_unproven = false;
 }

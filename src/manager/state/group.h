@@ -95,6 +95,7 @@ struct Group {
   Health health = Health::kOk;
   // A node knows a newer epoch than the metadata does, and not every replica has denied it yet.
   bool is_epoch_disputed = false;
+  uint32_t disputed_epoch = 0;             // The highest such epoch.
   bool may_serve_elsewhere = false;        // See may_originals_serve.
   std::vector<pb::LostRange> lost_ranges;  // Of the last salvage in this term. The targets have them too.
   boost::container::flat_set<uint64_t> unrepaired_volume_ids;  // For the next record.
@@ -117,6 +118,7 @@ struct Group {
   int get_copy_count() const { return static_cast<int>(get_active().copy_count()); }
   bool has_data() const { return !volumes.empty() && (get_active().epoch() != 0 || stored->is_missing); }
   bool needs_epoch() const { return is_epoch_requested || stored->last_epoch != get_active().epoch(); }
+  bool is_blocked_by_dispute() const { return is_epoch_disputed && !is_salvage_requested; }
   bool is_waiting_for_cold_start() const { return replica_wait && replica_wait->is_cold_start; }
   ReplicaAssignment* find_assignment(std::string_view drive_uuid);
   const ReplicaAssignment* find_assignment(std::string_view drive_uuid) const;

@@ -98,6 +98,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
     Group* group = state_.find_group(entry.group_id());
     if (group == nullptr || entry.epoch() <= group->get_active().epoch()) continue;
     group->is_epoch_disputed = true;
+    group->disputed_epoch = std::max(group->disputed_epoch, entry.epoch());
     state_.wake_group(*group);
   }
   for (const pb::HeldAttachment& held : registration.attachments()) {

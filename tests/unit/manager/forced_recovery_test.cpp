@@ -194,6 +194,31 @@ TEST_F(ForcedRecoveryTest, SalvageExceedsTheEpochsThatAnEarlierRecoveryGaveTheMi
   EXPECT_GT(salvage_epoch, unreported_epoch + 17408);
 }
 
+TEST_F(ForcedRecoveryTest, RegistrationBeforeTheSalvageEpochDoesNotProveAnOldReplica) {
+  start(5);
+  first->crash();
+  simulation.run_for(1s);
+  ASSERT_TRUE(complete_copies());
+  StubTarget& replacement = get_replica_target(1);
+  crash_manager(0);
+  first->start();
+  force_recovery({second, &replacement});
+  set_copies_completing(false);
+  const auto& replica = first->drives[0].replicas.begin()->second;
+  const uint32_t old_epoch = replica.installed_epoch();
+  start_task(call_admin("salvage_volume { name: 'v' }"));
+  ASSERT_TRUE(simulation.run_until([&] { return replica.installed_epoch() > old_epoch; }));
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(90s);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  start_task(call_admin("salvage_volume { name: 'v' }"));
+  simulation.run_for(1s);
+  ASSERT_EQ(get_group().phase(), pb::GROUP_PHASE_SALVAGING);
+  EXPECT_EQ(get_group().replicas(0).salvage_source().DebugString(), "");
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(ForcedRecoveryTest, GroupIdsExceedThoseThatAnEarlierRecoveryMayHaveIssued) {
   const auto recover_last_group_id = [this] {
     crash_manager(0);

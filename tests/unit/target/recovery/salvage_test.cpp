@@ -117,6 +117,40 @@ TEST_F(RecoveryTest, SalvageDoesNotUndoAWriteThatOneReplicaServedAlone) {
   EXPECT_THAT(read_blocks(0, {0, 1, 2}), ElementsAre("a", "b", "lost"));
 }
 
+// Target 0 is evicted after epoch 1, and target 2 replaces it. The first salvage epoch is 3.
+class AutomaticSalvageTest : public RecoveryTest {
+ protected:
+  void activate_salvage() {
+    record.set_is_automatic_salvage(true);
+    activate_epoch({{.target_index = 0, .join_epoch = 3, .complete_through_epoch = 1},
+                    {.target_index = 2, .join_epoch = 2, .continuous_since_epoch = 2}},
+                   pb::GROUP_PHASE_SALVAGING);
+  }
+};
+
+TEST_F(AutomaticSalvageTest, SecondAttemptProvesAResentWriteThatTheFirstCopied) {
+  write({0, 1}, make_write(0, take_version(), 'a', 2));
+  activate_epoch({{1}, {2, 2}});
+  write({1, 2}, make_write(0, take_version(), 'r'), false);
+  crash_target(1);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    activate_salvage();
+    ASSERT_TRUE(wait_for_copy(0)) << "attempt " << attempt;
+  }
+  EXPECT_THAT(read_blocks(0, {0, 1}), ElementsAre("r", "a"));
+}
+
+TEST_F(AutomaticSalvageTest, NoAttemptProvesAnUnsettledWriteFromBeforeTheEviction) {
+  write({0, 1}, make_write(0, take_version(), 'a'));
+  write({0}, make_write(0, take_version(), 'x'), false);
+  activate_epoch({{1}, {2, 2}});
+  crash_target(1);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    activate_salvage();
+    EXPECT_FALSE(wait_for_copy(0, 10s)) << "attempt " << attempt;
+  }
+}
+
 TEST_F(SalvageTest, EarlierVersionDoesNotReplaceALostBlock) {
   activate_epoch({kSyncingSource}, pb::GROUP_PHASE_SALVAGING);
   ASSERT_TRUE(wait_for_copy(2));
