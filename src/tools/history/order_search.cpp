@@ -19,6 +19,8 @@ namespace {
 
 // Older choices are forgotten; a search that needs them is undecided.
 constexpr size_t kMaxChoiceCount = 8192;
+// A dropped choice is never exhausted, so a search can revisit failed states exponentially often.
+constexpr uint64_t kRevisitsPerBacktrack = 16;
 
 struct State {
   StepIndex next_index = 0;          // Steps from here on must follow a step in `available`.
@@ -67,11 +69,13 @@ class OrderSearch {
       if (urgent == nullptr) return {Verdict::kOk};
       if (blocked_ == nullptr || urgent->deadline_ns > blocked_->deadline_ns) {
         blocked_ = urgent;
-        backtrack_count_ = 0;
+        backtrack_count_ = revisit_count_ = 0;
       }
       drop_dominated_choices();
       if (!has_failed_before()) {
         choices_.push_back({state_, list_alternatives()});
+      } else if (++revisit_count_ % kRevisitsPerBacktrack == 0) {
+        ++backtrack_count_;
       }
       if (choices_.size() > kMaxChoiceCount) {
         choices_.pop_front();
@@ -353,6 +357,7 @@ class OrderSearch {
       failed_states_;  // Their optional writes.
   const Step* blocked_ = nullptr;
   uint64_t backtrack_count_ = 0;
+  uint64_t revisit_count_ = 0;
   bool is_exhaustive_ = !options_.is_greedy;
 };
 
