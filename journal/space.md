@@ -33,8 +33,25 @@ On real processes with drives 95 to 100% full, a killed target and random overwr
 second or less. Then 14,500 to 16,300 overwrites failed in 15 s, and no read. With a target that returned after 3 s, release 1.0.0
 failed 6 reads and the new code none (one run each).
 
+## A returned original that stayed degraded
+
+One of three restarts of a target with a full drive left a group degraded. The first guess was blocks first written during the
+absence, but the load only overwrites. A rejoin marks the unsettled blocks suspect, which gives up their space. Repairs of the last
+writes before "no space" can leave a drive above its capacity, and the copy was then refused the space for the same blocks. A copy over
+suspect blocks now counts as a repair (`StoreSpace.CopyRestoresSuspectBlocksFromTheReserve`). Six of six restarts then healed.
+
+Overwrites still fail while the target is away, in release 1.0.0 too (1,692 in one run), and no system that acknowledges only two
+copies can avoid that. With four drives at 96%, the survivors have 23 MiB free, and the load overwrites about 120 MiB of blocks that
+have one copy left. The requirement is that such writes fail, reads continue, and freed space restores the service. All three held.
+
+## Tests that were changed after they failed
+
+- The blocked drain's bound is 95% again, and passes without a change to the product.
+- The test of a filling drive first wrote at about 100 MiB/s, which takes its 64 MiB drive from 60% to full in about one heartbeat.
+  Moves yield to foreground writes, so they cannot outrun that, and a real drive takes minutes. Its next version waited for reports
+  and moves, so that slow moves could hardly fail it. It now writes 14% of a drive per second, without feedback from the cluster.
+
 ## Known weakness
 
 An original that returns to a 100% full drive cannot store the blocks that were first written during its absence. Its group
-stays degraded, and listed as blocked, until space is freed. In the run above that left one group degraded, where release 1.0.0
-became healthy.
+stays degraded, and listed as blocked, until space is freed.

@@ -70,6 +70,7 @@ class BlockWriter::PlannedWrite {
     BlockRun run;
     uint32_t data_offset = 0;
     bool is_overwrite = false;  // For a discard: it is known to replace a whole extent, and so adds none.
+    bool replaces_suspect = false;
   };
 
   // Call before each suspension: the caller's buffer is valid only until the first.
@@ -85,7 +86,7 @@ class BlockWriter::PlannedWrite {
         pieces_.back().run.get_end_block() == run.first_block) {
       pieces_.back().run.block_count += run.block_count;
     } else {
-      pieces_.push_back({run, data_offset, stored.has_data()});
+      pieces_.push_back({run, data_offset, stored.has_data(), stored.has_flag(kRunSuspect)});
     }
     is_run_continued_ = true;
   }
@@ -123,6 +124,20 @@ class BlockWriter::PlannedWrite {
     }
   }
 
+  // A suspect mark (E5) gives up the space of a block, which may have been in the reserve or be taken by
+  // other writes. So the copy that restores the block is a repair.
+  bool has_capacity(std::span<const Piece> batch) const {
+    uint64_t added_count = 0;
+    bool is_repair = write_class_ == WriteClass::kBackground;
+    for (const Piece& piece : batch) {
+      if (!piece.run.has_data() || piece.is_overwrite) continue;
+      ++added_count;
+      is_repair &= piece.replaces_suspect;
+    }
+    return added_count == 0 ||
+           state_.budget.has_capacity(added_count, is_repair ? WriteClass::kRepair : write_class_);
+  }
+
   Task<Status> wait_for_admission(std::span<Piece> batch) {
     const auto has_data = [](const Piece& piece) { return piece.run.has_data(); };
     const SpaceRequest request = make_space_request(batch.size(), std::ranges::count_if(batch, has_data));
@@ -138,9 +153,7 @@ class BlockWriter::PlannedWrite {
                              "drive {}: the stored versions of the blocks are unreadable",
                              state_.drive.get_path());
       }
-      const uint64_t added_count = std::ranges::count_if(
-          batch, [&](const Piece& piece) { return has_data(piece) && !piece.is_overwrite; });
-      if (added_count > 0 && !state_.budget.has_capacity(added_count, write_class_)) {
+      if (!has_capacity(batch)) {
         retain_data();
         if (!is_exact_) {
           TWINBLOCK_CO_RETURN_IF_ERROR(co_await find_overwrites(batch));
@@ -192,6 +205,7 @@ class BlockWriter::PlannedWrite {
         const uint32_t end_block = piece.run.get_end_block();
         const auto visit = [&](const MapEntry& stored) {
           piece.is_overwrite = stored.has_data();
+          piece.replaces_suspect = stored.to_run().has_flag(kRunSuspect);
           return true;
         };
         if (scanner.scan(piece.run.first_block, end_block, visit) == end_block) break;

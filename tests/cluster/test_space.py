@@ -1,5 +1,7 @@
 """Overcommitted pools that fill unevenly, or lack the space for a rebuild or drain."""
 
+import time
+
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from recovery_support import MIB, check_pattern, open_volume, write_pattern
@@ -15,10 +17,11 @@ def is_only_blocked_rebuild_left(cluster):
     return "rebuild is blocked" in problems and "being rebuilt" not in problems
 
 
-def wait_for_moves(cluster, used_bytes):
-    """Unpaced writes would fill these small drives between two heartbeats."""
-    wait_until(lambda: cluster.get_status()["used_bytes"] >= used_bytes, "the usage reports")
-    wait_until(lambda: max(list_used_fractions(cluster)) < 0.83, "the moves")
+def write_at_fixed_rate(handle, label, size_bytes):
+    """8 MiB/s fill 14% of a 64 MiB drive per second, which is over 10 times the rate of a real drive."""
+    for offset_bytes in range(0, size_bytes, MIB):
+        write_pattern(handle, label, MIB, offset_bytes)
+        time.sleep(1 / 8)
 
 
 def test_blocked_rebuild_leaves_space_for_overwrites(start_cluster):
@@ -48,8 +51,9 @@ def test_data_moves_off_a_filling_drive(start_cluster):
     assert len(names) * 8 > 64
     server = cluster.serve(*names)
     handles = {name: connect_nbd(server.get_uri(name)) for name in names}
-    for volume_count, (name, handle) in enumerate(handles.items(), 1):
-        write_pattern(handle, name, 8 * MIB)
-        wait_for_moves(cluster, 2 * volume_count * 8 * MIB)
+    for name, handle in handles.items():
+        write_at_fixed_rate(handle, name, 8 * MIB)
+    wait_until(lambda: cluster.get_status()["used_bytes"] >= 2 * len(names) * 8 * MIB, "the usage reports")
+    wait_until(lambda: max(list_used_fractions(cluster)) < 0.83, "the moves")
     for name, handle in handles.items():
         check_pattern(handle, name, 8 * MIB)

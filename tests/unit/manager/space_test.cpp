@@ -127,7 +127,7 @@ TEST_F(SpaceTest, DrainThatCeasesToFitIsReported) {
   fill_evenly(0.8);
   simulation.run_for(30s);
   EXPECT_THAT(get_status().DebugString(), HasSubstr("of target target-1 is blocked"));
-  EXPECT_LT(get_max_used_fraction(), 1);
+  EXPECT_LT(get_max_used_fraction(), 0.95);
 }
 
 }  // namespace

@@ -52,6 +52,18 @@ TEST(StoreSpace, FullDriveAcceptsRepairsRecordsAndDiscards) {
   EXPECT_EQ(harness.write({block_count + 8, 64, 5}), WriteOutcome::kApplied);
 }
 
+TEST(StoreSpace, CopyRestoresSuspectBlocksFromTheReserve) {
+  StoreHarness harness(8 * kMiB);
+  const uint32_t block_count = fill_store(harness, 1);
+  ASSERT_TRUE(harness.try_write({block_count, 8, 2}, kSegment, WriteClass::kRepair).is_ok());
+  harness.write({1, 2, 3, kRunUnsettled});
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->mark_unsettled_suspect(kSegment.group_id)).is_ok());
+  EXPECT_TRUE(harness.try_write({0, 4, 4}, kSegment, WriteClass::kBackground).is_ok());
+  EXPECT_TRUE(harness.has_block(1, 4));
+  EXPECT_EQ(harness.try_write({block_count + 8, 1, 5}, kSegment, WriteClass::kBackground).get_code(),
+            ErrorCode::kNoSpace);
+}
+
 TEST(StoreSpace, FullFileSystemGivesNoSpaceUntilSpaceIsFreed) {
   StoreHarness harness(64 * kMiB);
   for (uint32_t block = 0; block < 1000; ++block) harness.write({block, 1, 1});
