@@ -35,11 +35,36 @@ drives hold different numbers of volumes. The test first bounded that ratio, whi
 an equal share of each volume's most crowded drive.
 
 The test's drives were made faster after it had failed at 2 MiB/s, where the initial window alone is 2 s of work. There, light
-writes also timed out after a target was killed. That case was not repeated with the final queue.
+writes also timed out after a target was killed. The next section restores that case.
 
 On real processes with 400 nodes, nobody is fenced or removed and a target peaks at about 260 MiB. Light writes take up to 4.6 s
 during the first 11 s, while the initial burst drains, and mostly under 1 s afterwards. Letting each connection keep 64 KiB above the
 shard's limit was expected to cure that, and did not. The cause is not traced.
+
+## Drives of 2 MiB/s
+
+The test was right and the product wrong, in three ways. Each row adds to the one above.
+
+| Variant | Delivered | Light writes after a killed target |
+|---|---|---|
+| Unchanged | 84% | 6 time out |
+| An attachment that has to drop IO sends its newest IO first | 82% | 5 time out |
+| The store's latency may reach 2.5 commits, not 4 (68% without the row above) | 91% | Pass |
+| The commit latency is the lowest since the window was at its minimum | 93% | Pass |
+| The first completion after a busy notice limits the running IO | 96% | Pass |
+
+A larger window made the commits longer, which justified a larger window: it held over 1 s of work, and each step under a block
+lock waited for all of it. The oldest IO that still seemed viable was sent with 2 s left, and often expired in the queue.
+
+Rejected: 1.5 commits, which nearly halves the throughput of a drive with 100 ms of latency (the chosen rule costs 2% there);
+a minimum of two running IOs (1 to 3 points less); fewer copy transfers under overload (not needed; the rebuild was the first suspect).
+
+The bound of 2/3 between the least and the most served of all volumes was wrong. The drives hold 23, 19 and 18 volumes. With exactly
+equal shares, 23 volumes get 1/23 of a drive, and the other 7 divide the remaining 11/23 of the second drive: a ratio of 0.636. So
+the bound now applies among the volumes with the same most crowded drive, beside the bound of 85%. At 2 MiB/s, 10 s are only 7 writes
+per volume, and 10 of 12 seeds miss one of the two bounds. Fairness is therefore measured over 80 MiB per drive at both speeds, and
+throughput still over 10 s. With 12 seeds at both speeds, throughput (92 to 96%), failover and the ratio always pass. In three seeds at
+2 MiB/s, one or two volumes get 84.5% of their share.
 
 ## Known weakness
 

@@ -37,6 +37,9 @@ void CongestionWindow::adapt_limit(const Ticket& ticket) {
     ++limit_;
   } else if (!is_congested(now)) {
     limit_ = kNoLimit;
+  } else if (limit_ == kNoLimit) {
+    // Latencies show a growing backlog only seconds later.
+    limit_ = running_count_ + 1;
   }
   admit_waiting_io();
 }
@@ -47,7 +50,10 @@ void CongestionWindow::admit_waiting_io() {
   while (!waiting_tickets_.empty() && waiting_tickets_.front().deadline_ < min_deadline)
     late_tickets_.splice(late_tickets_.end(), waiting_tickets_, waiting_tickets_.begin());
   while (running_count_ < limit_ && !(waiting_tickets_.empty() && late_tickets_.empty())) {
-    Ticket& ticket = waiting_tickets_.empty() ? late_tickets_.back() : waiting_tickets_.front();
+    // Once some IO has to time out, the newest goes first, because it is the least likely to expire in
+    // flight.
+    IntrusiveList<Ticket>& tickets = waiting_tickets_.empty() ? late_tickets_ : waiting_tickets_;
+    Ticket& ticket = late_tickets_.empty() ? tickets.front() : tickets.back();
     ticket.unlink();
     ticket.admit(now);
     ticket.admission_.notify_one();

@@ -5,9 +5,9 @@
 namespace twinblock {
 namespace {
 
-// The window shrinks while requests take longer than this, and than a few commits.
+// The window shrinks while requests take longer than this, and than the running commit and their own.
 constexpr Duration kMaxStoreLatency = 100ms;
-constexpr int kMaxStoreCommitCount = 4;
+constexpr int kMaxCommitLatencyPercent = 250;
 constexpr uint64_t kMaxLagBytes = 512 << 10;
 
 size_t get_cost_bytes(size_t size_bytes) { return kBlockSize + size_bytes; }
@@ -27,7 +27,11 @@ FairQueue::Slot::~Slot() {
 
 void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) const {
   size_t& window_bytes = queue_.window_bytes_;
-  if (latency > std::max(kMaxStoreLatency, kMaxStoreCommitCount * commit_latency)) {
+  // On a drive of low bandwidth a larger window makes commits longer, which must not justify that window.
+  Duration& base_latency = queue_.base_commit_latency_;
+  if (commit_latency > 0s && (window_bytes == kMinWindowBytes || commit_latency < base_latency))
+    base_latency = commit_latency;
+  if (latency > std::max(kMaxStoreLatency, base_latency * kMaxCommitLatencyPercent / 100)) {
     window_bytes -= std::min(cost_bytes_ / 2, window_bytes - kMinWindowBytes);
   } else if (!queue_.entries_.empty()) {
     window_bytes = std::min(window_bytes + cost_bytes_ / 2, kMaxWindowBytes);

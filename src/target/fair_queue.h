@@ -73,6 +73,7 @@ class FairQueue {
   Environment& environment_;
   size_t window_bytes_ = kInitialWindowBytes;
   size_t running_bytes_ = 0;
+  Duration base_commit_latency_{};           // The lowest since the window was last at its minimum.
   uint64_t virtual_time_ = 0;                // The bytes that a volume with a permanent backlog has been due.
   std::multimap<uint64_t, Entry*> entries_;  // By the virtual time at which they would finish.
   std::map<VolumeId, Flow> flows_;           // Cleared when a backlog starts.

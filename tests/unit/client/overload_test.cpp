@@ -4,11 +4,12 @@
 namespace twinblock {
 namespace {
 
-constexpr uint64_t kDriveBytesPerSecond = 8 << 20;
+// Per drive. A share is then about 28 of the largest writes, so that a single write changes it by under 4%.
+constexpr uint64_t kFairnessSampleBytes = 80 << 20;
 constexpr uint64_t kVolumeBytes = 4 << 20;
 constexpr int kFloodNodeCount = 30;
 
-class OverloadTest : public ClientTest {
+class OverloadTest : public ClientTest, public testing::WithParamInterface<uint64_t> {
  protected:
   struct Load {
     Client& client;
@@ -30,7 +31,7 @@ class OverloadTest : public ClientTest {
     for (int index = 0; index < 2; ++index)
       light_loads_.push_back({attach(pb::ATTACHMENT_MODE_SHARED), make_bytes(2, kSectorSize)});
     simulation_.run_for(12s);
-    for (Target& target : targets_) target.disk->faults.bytes_per_second = kDriveBytesPerSecond;
+    for (Target& target : targets_) target.disk->faults.bytes_per_second = drive_bytes_per_second_;
   }
   void TearDown() override { tasks_.cancel_all(); }
 
@@ -49,7 +50,7 @@ class OverloadTest : public ClientTest {
     }
   }
 
-  uint64_t get_peak_bytes_per_second() const { return targets_.size() * kDriveBytesPerSecond / 2; }
+  uint64_t get_peak_bytes_per_second() const { return targets_.size() * drive_bytes_per_second_ / 2; }
 
   void start_overload() {
     for (Load& load : light_loads_) tasks_.spawn(run_open_loop(load, 2s, kBlockSize));
@@ -69,7 +70,8 @@ class OverloadTest : public ClientTest {
     return completed_bytes / (duration / 1s);
   }
 
-  // Each volume is due an equal share of the drive on which it has the most competitors.
+  // Each volume is due an equal share of the drive on which it has the most competitors. Volumes that
+  // are due the same share get about the same.
   void expect_fair_shares(Duration duration) {
     std::vector<pb::GroupRecord> groups;
     std::map<std::string, uint64_t> volume_counts;
@@ -77,12 +79,16 @@ class OverloadTest : public ClientTest {
       groups.push_back(show_volume(load.client.volume->get_volume_state().volume().name()).groups(0));
       for (const pb::Replica& replica : groups.back().replicas()) ++volume_counts[replica.target_name()];
     }
+    std::map<uint64_t, std::vector<uint64_t>> completed_bytes_by_volume_count;
     for (size_t index = 0; index < floods_.size(); ++index) {
       const uint64_t volume_count = std::max(volume_counts[groups[index].replicas(0).target_name()],
                                              volume_counts[groups[index].replicas(1).target_name()]);
       EXPECT_GE(floods_[index].completed_bytes,
-                kDriveBytesPerSecond * (duration / 1s) / volume_count * 85 / 100);
+                drive_bytes_per_second_ * (duration / 1s) / volume_count * 85 / 100);
+      completed_bytes_by_volume_count[volume_count].push_back(floods_[index].completed_bytes);
     }
+    for (const auto& [volume_count, completed_bytes] : completed_bytes_by_volume_count)
+      EXPECT_GE(std::ranges::min(completed_bytes), std::ranges::max(completed_bytes) * 2 / 3) << volume_count;
   }
 
   void expect_light_latency_below(Duration limit) {
@@ -92,16 +98,19 @@ class OverloadTest : public ClientTest {
     }
   }
 
+  const uint64_t drive_bytes_per_second_ = GetParam() << 20;
   std::deque<Load> floods_;
   std::deque<Load> light_loads_;
 };
 
-TEST_F(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
+TEST_P(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
   start_overload();
   const uint64_t bytes_per_second = measure_bytes_per_second(10s);
   EXPECT_GE(bytes_per_second, get_peak_bytes_per_second() * 9 / 10);
+  const Duration sample_duration = std::chrono::seconds(kFairnessSampleBytes / drive_bytes_per_second_);
+  simulation_.run_for(sample_duration - 10s);
   const auto [least, most] = std::ranges::minmax_element(floods_, {}, &Load::completed_bytes);
-  expect_fair_shares(10s);
+  expect_fair_shares(sample_duration);
   expect_light_latency_below(5s);
   EXPECT_EQ(show_volume().groups(0).epoch(), 1);
   fmt::print("{}% of the peak, {} to {} KiB per volume, light writes within {} ms\n",
@@ -109,7 +118,7 @@ TEST_F(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
              most->completed_bytes >> 10, light_loads_[0].max_latency / 1ms);
 }
 
-TEST_F(OverloadTest, HandlesAFrozenLockHolderAndAKilledTarget) {
+TEST_P(OverloadTest, HandlesAFrozenLockHolderAndAKilledTarget) {
   Client& holder = attach(pb::ATTACHMENT_MODE_SHARED);
   start_overload();
   const Bytes sector = make_bytes(3, kSectorSize);
@@ -125,8 +134,10 @@ TEST_F(OverloadTest, HandlesAFrozenLockHolderAndAKilledTarget) {
   get_replica_target(0).shard.reset();
   simulation_.run_for(15s);
   expect_light_latency_below(10s);
-  EXPECT_GE(measure_bytes_per_second(10s), kDriveBytesPerSecond / 4);
+  EXPECT_GE(measure_bytes_per_second(10s), drive_bytes_per_second_ / 4);
 }
+
+INSTANTIATE_TEST_SUITE_P(DriveMibPerSecond, OverloadTest, testing::Values(2, 8));
 
 }  // namespace
 }  // namespace twinblock
