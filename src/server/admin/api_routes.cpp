@@ -47,6 +47,8 @@ constexpr ApiRoute kRoutes[] = {
      "End all IO and seal every drive, before a full shutdown", "Message"},
     {"POST", "/v1/confirm-drives", "confirm_drives", nullptr, "confirmDrives",
      "State that the drives which wait for a proof were not restored or cloned", "Message"},
+    {"GET", "/v1/credential-use", "show_credential_use", nullptr, "showCredentialUse",
+     "Who is connected with a credential; there is no message if nobody is", "Message"},
     {"POST", "/v1/revocations", "revoke_credential", nullptr, "revokeCredential", "Revoke a credential",
      "Message"},
     {"POST", "/v1/delete-unknown-volumes", "delete_unknown_volumes", nullptr, "deleteUnknownVolumes",

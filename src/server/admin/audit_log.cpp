@@ -29,7 +29,10 @@ void AuditLog::append_entry(const PeerIdentity& peer, const pb::AdminRequest& re
                 {"principal", format_principal(peer)},
                 {"serial", std::to_string(peer.certificate_serial)},
                 {"result", get_error_name(result.get_code())}};
-  if (const auto* command = pb::AdminRequest::descriptor()->FindFieldByNumber(request.command_case())) {
+  int field_number = request.command_case();
+  if (field_number == pb::AdminRequest::COMMAND_NOT_SET && request.has_preempt_volume())
+    field_number = pb::AdminRequest::kPreemptVolumeFieldNumber;
+  if (const auto* command = pb::AdminRequest::descriptor()->FindFieldByNumber(field_number)) {
     entry["command"] = command->name();
     if (request.ByteSizeLong() <= kMaxLoggedRequestBytes)
       entry["arguments"] = convert_to_json(request)[command->name()];

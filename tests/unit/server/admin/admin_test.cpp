@@ -43,9 +43,9 @@ TEST(ApiRoutes, ThePathOverridesTheBody) {
        .path = "/v1/targets/target-1/drain",
        .content_type = "application/json",
        .body = R"({"target_name": "target-2", "action": "TARGET_ACTION_REMOVE", "drive": "/dev/a"})"});
-  EXPECT_EQ(
-      convert_to_json(request->change_target()),
-      Json::parse(R"({"target_name": "target-1", "drive": "/dev/a", "action": "drain", "incarnation": 0})"));
+  EXPECT_EQ(convert_to_json(request->change_target()),
+            Json::parse(R"({"target_name": "target-1", "drive": "/dev/a", "action": "drain",
+                      "incarnation": 0, "deferral_seconds": 0})"));
 }
 
 TEST(ApiRoutes, CoverEveryAdministrativeCommand) {
