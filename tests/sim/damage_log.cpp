@@ -479,7 +479,8 @@ DamageLog::CopyState DamageLog::get_copy_state(const std::string& drive_uuid, co
 bool DamageLog::has_witnessed_version(const std::string& drive_uuid, const BlockRange& block) {
   const GroupId group_id = block.segment.group_id;
   const std::vector<AttachedDisk> disks = find_disks(drive_uuid);
-  return disks.size() == 1 && get_image(*disks.front().disk).can_open &&
+  // No event shows the damage of a map page whose checkpoint was still being written.
+  return disks.size() == 1 && get_image(*disks.front().disk).find_version(block) &&
          !was_map_corrupted(drive_uuid, block) && !has_lost_commits(group_id, drive_uuid) &&
          has_witness(group_id, drive_uuid);
 }
