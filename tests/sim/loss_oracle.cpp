@@ -93,6 +93,15 @@ std::set<std::string> LossOracle::find_settled_copies(const BlockRange& block, V
   return drive_uuids;
 }
 
+// A write that reaches only a syncing replica replaces its copy of `version`, and a rejoin then drops it
+// (E5).
+bool LossOracle::is_overwritten(const BlockRange& block, Version version, const std::string& drive_uuid) {
+  const auto disks = damage_.find_disks(drive_uuid);
+  if (disks.size() != 1) return false;
+  const DriveImage& image = damage_.get_image(*disks.front().disk);
+  return image.find_version(block) > version && image.runs.at(block).has_flag(kRunUnsettled);
+}
+
 // A replica that merges without a witness lists the writes that are corrupted or do not fit as torn (R7).
 bool LossOracle::may_have_omitted_blocks(GroupId group_id, const pb::Replica& replica) const {
   const TargetNode& target = *std::ranges::find(cluster_.targets, replica.target_name(), &Node::get_name);
@@ -131,12 +140,16 @@ void LossOracle::record_repaired_blocks(const pb::GroupRecord& record) {
 }
 
 // A copy reads no block whose version the destination has (R2). If each member's own data is corrupted, the
-// group can therefore become whole and lose its former replicas before any target finds the damage.
+// group can therefore become whole and lose its former replicas before any target finds the damage. The
+// same holds for a member that keeps running on a drive whose log a fault has cut.
 bool LossOracle::may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block,
-                                            Version version) const {
-  return std::ranges::count_if(record.replicas(), [&](const pb::Replica& replica) {
-           return is_in_sync(replica) && damage_.was_data_corrupted(replica.drive_uuid(), block, version);
-         }) >= record.copy_count();
+                                            Version version) {
+  const auto is_damaged_member = [&](const pb::Replica& replica) {
+    const bool has_damaged_log = find_disk(replica) != nullptr && is_missing(block.segment.group_id, replica);
+    return is_in_sync(replica) &&
+           (has_damaged_log || damage_.was_data_corrupted(replica.drive_uuid(), block, version));
+  };
+  return std::ranges::count_if(record.replicas(), is_damaged_member) >= record.copy_count();
 }
 
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
@@ -189,6 +202,8 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     const bool was_repaired = repaired_blocks_.erase(block) > 0;
     if (version && (is_new || was_repaired || may_have_undetected_damage(record, block, *version)))
       entry->second = find_settled_copies(block, *version);
+    if (version)
+      std::erase_if(entry->second, std::bind_front(&LossOracle::is_overwritten, this, block, *version));
   }
 }
 

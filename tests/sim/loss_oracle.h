@@ -90,9 +90,9 @@ class LossOracle {
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   bool can_former_replica_salvage(GroupId group_id);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
+  bool is_overwritten(const BlockRange& block, Version version, const std::string& drive_uuid);
   void record_repaired_blocks(const pb::GroupRecord& record);
-  bool may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block,
-                                  Version version) const;
+  bool may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block, Version version);
   void inspect_group(const pb::GroupRecord& record);
 
   RunContext& context_;
