@@ -138,6 +138,20 @@ TEST(CheckerPropertyTest, AgreesWithExhaustiveSearchOnSmallHistories) {
   EXPECT_GT(violation_count, kSeedCount / 5);
 }
 
+TEST(CheckerPropertyTest, AcceptsPartialWritesThatWaitedForALock) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    History history = generate_history(random, {.client_count = 3,
+                                                .operation_count = 200,
+                                                .has_partial_discards = true,
+                                                .weights = {25, 25, 30, 20, 0}});
+    for (Operation& operation : history.operations) {
+      if (operation.sector_mask != kAllSectors) operation.invoke_ns -= 60'000;
+    }
+    ASSERT_EQ(check_history(history).verdict, Verdict::kOk) << "seed " << seed;
+  }
+}
+
 class HotBlockTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(HotBlockTest, AcceptsValidHistoryAndRejectsOneStaleRead) {
