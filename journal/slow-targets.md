@@ -75,6 +75,13 @@ Half a million seeds then showed three ways in which a repeated salvage could no
 | A version that the first attempt had copied to A looked like a dropped or resent write. | What a source has applied since it joined is proven. |
 | A restarted, and the settles that its log had dropped at the end of a zone were gone. | The handover starts a checkpoint. Waiting for it, on a slow drive, would prolong the time without any protection. |
 
+In a later seed B had joined the salvage when A was erased, and the salvage waited for A. B now continues alone. The removed sources rejoin
+only if B cannot prove a block, because their unsettled versions can make other blocks unprovable.
+
+Three seeds corrupted the only current copy of a block on A or C, while B was erased or had no witness. R9 waits there, and the oracle now
+allows that. Two alternatives were not built: taking data from an unproven B, and passing on the damaged version as R8 does. The second would
+serve the other blocks at once, but a salvage has no rollback of torn blocks (R7) yet.
+
 If B dies before the handover, or a write that reached only A is never resent, the group still waits.
 
 ## Partial partitions

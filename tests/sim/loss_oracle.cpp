@@ -288,6 +288,19 @@ bool LossOracle::can_former_replica_salvage(GroupId group_id) {
   return false;
 }
 
+// A fault has corrupted the highest version that the sources have of a block, and none has it intact.
+// Precondition: no source is missing.
+bool LossOracle::have_sources_lost_block(const pb::GroupRecord& record) {
+  return std::ranges::any_of(damage_.list_blocks(GroupId{record.group_id()}), [&](const BlockRange& block) {
+    const auto get_version_and_integrity = [&](const pb::Replica& source) {
+      const DriveImage& image = damage_.get_image(*find_disk(source));
+      return std::pair(image.find_version(block), image.is_intact(block));
+    };
+    const pb::Replica& source = *std::ranges::max_element(record.replicas(), {}, get_version_and_integrity);
+    return damage_.was_corrupted(block) && !get_version_and_integrity(source).second;
+  });
+}
+
 bool LossOracle::may_need_salvage(GroupId group_id) {
   // A node may know of an epoch that only the missing drive has stored.
   if (damage_.is_metadata_replaced() && has_missing_drive(group_id)) return true;
@@ -295,7 +308,8 @@ bool LossOracle::may_need_salvage(GroupId group_id) {
   const auto& replicas = record.replicas();
   // The sources of a salvage are listed as in_sync, but only all of them together have every block.
   if (record.is_automatic_salvage())
-    return !std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id)) &&
+    return (!std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id)) ||
+            have_sources_lost_block(record)) &&
            !can_former_replica_salvage(group_id);
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
     return !is_in_sync(replica) || !can_merge(group_id, replica);

@@ -89,6 +89,7 @@ class LossOracle {
   bool is_complete(GroupId group_id, const pb::Replica& replica);
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   bool can_former_replica_salvage(GroupId group_id);
+  bool have_sources_lost_block(const pb::GroupRecord& record);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
   bool is_overwritten(const BlockRange& block, Version version, const std::string& drive_uuid);
   void record_repaired_blocks(const pb::GroupRecord& record);

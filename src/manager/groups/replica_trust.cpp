@@ -103,6 +103,12 @@ bool is_automatic_salvage_running(const Group& group) {
          });
 }
 
+bool can_add_member(const Group& group, const Drive& drive) {
+  const auto& replicas = group.get_active().replicas();
+  return replicas.size() < kMaxReplicaCount &&
+         std::ranges::count(replicas, drive.target->get_name(), &pb::Replica::target_name) == 0;
+}
+
 }  // namespace
 
 pb::WaitCause get_missing_confirmation(const Group& group) {
@@ -244,14 +250,24 @@ std::vector<const ReplicaAssignment*> find_automatic_salvage_sources(const Group
     return {pair->evicted, pair->successor};
   // The in_sync replica may return while the salvage cannot continue.
   const auto returned = std::ranges::find_if(group.assignments, [&](const ReplicaAssignment& assignment) {
-    return assignment.replica == nullptr && is_complete_former_replica(group, assignment) &&
-           assignment.drive->is_reachable();
+    return is_complete_former_replica(group, assignment) && assignment.drive->is_reachable();
   });
   if (returned == group.assignments.end() || is_automatic_salvage_running(group)) return {};
+  // It continues without the unreachable sources. Those rejoin only if it cannot prove a block.
+  const bool needs_all_sources =
+      returned->is_running() && returned->copy.unprovable_epoch() == group.get_active().epoch();
   std::vector<const ReplicaAssignment*> sources{&*returned};
+  bool have_sources_changed = returned->replica == nullptr;
   for (const ReplicaAssignment& assignment : group.assignments) {
-    if (assignment.replica != nullptr) sources.push_back(&assignment);
+    if (&assignment == &*returned) continue;
+    const bool is_member = assignment.replica != nullptr;
+    const bool is_needed = needs_all_sources || is_complete_former_replica(group, assignment);
+    const bool is_source = assignment.drive->is_reachable() &&
+                           (is_member || (is_needed && can_add_member(group, *assignment.drive)));
+    if (is_source) sources.push_back(&assignment);
+    have_sources_changed |= is_source != is_member;
   }
+  if (!have_sources_changed) sources.clear();
   return sources;
 }
 

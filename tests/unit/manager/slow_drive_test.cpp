@@ -66,5 +66,50 @@ TEST_F(SlowDriveTest, GroupWaitsIfMirrorFailsBeforeHandover) {
   EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
 }
 
+// `second` has returned to an automatic salvage whose successor is down.
+class AutomaticSalvageTest : public SlowDriveTest {
+ protected:
+  void SetUp() override {
+    SlowDriveTest::SetUp();
+    for (StubTarget& target : targets) target.completes_handovers = true;
+    ASSERT_TRUE(report_slow_target(*first));
+    StubTarget& successor = get_replica_target(1);
+    second->crash();
+    simulation.run_for(5s);
+    ASSERT_TRUE(get_group().is_automatic_salvage());
+    successor.crash();
+    second->start();
+    simulation.run_for(5s);
+    ASSERT_THAT(describe_replicas(), testing::ElementsAre(second->name, first->name));
+  }
+};
+
+TEST_F(AutomaticSalvageTest, ReturnedInSyncReplicaCompletesItAlone) {
+  first->crash();
+  simulation.run_for(5s);
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name));
+  const pb::GroupRecord group = get_group();
+  EXPECT_TRUE(group.is_automatic_salvage());
+  EXPECT_EQ(group.replicas(0).salvage_source().complete_through_epoch(), group.epoch() - 1);
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(AutomaticSalvageTest, RemovedSourceRejoinsOnlyForAnUnprovableBlock) {
+  first->crash();
+  simulation.run_for(5s);
+  first->start();
+  simulation.run_for(5s);
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name));
+  const uint32_t epoch = get_group().epoch();
+  pb::ShardHeartbeat heartbeat;
+  pb::CopyProgress& progress = *heartbeat.add_copies();
+  progress.set_group_id(get_group().group_id());
+  progress.set_unprovable_epoch(epoch);
+  second->send_heartbeat(heartbeat);
+  simulation.run_for(5s);
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name, first->name));
+  EXPECT_EQ(get_group().epoch(), epoch + 1);
+}
+
 }  // namespace
 }  // namespace twinblock::manager

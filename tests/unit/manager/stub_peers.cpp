@@ -226,6 +226,10 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
     copy_epochs[permission.group_id()] = permission.epoch();
     ++permission_count;
   }
+  if (completes_handovers) {
+    *result.mutable_handover_lists() = update.handover_queries();
+    *result.mutable_completed_handovers() = update.handovers();
+  }
   for (const pb::RepairRequest& repair : update.repairs()) {
     if (is_holding_repairs) {
       held_repairs.push_back(repair);

@@ -68,6 +68,7 @@ class StubTarget final : private ManagerConnection::Handler {
   bool is_holding_votes = false;  // Together with is_holding_updates.
   bool is_holding_repairs = false;
   bool completes_copies = true;
+  bool completes_handovers = false;
   bool crashes_after_registration = false;
   bool is_out_of_repair_space = false;
   std::vector<pb::VersionedRange> unsettled_ranges;
