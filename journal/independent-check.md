@@ -2,7 +2,7 @@
 
 The product's history recorder and checker share authors, and so assumptions, with the product. `tests/independent`
 shares no code with them. A model that had not read `src/` wrote it, with its own NBD and NVMe/TCP initiators and the C
-API through ctypes. Three more models, which had read parts of `src/` but written none of it, extended it.
+API through ctypes. Four more models, which had read parts of `src/` but written none of it, extended it.
 
 ```sh
 tests/independent/run                                  # as root; about 3 minutes
@@ -40,12 +40,23 @@ scripts/test-guest -k independent                      # ublk, nbd-device and th
 | A restarted replica or an etcd backup never serves old data | Readers that attached earlier, and have seen no write, read while the mirror is absent | C API |
 | Service and every copy return with the mirror | `volume verify` and a read of every block, with no command unless a drive no longer opens | Host |
 | One command ends the wait after a site power loss | The one that the status names; then every block is read without the absent target | Host |
+| After a clean stop and a reboot, an absent target needs that command too | The status must name it | Host |
+| Data moves off a drive above 60% | A replica of the recorded volume moves with no command, and no request fails | Host |
+| The copy count changes online, and `cluster wait` returns once the third copy is complete | No request fails from 2 to 3 or back. Every block is read without both original replicas | Host |
+| A slow target is evicted, and returns after its probation | A target that is stopped for 100 of every 125 ms becomes `slow`, and later `up` | Host |
+| The loss of its mirror during the copy loses nothing and needs no command (R9) | The mirror is killed after 16 of about 70 MiB. Without it, IO resumes, every block is read and the health becomes `ok` | Host |
+| An earlier loss of the mirror costs only time | It is killed at the eviction, and returns after 1.9, 2.3 or 4 s, by seed; every block is read | Host |
+| A fence completes while mirrors are cut from each other | The fenced writer reaches only one of them. The fence and a read of every block end during the cut | Host |
+| IO resumes with up to half of the targets cut from the nodes | Both replicas of a group, 2 of 5 targets; every block is read during the cut | Host |
+| A flood fences no node, removes no target and starves no volume (T8) | 80 MiB in flight on drives of 12.5 MB/s for 9 s: no recorded request fails, and the epochs stay | Host |
 
 Not checked here; `tests/cluster`, `tests/guest` and the simulator cover them with the product's own checker:
 
 - The resends of the kernel's own drivers.
 - Reservation types other than write-exclusive, rate limits, access control, revocation, and whether encryption hides data.
 - Full or hung drives, wrong clocks, and whether a salvage or a corruption of all copies loses more blocks than it must.
+- The thresholds, delays and exceptions of an eviction, exactly equal shares in a flood, and rebuilds that do not fit.
+- Exports that resume separately, whose IO waits without a timeout; the ends of resend windows; hardware ids of clones (E7).
 - Scale, reconnect storms and latency during a rebuild. Each volume holds 10 MiB, so few faults hit a rebuild.
 - That a write is on every copy at the instant of its acknowledgement, and copies byte for byte without `volume verify`.
 
@@ -56,7 +67,7 @@ and three exclusive volumes with read-only readers. 60% of requests go to 32 blo
 0.3% of writes and 1.5% of reads are up to 336 KiB long. 2% of writes start a burst of 24, which obtains a range lock. Two threads share each NBD
 or NVMe connection, and every second library thread uses `twinblock_submit`. `scenario.py` prints its faults.
 `damage` and `outage` use 5 targets with two drives and two shards each. In `resend`, stock `qemu-nbd` is a reconnecting client that
-exports the volume again to the recorder.
+exports the volume again to the recorder. `eviction` uses 5 targets, one group per volume, three shared writers and an exclusive one.
 
 Every run also tests the checker. It appends 17 falsified endings to a recorded block history, such as a stale read, a
 torn block, a write that takes effect after a fence and two compare-and-write winners. Each must be rejected, and a
@@ -98,6 +109,8 @@ writes of rarely used blocks, and the other writers overwrote those before anybo
 | 10 machines | 013db2c | 1 | 329,122 | 9.751 s | 0, with the clock offset subtracted |
 | One machine, all four scenarios | cb3766a, c38a011 | 2 | 1,174,439 | 9.765 s | 0 |
 | One machine, single new scenarios, 10 to 60 s of random faults | 910af56, cb3766a | 9 | 1,049,113 | 9.754 s | 0 |
+| One machine, single scenarios, while `eviction` was written | 78b72cb | 8 | 971,234 | 9.755 s | 0 |
+| One machine at a load average above 100: all five scenarios twice, and 5 single ones, 3 of them on 2 cores | 552b574, 350aebc | 7 | 1,747,021 | 9.767 s | 0 |
 
 The first two rows are from before the check was extended, and tolerated 0.25 s. [testing.md](../docs/testing.md) lists the
 faults on 10 machines. There, `history check` also passed 1,082,136 operations at 5cbe4c1 and 1,029,064 at 175a275. The hot
@@ -144,3 +157,8 @@ These ran at 9a54483, and are not in CI.
   disprove such a write (R4), so the block stays unreadable until it is overwritten.
 - One search exceeded its limit. The recorder counted each reconnect to a fenced QEMU as a new attachment, so thousands of failed
   writes had no deadline, which is the likely cause. They now keep the fence as their deadline.
+- At 78b72cb `outage` aborted: after a clean stop and a reboot, four of five targets now wait for `confirm-drives`, as M2 requires.
+  The step now expects that advice. Wrong guess: this one command ends the wait, as after a power loss. A read then failed, because
+  the command ends the 60 s of a cold start only for groups that lack a proof, and sealed drives have one. The step keeps its `target drain`.
+- Unthrottled, a copy of 70 MiB ends in about 1 s, so `eviction` limits the mirror to 2 MB/s. A debug log confirmed the automatic
+  salvage: it began 2.1 s after the kill and took 1.1 s. In that run the flood's own requests took up to 7.1 s, and the recorded ones 0.07 s.
