@@ -42,6 +42,25 @@ effect in them before. Some of those kinds have become harsher too.
 A run has about 14 faults. With `--faults total_power_loss`, after which every target returns, 34 of 10,000 runs need
 `--accept-torn-blocks`. Those runs had 121,155 power losses, but many of them hit a cluster that was idle or already down.
 
+The same seeds at ce58ca2, with `--coverage`. All 20,000 runs passed. The simulator has gained fault kinds since c2ed2ef, so a
+difference may come from either the product or the faults.
+
+| Cause | Counter `operator.*` | Default | Destructive |
+|---|---|---|---|
+| Any | `any` | 25.4% | 48.8% |
+| Metadata recovery | `recover_metadata` | 18.9% | 15.8% |
+| Failed drive | `repair_drive` | 2.5% | 11.9% |
+| Salvage, for any cause | `salvage` | 3.4% | 20.8% |
+| No current copy | `WAIT_CAUSE_NO_CURRENT_COPY` | 2.9% | 18.5% |
+| Unproven replica | `WAIT_CAUSE_UNPROVEN_REPLICA` | 3.2% | 18.3% |
+| No majority of targets | `WAIT_CAUSE_NO_TARGET_MAJORITY` | 2.2% | 10.0% |
+| Restarted voters | `WAIT_CAUSE_RESTARTED_VOTERS` | 2.1% | 11.2% |
+| Incomplete recovery | `WAIT_CAUSE_INCOMPLETE_RECOVERY` | 2.2% | 8.2% |
+| Torn blocks | `torn_blocks` | 0.07% | 0.41% |
+| Unknown log tail | `WAIT_CAUSE_UNKNOWN_TAIL` | 0.02% | 0.24% |
+
+No run needed an operator for a proposed epoch. The column of old fault kinds and the power-loss figure were not measured again.
+
 ## Product failures that were traced
 
 "D" is `--destroy-data`. A seed replays only on its commit.
