@@ -57,6 +57,9 @@ class Drive {
   // Returns the space of the range to the file system or device, unless the drive is a preallocated file. Its
   // content becomes undefined.
   virtual Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes) = 0;
+  // Gives up any exclusive claim on the medium once the running operations have completed. Later ones may
+  // fail.
+  virtual void close() {}
 };
 
 }  // namespace twinblock

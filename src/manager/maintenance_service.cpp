@@ -235,7 +235,7 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
   if (is_whole_target ? !target.shards.empty() : std::ranges::any_of(drives, &Drive::shard)) {
     return make_error(ErrorCode::kBusy, "target {} is running and would register again; {}",
                       target.get_name(),
-                      is_whole_target ? "stop it first" : "restart it without the drive first");
+                      is_whole_target ? "stop it first" : "reload or restart it without the drive first");
   }
   for (Drive* drive : drives) {
     // Only empty groups can still name the drive. They get a new epoch when a target is up.

@@ -23,6 +23,7 @@ class DataConnection final : private StreamHandler {
   // Requests that the store has started still finish, without a reply.
   void close();
   void resume_if_possible();
+  void set_drive_count(size_t drive_count) { admitted_bytes_.resize(drive_count); }
   // T8. Called periodically. Sends the notice if requests wait now and did at the last call, and returns
   // whether it did.
   bool send_busy_notice();

@@ -20,13 +20,18 @@ constexpr Duration kOverloadReportTime = 3s;
 DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives)
     : shard_(shard),
       drives_(drives),
-      admitted_bytes_(drives.size()),
       closed_request_times_(kClosedConnectionCount),
       connection_cleanup_([this] { destroy_finished_connections(); }) {
-  while (queues_.size() < drives.size()) queues_.emplace_back(shard.environment);
+  add_drives();
 }
 
 DataServer::~DataServer() = default;
+
+void DataServer::add_drives() {
+  admitted_bytes_.resize(drives_.size());
+  while (queues_.size() < drives_.size()) queues_.emplace_back(shard_.environment);
+  for (const auto& [connection_id, connection] : connections_) connection->set_drive_count(drives_.size());
+}
 
 Status DataServer::listen(Network& network) {
   auto listener = network.listen(shard_.options.listen_address,

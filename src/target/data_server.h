@@ -24,6 +24,8 @@ class DataServer {
   DataServer(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives);
   ~DataServer();
 
+  // Call when `drives` has grown.
+  void add_drives();
   Status listen(Network& network);
   std::string get_address() const { return listener_->get_address(); }
   // Closes the connections that used one of these certificates, and refuses new ones.

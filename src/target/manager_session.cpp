@@ -85,6 +85,7 @@ void ManagerSession::send_registration() {
   voter_.add_to_registration(registration);
   std::map<VolumeId, pb::VolumeVersion> versions;
   for (const auto& drive : drives_) {
+    if (drive->is_released()) continue;
     *registration.add_drives() = drive->make_inventory();
     for (const VolumeId volume_id : drive->get_described_volume_ids()) {
       pb::VolumeVersion& version = versions[volume_id];
@@ -121,8 +122,10 @@ void ManagerSession::add_manager_links(pb::PeerReport& report) const {
 
 void ManagerSession::fill_report(pb::PeerReport& report) {
   add_manager_links(report);
-  for (const auto& drive : drives_)
-    usage_reporters_[drive.get()].add_to_report(*drive, shard_.environment.get_time(), report);
+  for (const auto& drive : drives_) {
+    if (!drive->is_released())
+      usage_reporters_[drive.get()].add_to_report(*drive, shard_.environment.get_time(), report);
+  }
   shard_.agent.copy_client->add_link_failures(report);
   shard_.agent.repair_client->add_link_failures(report);
 }
@@ -158,7 +161,7 @@ void ManagerSession::send_heartbeat() {
   pb::ShardHeartbeat& heartbeat = *message.mutable_shard_heartbeat();
   std::map<AttachmentId, TimePoint> grant_times;
   for (const auto& drive : drives_) {
-    *heartbeat.add_drives() = drive->make_heartbeat_report();
+    if (!drive->is_released()) *heartbeat.add_drives() = drive->make_heartbeat_report();
     heartbeat.set_read_count(heartbeat.read_count() + drive->get_request_count(RequestKind::kRead));
     heartbeat.set_write_count(heartbeat.write_count() + drive->get_request_count(RequestKind::kWrite));
   }

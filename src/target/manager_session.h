@@ -26,6 +26,8 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   // Precondition: every drive is open or has failed.
   void connect(Network& network);
   void send_registration();
+  // Call when `drives` has grown.
+  void add_drives() { drain_states_.resize(drives_.size()); }
   bool is_registered() const { return connection_ != nullptr && connection_->is_connected(); }
 
   // See TargetShard::seal().

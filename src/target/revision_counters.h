@@ -3,6 +3,7 @@
 // restored.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -16,7 +17,7 @@ namespace twinblock {
 class RevisionCounters {
  public:
   RevisionCounters(const TargetShardOptions& options, const std::vector<std::unique_ptr<TargetDrive>>& drives)
-      : options_(options), drives_(drives), counters_(drives.size()) {}
+      : options_(options), drives_(drives) {}
 
   // The newest that earlier incarnations have received since the host booted.
   std::optional<MetadataRevision> load_revision() const;
@@ -32,7 +33,7 @@ class RevisionCounters {
 
   const TargetShardOptions& options_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
-  std::vector<TermCounter> counters_;  // By drive.
+  std::map<size_t, TermCounter> counters_;  // By drive index.
 };
 
 }  // namespace twinblock

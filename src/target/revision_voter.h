@@ -2,6 +2,7 @@
 // a metadata recovery needs, and then confirms the revision to the leader.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -16,7 +17,7 @@ namespace twinblock {
 class RevisionVoter {
  public:
   RevisionVoter(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives)
-      : shard_(shard), drives_(drives), drive_states_(drives.size()), tasks_(shard.environment) {}
+      : shard_(shard), drives_(drives), tasks_(shard.environment) {}
 
   void add_to_registration(pb::RegisterShard& registration);
   void add_to_inventory(pb::TargetUpdateResult& result) const;
@@ -36,7 +37,7 @@ class RevisionVoter {
 
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
-  std::vector<DriveState> drive_states_;  // By drive.
+  std::map<size_t, DriveState> drive_states_;  // By drive index.
   RevisionCounters counters_{shard_.options, drives_};
   bool has_followed_leader_ = false;
   uint64_t request_count_ = 0;

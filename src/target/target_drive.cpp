@@ -34,6 +34,7 @@ TargetDrive::~TargetDrive() = default;
 
 Task<> TargetDrive::open(std::function<void()> on_no_space) {
   const Status status = co_await open_store(std::move(on_no_space));
+  is_opening_ = false;
   if (status.is_ok()) {
     health_ = pb::DRIVE_HEALTH_OK;
     error_ = {};
@@ -41,6 +42,8 @@ Task<> TargetDrive::open(std::function<void()> on_no_space) {
   }
   error_ = status;
   spdlog::error("drive {} is not usable: {}", get_path(), status);
+  // `drive format` needs the medium.
+  if (used_uuids_ || status.get_code() == ErrorCode::kNotFound) drive_->close();
 }
 
 Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
@@ -48,9 +51,8 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   auto identity = co_await read_drive_identity(*drive_);
   if (identity.get_code() == ErrorCode::kNotFound) {
     if (!options.format_blank_drives) {
-      co_return Status(
-          ErrorCode::kNotFound,
-          "the drive is blank; stop the target, run `twinblock drive format` on it, and start the target");
+      co_return Status(ErrorCode::kNotFound,
+                       "the drive is blank; run `twinblock drive format` on it, and reload the target");
     }
     identity = DriveIdentity{to_string(generate_uuid(shard_.environment.get_random())), options.cluster_id};
     TWINBLOCK_CO_RETURN_IF_ERROR(
@@ -67,6 +69,10 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   if (!store.is_ok()) co_return store.get_status();
   const auto records = decode_records((*store)->get_records());
   if (!records.is_ok()) co_return records.get_status();
+  if (used_uuids_ && (used_uuids_->contains(drive_uuid_) || !(*store)->get_records().empty())) {
+    co_return Status(ErrorCode::kAlreadyExists,
+                     "a reload accepts only a newly formatted drive; restart the target to use this one");
+  }
 
   opened_commit_sequence_ = (*store)->get_statistics().commit_sequence;
   const std::function<void(const Status&)> report_no_space = [&](const Status& status) {
@@ -97,6 +103,16 @@ void TargetDrive::refuse(const Status& reason) {
   described_volume_ids_.clear();
   replicas_.clear();
   store_.reset();
+}
+
+void TargetDrive::release() {
+  TWINBLOCK_CHECK(!is_opening_);
+  spdlog::info("drive {} is released", get_path());
+  is_released_ = true;
+  health_ = pb::DRIVE_HEALTH_FAILED;
+  described_volume_ids_.clear();
+  for (const auto& [group_id, replica] : replicas_) replica->suspend();
+  drive_->close();
 }
 
 void TargetDrive::start() {
@@ -366,6 +382,7 @@ pb::DriveInventory TargetDrive::make_inventory() const {
 }
 
 void TargetDrive::collect_metrics(MetricsSink& sink) const {
+  if (is_released_) return;
   MetricsSink::Labels labels{{"drive", get_path()}};
   sink.add_gauge("twinblock_target_drive_healthy", "1 unless the drive is hung, failed or foreign.", labels,
                  is_healthy() ? 1 : 0);

@@ -22,6 +22,12 @@ class TargetDrive {
   // Recovers the store and its records. A drive that cannot be used ends up failed or foreign.
   // On a full file system it calls `on_no_space` once, and completes only when there is space.
   Task<> open(std::function<void()> on_no_space);
+  // E6: a witness describes one opening per incarnation, so a running target accepts only a drive without a
+  // past. Makes open() fail if a target has used the drive, or if its UUID is in `used_uuids`.
+  void require_unused(std::set<std::string> used_uuids) { used_uuids_ = std::move(used_uuids); }
+  // Fails the drive and closes its medium. The object stays, because requests and tasks may refer to it.
+  // Precondition: !is_opening().
+  void release();
   // Closes the store of a drive that has not been registered, and hides its identity.
   void refuse(const Status& reason);
   // Makes the replicas known to the shard, and starts the scrub.
@@ -31,6 +37,9 @@ class TargetDrive {
 
   size_t get_index() const { return index_; }
   const std::string& get_path() const { return drive_->get_path(); }
+  const std::string& get_uuid() const { return drive_uuid_; }
+  bool is_opening() const { return is_opening_; }
+  bool is_released() const { return is_released_; }
   bool is_open() const { return store_ != nullptr; }
   bool is_healthy() const { return health_ == pb::DRIVE_HEALTH_OK; }
   bool is_failed() const { return health_ == pb::DRIVE_HEALTH_FAILED; }
@@ -94,6 +103,9 @@ class TargetDrive {
   pb::DriveHealth health_ = pb::DRIVE_HEALTH_FAILED;
   Status error_{ErrorCode::kTimeout, "the drive has not yet completed its recovery"};
   std::string drive_uuid_;
+  std::optional<std::set<std::string>> used_uuids_;
+  bool is_opening_ = true;
+  bool is_released_ = false;
   uint64_t opened_commit_sequence_ = 0;
   std::optional<uint64_t> final_commit_sequence_;
   std::optional<TimePoint> oldest_io_start_;

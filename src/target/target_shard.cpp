@@ -1,5 +1,9 @@
 #include "target/target_shard.h"
 
+#include <algorithm>
+#include <map>
+#include <set>
+
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 #include "target/data_server.h"
@@ -14,6 +18,8 @@ namespace {
 // After this long the shard registers without the drives that are still recovering, and again with each of
 // them.
 constexpr Duration kDriveOpenTimeout = 60s;
+constexpr Duration kReleasePollInterval = 100ms;
+constexpr size_t kMaxDriveCount = 1024;  // Released drives included.
 
 std::vector<std::unique_ptr<TargetDrive>> wrap_drives(ShardContext& shard,
                                                       std::vector<std::unique_ptr<Drive>> drives) {
@@ -40,6 +46,7 @@ class Shard final : public TargetShard {
         open_completions_(environment),
         tasks_(environment) {
     context_.reporter = &session_;
+    for (const auto& drive : drives_) newest_drives_[drive->get_path()] = drive.get();
   }
 
   Status start() {
@@ -49,6 +56,26 @@ class Shard final : public TargetShard {
   }
 
   bool is_registered() const override { return session_.is_registered(); }
+
+  Status reload_drives(const std::vector<std::string>& paths, const DriveOpener& open_path) override {
+    if (!is_started_) return {ErrorCode::kBusy, "the target is still opening its drives; reload it later"};
+    if (session_.is_sealed()) return {ErrorCode::kBusy, "the target is sealed; restart it"};
+    if (drives_.size() + paths.size() > kMaxDriveCount)
+      return make_error(ErrorCode::kOutOfRange, "the shard has opened {} drives; restart the target",
+                        drives_.size());
+    listed_paths_ = {paths.begin(), paths.end()};
+    const auto previous_missing_drives = std::exchange(context_.options.missing_drives, {});
+    for (const std::string& path : paths) {
+      if (auto drive = open_path(path); drive.is_ok()) {
+        add_drive(std::move(*drive));
+      } else if (!newest_drives_.contains(path)) {
+        context_.options.missing_drives.emplace_back(path, drive.get_status().get_message());
+      }
+    }
+    if (context_.options.missing_drives != previous_missing_drives) session_.send_registration();
+    if (!std::exchange(is_releasing_, true)) tasks_.spawn(release_unlisted_drives());
+    return {};
+  }
 
   Task<Status> prepare_stop() override {
     if (session_.is_sealed()) co_return Status();
@@ -91,6 +118,57 @@ class Shard final : public TargetShard {
   }
 
  private:
+  void add_drive(std::unique_ptr<Drive> medium) {
+    std::set<std::string> used_uuids;
+    for (const auto& drive : drives_) {
+      if (drive->is_open()) used_uuids.insert(drive->get_uuid());
+    }
+    TargetDrive& drive =
+        *drives_.emplace_back(std::make_unique<TargetDrive>(context_, std::move(medium), drives_.size()));
+    drive.require_unused(std::move(used_uuids));
+    newest_drives_[drive.get_path()] = &drive;
+    server_.add_drives();
+    session_.add_drives();
+    tasks_.spawn(open_added_drive(drive));
+  }
+
+  Task<> open_added_drive(TargetDrive& drive) {
+    co_await drive.open([this] { session_.send_registration(); });
+    register_late_drive(drive);
+  }
+
+  void register_late_drive(TargetDrive& drive) {
+    refuse_cloned_drives(&drive);
+    if (drive.is_open()) drive.start();
+    session_.send_registration();
+  }
+
+  bool is_listed(const TargetDrive& drive) const {
+    const auto newest = newest_drives_.find(drive.get_path());
+    return listed_paths_.contains(drive.get_path()) && newest != newest_drives_.end() &&
+           newest->second == &drive;
+  }
+
+  // The registration also makes the leader request a new vote, which the remaining drives store (M1).
+  Task<> release_unlisted_drives() {
+    const auto is_member = [](const auto& entry) { return entry.second->is_member(); };
+    while (std::exchange(is_releasing_, false)) {
+      for (const auto& drive : drives_) {
+        if (drive->is_released() || is_listed(*drive)) continue;
+        if (drive->is_opening() ||
+            (!drive->is_failed() && std::ranges::any_of(drive->get_replicas(), is_member))) {
+          is_releasing_ = true;
+        } else if (!session_.is_sealed()) {
+          drive->release();
+          std::erase_if(newest_drives_, [&](const auto& entry) { return entry.second == drive.get(); });
+          server_.resume_connections();
+          session_.send_registration();
+        }
+      }
+      if (is_releasing_) co_await sleep_for(context_.environment, kReleasePollInterval);
+    }
+  }
+
   Task<> open_drive(TargetDrive& drive) {
     bool is_awaited = true;
     const std::function<void()> end_wait = [&] {
@@ -102,9 +180,7 @@ class Shard final : public TargetShard {
     end_wait();
     if (!is_started_ || !drive.is_open()) co_return;
     mark_coverage("drive_opened_late");
-    refuse_cloned_drives(&drive);
-    if (drive.is_open()) drive.start();
-    session_.send_registration();
+    register_late_drive(drive);
   }
 
   Task<> open_drives() {
@@ -146,6 +222,9 @@ class Shard final : public TargetShard {
   ManagerSession session_;
   size_t opening_drive_count_ = 0;
   bool is_started_ = false;
+  bool is_releasing_ = false;
+  std::set<std::string> listed_paths_;                       // Of the last reload.
+  std::map<std::string, const TargetDrive*> newest_drives_;  // By path. None is released.
   WaitQueue open_completions_;
   TaskScope tasks_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -34,6 +35,8 @@ struct TargetShardOptions {
   std::vector<std::pair<std::string, std::string>> missing_drives;
 };
 
+using DriveOpener = std::function<Result<std::unique_ptr<Drive>>(const std::string& path)>;
+
 // One event loop's share of a target: its drives, data port, manager session and recovery agent. Shards share
 // nothing. Destroying a shard is equivalent to a crash.
 class TargetShard {
@@ -43,6 +46,11 @@ class TargetShard {
   // Whether the drives are open and a leader has the registration.
   virtual bool is_registered() const = 0;
   virtual void collect_metrics(MetricsSink& sink) const = 0;
+
+  // Opens the newly formatted drives at `paths`, which then register like drives that open late. Every drive
+  // that is no longer at one of `paths` is released as soon as it has failed or is in no group.
+  // `open_path` must fail for a medium that the shard holds.
+  virtual Status reload_drives(const std::vector<std::string>& paths, const DriveOpener& open_path) = 0;
 
   // A clean stop calls prepare_stop() on one shard of the target, and then seal() on all.
   // Moves the target's epochs away. Fails with kBusy if it holds a last in_sync copy for 10 s.

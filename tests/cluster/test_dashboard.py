@@ -154,3 +154,21 @@ def test_volumes_nodes_and_problems_are_linked_on_a_phone_with_a_keyboard(cluste
         cluster.kill("manager-1")
         check_view("stale", "#error", "The manager cannot be reached.")
         wait_for_text(browser, "#data-age", " s old.")
+
+
+def test_many_problems_leave_the_list_visible_on_a_phone(cluster):
+    for index in range(12):
+        cluster.serve(cluster.create_volume(f"volume-{index}", size="1M"), node=f"node-{index}").kill()
+    with open_browser(cluster) as browser:
+        screen = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True}
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+        browser.get(cluster.run_json("cluster", "dashboard")["url"])
+        follow_link(browser, "all 12 nodes")
+        wait_for_text(browser, "#problems a", "node-9")
+        cluster.kill(*(target["id"] for target in cluster.get_status()["targets"]))
+        wait_for_text(browser, "#summary", "0 of 4 targets up")
+        follow_link(browser, "Volumes")
+        wait_for_text(browser, "#list-range", "of 12")
+        save_screenshot(browser, "phone-many-problems")
+        assert len(read_texts(browser, "#problems li")) > 4
+        assert browser.find_element(By.ID, "list-rows").location["y"] < screen["height"]

@@ -112,6 +112,51 @@ def test_copy_count_changes_under_load(cluster):
     history.check()
 
 
+def test_shared_groups_keep_the_highest_copy_count_and_account_for_it(start_cluster):
+    cluster = start_cluster(targets=3, drive_size="1G")
+    names = [cluster.create_volume(f"volume-{index}", size="32M") for index in range(12)]
+
+    def list_groups(name):
+        return {group["group_id"]: group["replicas"] for group in cluster.show_volume(name)["groups"]}
+
+    def has_copies(name, copy_count):
+        states = [[replica["state"] for replica in replicas] for replicas in list_groups(name).values()]
+        return all(group_states == ["in_sync"] * copy_count for group_states in states)
+
+    group_ids = {name: set(list_groups(name)) for name in names}
+
+    def wait_for_provisioned_bytes(*three_copy_names):
+        raised_ids = set().union(*(group_ids[name] for name in three_copy_names))
+        expected_bytes = sum(32 * MIB * (2 + len(ids & raised_ids) / len(ids)) for ids in group_ids.values())
+        wait_until(
+            lambda: cluster.get_status()["provisioned_bytes"] == expected_bytes,
+            f"{expected_bytes} provisioned bytes",
+        )
+
+    first = names[0]
+    second = max(names[1:], key=lambda name: len(group_ids[name] & group_ids[first]))
+    assert group_ids[first] & group_ids[second]
+    wait_for_provisioned_bytes()
+    for name in (first, second):
+        cluster.run("volume", "update", name, copies=3)
+        cluster.run("cluster", "wait")
+        assert has_copies(name, 3)
+    wait_for_provisioned_bytes(first, second)
+
+    cluster.run("volume", "update", first, copies=2)
+    wait_for_provisioned_bytes(second)
+    cluster.kill("manager-1")
+    cluster.start()
+    cluster.wait_until_healthy()
+    wait_for_provisioned_bytes(second)
+    assert has_copies(second, 3)
+
+    cluster.run("volume", "delete", second)
+    del group_ids[second]
+    wait_for_provisioned_bytes()
+    wait_until(lambda: has_copies(first, 2), "2 copies")
+
+
 def test_deletion_is_protected_and_confirmed_on_a_terminal(cluster):
     def delete_on_terminal(answer):
         controller, terminal = pty.openpty()

@@ -179,6 +179,8 @@ class FileDrive final : public Drive {
                                          offset_bytes, size_bytes);
   }
 
+  void close() override { file_ = std::make_shared<FileDescriptor>(); }
+
  private:
   enum class Transfer : uint8_t { kRead, kWrite, kDurableWrite };
 

@@ -4,7 +4,9 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <random>
 
@@ -32,7 +34,11 @@ Value take_value_or_exit(Result<Value> result) {
 
 class TargetProcess {
  public:
-  explicit TargetProcess(TargetConfig config) : config_(std::move(config)) {}
+  TargetProcess(std::string config_path, TargetConfig config)
+      : config_path_(std::move(config_path)), config_(std::move(config)) {
+    for (size_t index = 0; index < config_.drive_paths.size(); ++index)
+      shard_indexes_.emplace(config_.drive_paths[index], index % config_.shard_count);
+  }
 
   // The main thread runs shard 0 and receives the signals.
   [[noreturn]] void run_shards() {
@@ -71,10 +77,13 @@ class TargetProcess {
     TaskScope tasks(*environment);
     tasks.spawn(report_registration(*environment, *shard));
     {
-      const std::scoped_lock lock(seal_requests_mutex_);
+      const std::scoped_lock lock(requests_mutex_);
+      reload_requests_[shard_index] = [&](const std::vector<std::string>& paths) {
+        environment->post([&, paths] { reload_shard(*environment, *shard, paths); });
+      };
       seal_requests_.emplace_back([&] { environment->post([&] { tasks.spawn(seal_shard(*shard)); }); });
     }
-    if (shard_index == 0) tasks.spawn(exit_on_signal(*environment, *shard));
+    if (shard_index == 0) tasks.spawn(handle_signals(*environment, *shard));
     environment->run(wait_forever(*environment));
     std::abort();
   }
@@ -114,6 +123,34 @@ class TargetProcess {
     return start_target_shard(environment, networks, std::move(drives), std::move(options));
   }
 
+  void reload_shard(UringEnvironment& environment, TargetShard& shard,
+                    const std::vector<std::string>& paths) const {
+    const Status status = shard.reload_drives(paths, [&](const std::string& path) {
+      return environment.open_drive(path, {.is_buffered = config_.is_buffered});
+    });
+    if (!status.is_ok()) spdlog::error("cannot reload the drives: {}", status);
+  }
+
+  void reload_drives() {
+    const Result<TargetConfig> config = load_target_config(config_path_);
+    if (!config.is_ok()) {
+      spdlog::error("cannot reload the drives: {}", config.get_status());
+      return;
+    }
+    spdlog::info("reloading `drives` from {}", config_path_);
+    std::vector<std::vector<std::string>> shard_paths(config_.shard_count);
+    for (const std::string& path : config->drive_paths) {
+      if (shard_indexes_.contains(path)) shard_paths[shard_indexes_[path]].push_back(path);
+    }
+    for (const std::string& path : config->drive_paths) {
+      const auto shortest = std::ranges::min_element(shard_paths, {}, std::ranges::size);
+      if (shard_indexes_.emplace(path, shortest - shard_paths.begin()).second) shortest->push_back(path);
+    }
+    const std::scoped_lock lock(requests_mutex_);
+    for (const auto& [shard_index, request_reload] : reload_requests_)
+      request_reload(shard_paths[shard_index]);
+  }
+
   static Task<> wait_forever(Environment& environment) { co_await sleep_until(environment, kNoDeadline); }
 
   Task<> report_registration(Environment& environment, const TargetShard& shard) {
@@ -124,8 +161,12 @@ class TargetProcess {
     if (++registered_shard_count_ == config_.shard_count) notify_service_manager(kRegisteredNotification);
   }
 
-  Task<> exit_on_signal(UringEnvironment& environment, TargetShard& shard) {
-    const int signal_number = co_await signals_.wait_for_signal(environment);
+  Task<> handle_signals(UringEnvironment& environment, TargetShard& shard) {
+    int signal_number = co_await signals_.wait_for_signal(environment);
+    while (signal_number == SIGHUP) {
+      reload_drives();
+      signal_number = co_await signals_.wait_for_signal(environment);
+    }
     announce_stop(signal_number);
     if (signal_number == SIGTERM) {
       TaskScope tasks(environment);
@@ -153,7 +194,7 @@ class TargetProcess {
   // The last shard to finish ends the process.
   Task<> seal_shards(Environment& environment) {
     {
-      const std::scoped_lock lock(seal_requests_mutex_);
+      const std::scoped_lock lock(requests_mutex_);
       unsealed_shard_count_ = seal_requests_.size();
       for (const std::function<void()>& request_seal : seal_requests_) request_seal();
     }
@@ -174,12 +215,16 @@ class TargetProcess {
     return std::uniform_int_distribution<uint64_t>(1, uint64_t{1} << 53)(random);
   }
 
+  const std::string config_path_;
   const TargetConfig config_;
-  const SignalReceiver signals_;
+  const SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP};
   const uint64_t incarnation_ = draw_incarnation();
   std::unique_ptr<MetricsServer> metrics_;
   std::unique_ptr<CommitCounters> commit_counters_;
-  std::mutex seal_requests_mutex_;
+  // By drive path. A path keeps its shard, which knows the UUIDs that have been at that path.
+  std::map<std::string, size_t> shard_indexes_;
+  std::mutex requests_mutex_;
+  std::map<size_t, std::function<void(const std::vector<std::string>&)>> reload_requests_;  // By shard index.
   std::vector<std::function<void()>> seal_requests_;  // One for each shard that has started.
   std::atomic<size_t> unsealed_shard_count_ = 0;
   std::atomic<uint32_t> listening_shard_count_ = 0;
@@ -203,7 +248,7 @@ Status run_target_process(const std::string& config_path, bool is_check_only) {
   Result<TargetConfig> config = load_target_config(config_path);
   if (!config.is_ok()) return config.get_status();
   if (is_check_only) return check_drive_paths(*config);
-  TargetProcess(std::move(*config)).run_shards();
+  TargetProcess(config_path, std::move(*config)).run_shards();
 }
 
 }  // namespace twinblock

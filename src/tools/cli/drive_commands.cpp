@@ -15,9 +15,11 @@ namespace {
 
 constexpr const char* kDefaultTargetConfigPath = "/etc/twinblock/target.toml";
 constexpr uint64_t kBlankEndBytes = 1 << 20;
+constexpr Duration kReloadTimeout = 60s;
 
 struct DriveOptions : MaintenanceOptions {
   std::string config_path;
+  std::string reload_command;
   std::vector<std::string> paths;
   uint64_t file_size_bytes = 0;
   uint64_t write_unit_bytes = 0;
@@ -204,6 +206,43 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
   return DriveSelection{drive, std::ranges::any_of(target->drives(), is_successor)};
 }
 
+Status check_reloadable(AdminSession& session, const DriveOptions& options) {
+  if (!options.reload_command.empty() || check_restartable(session, options, options.target_name).is_ok())
+    return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} is not in a local cluster, so --reload-exec must say how to reload it, or --exec how to restart it",
+      options.target_name);
+}
+
+// Makes the target read its list of drives: by a reload if possible, and otherwise by a restart.
+Status apply_drive_list(AdminSession& session, const DriveOptions& options) {
+  const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
+  if (!target.is_ok()) return target.get_status();
+  // Release 1.0.0 reports no version.
+  if (!options.shell_command.empty() || target->version().empty() || target->state() == "down" ||
+      target->state() == "stopped")
+    return restart_target(session, options);
+  return reload_target(session, *target, options.reload_command);
+}
+
+Status wait_for_drive(AdminSession& session, const DriveOptions& options, const std::string& failure,
+                      const std::function<bool(const pb::DriveStatus&)>& is_expected) {
+  return wait_for_status(session, "reloading", options.timeout.value_or(kReloadTimeout),
+                         [&](const pb::ClusterStatus& status) {
+                           const pb::TargetStatus* target = find_target_status(status, options.target_name);
+                           if (target != nullptr && std::ranges::any_of(target->drives(), is_expected))
+                             return std::string();
+                           return fmt::format("{} {}; see its log", options.target_name, failure);
+                         });
+}
+
+Status wait_for_release(AdminSession& session, const DriveOptions& options, const std::string& drive_uuid) {
+  return wait_for_drive(
+      session, options, "has not released drive " + drive_uuid,
+      [&](const pb::DriveStatus& drive) { return drive.uuid() == drive_uuid && drive.state() == "down"; });
+}
+
 // The manager forgets only a drive that its target no longer has open. Reads the configuration and the status
 // anew, because other commands can change both during a drain.
 Status release_drive(AdminSession& session, const DriveOptions& options, const GlobalOptions& global) {
@@ -213,9 +252,10 @@ Status release_drive(AdminSession& session, const DriveOptions& options, const G
   if (!target.is_ok()) return target.get_status();
   if (std::erase_if(target->config.drive_paths, std::bind_front(is_same_drive, selection->drive.path())) == 0)
     return {};
-  TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, options.target_name));
+  TWINBLOCK_RETURN_IF_ERROR(check_reloadable(session, options));
   TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
-  return restart_target(session, options);
+  TWINBLOCK_RETURN_IF_ERROR(apply_drive_list(session, options));
+  return wait_for_release(session, options, selection->drive.uuid());
 }
 
 Status format_drives(const DriveOptions& options, const GlobalOptions& global) {
@@ -236,8 +276,8 @@ Status add_drives(const DriveOptions& options, const GlobalOptions& global) {
     target->config.drive_paths.push_back(normalize_path(path));
     TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
   }
-  print_message(global, fmt::format("added to {}; restart {} to put the drives into service", target->path,
-                                    options.target_name));
+  print_message(global, fmt::format("added to {}; reload or restart {} to put the drives into service",
+                                    target->path, options.target_name));
   return {};
 }
 
@@ -269,16 +309,22 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   const std::string& old_path = old_drive->drive.path();
   const bool is_same_path = is_same_drive(new_path, old_path);
   if (!is_same_path) TWINBLOCK_RETURN_IF_ERROR(check_unlisted(*target, new_path));
-  TWINBLOCK_RETURN_IF_ERROR(check_restartable(**session, options, options.target_name));
+  TWINBLOCK_RETURN_IF_ERROR(check_reloadable(**session, options));
 
   TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
   if (!is_same_path) target->config.drive_paths.push_back(normalize_path(new_path));
   TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
   DriveOptions step = options;
   step.drive = old_drive->drive.uuid();
-  TWINBLOCK_RETURN_IF_ERROR(restart_target(**session, step));
+  TWINBLOCK_RETURN_IF_ERROR(apply_drive_list(**session, step));
+  const auto is_new_drive = [&](const pb::DriveStatus& drive) {
+    return is_same_drive(drive.path(), new_path) && drive.uuid() != step.drive && drive.state() != "down" &&
+           drive.state() != "failed";
+  };
+  TWINBLOCK_RETURN_IF_ERROR(wait_for_drive(**session, step, "has not opened " + new_path, is_new_drive));
   TWINBLOCK_RETURN_IF_ERROR(drain_replicas(**session, step));
-  if (!is_same_path) TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, step, global));
+  TWINBLOCK_RETURN_IF_ERROR(is_same_path ? wait_for_release(**session, step, step.drive)
+                                         : release_drive(**session, step, global));
   TWINBLOCK_RETURN_IF_ERROR(change_target(**session, step, pb::TARGET_ACTION_REMOVE));
   print_message(global, fmt::format("{} has replaced {}; `twinblock cluster rebalance` fills it", new_path,
                                     describe_subject(options)));
@@ -298,6 +344,16 @@ void add_format_options(CLI::App& command, DriveOptions& options, const std::str
   command.add_flag(
       "--skip-last-copy-check", options.skips_last_copy_check,
       "With --force, do not ask the manager whether the drive may hold a group's last in_sync copy");
+}
+
+void add_reload_options(CLI::App& command, DriveOptions& options) {
+  add_exec_option(command, options, "restart");
+  command
+      .add_option("--reload-exec", options.reload_command,
+                  "Shell command to reload the target, which keeps running, such as 'systemctl reload "
+                  "twinblock-target'")
+      ->type_name("COMMAND")
+      ->excludes("--exec");
 }
 
 const CommandRegistration kRegistration([](CommandLine& command_line) {
@@ -326,14 +382,14 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
       "remove", "Release and forget a drive that is drained or has failed; run it on the target's server",
       remove_drive);
   add_drive_argument(remove, *options);
-  add_exec_option(remove, *options, "restart");
+  add_reload_options(remove, *options);
   CLI::App& replace = add_command(
       "replace", "Add a new drive, then drain and remove the old one; run it on the target's server",
       replace_drive);
   add_drive_argument(replace, *options);
   add_format_options(replace, *options, "NEW_PATH");
   replace.get_option("NEW_PATH")->expected(1);
-  add_exec_option(replace, *options, "restart");
+  add_reload_options(replace, *options);
   add_timeout_option(replace, options->timeout);
 });
 

@@ -262,6 +262,15 @@ Status restart_target(AdminSession& session, const MaintenanceOptions& options) 
   return options.skips_wait ? Status() : wait_until_healthy(session, timer.get_remaining_time());
 }
 
+Status reload_target(AdminSession& session, const pb::TargetStatus& target,
+                     const std::string& shell_command) {
+  if (!shell_command.empty()) return run_shell_command(shell_command, describe_target(target));
+  const auto local = find_local_process(session.get_config().local_directory, target.id());
+  if (!local || !local->is_running)
+    return make_error(ErrorCode::kUnavailable, "{} is not running; start it", target.id());
+  return kill(local->pid, SIGHUP) == 0 ? Status() : make_system_error(errno, "cannot reload " + target.id());
+}
+
 Status restart_cluster(AdminSession& session, const MaintenanceOptions& options) {
   const Result<std::vector<ServerProcess>> plan = plan_restarts(session, options);
   if (!plan.is_ok()) return plan.get_status();

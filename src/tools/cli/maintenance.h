@@ -53,6 +53,8 @@ Status check_restartable(AdminSession& session, const MaintenanceOptions& option
 // Both move the epochs first. stop_target() returns whether it could also end the process.
 Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options);
 Status restart_target(AdminSession& session, const MaintenanceOptions& options);
+// Runs `shell_command`, or if that is empty, sends SIGHUP to the target of a local cluster.
+Status reload_target(AdminSession& session, const pb::TargetStatus& target, const std::string& shell_command);
 // Restarts every process in turn, and waits for full health between them.
 Status restart_cluster(AdminSession& session, const MaintenanceOptions& options);
 

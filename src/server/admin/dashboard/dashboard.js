@@ -5,6 +5,7 @@ const POLL_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 150;
 const CHART_SAMPLE_COUNT = 120;
 const CHART_HEIGHT = 40;
+const MAX_PROBLEM_NODE_COUNT = 10;
 const STATE_CLASSES = {
   up: "up",
   draining: "moving",
@@ -66,14 +67,18 @@ function renderCards(status) {
   setText("p99-detail", `longest ${formatLatency(load.max_latency_us)} · 2-minute peak ${formatLatency(appendSample("p99", load.p99_us))}`);
 }
 
-function createProblem(problem) {
+function createProblem(problem, isSelected) {
   const heading = createElement("p", "", createState(problem.severity), " ", createElement("strong", "", problem.description));
   const item = createElement("li", "", heading, createElement("p", "", problem.action));
   const volumeLinks = problem.volumes.map(createVolumeLink);
   if (problem.volume_count > volumeLinks.length) {
     volumeLinks.splice(0, Infinity, createLink("volumes", { problem_id: problem.id }, `all ${formatCount(problem.volume_count)}`));
   }
-  const linkLists = { Volumes: volumeLinks, Targets: problem.targets.map(createTargetLink), Nodes: problem.nodes.map(createNodeLink) };
+  const nodeLinks =
+    isSelected || problem.nodes.length <= MAX_PROBLEM_NODE_COUNT
+      ? problem.nodes.map(createNodeLink)
+      : [createLink("overview", { problem_id: problem.id }, `all ${formatCount(problem.nodes.length)} nodes`)];
+  const linkLists = { Volumes: volumeLinks, Targets: problem.targets.map(createTargetLink), Nodes: nodeLinks };
   for (const [title, links] of Object.entries(linkLists)) {
     if (links.length > 0) item.append(createElement("p", "detail", `${title}: `, ...joinNodes(links)));
   }
@@ -86,7 +91,7 @@ function renderProblems(status, { node, target, problem_id: problemId }) {
       (!node || problem.nodes.includes(node)) && (!target || problem.targets.includes(target)) && (!problemId || String(problem.id) === problemId),
   );
   getElement("problem-section").hidden = problems.length === 0;
-  updateChildren(getElement("problems"), problems.map(createProblem));
+  updateChildren(getElement("problems"), problems.map((problem) => createProblem(problem, Boolean(problemId))));
 }
 
 function createDrive(drive) {
@@ -155,6 +160,7 @@ function parseLocation() {
 function showSection(view, sectionId) {
   for (const section of document.querySelectorAll(".view")) section.hidden = section.id !== sectionId;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${view}` ? "page" : null;
+  getElement("problems").classList.toggle("compact", view !== "overview");
   document.querySelector("main").hidden = false;
   if (!shouldMoveFocus) return;
   shouldMoveFocus = false;

@@ -1,0 +1,108 @@
+"""Drives join and leave a target that keeps running."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness.history import History
+from harness.machine import wait_until
+
+TARGET = "target-1"
+
+
+def list_drives(cluster):
+    return {Path(drive["path"]).name: drive for drive in cluster.get_target_status(TARGET)["drives"]}
+
+
+def wait_for_drive(cluster, name, state):
+    wait_until(lambda: list_drives(cluster).get(name, {}).get("state") == state, f"{name} to be {state}")
+    return list_drives(cluster)[name]
+
+
+def reload_target(cluster, old_text="", new_text=""):
+    config_path = cluster.directory / TARGET / "config.toml"
+    config_path.write_text(config_path.read_text().replace(old_text, new_text))
+    os.kill(cluster.get_pid(TARGET), signal.SIGHUP)
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_all_drives_are_replaced_under_load_without_a_restart(start_cluster, shard_count):
+    cluster = start_cluster(targets=3, drives=2, drive_size="1G", shards=shard_count)
+    history = History(cluster, cluster.create_volume("data"))
+    recorder = history.start_recorder("node", nodes=2)
+    incarnation = cluster.get_target_status(TARGET)["incarnation"]
+    old_uuids = {drive["uuid"] for drive in list_drives(cluster).values()}
+
+    healthy_path, failed_path = (cluster.get_drive_path(TARGET, number) for number in (1, 2))
+    new_path = healthy_path.with_name("new.img")
+    reload_command = f"kill -HUP {cluster.get_pid(TARGET)}"
+    cluster.run("drive", "replace", TARGET, healthy_path, new_path, size="1G", reload_exec=reload_command)
+    # This fails while the target has the file open.
+    cluster.run("drive", "format", healthy_path, force=True, config=new_path.with_name("config.toml"))
+
+    os.truncate(failed_path, 0)
+    failed_path.unlink()
+    cluster.run("drive", "replace", TARGET, failed_path, failed_path, size="1G")
+    cluster.run("cluster", "rebalance")
+    target = cluster.get_target_status(TARGET)
+    assert target["incarnation"] == incarnation
+    assert [drive["state"] for drive in target["drives"]] == ["up", "up"]
+    assert old_uuids.isdisjoint(drive["uuid"] for drive in target["drives"])
+    assert sum(drive["replica_count"] for drive in target["drives"]) > 0
+
+    # The new leader needs the vote of TARGET, and the groups need the witnesses of its new drives.
+    cluster.wait_until_healthy()
+    cluster.kill("manager-1", TARGET, "target-2")
+    cluster.start(only="manager-1")
+    cluster.start(only=TARGET)
+    cluster.run("target", "drain", "target-2")  # Ends the wait for absent replicas after a cold start.
+    cluster.wait_until_healthy()
+    recorder.stop_without_errors()
+    history.check()
+    cluster.verify_volume("data")
+
+
+def test_unlisted_drive_serves_until_it_is_drained(cluster):
+    cluster.create_volume("data")
+    old_path = cluster.get_drive_path(TARGET)
+    blank_path = old_path.with_name("blank.img")
+    blank_path.touch()
+    os.truncate(blank_path, 1 << 30)
+    reload_target(cluster, "format_blank_drives = true", "format_blank_drives = false")
+    cluster.run("target", "restart", TARGET)  # A reload reads only `drives`.
+    reload_target(cluster, old_path.name, blank_path.name)
+    assert "is blank" in wait_for_drive(cluster, blank_path.name, "failed")["error_message"]
+    cluster.run("drive", "format", blank_path, config=old_path.with_name("config.toml"))
+    reload_target(cluster)
+    wait_for_drive(cluster, blank_path.name, "up")
+    old_drive = list_drives(cluster)[old_path.name]
+    assert old_drive["state"] == "up" and old_drive["replica_count"] > 0
+
+    cluster.run("drive", "drain", TARGET, old_path)
+    wait_for_drive(cluster, old_path.name, "down")
+    cluster.run("drive", "remove", TARGET, old_path)
+    assert cluster.get_status()["problems"] == []
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_released_drive_returns_only_with_a_restart(cluster, is_rolled_back):
+    path = cluster.get_drive_path(TARGET).with_name("added.img")
+    cluster.run("drive", "add", TARGET, path, size="64M")
+    unused_image = shutil.copy(path, path.with_name("unused.img"))
+    reload_target(cluster)
+    wait_for_drive(cluster, path.name, "up")
+    reload_target(cluster, path.name, "absent.img")
+    wait_for_drive(cluster, path.name, "down")
+
+    if is_rolled_back:
+        shutil.copy(unused_image, path)
+    reload_target(cluster, "absent.img", path.name)
+    wait_until(
+        lambda: "only a newly formatted drive" in list_drives(cluster)[path.name]["error_message"],
+        "the refusal",
+    )
+    cluster.run("target", "restart", TARGET)
+    wait_for_drive(cluster, path.name, "up")
