@@ -11,6 +11,7 @@ enum class VolumeId : uint64_t {};
 enum class AttachmentId : uint64_t {};
 enum class GroupId : uint32_t {};
 enum class Epoch : uint32_t {};
+enum class Token : uint64_t {};
 enum class LockId : uint64_t {};  // Unique and increasing within one attachment and process.
 
 template <typename Enum>
@@ -26,17 +27,24 @@ constexpr uint32_t kMaxSegmentBlockCount = 1U << 19;
 // T5: a token is epoch << kTokenCounterBits | counter, so it exceeds every exclusive write sequence.
 constexpr int kTokenCounterBits = 40;
 constexpr uint32_t kMaxEpoch = (1U << (64 - kTokenCounterBits)) - 1;
-constexpr uint64_t make_token(Epoch epoch, uint64_t counter) {
-  return uint64_t{to_integer(epoch)} << kTokenCounterBits | counter;
+constexpr Token make_token(Epoch epoch, uint64_t counter) {
+  return Token{uint64_t{to_integer(epoch)} << kTokenCounterBits | counter};
 }
-constexpr Epoch get_token_epoch(uint64_t token) { return static_cast<Epoch>(token >> kTokenCounterBits); }
+constexpr Epoch get_token_epoch(Token token) {
+  return static_cast<Epoch>(to_integer(token) >> kTokenCounterBits);
+}
+constexpr Token operator+(Token token, uint64_t count) { return Token{to_integer(token) + count}; }
+constexpr Token operator-(Token token, uint64_t count) { return Token{to_integer(token) - count}; }
 
 // T2. The zero version means "never written".
 struct Version {
   uint64_t major = 0;
   uint64_t minor = 0;
+  constexpr Token get_token() const { return Token{major}; }
   auto operator<=>(const Version&) const = default;
 };
+
+constexpr Version make_version(Token token, uint64_t minor) { return {to_integer(token), minor}; }
 
 // A segment belongs to one group for life. The index is unique within the volume.
 struct SegmentId {

@@ -48,10 +48,10 @@ Task<Status> GroupChannel::read_metadata(const IoContext& io, BlockRange range, 
 bool GroupChannel::has_exclusive_token() const {
   // R5: only a token of its own time lets a syncing replica prove that a write is current.
   const Membership& members = group_->get_membership();
-  if (members.all != members.in_sync && get_token_epoch(last_exclusive_version_.major) < members.epoch)
+  if (members.all != members.in_sync && get_token_epoch(last_exclusive_version_.get_token()) < members.epoch)
     return false;
   // A salvage marks blocks as lost above all earlier tokens.
-  if (get_token_epoch(last_exclusive_version_.major) < group_->get_last_salvage_epoch()) return false;
+  if (get_token_epoch(last_exclusive_version_.get_token()) < group_->get_last_salvage_epoch()) return false;
   return last_exclusive_version_.major != 0 && last_exclusive_version_.minor < kMaxSequence;
 }
 
@@ -59,9 +59,9 @@ Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentI
   while (!has_exclusive_token()) {
     const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, {.segment = segment});
     if (!grant.is_ok()) co_return grant.get_status();
-    if (has_exclusive_token() || grant->token <= last_exclusive_version_.major) continue;
-    last_exclusive_version_ = {grant->token,
-                               should_inject_fault("client_sequence_exhaustion") ? kMaxSequence - 3 : 0};
+    if (has_exclusive_token() || grant->token <= last_exclusive_version_.get_token()) continue;
+    last_exclusive_version_ =
+        make_version(grant->token, should_inject_fault("client_sequence_exhaustion") ? kMaxSequence - 3 : 0);
   }
   co_return Status();
 }
@@ -102,10 +102,10 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     }
     if (status.is_ok()) acknowledge_write(context, write, rollback_guard_);
     // R5: a lost block refuses a token of an earlier epoch, so later writes need a new one.
-    const uint64_t token = write.runs.front().version.major;
+    const Token token = write.runs.front().version.get_token();
     const bool is_token_refused =
         status.get_code() == ErrorCode::kDataLoss && get_token_epoch(token) < context.members.epoch;
-    if (is_token_refused && token == last_exclusive_version_.major)
+    if (is_token_refused && token == last_exclusive_version_.get_token())
       last_exclusive_version_.minor = kMaxSequence;
     // C2: two versions of a write with none between them take effect as one. A partial write has lost its
     // base.

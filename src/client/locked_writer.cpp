@@ -39,7 +39,7 @@ class LockedWriter::BlockLock {
 };
 
 struct LockedWriter::LockedRead {
-  uint64_t token = 0;
+  Token token{};
   RunBuffer content;
 
   Version get_version() const { return content.runs.empty() ? Version{} : content.runs.front().version; }
@@ -188,7 +188,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
                        "the outcome of the write is unknown: every replica lost its block lock");
     } else {
       if (sent) mark_coverage("l4_redo");
-      sent = {base_version, {base_version.major, read.token}};  // L2
+      sent = {base_version, {base_version.major, to_integer(read.token)}};  // L2
       TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
       if (is_redundant_zero_update(update, read.content)) co_return Status();
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_set.hpp>
+#include <utility>
 
 #include "io/synchronization.h"
 #include "protocol/range_lock.h"
@@ -15,10 +16,11 @@ class RangeLockCache {
   class TokenUse : public AutoUnlinkHook {
    public:
     // Precondition: cache.can_write().
-    explicit TokenUse(RangeLockCache& cache) : token(cache.next_token_++), index_(cache.use_count_++) {
+    explicit TokenUse(RangeLockCache& cache)
+        : token(std::exchange(cache.next_token_, cache.next_token_ + 1)), index_(cache.use_count_++) {
       cache.uses_.push_back(*this);
     }
-    const uint64_t token;
+    const Token token;
 
    private:
     friend class RangeLockCache;
@@ -33,7 +35,7 @@ class RangeLockCache {
   }
 
   // Precondition: every replica has installed the lock.
-  void add_lock(const BlockRange& range, uint64_t lock_token, uint32_t access_generation) {
+  void add_lock(const BlockRange& range, Token lock_token, uint32_t access_generation) {
     const std::pair scope(get_token_epoch(lock_token), access_generation);
     const std::pair current_scope(get_token_epoch(end_token_), access_generation_);
     if (scope < current_scope) return;
@@ -55,8 +57,8 @@ class RangeLockCache {
   boost::container::flat_set<std::pair<uint32_t, uint32_t>> units_;  // Segment index and unit index.
   uint32_t access_generation_ =
       0;  // A change of access erases the locks and their record (L8) on the replicas.
-  uint64_t next_token_ = 0;
-  uint64_t end_token_ = 0;
+  Token next_token_{};
+  Token end_token_{};
   uint64_t use_count_ = 0;
   IntrusiveList<TokenUse> uses_;
 };

@@ -61,7 +61,7 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
       continue;
     }
     if (status.is_ok() && flags == kRequestRangeLock && select_replies(fan_out, all, kReplyRangeLock) == all)
-      range_locks_.add_lock(write.range, write.runs.front().version.major, io.get_access_generation());
+      range_locks_.add_lock(write.range, write.runs.front().version.get_token(), io.get_access_generation());
     if (status.is_ok() && needs_repair_before_acknowledgement(context, fan_out)) {
       status = co_await repair_superseded_write(context, write.range);
     }
@@ -89,7 +89,7 @@ Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, B
     if (io.get_access_generation() != io.get_requester().access_generation)
       co_return ErrorCode::kReservationConflict;
     if ((grant->reply_flags & kReplySuperseded) != 0) co_return Status();  // T7
-    write.set_version({grant->token, 0});
+    write.set_version(make_version(grant->token, 0));
     status =
         co_await send_write(io, write, (grant->reply_flags & kReplyRangeLock) != 0 ? kRequestRangeLock : 0);
     const Membership& members = group_.get_membership();

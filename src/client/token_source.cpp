@@ -73,7 +73,7 @@ Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context,
       });
   if (has_early_probe && is_rule_enabled(ProtocolRule::kL6SecondProbe)) {
     mark_coverage("l6_second_probe");
-    fan_out.get_header().lock_id = LockId{reply.range_lock_token};
+    fan_out.get_header().lock_id = LockId{to_integer(reply.range_lock_token)};
     fan_out.send(probe_mask, Opcode::kProbe);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }

@@ -7,7 +7,7 @@
 namespace twinblock {
 
 struct TokenGrant {
-  uint64_t token = 0;
+  Token token{};
   uint8_t reply_flags = 0;  // The lock owner's kReplyRangeLock, kReplyLeader or kReplySuperseded.
 };
 

@@ -144,8 +144,8 @@ struct ReplyHeader {
   uint32_t request_id = 0;
   uint32_t covered_block_count = 0;
   uint64_t grant_count = 0;
-  uint64_t token = 0;
-  uint64_t range_lock_token = 0;  // L6, to kRequestRevokesRangeLocks.
+  Token token{};
+  Token range_lock_token{};  // L6, to kRequestRevokesRangeLocks.
   // Version 1 ends here. C5, with kOk: the drive's durable commit sequence, which covers all that the reply
   // depends on, and the one at which this incarnation opened the drive.
   uint64_t commit_sequence = 0;

@@ -36,8 +36,8 @@ constexpr bool has_invertible_tag(AttachmentId attachment_id) {
   return id % kIdGenerationUnit < kTagGenerationUnit &&
          id / kIdGenerationUnit < kRangeLockMinorBit / kTagGenerationUnit;
 }
-constexpr Version make_range_locked_version(uint64_t token, AttachmentId attachment_id) {
-  return {token, kRangeLockMinorBit + to_integer(get_holder_tag(attachment_id))};
+constexpr Version make_range_locked_version(Token token, AttachmentId attachment_id) {
+  return make_version(token, kRangeLockMinorBit + to_integer(get_holder_tag(attachment_id)));
 }
 // Empty unless `version` is that of a range-locked write.
 constexpr std::optional<HolderTag> find_range_lock_holder(const Version& version) {

@@ -163,7 +163,7 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   const FairQueue::Slot slot(get_queue(replica), data.size());
   const TimePoint start_time = execution_time_;
   const bool has_old_token =
-      header.opcode == Opcode::kWrite && get_token_epoch(runs[0].version.major) < header.epoch;
+      header.opcode == Opcode::kWrite && get_token_epoch(runs[0].version.get_token()) < header.epoch;
   const WriteClass write_class =
       header.opcode == Opcode::kRepairWrite ? WriteClass::kRepair : WriteClass::kForeground;
   TargetDrive& drive = replica.get_drive();
@@ -293,7 +293,7 @@ Task<> DataConnection::run_lock(RequestHeader header, Replica& replica) {
     const Status status = admit_request(shard_, peer_, header, &replica);
     if (!status.is_ok()) co_return send_error(header, &replica, status);
   }
-  const std::optional<uint64_t> token = locks.find_token(header.range, get_holder(header));
+  const std::optional<Token> token = locks.find_token(header.range, get_holder(header));
   if (!token) co_return send_error(header, &replica, ErrorCode::kLockBusy);
   reply.token = *token;
   tasks_.spawn(run_read(header, replica, reply));

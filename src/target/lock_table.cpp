@@ -62,7 +62,7 @@ void LockTable::release_attachment(AttachmentId attachment_id) {
   attachments_.erase(attachment_id);
 }
 
-std::optional<uint64_t> LockTable::issue_tokens(uint64_t token_count) {
+std::optional<Token> LockTable::issue_tokens(uint64_t token_count) {
   if (token_counter_ >= kMaxTokenCounter) return std::nullopt;
   return make_token(epoch_, std::exchange(token_counter_, token_counter_ + token_count) + 1);
 }
@@ -88,7 +88,7 @@ bool LockTable::find_grant_after(const BlockRange& range, uint64_t grant_count) 
 void LockTable::grant_lock(LockMap::value_type& entry, const LockHolder& holder, bool is_lock_owner) {
   BlockLock& lock = entry.second;
   lock.holder = holder;
-  lock.token = is_lock_owner ? make_token(epoch_, ++token_counter_) : 0;
+  lock.token = is_lock_owner ? make_token(epoch_, ++token_counter_) : Token{};
   lock.grant_time = environment_.get_time();
   ++attachments_[holder.attachment_id].lock_count;
   record_grant(entry.first);
@@ -117,7 +117,7 @@ LockTable::Outcome LockTable::request_lock(const BlockRange& block, QueueEntry& 
   return Outcome::kQueued;
 }
 
-std::optional<uint64_t> LockTable::find_token(const BlockRange& block, const LockHolder& holder) const {
+std::optional<Token> LockTable::find_token(const BlockRange& block, const LockHolder& holder) const {
   const auto entry = locks_.find(block);
   if (entry == locks_.end() || entry->second.holder != holder) return std::nullopt;
   return entry->second.token;

@@ -64,7 +64,7 @@ class LockTable {
   void erase_grants(VolumeId volume_id) { recent_grants_.erase(volume_id); }
 
   // Returns the first of `token_count` consecutive tokens. Empty if the counter is exhausted.
-  std::optional<uint64_t> issue_tokens(uint64_t token_count);
+  std::optional<Token> issue_tokens(uint64_t token_count);
   bool is_token_counter_low() const { return token_counter_ >> (kTokenCounterBits - 1) != 0; }
 
   uint64_t get_grant_count() const { return grant_count_; }
@@ -76,7 +76,7 @@ class LockTable {
   // Only the lock owner queues a request and issues a token. A request of the holder is granted again.
   Outcome request_lock(const BlockRange& block, QueueEntry& entry, bool is_lock_owner);
   // The token of the grant (0 on another replica than the lock owner), if `holder` holds the lock.
-  std::optional<uint64_t> find_token(const BlockRange& block, const LockHolder& holder) const;
+  std::optional<Token> find_token(const BlockRange& block, const LockHolder& holder) const;
   // The attachment that holds the lock, and for how long.
   std::optional<std::pair<AttachmentId, Duration>> find_holder(const BlockRange& block) const;
   // Releases the lock, cancels its queued requests, and refuses its future ones.
@@ -92,7 +92,7 @@ class LockTable {
  private:
   struct BlockLock {
     LockHolder holder;
-    uint64_t token = 0;
+    Token token{};
     TimePoint grant_time;
     IntrusiveList<QueueEntry> queue;
   };

@@ -24,8 +24,8 @@ bool can_hold_range_locks(const ShardContext& shard, AttachmentId attachment_id)
 void DataConnection::handle_probe(const RequestHeader& header, Replica& replica) {
   ReplyHeader reply;
   if (has_block_range(header) && header.attachment_id != AttachmentId{}) {
-    reply.range_lock_token =
-        replica.get_locks().get_range_locks().revoke_for_probe(header.range, to_integer(header.lock_id));
+    reply.range_lock_token = replica.get_locks().get_range_locks().revoke_for_probe(
+        header.range, Token{to_integer(header.lock_id)});
   }
   send_reply(header, &replica, reply);
 }
@@ -43,7 +43,7 @@ void DataConnection::handle_token_request(const RequestHeader& header, Replica& 
     grants_lock = (header.flags & kRequestRangeLock) != 0 && range_locks.should_grant_lock(header.range) &&
                   can_hold_range_locks(shard_, header.attachment_id);
   }
-  const std::optional<uint64_t> token = locks.issue_tokens(grants_lock ? kRangeLockTokenCount : 1);
+  const std::optional<Token> token = locks.issue_tokens(grants_lock ? kRangeLockTokenCount : 1);
   if (locks.is_token_counter_low()) replica.start_reporting();
   if (!token) return send_error(header, &replica, ErrorCode::kNotReady);
   reply.token = *token;
@@ -73,12 +73,12 @@ bool DataConnection::check_range_lock(DataRequest& request, Replica& replica) {
   RangeLockTable& range_locks = replica.get_locks().get_range_locks();
   const Version version = request.runs.front().version;
   if ((header.flags & kRequestRangeLock) != 0 &&
-      (get_token_epoch(version.major) != header.epoch ||
-       !range_locks.install_lock(header.range, header.attachment_id, version.major))) {
+      (get_token_epoch(version.get_token()) != header.epoch ||
+       !range_locks.install_lock(header.range, header.attachment_id, version.get_token()))) {
     header.flags &= ~kRequestRangeLock;
   }
   if ((header.flags & kRequestUnderRangeLock) == 0 || !is_rule_enabled(ProtocolRule::kL7) ||
-      range_locks.is_lock_held(header.range, header.attachment_id, version.major)) {
+      range_locks.is_lock_held(header.range, header.attachment_id, version.get_token())) {
     return true;
   }
   tasks_.spawn(refuse_range_locked_write(header, replica, version));
@@ -95,16 +95,16 @@ Task<> DataConnection::refuse_range_locked_write(RequestHeader header, Replica& 
 
   const RangeLockTable& range_locks = replica.get_locks().get_range_locks();
   const auto is_same_write = [&](const BlockRun& run) {
-    return run.version.major == version.major && !run.has_flag(kRunSuspect);
+    return run.version.get_token() == version.get_token() && !run.has_flag(kRunSuspect);
   };
   const auto is_older = [&](const BlockRun& run) {
     return run.version < version && !run.has_flag(kRunSuspect);
   };
   ReplyHeader reply{.code = ErrorCode::kLockNotHeld};
-  if (range_locks.has_received_version(header.attachment_id, version.major) ||
+  if (range_locks.has_received_version(header.attachment_id, version.get_token()) ||
       std::ranges::any_of(stored.runs, is_same_write)) {
     reply.flags = kReplyVersionReceived;
-  } else if (range_locks.has_complete_record(header.attachment_id, version.major) ||
+  } else if (range_locks.has_complete_record(header.attachment_id, version.get_token()) ||
              (stored.covered_block_count == header.range.block_count &&
               std::ranges::all_of(stored.runs, is_older))) {
     reply.flags = kReplyVersionNeverHeld;

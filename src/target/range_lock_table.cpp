@@ -14,7 +14,7 @@ constexpr int kMaxDeferredGrantCount = 64;
 
 void RangeLockTable::begin_epoch() {
   segments_.clear();
-  last_lock_token_ = granted_lock_token_ = erased_lock_token_ = 0;
+  last_lock_token_ = granted_lock_token_ = erased_lock_token_ = Token{};
 }
 
 void RangeLockTable::release_all() {
@@ -38,8 +38,8 @@ std::vector<RangeLockTable::Unit>& RangeLockTable::get_units(const BlockRange& r
   return units;
 }
 
-uint64_t RangeLockTable::revoke_for_token(const BlockRange& range, AttachmentId attachment_id) {
-  uint64_t lock_token = erased_lock_token_;
+Token RangeLockTable::revoke_for_token(const BlockRange& range, AttachmentId attachment_id) {
+  Token lock_token = erased_lock_token_;
   std::vector<Unit>& units = get_units(range);
   for (uint32_t index = get_first_lock_unit(range); index <= get_last_lock_unit(range); ++index) {
     Unit& unit = units[index];
@@ -52,7 +52,7 @@ uint64_t RangeLockTable::revoke_for_token(const BlockRange& range, AttachmentId 
   return lock_token;
 }
 
-uint64_t RangeLockTable::revoke_for_probe(const BlockRange& range, uint64_t lock_token) {
+Token RangeLockTable::revoke_for_probe(const BlockRange& range, Token lock_token) {
   const auto entry = segments_.find(range.segment);
   if (entry != segments_.end() && is_rule_enabled(ProtocolRule::kL6Revocation)) {
     std::vector<Unit>& units = entry->second;
@@ -69,33 +69,33 @@ bool RangeLockTable::should_grant_lock(const BlockRange& range) {
   return granted_lock_token_ <= last_lock_token_ || ++deferred_grant_count_ > kMaxDeferredGrantCount;
 }
 
-void RangeLockTable::grant_lock(const BlockRange& range, uint64_t lock_token) {
+void RangeLockTable::grant_lock(const BlockRange& range, Token lock_token) {
   get_units(range)[get_first_lock_unit(range)].lock_token = granted_lock_token_ = lock_token;
   last_lock_token_ = lock_token - 1;
   deferred_grant_count_ = 0;
 }
 
-bool RangeLockTable::install_lock(const BlockRange& range, AttachmentId attachment_id, uint64_t lock_token) {
+bool RangeLockTable::install_lock(const BlockRange& range, AttachmentId attachment_id, Token lock_token) {
   // Locks are installed in token order, so one number tells a token round that none can follow its probe.
   if (lock_token > last_lock_token_) {
     Unit& unit = get_units(range)[get_first_lock_unit(range)];
     unit.lock_token = last_lock_token_ = lock_token;
     unit.attachment_id = attachment_id;
     unit.is_held = true;
-    uint64_t& first_lock_token = records_[attachment_id].first_lock_token;
+    Token& first_lock_token = records_[attachment_id].first_lock_token;
     first_lock_token = std::min(first_lock_token, lock_token);
   }
   return is_lock_held(range, attachment_id, lock_token);
 }
 
-bool RangeLockTable::is_lock_held(const BlockRange& range, AttachmentId attachment_id, uint64_t token) const {
+bool RangeLockTable::is_lock_held(const BlockRange& range, AttachmentId attachment_id, Token token) const {
   const auto entry = segments_.find(range.segment);
   if (entry == segments_.end() || entry->second.size() <= get_first_lock_unit(range)) return false;
   const Unit& unit = entry->second[get_first_lock_unit(range)];
   return unit.is_held && unit.attachment_id == attachment_id && unit.lock_token <= token;
 }
 
-void RangeLockTable::record_version(AttachmentId attachment_id, uint64_t token) {
+void RangeLockTable::record_version(AttachmentId attachment_id, Token token) {
   auto& tokens = records_[attachment_id].tokens;
   tokens.insert(tokens.end(), token);
   // In bulk, to move few elements per write.
@@ -103,12 +103,12 @@ void RangeLockTable::record_version(AttachmentId attachment_id, uint64_t token) 
     tokens.erase(tokens.begin(), tokens.nth(kRememberedVersionCount));
 }
 
-bool RangeLockTable::has_received_version(AttachmentId attachment_id, uint64_t token) const {
+bool RangeLockTable::has_received_version(AttachmentId attachment_id, Token token) const {
   const auto entry = records_.find(attachment_id);
   return entry != records_.end() && entry->second.tokens.contains(token);
 }
 
-bool RangeLockTable::has_complete_record(AttachmentId attachment_id, uint64_t token) const {
+bool RangeLockTable::has_complete_record(AttachmentId attachment_id, Token token) const {
   const auto entry = records_.find(attachment_id);
   return entry != records_.end() && entry->second.first_lock_token <= token;
 }

@@ -9,7 +9,7 @@ constexpr size_t kMaxWaiterCount = 1024;
 
 }  // namespace
 
-WriteCombiner::Request::Request(WriteCombiner& combiner, const BlockRange& block, uint64_t token)
+WriteCombiner::Request::Request(WriteCombiner& combiner, const BlockRange& block, Token token)
     : environment_(combiner.environment_),
       slot_(combiner.get_slot(block)),
       token_(token),
@@ -28,7 +28,8 @@ void WriteCombiner::Request::assign_role(Role role) {
 
 Task<WriteCombiner::Role> WriteCombiner::Request::wait_for_role() {
   // Only the simulator's fault point waits without a leader, and so for a lazy settle message.
-  co_await notification_.wait(environment_.get_time() + (slot_.leader_token != 0 ? kLeaderTimeout : 300ms));
+  co_await notification_.wait(environment_.get_time() +
+                              (slot_.leader_token != Token{} ? kLeaderTimeout : 300ms));
   if (role_ == Role::kWaiting) {
     mark_coverage("t7_leader_timeout");
     release_slot(slot_);
@@ -40,7 +41,7 @@ WriteCombiner::Slot& WriteCombiner::get_slot(const BlockRange& block) {
   return (*slots_)[(hash_value(block.segment) + block.first_block) % slots_->size()];
 }
 
-WriteCombiner::Role WriteCombiner::add_token(const BlockRange& block, uint64_t token) {
+WriteCombiner::Role WriteCombiner::add_token(const BlockRange& block, Token token) {
   if (slots_ == nullptr) slots_ = std::make_unique<Slots>();
   Slot& slot = get_slot(block);
   if (slot.block != block) {
@@ -48,7 +49,7 @@ WriteCombiner::Role WriteCombiner::add_token(const BlockRange& block, uint64_t t
     release_slot(slot);
     slot.block = block;
   }
-  if (slot.leader_token != 0)
+  if (slot.leader_token != Token{})
     return slot.waiter_count < kMaxWaiterCount ? Role::kWaiting : Role::kIndependent;
   if (should_inject_fault("write_waits_without_leader")) return Role::kWaiting;
   if (++slot.writer_count < kMinimumWriterCount) return Role::kIndependent;
@@ -66,10 +67,10 @@ void WriteCombiner::note_settled_runs(const SegmentId& segment, RunSpan runs) {
   for (const BlockRun& run : runs) {
     const BlockRange block{segment, run.first_block, run.block_count};
     Slot& slot = get_slot(block);
-    const uint64_t token = run.version.major;
+    const Token token = run.version.get_token();
     if (slot.block != block || run.has_flag(kRunLost)) continue;
 
-    const bool is_leader_done = slot.leader_token != 0 && token >= slot.leader_token;
+    const bool is_leader_done = slot.leader_token != Token{} && token >= slot.leader_token;
     const bool is_contended = slot.waiter_count + 1 >= kMinimumWriterCount;
     // The next leader is answered first, so that its write overlaps with the other replies.
     if (is_leader_done && is_contended) promote_last_waiter(slot, token);
@@ -83,16 +84,17 @@ void WriteCombiner::note_settled_runs(const SegmentId& segment, RunSpan runs) {
 }
 
 // Without a waiter above `settled_token`, the next writer to arrive becomes the leader.
-void WriteCombiner::promote_last_waiter(Slot& slot, uint64_t settled_token) {
+void WriteCombiner::promote_last_waiter(Slot& slot, Token settled_token) {
   Request& request = slot.waiters.back();
   slot.writer_count = kMinimumWriterCount;
-  slot.leader_token = request.token_ > settled_token ? request.token_ : 0;
-  if (slot.leader_token != 0) request.assign_role(Role::kLeader);
+  slot.leader_token = request.token_ > settled_token ? request.token_ : Token{};
+  if (slot.leader_token != Token{}) request.assign_role(Role::kLeader);
 }
 
 void WriteCombiner::release_slot(Slot& slot) {
   while (!slot.waiters.empty()) slot.waiters.front().assign_role(Role::kIndependent);
-  slot.writer_count = slot.leader_token = 0;
+  slot.writer_count = 0;
+  slot.leader_token = Token{};
 }
 
 void WriteCombiner::release_all() {

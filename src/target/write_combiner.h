@@ -28,7 +28,7 @@ class WriteCombiner {
   class Request : public AutoUnlinkHook {
    public:
     // Precondition: the last call of add_token() was for `block` and returned kWaiting.
-    Request(WriteCombiner& combiner, const BlockRange& block, uint64_t token);
+    Request(WriteCombiner& combiner, const BlockRange& block, Token token);
     ~Request() { assign_role(Role::kIndependent); }
     // Never returns kWaiting.
     Task<Role> wait_for_role();
@@ -39,7 +39,7 @@ class WriteCombiner {
 
     Environment& environment_;
     Slot& slot_;
-    uint64_t token_;
+    Token token_;
     Role role_ = Role::kWaiting;
     WaitQueue notification_;
   };
@@ -48,7 +48,7 @@ class WriteCombiner {
   ~WriteCombiner() { release_all(); }
 
   // `token` has been issued for a write of exactly `block`. Never returns kSuperseded.
-  Role add_token(const BlockRange& block, uint64_t token);
+  Role add_token(const BlockRange& block, Token token);
   void note_write(const BlockRange& range) {
     if (slots_ != nullptr) count_write(range);
   }
@@ -60,7 +60,7 @@ class WriteCombiner {
   struct Slot {
     BlockRange block;
     size_t writer_count = 0;  // Tokens whose write has not arrived.
-    uint64_t leader_token = 0;
+    Token leader_token{};
     size_t waiter_count = 0;
     IntrusiveList<Request> waiters;  // In token order.
   };
@@ -68,7 +68,7 @@ class WriteCombiner {
 
   Slot& get_slot(const BlockRange& block);
   void count_write(const BlockRange& range);
-  static void promote_last_waiter(Slot& slot, uint64_t settled_token);
+  static void promote_last_waiter(Slot& slot, Token settled_token);
   static void release_slot(Slot& slot);
 
   Environment& environment_;

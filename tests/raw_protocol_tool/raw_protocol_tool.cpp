@@ -45,7 +45,7 @@ RawRequest make_request(const Options& options, const SegmentId& segment, const 
                       .range = {segment, options.first_block, 1}}};
   if (options.opcode == Opcode::kRead) return request;
   // Above every version that the client library has used.
-  request.add_run(options.first_block, 1, {make_token(Epoch{group.epoch() + 1}, 0), 0}, 'R');
+  request.add_run(options.first_block, 1, make_version(make_token(Epoch{group.epoch() + 1}, 0), 0), 'R');
   if (options.has_wrong_checksum) request.data[0] = 'X';
   return request;
 }

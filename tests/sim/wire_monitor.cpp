@@ -14,8 +14,9 @@ bool contains_block_data(ByteSpan bytes) {
   return memmem(bytes.data(), bytes.size(), pattern.data(), pattern.size()) != nullptr;
 }
 
-std::string format_token(uint64_t token) {
-  return fmt::format("{}:{}", to_integer(get_token_epoch(token)), token & (make_token(Epoch{1}, 0) - 1));
+std::string format_token(Token token) {
+  return fmt::format("{}:{}", to_integer(get_token_epoch(token)),
+                     to_integer(token) & to_integer(make_token(Epoch{1}, 0) - 1));
 }
 
 template <typename Message>
@@ -24,8 +25,8 @@ std::string format_runs(const Message& message) {
   size_t offset_bytes = 0;
   for (const BlockRun& run : message.runs) {
     text += fmt::format(
-        " [{}+{} v({},{}){}{}{}{}{}", run.first_block, run.block_count, format_token(run.version.major),
-        format_token(run.version.minor), run.has_flag(kRunZero) ? " zero" : "",
+        " [{}+{} v({},{}){}{}{}{}{}", run.first_block, run.block_count, format_token(run.version.get_token()),
+        format_token(Token{run.version.minor}), run.has_flag(kRunZero) ? " zero" : "",
         run.has_flag(kRunUnsettled) ? " unsettled" : "", run.has_flag(kRunSuspect) ? " suspect" : "",
         run.has_flag(kRunDamaged) ? " damaged" : "", run.has_flag(kRunLost) ? " lost" : "");
     if (run.has_data() && offset_bytes + kBlockSize <= message.data.size()) {

@@ -94,7 +94,8 @@ Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> r
     run.applied_epoch = group.epoch();
     if (!is_rule_enabled(ProtocolRule::kR1UnsettledFlag)) run.flags &= ~kRunUnsettled;
     // Without R1 a copy is a new write, which wins over the live write that it races with.
-    if (!is_rule_enabled(ProtocolRule::kR1)) run.version.major = make_token(get_epoch(), 1U << 30);
+    if (!is_rule_enabled(ProtocolRule::kR1))
+      run.version.major = to_integer(make_token(get_epoch(), 1U << 30));
   }
   copy_observer(segment, runs);
   // A full drive must not keep its group unavailable, so a merge may use the reserve.

@@ -119,7 +119,7 @@ std::string describe_block(const BlockRange& range);
 
 // No replica has received the version in an earlier epoch.
 inline Epoch get_creation_epoch(const Version& version) {
-  return get_token_epoch(std::max(version.major, version.minor));
+  return get_token_epoch(Token{std::max(version.major, version.minor)});
 }
 
 // A run that makes the blocks of `run` unreadable until a higher version overwrites them (R5). It is

@@ -170,7 +170,7 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
     } else if (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index)) {
       // Above all earlier versions, which a replica outside this epoch or a resent write can bring back.
-      Version version{make_token(context.get_epoch(), 0), 0};
+      Version version = make_version(make_token(context.get_epoch(), 0), 0);
       for (const BlockRun& run : runs)
         version = run.has_flag(kRunSuspect) ? version : std::max(version, run.version);
       plan.lost_runs.push_back(make_lost_run(runs.front(), version));
@@ -267,7 +267,7 @@ Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId gro
 }
 
 Task<Status> mark_suspect_blocks_lost(ReplicaContext& context) {
-  const Version version{make_token(context.get_epoch(), 0), 0};
+  const Version version = make_version(make_token(context.get_epoch(), 0), 0);
   for (BlockRange range : context.agent.volumes.list_segments(context.get_group_id())) {
     while (range.block_count > 0) {
       RunBuffer metadata;

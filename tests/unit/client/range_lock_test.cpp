@@ -82,13 +82,13 @@ TEST(RangeLockTableTest, GrantedLockIsHeldOnlyFromItsInstallation) {
   constexpr BlockRange kSecondUnit{.first_block = kRangeLockBlockCount, .block_count = 1};
   RangeLockTable table;
   table.revoke_for_token(kFirstUnit, kHolder);
-  table.grant_lock(kFirstUnit, 10);
-  EXPECT_FALSE(table.is_lock_held(kFirstUnit, kHolder, 11));
+  table.grant_lock(kFirstUnit, Token{10});
+  EXPECT_FALSE(table.is_lock_held(kFirstUnit, kHolder, Token{11}));
   table.revoke_for_token(kSecondUnit, kHolder);
-  table.grant_lock(kSecondUnit, 20);
-  EXPECT_FALSE(table.install_lock(kFirstUnit, kHolder, 10));
-  EXPECT_EQ(table.revoke_for_token(kSecondUnit, AttachmentId{2}), 20);
-  EXPECT_FALSE(table.install_lock(kSecondUnit, kHolder, 20));
+  table.grant_lock(kSecondUnit, Token{20});
+  EXPECT_FALSE(table.install_lock(kFirstUnit, kHolder, Token{10}));
+  EXPECT_EQ(table.revoke_for_token(kSecondUnit, AttachmentId{2}), Token{20});
+  EXPECT_FALSE(table.install_lock(kSecondUnit, kHolder, Token{20}));
 }
 
 TEST(RangeLockCacheTest, LocksEndWithTheAccessGeneration) {
@@ -107,8 +107,8 @@ TEST(RangeLockCacheTest, LocksEndWithTheAccessGeneration) {
 TEST(RangeLockVersionTest, KeepsTheEncodingOfTheFirstRelease) {
   constexpr AttachmentId kHolder{3 * kIdGenerationUnit + 7};
   ASSERT_TRUE(has_invertible_tag(kHolder));
-  EXPECT_EQ(make_range_locked_version(5, kHolder).minor, 0x80'c000'0007);
-  EXPECT_EQ(find_range_lock_holder(make_range_locked_version(5, kHolder)), get_holder_tag(kHolder));
+  EXPECT_EQ(make_range_locked_version(Token{5}, kHolder).minor, 0x80'c000'0007);
+  EXPECT_EQ(find_range_lock_holder(make_range_locked_version(Token{5}, kHolder)), get_holder_tag(kHolder));
   EXPECT_FALSE(has_invertible_tag(AttachmentId{kTagGenerationUnit}));
 }
 

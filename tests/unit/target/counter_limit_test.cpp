@@ -55,7 +55,7 @@ TEST_F(CounterLimitTest, TokenCounterAsksForAnEpochAndNeverCarriesIntoIt) {
   LockTable locks(client_process);
   locks.begin_epoch(Epoch{kMaxEpoch - 1});
   uint64_t issued_count = 0;
-  while (const std::optional<uint64_t> token = locks.issue_tokens(kBatchSize)) {
+  while (const std::optional<Token> token = locks.issue_tokens(kBatchSize)) {
     ASSERT_EQ(get_token_epoch(*token + kBatchSize), Epoch{kMaxEpoch - 1});
     issued_count += kBatchSize;
     ASSERT_EQ(locks.is_token_counter_low(), issued_count >= uint64_t{1} << (kTokenCounterBits - 1));

@@ -211,7 +211,7 @@ TEST_F(DamagedBlocksTest, CounterRollsATornBlockBackAfterAStartThatLeftNoCounter
 
 TEST_F(DamagedBlocksTest, SyncingReplicaProvesOnlyVersionsFromItsJoinEpochOn) {
   activate_epoch({{0}, {2, 2}});
-  write({0}, make_write(1, {make_token(Epoch{2}, 1), 0}, 't'), false);
+  write({0}, make_write(1, make_version(make_token(Epoch{2}, 1), 0), 't'), false);
   tear_last_commit(0, 't');
   activate_epoch({{0}, {2, 2}});
   simulation.run_for(2s);  // No record of the activation may follow the write.

@@ -116,7 +116,7 @@ TEST_F(MetadataDamageTest, TornBlockWithoutPreviousContentDoesNotStopARebuild) {
 // Target 2 proves the torn write unacknowledged, but has not copied the previous version.
 TEST_F(MetadataDamageTest, SyncingReplicaDoesNotReplaceSuspectContentOfATornBlock) {
   activate_epoch({{0}, {2, 3}});
-  write({0}, make_write(0, {make_token(Epoch{3}, 1), 0}, 'n'), false);
+  write({0}, make_write(0, make_version(make_token(Epoch{3}, 1), 0), 'n'), false);
   tear_last_commit(0, 'n');
   activate_epoch({{0}, {2, 3}});
   EXPECT_EQ(read_block(0, 1), "not ready");
@@ -136,7 +136,7 @@ TEST_F(MetadataDamageTest, OnlyCopyLosesTheBlocksAndRefusesStaleRetries) {
   EXPECT_EQ(resend_stale_write(), ErrorCode::kDataLoss);
   EXPECT_EQ(read_block(0, 0), "lost");
   EXPECT_EQ(read_block(0, 1000), "a");
-  write({0, 2}, make_write(0, {make_token(Epoch{3}, 1), 0}, 'n'));
+  write({0, 2}, make_write(0, make_version(make_token(Epoch{3}, 1), 0), 'n'));
   EXPECT_EQ(read_block(0, 0), "n");
   copy_replica(2);
   EXPECT_EQ(read_digest(2), read_digest(0));

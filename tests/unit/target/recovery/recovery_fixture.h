@@ -12,7 +12,7 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
  protected:
   RecoveryTest() : ScriptedCluster(3, uint64_t{1} << 29, 256 << 20) { activate_epoch({{0}, {1}}); }
 
-  Version take_version() { return {make_token(Epoch{1}, 1), ++sequence_}; }
+  Version take_version() { return make_version(make_token(Epoch{1}, 1), ++sequence_); }
   void fill_blocks(const std::vector<int>& target_indexes, uint32_t block_count, char fill) {
     for (uint32_t block = 0; block < block_count; block += kMaxDataBlockCount) {
       write(target_indexes, make_write(block, take_version(), fill, kMaxDataBlockCount));
@@ -52,7 +52,7 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
     for (const uint64_t offset_bytes : disk.list_written_pages()) {
       store::MapEntry extent;
       disk.read_bytes(offset_bytes, std::as_writable_bytes(std::span(&extent, 1)));
-      if (extent.version.major == make_token(Epoch{1}, 1) && extent.first_block == 0)
+      if (extent.version.get_token() == make_token(Epoch{1}, 1) && extent.first_block == 0)
         disk.flip_bit(offset_bytes + 100);
     }
     start_target(target_index);

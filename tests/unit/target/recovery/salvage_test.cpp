@@ -14,7 +14,7 @@ class SalvageTest : public RecoveryTest {
     simulation.run_for(2s);  // Until the blocks are durably settled.
     crash_target(0);
     activate_epoch({{1}, {2, 2}});
-    write({1, 2}, make_write(1, {make_token(Epoch{2}, 1), 1}, 'd'), false);
+    write({1, 2}, make_write(1, make_version(make_token(Epoch{2}, 1), 1), 'd'), false);
     write({1, 2}, make_write(2, take_version(), 0));
     crash_target(1);
   }
@@ -44,7 +44,7 @@ TEST_F(SalvageTest, SyncingReplicaAloneProvesOnlyDegradedWrites) {
   // A replica that missed the salvage cannot prove its block 0 current either.
   start_target(0);
   activate_epoch({{2}, {0, 4}});
-  write({0, 2}, make_write(3, {make_token(Epoch{4}, 1), 1}, 'n'));
+  write({0, 2}, make_write(3, make_version(make_token(Epoch{4}, 1), 1), 'n'));
   copy_replica(0);
   simulation.run_for(10s);
   EXPECT_THAT(read_blocks(0, {0, 1, 3}), ElementsAre("lost", "d", "n"));
@@ -53,7 +53,7 @@ TEST_F(SalvageTest, SyncingReplicaAloneProvesOnlyDegradedWrites) {
 
 TEST_F(RecoveryTest, SalvageDoesNotRestoreAWriteThatTheGroupDropped) {
   write({0, 1}, make_write(0, take_version(), 'a', 3));
-  write({0}, make_write(0, {make_token(Epoch{1}, 9), 0}, 'x', 2), false);
+  write({0}, make_write(0, make_version(make_token(Epoch{1}, 9), 0), 'x', 2), false);
   activate_epoch({{1}, {2, 2}});
   write({1, 2}, make_write(1, take_version(), 'd'));
   crash_target(1);
@@ -90,7 +90,7 @@ TEST_F(RecoveryTest, SalvageDoesNotTrustAResentWriteThatReplacedASuspectBlock) {
 
 TEST_F(RecoveryTest, SalvageDoesNotRestoreADroppedWriteOfAReplicaThatMissedItsRejoin) {
   write({0, 1}, make_write(0, take_version(), 'a'));
-  write({0}, make_write(0, {make_token(Epoch{1}, 9), 0}, 'x'), false);
+  write({0}, make_write(0, make_version(make_token(Epoch{1}, 9), 0), 'x'), false);
   activate_epoch({{1}, {2, 2}});
   copy_replica(2);
   activate_epoch({{1}, {2, 2}});
@@ -157,7 +157,7 @@ TEST_F(SalvageTest, EarlierVersionDoesNotReplaceALostBlock) {
   start_target(0);
   activate_epoch({{2}, {0, 4}});
   // As from a fence that repairs the block before the copy has reached target 0.
-  RawRequest repair = make_write(0, {make_token(Epoch{1}, 1), 1}, 'a');
+  RawRequest repair = make_write(0, make_version(make_token(Epoch{1}, 1), 1), 'a');
   repair.header.opcode = Opcode::kRepairWrite;
   EXPECT_EQ(call(2, repair).header.code, ErrorCode::kOk);
   EXPECT_EQ(read_block(2, 0), "lost");
