@@ -46,11 +46,21 @@ bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base) 
          std::ranges::equal(update.expected, update.data);
 }
 
-Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range) {
-  mark_coverage("client_superseded_write_repair");
-  const Status status = co_await repair_blocks(context, range, false);
-  // The write itself is durable or superseded everywhere, also if the newer block is damaged.
-  co_return status.get_code() == ErrorCode::kDataLoss ? Status() : status;
+Task<Status> complete_write(const EpochContext& context, const ReplicaFanOut& fan_out,
+                            const VersionedWrite& write, RollbackGuard& rollback_guard) {
+  // An in_sync replica may hold a higher version than the one that a syncing replica has just applied.
+  // Salvage would take the lower one for current (R5), so the write must first repair its range.
+  // A syncing replica's "superseded" proves nothing: it may have applied an earlier transmission.
+  if ((fan_out.get_superseded_mask() & context.members.in_sync) != 0 &&
+      context.members.all != context.members.in_sync) {
+    mark_coverage("client_superseded_write_repair");
+    const Status status = co_await repair_blocks(context, write.range, false);
+    // The write itself is durable or superseded everywhere, also if the newer block is damaged.
+    if (status.get_code() != ErrorCode::kDataLoss) TWINBLOCK_CO_RETURN_IF_ERROR(status);
+  }
+  rollback_guard.note_acknowledged_write(write.range.segment, write.runs.back());
+  settle_runs(context, write.range, to_span(write.runs));
+  co_return Status();
 }
 
 }  // namespace twinblock

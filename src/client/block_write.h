@@ -37,21 +37,9 @@ Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& bl
 // needs no write: the grant of its read already stops earlier failed writes (T6).
 bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base);
 
-// Whether an in_sync replica may hold a higher version than the one that a syncing replica has just applied.
-// Salvage would take the lower one for current (R5), so the write must first repair its range.
-// A syncing replica's "superseded" proves nothing: it may have applied an earlier transmission.
-inline bool needs_repair_before_acknowledgement(const EpochContext& context, const ReplicaFanOut& fan_out) {
-  return (fan_out.get_superseded_mask() & context.members.in_sync) != 0 &&
-         context.members.all != context.members.in_sync;
-}
-
-Task<Status> repair_superseded_write(const EpochContext& context, BlockRange range);
-
-// Call once every replica holds `write` or a higher version.
-inline void acknowledge_write(const EpochContext& context, const VersionedWrite& write,
-                              RollbackGuard& rollback_guard) {
-  rollback_guard.note_acknowledged_write(write.range.segment, write.runs.back());
-  settle_runs(context, write.range, to_span(write.runs));
-}
+// The last step of every write: repairs the range if `fan_out` was superseded, and settles `write`.
+// Precondition: every replica holds `write` or a higher version.
+Task<Status> complete_write(const EpochContext& context, const ReplicaFanOut& fan_out,
+                            const VersionedWrite& write, RollbackGuard& rollback_guard);
 
 }  // namespace twinblock

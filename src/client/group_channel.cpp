@@ -97,10 +97,7 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     fan_out.set_payload(to_span(write.runs), data);
     fan_out.send_write(Opcode::kWrite);
     Status status = co_await fan_out;
-    if (status.is_ok() && needs_repair_before_acknowledgement(context, fan_out)) {
-      status = co_await repair_superseded_write(context, range);
-    }
-    if (status.is_ok()) acknowledge_write(context, write, rollback_guard_);
+    if (status.is_ok()) status = co_await complete_write(context, fan_out, write, rollback_guard_);
     // R5: a lost block refuses a token of an earlier epoch, so later writes need a new one.
     const Token token = write.runs.front().version.get_token();
     const bool is_token_refused =

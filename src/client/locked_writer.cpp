@@ -110,11 +110,7 @@ Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const B
     fan_out.send(refused_mask, Opcode::kRepairWrite);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
-  if (needs_repair_before_acknowledgement(context, fan_out)) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await repair_superseded_write(context, write.range));
-  }
-  acknowledge_write(context, write, rollback_guard_);
-  co_return Status();
+  co_return co_await complete_write(context, fan_out, write, rollback_guard_);
 }
 
 // A queued lock request gets no reply, so its timeout would blame the target. Runs until it is cancelled.

@@ -62,10 +62,7 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
     }
     if (status.is_ok() && flags == kRequestRangeLock && select_replies(fan_out, all, kReplyRangeLock) == all)
       range_locks_.add_lock(write.range, write.runs.front().version.get_token(), io.get_access_generation());
-    if (status.is_ok() && needs_repair_before_acknowledgement(context, fan_out)) {
-      status = co_await repair_superseded_write(context, write.range);
-    }
-    if (status.is_ok()) acknowledge_write(context, write, rollback_guard_);
+    if (status.is_ok()) status = co_await complete_write(context, fan_out, write, rollback_guard_);
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
     mark_coverage("client_write_crosses_epoch");
     if (!is_rule_enabled(ProtocolRule::kC2KeepVersion)) co_return ErrorCode::kLockNotHeld;
