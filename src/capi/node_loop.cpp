@@ -85,11 +85,9 @@ NodeLoop::~NodeLoop() {
 
 Status NodeLoop::create_state(const NodeConfig& config) {
   loop_thread_id_ = std::this_thread::get_id();
-  auto environment = create_uring_environment();
-  if (!environment.is_ok()) return environment.get_status();
-  auto transport = ClusterTransport::create(**environment, config.cluster);
-  if (!transport.is_ok()) return transport.get_status();
-  state_ = std::make_unique<State>(State{std::move(*environment), std::move(*transport)});
+  auto runtime = create_cluster_runtime(config.cluster);
+  if (!runtime.is_ok()) return runtime.get_status();
+  state_ = std::make_unique<State>(State{std::move(runtime->environment), std::move(runtime->transport)});
   state_->node = create_client_node(get_environment(), state_->transport->get_networks(),
                                     {config.node_name, config.cluster.manager_addresses});
   state_->tasks = std::make_unique<TaskScope>(get_environment());

@@ -58,10 +58,10 @@ class TargetProcess {
  private:
   [[noreturn]] void run_shard(uint32_t shard_index) {
     if (shard_index != 0) prctl(PR_SET_NAME, fmt::format("shard-{}", shard_index).c_str());
-    const auto environment = take_value_or_exit(create_uring_environment());
-    const auto transport = take_value_or_exit(ClusterTransport::create(*environment, config_.cluster));
-    const auto shard = take_value_or_exit(
-        retry_while_busy([&] { return start_shard(*environment, transport->get_networks(), shard_index); }));
+    const ClusterRuntime runtime = take_value_or_exit(create_cluster_runtime(config_.cluster));
+    const auto& environment = runtime.environment;
+    const auto shard = take_value_or_exit(retry_while_busy(
+        [&] { return start_shard(*environment, runtime.transport->get_networks(), shard_index); }));
     const auto registration = metrics_->add_collector(*environment, [&](MetricsSink& sink) {
       shard->collect_metrics(sink);
       sink.add_counter("twinblock_target_idle_seconds_total", "Time that the shard has waited for work.",

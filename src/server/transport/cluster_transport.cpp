@@ -18,4 +18,12 @@ Result<std::unique_ptr<ClusterTransport>> ClusterTransport::create(UringEnvironm
   return transport;
 }
 
+Result<ClusterRuntime> create_cluster_runtime(const ClusterConfig& config) {
+  auto environment = create_uring_environment();
+  if (!environment.is_ok()) return environment.get_status();
+  auto transport = ClusterTransport::create(**environment, config);
+  if (!transport.is_ok()) return transport.get_status();
+  return ClusterRuntime{std::move(*environment), std::move(*transport)};
+}
+
 }  // namespace twinblock

@@ -21,4 +21,12 @@ class ClusterTransport {
   std::unique_ptr<Network> data_;
 };
 
+// An event loop for the calling thread, with its transport.
+struct ClusterRuntime {
+  std::unique_ptr<UringEnvironment> environment;
+  std::unique_ptr<ClusterTransport> transport;
+};
+
+Result<ClusterRuntime> create_cluster_runtime(const ClusterConfig& config);
+
 }  // namespace twinblock

@@ -129,12 +129,11 @@ class VolumeAdministrator {
 template <typename Value>
 Value run_step(const ClusterConfig& config, const WorkloadPlan& plan,
                Task<Value> (VolumeAdministrator::*step)()) {
-  auto environment = create_uring_environment();
-  if (!environment.is_ok()) return environment.get_status();
-  const auto transport = ClusterTransport::create(**environment, config);
-  if (!transport.is_ok()) return transport.get_status();
-  VolumeAdministrator administrator(**environment, (*transport)->get_networks(), config, plan);
-  return run_task(**environment, (administrator.*step)());
+  const auto runtime = create_cluster_runtime(config);
+  if (!runtime.is_ok()) return runtime.get_status();
+  UringEnvironment& environment = *runtime->environment;
+  VolumeAdministrator administrator(environment, runtime->transport->get_networks(), config, plan);
+  return run_task(environment, (administrator.*step)());
 }
 
 }  // namespace

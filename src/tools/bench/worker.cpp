@@ -158,12 +158,11 @@ class Worker {
 };
 
 Status run_phases(const ClusterConfig& config, WorkerContext& context, size_t worker_index) {
-  auto environment = create_uring_environment();
-  if (!environment.is_ok()) return environment.get_status();
-  const auto transport = ClusterTransport::create(**environment, config);
-  if (!transport.is_ok()) return transport.get_status();
-  Worker worker(**environment, context, worker_index);
-  return run_task(**environment, worker.run(config, (*transport)->get_networks()));
+  const auto runtime = create_cluster_runtime(config);
+  if (!runtime.is_ok()) return runtime.get_status();
+  UringEnvironment& environment = *runtime->environment;
+  Worker worker(environment, context, worker_index);
+  return run_task(environment, worker.run(config, runtime->transport->get_networks()));
 }
 
 }  // namespace

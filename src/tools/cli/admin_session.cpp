@@ -36,14 +36,12 @@ Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& clus
         "the credential of administrator {} has expired; get another from `twinblock credential issue`",
         config->credential.identity.name);
   }
-  auto environment = create_uring_environment();
-  if (!environment.is_ok()) return environment.get_status();
-  auto transport = ClusterTransport::create(**environment, *config);
-  if (!transport.is_ok()) return transport.get_status();
+  auto runtime = create_cluster_runtime(*config);
+  if (!runtime.is_ok()) return runtime.get_status();
   auto session = std::make_unique<AdminSession>();
   session->config_ = std::move(*config);
-  session->environment_ = std::move(*environment);
-  session->transport_ = std::move(*transport);
+  session->environment_ = std::move(runtime->environment);
+  session->transport_ = std::move(runtime->transport);
   session->connection_ = std::make_unique<ManagerConnection>(
       *session->environment_, session->get_networks().control, session->config_.manager_addresses, nullptr);
   return session;

@@ -266,15 +266,14 @@ Task<Status> fence_node(Environment& environment, ManagerConnection& manager, co
 Status run_fence(const GlobalOptions& global, const FenceOptions& options) {
   const Result<ClusterConfig> config = load_cluster_config(global.cluster_path);
   if (!config.is_ok()) return config.get_status();
-  const auto environment = create_uring_environment();
-  if (!environment.is_ok()) return environment.get_status();
-  const auto transport = ClusterTransport::create(**environment, *config);
-  if (!transport.is_ok()) return transport.get_status();
+  const auto runtime = create_cluster_runtime(*config);
+  if (!runtime.is_ok()) return runtime.get_status();
+  UringEnvironment& environment = *runtime->environment;
   const auto recorder = create_history_file(options.output.path, options.output.clock);
   if (!recorder.is_ok()) return recorder.get_status();
-  ManagerConnection manager(**environment, (*transport)->get_networks().control, config->manager_addresses,
-                            nullptr);
-  return run_task(**environment, fence_node(**environment, manager, options, **recorder));
+  ManagerConnection manager(environment, runtime->transport->get_networks().control,
+                            config->manager_addresses, nullptr);
+  return run_task(environment, fence_node(environment, manager, options, **recorder));
 }
 
 void add_output_options(CLI::App& command, OutputOptions& options) {

@@ -112,26 +112,24 @@ ServeOutcome run_event_loop(const GlobalOptions& global, const ServeOptions& opt
                             pb::DaemonState& previous_state) {
   // Memory reclaim must not make this thread wait for the devices that it serves. Only root may ask for that.
   prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);
-  const auto environment = create_uring_environment();
-  if (!environment.is_ok()) return environment.get_status();
-  const auto platform = create_linux_platform(**environment, options.daemon.state_directory);
+  const auto runtime = create_cluster_runtime(cluster);
+  if (!runtime.is_ok()) return runtime.get_status();
+  UringEnvironment& environment = *runtime->environment;
+  const auto platform = create_linux_platform(environment, options.daemon.state_directory);
   TWINBLOCK_RETURN_IF_ERROR(select_resumed_state(options.daemon, *platform, previous_state));
-  const auto transport = ClusterTransport::create(**environment, cluster);
-  if (!transport.is_ok()) return transport.get_status();
   const auto metrics_server = start_metrics_server(options.metrics_address);
   if (!metrics_server.is_ok()) return metrics_server.get_status();
   const std::unique_ptr<ClientNode> node = create_client_node(
-      **environment, (*transport)->get_networks(),
+      environment, runtime->transport->get_networks(),
       {.node_name = options.daemon.node_name, .manager_addresses = cluster.manager_addresses});
-  const auto collector = (*metrics_server)->add_collector(**environment, [&](MetricsSink& sink) {
-    node->collect_metrics(sink);
-  });
-  Daemon daemon(**environment, *platform, *node, options.daemon);
-  DaemonRunner runner(**environment, daemon, signals, [&] {
+  const auto collector =
+      (*metrics_server)->add_collector(environment, [&](MetricsSink& sink) { node->collect_metrics(sink); });
+  Daemon daemon(environment, *platform, *node, options.daemon);
+  DaemonRunner runner(environment, daemon, signals, [&] {
     if (!options.volume_names.empty()) print_endpoints(global, daemon.describe_exports());
     notify_service_manager("READY=1");
   });
-  return run_task(**environment, runner.run(previous_state));
+  return run_task(environment, runner.run(previous_state));
 }
 
 void check_usage(const ServeOptions& options) {
