@@ -23,13 +23,13 @@ ReplicaReports index_replicas(const pb::DriveInventory& inventory) {
   return reports;
 }
 
-void reject_drive(Shard& shard, const pb::DriveReport& report, const std::string& state) {
-  spdlog::warn("drive {:?} of target {} is {}: {:?}", report.path(), shard.target->get_name(), state,
-               report.error_message());
+void reject_drive(Shard& shard, const pb::DriveReport& report, DriveState state) {
+  spdlog::warn("drive {:?} of target {} is {}: {:?}", report.path(), shard.target->get_name(),
+               get_state_name(state), report.error_message());
   pb::DriveStatus& status = shard.rejected_drives.emplace_back();
   status.set_uuid(report.drive_uuid());
   status.set_path(report.path());
-  status.set_state(state);
+  status.set_state(get_state_name(state));
   status.set_error_message(report.error_message());
 }
 
@@ -136,11 +136,11 @@ void DriveRegistry::register_drives(Shard& shard, const pb::RegisterShard& regis
   for (const pb::DriveInventory& inventory : registration.drives()) {
     const pb::DriveReport& report = inventory.report();
     if (report.health() == pb::DRIVE_HEALTH_FOREIGN) {
-      reject_drive(shard, report, "foreign");
+      reject_drive(shard, report, DriveState::kForeign);
     } else if (report.drive_uuid().empty() || report.health() == pb::DRIVE_HEALTH_FAILED ||
                report.capacity_bytes() == 0) {
       // The inventory of a drive that failed to open says nothing about its contents.
-      reject_drive(shard, report, "failed");
+      reject_drive(shard, report, DriveState::kFailed);
     } else if (identify_drive(shard, inventory) == Identity::kOriginal) {
       register_drive(shard, inventory);
     } else {
@@ -171,7 +171,8 @@ std::vector<Drive*> DriveRegistry::resolve_moved_drives(bool is_confirmed) {
         (drive->shard != nullptr ||
          !(is_confirmed || has_left_previous_location(*drive, *shard, inventory)))) {
       mark_coverage("manager_moved_drive");
-      if (std::ranges::none_of(shard->rejected_drives, has_path)) reject_drive(*shard, report, "moved");
+      if (std::ranges::none_of(shard->rejected_drives, has_path))
+        reject_drive(*shard, report, DriveState::kMoved);
       unconfirmed_uuids_.insert(report.drive_uuid());
       affected_uuids.insert(report.drive_uuid());
       moved_drives_[shard->id].push_back(std::move(inventory));
@@ -180,7 +181,7 @@ std::vector<Drive*> DriveRegistry::resolve_moved_drives(bool is_confirmed) {
     std::erase_if(shard->rejected_drives, has_path);
     if (identity == Identity::kDuplicate) {
       mark_coverage("manager_duplicate_drive");
-      reject_drive(*shard, report, "duplicate");
+      reject_drive(*shard, report, DriveState::kDuplicate);
     } else {
       detector_.update_availability(*registered_drives.emplace_back(&register_drive(*shard, inventory)));
     }

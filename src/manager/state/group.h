@@ -9,6 +9,7 @@
 
 #include "manager/state/drive.h"
 #include "protocol/group_record.h"
+#include "protocol/status_states.h"
 
 namespace twinblock::manager {
 
@@ -52,8 +53,6 @@ struct ReplicaAssignment {
     return replica != nullptr && !has_lost_commits() && (is_in_sync(*replica) || !stored->is_damaged());
   }
 };
-
-enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
 
 // The decoded form of pb::StoredGroup, without its assignments.
 struct GroupMetadata {

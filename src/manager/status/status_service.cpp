@@ -13,8 +13,10 @@ namespace twinblock::manager {
 namespace {
 
 bool is_cluster_stopped(const ClusterState& state, const pb::ClusterStatus& status) {
-  const auto stopped_count = std::ranges::count(status.targets(), "stopped", &pb::TargetStatus::state);
-  const auto down_count = std::ranges::count(status.targets(), "down", &pb::TargetStatus::state);
+  const auto stopped_count =
+      std::ranges::count(status.targets(), get_state_name(TargetState::kStopped), &pb::TargetStatus::state);
+  const auto down_count =
+      std::ranges::count(status.targets(), get_state_name(TargetState::kDown), &pb::TargetStatus::state);
   if (stopped_count + down_count < status.targets_size())
     return stopped_count > 0 && status.health() == get_health_name(Health::kUnavailable);
   const size_t sealed_drive_count = std::ranges::count_if(state.drives, [](const auto& entry) {
@@ -24,10 +26,6 @@ bool is_cluster_stopped(const ClusterState& state, const pb::ClusterStatus& stat
 }
 
 }  // namespace
-
-std::string get_health_name(Health health) {
-  return std::to_array<const char*>({"ok", "degraded", "unavailable"}).at(to_integer(health));
-}
 
 void StatusService::record_message(SessionId id, const pb::ControlMessage& message) {
   observations_.record_message(id, message);
@@ -103,8 +101,8 @@ pb::ClusterStatus StatusService::build_status(const pb::StatusQuery& query) {
 pb::ClusterStatus StatusService::build_health_summary() {
   pb::ClusterStatus status = build_status_header();
   const bool may_be_stopped = std::ranges::all_of(state_.targets, [&](const auto& entry) {
-    const std::string target_state = get_target_state(entry.second, state_.get_time());
-    return target_state == "stopped" || target_state == "down";
+    const TargetState target_state = get_target_state(entry.second, state_.get_time());
+    return target_state == TargetState::kStopped || target_state == TargetState::kDown;
   });
   if (may_be_stopped) status.set_health(build_status().health());
   return status;

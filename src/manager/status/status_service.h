@@ -10,8 +10,6 @@
 
 namespace twinblock::manager {
 
-std::string get_health_name(Health health);
-
 class StatusService {
  public:
   StatusService(const ClusterState& state, const MetadataStore& store, const MaintenanceService& maintenance)

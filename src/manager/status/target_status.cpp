@@ -4,6 +4,7 @@
 
 #include "manager/groups/group_reconciler.h"
 #include "manager/maintenance_service.h"
+#include "protocol/status_states.h"
 
 namespace twinblock::manager {
 namespace {
@@ -13,38 +14,38 @@ constexpr const char* kNetworkRemedy =
     "check the route, firewall and MTU between them, and the advertised address";
 
 struct DriveFault {
-  std::string_view state;
+  DriveState state;
   pb::ProblemCause cause;
   const char* action;
 };
 
 constexpr DriveFault kDriveFaults[] = {
-    {"down", pb::PROBLEM_CAUSE_DRIVE_MISSING,
+    {DriveState::kDown, pb::PROBLEM_CAUSE_DRIVE_MISSING,
      "put it back and restart the target, or forget it with `twinblock drive remove`"},
-    {"hung", pb::PROBLEM_CAUSE_DRIVE_HUNG,
+    {DriveState::kHung, pb::PROBLEM_CAUSE_DRIVE_HUNG,
      "check the device, and the free space of its file system; it rejoins when it responds"},
-    {"failed", pb::PROBLEM_CAUSE_DRIVE_FAILED,
+    {DriveState::kFailed, pb::PROBLEM_CAUSE_DRIVE_FAILED,
      "check the device and restart the target, or run `twinblock drive replace`"},
-    {"slow", pb::PROBLEM_CAUSE_DRIVE_SLOW,
+    {DriveState::kSlow, pb::PROBLEM_CAUSE_DRIVE_SLOW,
      "check the device and its target's network and CPU; it is used again once probes pass, or after "
      "`twinblock drive resume`"},
-    {"foreign", pb::PROBLEM_CAUSE_DRIVE_FOREIGN,
+    {DriveState::kForeign, pb::PROBLEM_CAUSE_DRIVE_FOREIGN,
      "it belongs to another cluster: take it out of the configuration, or stop the target and format it"},
-    {"moved", pb::PROBLEM_CAUSE_DRIVE_MOVED,
+    {DriveState::kMoved, pb::PROBLEM_CAUSE_DRIVE_MOVED,
      "start the target that had it; if that is gone and this is no clone, run `twinblock cluster "
      "confirm-drives`"},
-    {"duplicate", pb::PROBLEM_CAUSE_DRIVE_DUPLICATE,
+    {DriveState::kDuplicate, pb::PROBLEM_CAUSE_DRIVE_DUPLICATE,
      "it is a copy of another drive: take it out of the configuration, or stop the target and format it"},
 };
 
-std::string get_drive_state(const Drive& drive, TimePoint now) {
-  if (drive.shard == nullptr || drive.shard->is_silent) return "down";
-  if (drive.is_stopped()) return "stopped";
-  if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return "hung";
-  if (drive.report.health() != pb::DRIVE_HEALTH_OK) return "failed";
-  if (drive.stored->is_slow()) return "slow";
-  if (drive.stored->is_draining()) return has_replicas(drive) ? "draining" : "drained";
-  return "up";
+DriveState get_drive_state(const Drive& drive, TimePoint now) {
+  if (drive.shard == nullptr || drive.shard->is_silent) return DriveState::kDown;
+  if (drive.is_stopped()) return DriveState::kStopped;
+  if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return DriveState::kHung;
+  if (drive.report.health() != pb::DRIVE_HEALTH_OK) return DriveState::kFailed;
+  if (drive.stored->is_slow()) return DriveState::kSlow;
+  if (drive.stored->is_draining()) return has_replicas(drive) ? DriveState::kDraining : DriveState::kDrained;
+  return DriveState::kUp;
 }
 
 class TargetInspector {
@@ -60,7 +61,7 @@ class TargetInspector {
 
   void add_target() {
     status_.set_id(target_.get_name());
-    status_.set_state(get_target_state(target_, now_));
+    status_.set_state(get_state_name(get_target_state(target_, now_)));
     status_.set_rack(target_.stored->rack());
     add_link_problems();
     add_state_problem();
@@ -139,7 +140,8 @@ class TargetInspector {
 
   void add_state_problem() {
     const auto revocation = observations_.revoked_peers.find({Role::kTarget, status_.id()});
-    if (status_.state() == "down" && revocation != observations_.revoked_peers.end()) {
+    if (parse_target_state(status_.state()) == TargetState::kDown &&
+        revocation != observations_.revoked_peers.end()) {
       add_problem(
           pb::PROBLEM_CAUSE_CREDENTIAL_REVOKED,
           fmt::format("is running, but its credential (serial {}) is revoked",
@@ -152,19 +154,19 @@ class TargetInspector {
           pb::PROBLEM_CAUSE_PLANNED_STOP,
           fmt::format("is in a planned stop, which defers its rebuild for another {} s",
                       std::max(*deadline - now_, Duration()) / 1s),
-          status_.state() == "stopping"
+          parse_target_state(status_.state()) == TargetState::kStopping
               ? fmt::format("stop or restart it, or cancel with `twinblock target resume {}`", status_.id())
               : fmt::format("start it, or rebuild now with `twinblock target drain {}`", status_.id()));
-    } else if (status_.state() == "down") {
+    } else if (parse_target_state(status_.state()) == TargetState::kDown) {
       add_problem(
           pb::PROBLEM_CAUSE_TARGET_DOWN, "is down",
           fmt::format(
               "start it, or forget it with `twinblock target remove {}`; if it runs, its log says why "
               "it reaches no manager",
               status_.id()));
-    } else if (status_.state() == "stopped") {
+    } else if (parse_target_state(status_.state()) == TargetState::kStopped) {
       add_problem(pb::PROBLEM_CAUSE_TARGET_SEALED, "is sealed and serves no IO", "restart it");
-    } else if (status_.state() == "quarantined" && !has_dns_failure()) {
+    } else if (parse_target_state(status_.state()) == TargetState::kQuarantined && !has_dns_failure()) {
       add_problem(pb::PROBLEM_CAUSE_TARGET_QUARANTINED,
                   now_ < target_.excluded_until ? "is unreachable for nodes" : "fails repeatedly",
                   "check its log and its network; it is admitted again after a delay");
@@ -196,7 +198,8 @@ class TargetInspector {
           drive != nullptr ? make_drive_scope(*drive)
                            : ProblemScope{.key = status_.id() + status.path(), .targets = {status_.id()}});
     };
-    if (const auto* fault = std::ranges::find(kDriveFaults, status.state(), &DriveFault::state);
+    if (const auto* fault =
+            std::ranges::find(kDriveFaults, parse_drive_state(status.state()), &DriveFault::state);
         fault != std::end(kDriveFaults)) {
       const std::string detail =
           status.error_message().empty() ? "" : fmt::format(": {:?}", status.error_message());
@@ -227,13 +230,13 @@ class TargetInspector {
     pb::DriveStatus& status = *status_.add_drives();
     status.set_uuid(drive.get_uuid());
     status.set_path(drive.stored->path());
-    status.set_state(get_drive_state(drive, now_));
+    status.set_state(get_state_name(get_drive_state(drive, now_)));
     status.set_capacity_bytes(drive.stored->capacity_bytes());
     status.set_used_bytes(drive.report.used_bytes());
     status.set_provisioned_bytes(drive.provisioned_bytes);
     status.set_replica_count(drive.replica_count);
     status.set_error_message(drive.report.error_message());
-    if (status.state() == "slow")
+    if (parse_drive_state(status.state()) == DriveState::kSlow)
       status.set_error_message(describe_eviction_cause(drive.stored->eviction_cause()));
     cluster_.set_provisioned_bytes(cluster_.provisioned_bytes() + drive.provisioned_bytes);
     if (drive.is_reachable()) {
@@ -244,13 +247,14 @@ class TargetInspector {
     // another drive, which the operator must identify by its UUID.
     for (const auto& [index, shard] : drive.target->shards) {
       for (const pb::DriveStatus& rejected : shard->rejected_drives) {
-        if (drive.shard != nullptr || rejected.path() != status.path() || rejected.state() == "moved")
+        if (drive.shard != nullptr || rejected.path() != status.path() ||
+            parse_drive_state(rejected.state()) == DriveState::kMoved)
           continue;
         status.set_state(rejected.state());
         status.set_error_message(rejected.error_message());
       }
     }
-    if (status_.state() != "down") add_drive_problems(status, &drive);
+    if (parse_target_state(status_.state()) != TargetState::kDown) add_drive_problems(status, &drive);
   }
 
   void add_shard(const Shard& shard) {
@@ -262,7 +266,7 @@ class TargetInspector {
                                         heartbeat.recovery_bytes_received());
     status_.set_repaired_block_count(status_.repaired_block_count() + heartbeat.repaired_block_count());
     for (const pb::DriveStatus& drive : shard.rejected_drives) {
-      if (drive.state() != "moved" &&
+      if (parse_drive_state(drive.state()) != DriveState::kMoved &&
           std::ranges::count(status_.drives(), drive.path(), &pb::DriveStatus::path) > 0)
         continue;
       *status_.add_drives() = drive;
@@ -292,26 +296,27 @@ class TargetInspector {
 
 }  // namespace
 
-std::string get_target_state(const Target& target, TimePoint now) {
+TargetState get_target_state(const Target& target, TimePoint now) {
   if (std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_silent; }))
-    return "down";
+    return TargetState::kDown;
   DriveList drives;
   for (const auto& [uuid, drive] : target.drives) {
     if (drive->shard != nullptr) drives.push_back(drive);
   }
-  if (drives.empty()) return "up";
-  if (std::ranges::all_of(drives, &Drive::is_stopped)) return "stopped";
+  if (drives.empty()) return TargetState::kUp;
+  if (std::ranges::all_of(drives, &Drive::is_stopped)) return TargetState::kStopped;
   if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_stopping(); }))
-    return "stopping";
+    return TargetState::kStopping;
   if (now < target.excluded_until ||
       std::ranges::all_of(
           drives, [](const Drive* drive) { return drive->availability == Availability::kQuarantined; })) {
-    return "quarantined";
+    return TargetState::kQuarantined;
   }
   if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_draining(); }))
-    return "up";
-  return std::ranges::any_of(drives, [](const Drive* drive) { return has_replicas(*drive); }) ? "draining"
-                                                                                              : "drained";
+    return TargetState::kUp;
+  return std::ranges::any_of(drives, [](const Drive* drive) { return has_replicas(*drive); })
+             ? TargetState::kDraining
+             : TargetState::kDrained;
 }
 
 void add_targets(const ClusterState& state, const Observations& observations, pb::ClusterStatus& status,

@@ -5,8 +5,7 @@
 
 namespace twinblock::manager {
 
-// See TargetStatus.state.
-std::string get_target_state(const Target& target, TimePoint now);
+TargetState get_target_state(const Target& target, TimePoint now);
 
 // Adds the targets and drives, their problems, and the totals of their space and requests.
 void add_targets(const ClusterState& state, const Observations& observations, pb::ClusterStatus& status,

@@ -3,6 +3,7 @@
 #include "client/mirror_client.h"
 #include "io/synchronization.h"
 #include "protocol/manager_connection.h"
+#include "protocol/status_states.h"
 #include "server/transport/cluster_transport.h"
 #include "tools/bench/interruption.h"
 #include "tools/bench/parallel_loop.h"
@@ -43,7 +44,7 @@ class VolumeAdministrator {
     for (const TimePoint deadline = environment_.get_time() + kRebuildTimeout;;) {
       const auto reply = co_await get_cluster_health(kCallTimeout);
       if (!reply.is_ok()) co_return reply.get_status();
-      if (reply->status().health() == "ok") break;
+      if (parse_health(reply->status().health()) == Health::kOk) break;
       TWINBLOCK_CO_RETURN_IF_ERROR(check_interruption());
       if (environment_.get_time() > deadline) {
         co_return make_error(ErrorCode::kTimeout, "cannot compare the copies: the cluster stays {}",

@@ -3,6 +3,7 @@
 #include "base/size.h"
 #include "config/local_cluster.h"
 #include "io/task_scope.h"
+#include "protocol/status_states.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/process_control.h"
 
@@ -24,7 +25,7 @@ Task<> probe_manager(Network& network, TimePoint deadline, ManagerProbe& probe) 
 std::string find_undetected_failure(const ClusterConfig& config, const pb::ClusterStatus& status) {
   for (LocalProcess& process : list_local_processes(config.local_directory)) {
     const pb::TargetStatus* target = find_target_status(status, process.id);
-    if (target == nullptr || target->state() != "up") continue;
+    if (target == nullptr || parse_target_state(target->state()) != TargetState::kUp) continue;
     wait_if_exiting(process);
     if (!process.is_running) return fmt::format("{} has exited", process.id);
   }
@@ -81,8 +82,9 @@ Status wait_for_status(AdminSession& session, const std::string& label, std::opt
 
 Status wait_until_healthy(AdminSession& session, std::optional<Duration> timeout) {
   return wait_for_status(session, "recovering", timeout, [&](const pb::ClusterStatus& status) {
-    return status.health() == "ok" ? find_undetected_failure(session.get_config(), status)
-                                   : describe_health(status);
+    return parse_health(status.health()) == Health::kOk
+               ? find_undetected_failure(session.get_config(), status)
+               : describe_health(status);
   });
 }
 

@@ -4,6 +4,7 @@
 #include "config/local_cluster.h"
 #include "config/process_config.h"
 #include "protocol/problem.h"
+#include "protocol/status_states.h"
 #include "server/admin/admin_json.h"
 #include "tools/cli/cluster_status.h"
 #include "tools/cli/output.h"
@@ -151,7 +152,9 @@ void print_targets(const pb::ClusterStatus& status, bool lists_drives) {
     }
     if (lists_drives) continue;
     rows.push_back({target.id(), format_target_state(target), target.rack().empty() ? "-" : target.rack(),
-                    fmt::format("{}/{}", std::ranges::count(target.drives(), "up", &pb::DriveStatus::state),
+                    fmt::format("{}/{}",
+                                std::ranges::count(target.drives(), get_state_name(DriveState::kUp),
+                                                   &pb::DriveStatus::state),
                                 target.drives_size()),
                     format_size(used_bytes), format_size(capacity_bytes),
                     target.version().empty() ? "-" : target.version()});

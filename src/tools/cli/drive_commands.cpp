@@ -3,6 +3,7 @@
 #include "base/files.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
+#include "protocol/status_states.h"
 #include "protocol/uuid.h"
 #include "store/block_store.h"
 #include "tools/cli/drive_signatures.h"
@@ -71,7 +72,9 @@ Status check_no_last_copy(const std::string& drive_uuid, const GlobalOptions& gl
   for (const pb::TargetStatus& target : status->targets()) {
     const auto drive = std::ranges::find(target.drives(), drive_uuid, &pb::DriveStatus::uuid);
     if (drive == target.drives().end()) continue;
-    if (status->health() == "unavailable" || (status->health() != "ok" && drive->state() == "up")) {
+    if (parse_health(status->health()) == Health::kUnavailable ||
+        (parse_health(status->health()) != Health::kOk &&
+         parse_drive_state(drive->state()) == DriveState::kUp)) {
       return make_error(ErrorCode::kBusy, "it is a drive of target {}, and the cluster is {}", target.id(),
                         status->health());
     }
@@ -201,7 +204,8 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
   const auto is_successor = [&](const pb::DriveStatus& other) {
     // If both are down, either can be at the path.
     return other.path() == drive.path() && other.uuid() != drive.uuid() &&
-           (other.state() != "down" || drive.state() == "down");
+           (parse_drive_state(other.state()) != DriveState::kDown ||
+            parse_drive_state(drive.state()) == DriveState::kDown);
   };
   return DriveSelection{drive, std::ranges::any_of(target->drives(), is_successor)};
 }
@@ -289,7 +293,9 @@ Status remove_drive(const DriveOptions& options, const GlobalOptions& global) {
   const Result<DriveSelection> selection = select_drive(**session, options);
   if (!selection.is_ok()) return selection.get_status();
   const pb::DriveStatus& drive = selection->drive;
-  const bool is_unused = drive.replica_count() == 0 && drive.state() != "draining" && drive.state() != "up";
+  const bool is_unused = drive.replica_count() == 0 &&
+                         parse_drive_state(drive.state()) != DriveState::kDraining &&
+                         parse_drive_state(drive.state()) != DriveState::kUp;
   if (target.is_ok() && is_unused) TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, options, global));
   TWINBLOCK_RETURN_IF_ERROR(change_target(
       **session, {.target_name = options.target_name, .drive = drive.uuid()}, pb::TARGET_ACTION_REMOVE));

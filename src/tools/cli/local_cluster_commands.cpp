@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "config/process_config.h"
+#include "protocol/status_states.h"
 #include "tools/cli/admin_session.h"
 #include "tools/cli/cluster_status.h"
 #include "tools/local_cluster/local_etcd.h"
@@ -91,11 +92,12 @@ Result<std::vector<LocalProcess>> select_sealed_targets(const std::string& direc
     if (!status.is_ok()) return status.get_status();
     const auto get_state = [&](const LocalProcess& process) {
       const pb::TargetStatus* target = find_target_status(*status, process.id);
-      return target == nullptr ? std::string() : target->state();
+      return target == nullptr ? std::nullopt : parse_target_state(target->state());
     };
-    if (std::ranges::count(targets, "down", get_state) == 0 ||
+    if (std::ranges::count(targets, TargetState::kDown, get_state) == 0 ||
         (*session)->get_environment().get_time() >= deadline) {
-      std::erase_if(targets, [&](const LocalProcess& process) { return get_state(process) != "stopped"; });
+      std::erase_if(targets,
+                    [&](const LocalProcess& process) { return get_state(process) != TargetState::kStopped; });
       return targets;
     }
     (*session)->sleep_for(kStatusPollInterval);

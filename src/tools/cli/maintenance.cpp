@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/address.h"
+#include "protocol/status_states.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/local_etcd.h"
 #include "tools/local_cluster/process_control.h"
@@ -96,10 +97,12 @@ Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& b
     });
   };
   const auto has_exited = [&](const pb::TargetStatus& target) {
-    return target.incarnation() != before.incarnation() || target.state() == "down";
+    return target.incarnation() != before.incarnation() ||
+           parse_target_state(target.state()) == TargetState::kDown;
   };
   const auto has_returned = [&](const pb::TargetStatus& target) {
-    return target.incarnation() != before.incarnation() && target.state() != "down";
+    return target.incarnation() != before.incarnation() &&
+           parse_target_state(target.state()) != TargetState::kDown;
   };
   TWINBLOCK_RETURN_IF_ERROR(
       wait_for_target(std::min(timer.get_remaining_time().value_or(kExitTimeout), kExitTimeout), has_exited,
@@ -112,7 +115,7 @@ Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& b
 Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const MaintenanceOptions& options) {
   const Result<pb::ClusterStatus> status = session.fetch_status();
   if (!status.is_ok()) return status.get_status();
-  if (status->health() != "ok")
+  if (parse_health(status->health()) != Health::kOk)
     return make_error(ErrorCode::kBusy, "a rolling restart requires full health, but {}",
                       describe_health(*status));
   std::vector<ServerProcess> plan;
@@ -130,7 +133,9 @@ Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const Ma
     plan.push_back({"manager", name, address});
   }
   for (const pb::TargetStatus& target : status->targets()) {
-    if (target.state() != "down" && target.state() != "stopping") plan.push_back(describe_target(target));
+    if (parse_target_state(target.state()) != TargetState::kDown &&
+        parse_target_state(target.state()) != TargetState::kStopping)
+      plan.push_back(describe_target(target));
   }
   for (const ServerProcess& process : plan)
     TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, process.id));
@@ -217,7 +222,9 @@ Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options) 
     const auto is_occupied = [&](const pb::DriveStatus& drive) {
       if (!options.drive.empty() && options.drive != drive.path() && options.drive != drive.uuid())
         return false;
-      if (drive.state() == "drained" || drive.state() == "draining") return drive.state() == "draining";
+      if (parse_drive_state(drive.state()) == DriveState::kDrained ||
+          parse_drive_state(drive.state()) == DriveState::kDraining)
+        return parse_drive_state(drive.state()) == DriveState::kDraining;
       // The state of an unhealthy drive hides the drain, and a replica leaves the count when its move starts.
       return drive.replica_count() != 0 || status.rebuild().group_count() != 0;
     };
@@ -253,7 +260,7 @@ Status restart_target(AdminSession& session, const MaintenanceOptions& options) 
   if (!before.is_ok()) return before.get_status();
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, options.target_name));
   const MaintenanceOptions whole_target{.target_name = options.target_name};
-  if (before->state() != "down")
+  if (parse_target_state(before->state()) != TargetState::kDown)
     TWINBLOCK_RETURN_IF_ERROR(change_target(session, whole_target, pb::TARGET_ACTION_PREPARE_STOP));
   TWINBLOCK_RETURN_IF_ERROR(
       resume_on_failure(session, whole_target, restart_process(session, options, describe_target(*before))));

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "protocol/status_states.h"
 #include "tools/cli/maintenance.h"
 
 namespace twinblock {
@@ -40,7 +41,7 @@ Status change_targets(AdminSession& session, const StepTimer& timer, const std::
     if (status.is_ok()) continue;
     for (const std::string& name : std::span(names).first(index)) {
       const pb::TargetStatus* target = find_target_status(*before, name);
-      if (target == nullptr || target->state() != "up") continue;
+      if (target == nullptr || parse_target_state(target->state()) != TargetState::kUp) continue;
       if (const Status result = change_target(session, timer.make_step(name), pb::TARGET_ACTION_RESUME);
           !result.is_ok())
         spdlog::warn("cannot return {} to service: {}", name, result);
@@ -104,7 +105,8 @@ Result<std::string> run_resume(AdminSession& session, const MaintenanceOptions& 
 // The manager forgets only a stopped target, because a running one would register again.
 Status stop_drained_target(AdminSession& session, const MaintenanceOptions& options) {
   const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
-  if (!target.is_ok() || target->state() != "drained") return target.get_status();
+  if (!target.is_ok() || parse_target_state(target->state()) != TargetState::kDrained)
+    return target.get_status();
   const Result<bool> is_stopped = stop_target(session, options);
   if (!is_stopped.is_ok() || !*is_stopped) return is_stopped.get_status();
   return wait_for_status(session, "stopping", kAdminTimeout, [&](const pb::ClusterStatus& status) {
