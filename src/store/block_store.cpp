@@ -25,9 +25,8 @@ DriveIdentity get_superblock_identity(const Superblock& superblock) {
 }
 
 std::vector<LogEntry> encode_record_entries(const std::string& key, const std::optional<std::string>& value) {
-  LogEntry header;
-  header.extent.entry_kind = to_integer(value ? EntryKind::kPutRecord : EntryKind::kEraseRecord);
-  header.extent.version = {key.size(), value ? value->size() : 0};
+  const LogEntry header = LogEntry::make_record_header(
+      value ? EntryKind::kPutRecord : EntryKind::kEraseRecord, key.size(), value ? value->size() : 0);
   std::vector<LogEntry> entries(get_entry_length(header));
   entries.front() = header;
   const auto value_start =
@@ -122,11 +121,11 @@ class LogStructuredStore final : public BlockStore {
     if (segment == nullptr || !state_.drive.get_failure().is_ok()) return;
     for (const BlockRun& run : runs) {
       if (!state_.map.apply_settle(*segment, run)) continue;
-      LogEntry entry{segment_id, MapEntry::from_run({.first_block = run.first_block,
-                                                     .block_count = run.block_count,
-                                                     .version = run.version,
-                                                     .flags = kRunZero})};
-      entry.extent.entry_kind = to_integer(EntryKind::kSettle);
+      const LogEntry entry = LogEntry::from_run(EntryKind::kSettle, segment_id,
+                                                {.first_block = run.first_block,
+                                                 .block_count = run.block_count,
+                                                 .version = run.version,
+                                                 .flags = kRunZero});
       if (!entry.extent.is_valid(state_.geometry)) continue;
       if (!state_.log.append_lazily(entry)) has_dropped_settle_ = true;
       space_.notify_append();
@@ -231,7 +230,7 @@ class LogStructuredStore final : public BlockStore {
     co_await operation.wait_for_turn();
     for (const Segment* segment : state_.map.list_segments(group_id, volume_id)) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_free_space({.entry_count = 1}));
-      const LogEntry entry{segment->id, {.entry_kind = to_integer(EntryKind::kDeleteSegment)}};
+      const LogEntry entry = LogEntry::make_segment_deletion(segment->id);
       state_.log.append({&entry, 1});
       state_.read_barrier_sequence = state_.log.get_appended_sequence();
       state_.map.apply_delete(entry.segment);

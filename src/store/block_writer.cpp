@@ -263,8 +263,7 @@ Task<Status> BlockWriter::wait_for_background_share() {
 }
 
 void BlockWriter::append_run(Segment& segment, const BlockRun& run, ByteSpan data, bool is_overwrite) {
-  LogEntry entry{segment.id, MapEntry::from_run(run)};
-  entry.extent.entry_kind = to_integer(EntryKind::kWrite);
+  LogEntry entry = LogEntry::from_run(EntryKind::kWrite, segment.id, run);
   if (run.has_data()) {
     // The copy of the block hides these cache misses.
     segment.active.extents.prefetch(run.first_block);

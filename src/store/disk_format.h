@@ -172,6 +172,24 @@ struct LogEntry {
   SegmentId segment;
   MapEntry extent;
 
+  static LogEntry from_run(EntryKind kind, const SegmentId& segment_id, const BlockRun& run) {
+    LogEntry entry{segment_id, MapEntry::from_run(run)};
+    entry.extent.entry_kind = to_integer(kind);
+    return entry;
+  }
+  static LogEntry make_segment_deletion(const SegmentId& segment_id) {
+    return {segment_id, {.entry_kind = to_integer(EntryKind::kDeleteSegment)}};
+  }
+  // These three are for kPutRecord and kEraseRecord.
+  static LogEntry make_record_header(EntryKind kind, uint64_t key_size_bytes, uint64_t value_size_bytes) {
+    LogEntry entry;
+    entry.extent.entry_kind = to_integer(kind);
+    entry.extent.version = {key_size_bytes, value_size_bytes};
+    return entry;
+  }
+  uint64_t get_key_size_bytes() const { return extent.version.major; }
+  uint64_t get_value_size_bytes() const { return extent.version.minor; }
+
   EntryKind get_kind() const { return static_cast<EntryKind>(extent.entry_kind); }
 };
 static_assert(sizeof(LogEntry) == 48);
@@ -179,8 +197,7 @@ static_assert(sizeof(LogEntry) == 48);
 // Counts `entry` and the entries after it that hold its key and value.
 inline uint64_t get_entry_length(const LogEntry& entry) {
   if (entry.get_kind() != EntryKind::kPutRecord && entry.get_kind() != EntryKind::kEraseRecord) return 1;
-  const Version& sizes = entry.extent.version;
-  return 1 + divide_rounding_up(sizes.major + sizes.minor, sizeof(LogEntry));
+  return 1 + divide_rounding_up(entry.get_key_size_bytes() + entry.get_value_size_bytes(), sizeof(LogEntry));
 }
 
 // A record is a head with this header and the first entries, then the data blocks, then the other entries.

@@ -78,11 +78,11 @@ class LogReplayer {
       case EntryKind::kPutRecord:
       case EntryKind::kEraseRecord: {
         const std::string_view text = to_text(std::as_bytes(continuation));
-        if (extent.version.major > text.size()) return false;
+        if (entry.get_key_size_bytes() > text.size()) return false;
         std::optional<std::string> value;
         if (entry.get_kind() == EntryKind::kPutRecord)
-          value = text.substr(extent.version.major, extent.version.minor);
-        state_.map.apply_record(std::string(text.substr(0, extent.version.major)), std::move(value));
+          value = text.substr(entry.get_key_size_bytes(), entry.get_value_size_bytes());
+        state_.map.apply_record(std::string(text.substr(0, entry.get_key_size_bytes())), std::move(value));
         return true;
       }
     }

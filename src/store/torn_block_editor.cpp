@@ -9,8 +9,7 @@ constexpr size_t kMaxTornBlockCount = 65536;
 }  // namespace
 
 void TornBlockEditor::append_entry(EntryKind kind, const TornBlock& block) {
-  LogEntry entry{block.segment, MapEntry::from_run(block.run)};
-  entry.extent.entry_kind = to_integer(kind);
+  const LogEntry entry = LogEntry::from_run(kind, block.segment, block.run);
   state_.log.append({&entry, 1});
   state_.read_barrier_sequence = state_.log.get_appended_sequence();
   space_.notify_append();
