@@ -1,5 +1,6 @@
 #include "store/block_writer.h"
 
+#include "base/check.h"
 #include "base/simulation_hooks.h"
 
 namespace twinblock::store {
@@ -263,6 +264,7 @@ Task<Status> BlockWriter::wait_for_background_share() {
 }
 
 void BlockWriter::append_run(Segment& segment, const BlockRun& run, ByteSpan data, bool is_overwrite) {
+  TWINBLOCK_CHECK(!run.has_data() || data.size() >= kBlockSize);
   LogEntry entry = LogEntry::from_run(EntryKind::kWrite, segment.id, run);
   if (run.has_data()) {
     // The copy of the block hides these cache misses.

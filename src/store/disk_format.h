@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "protocol/block_run.h"
@@ -132,6 +133,8 @@ struct MapEntry {
   uint32_t get_end_block() const { return first_block + (has_data() ? 1 : payload); }
   // Precondition: the range is not empty and lies inside the extent.
   MapEntry get_slice(uint32_t slice_first_block, uint32_t slice_end_block) const {
+    TWINBLOCK_CHECK(get_first_block() <= slice_first_block && slice_first_block < slice_end_block &&
+                    slice_end_block <= get_end_block());
     MapEntry slice = *this;
     slice.first_block = slice_first_block;
     if (!has_data()) slice.payload = slice_end_block - slice_first_block;

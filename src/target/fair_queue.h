@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "io/synchronization.h"
 
@@ -37,7 +38,10 @@ class FairQueue {
     ~Entry();
 
     // Precondition: the queue had no capacity at the construction, and nothing has suspended since.
-    Waiter wait_for_turn() { return turn_.wait(); }
+    Waiter wait_for_turn() {
+      TWINBLOCK_CHECK(!slot_);
+      return turn_.wait();
+    }
 
    private:
     friend class FairQueue;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/simulation_hooks.h"
 
 namespace twinblock {
@@ -76,6 +77,7 @@ void RangeLockTable::grant_lock(const BlockRange& range, Token lock_token) {
 }
 
 bool RangeLockTable::install_lock(const BlockRange& range, AttachmentId attachment_id, Token lock_token) {
+  TWINBLOCK_CHECK(is_within_lock_unit(range));
   // Locks are installed in token order, so one number tells a token round that none can follow its probe.
   if (lock_token > last_lock_token_) {
     Unit& unit = get_units(range)[get_first_lock_unit(range)];
@@ -89,6 +91,7 @@ bool RangeLockTable::install_lock(const BlockRange& range, AttachmentId attachme
 }
 
 bool RangeLockTable::is_lock_held(const BlockRange& range, AttachmentId attachment_id, Token token) const {
+  TWINBLOCK_CHECK(is_within_lock_unit(range));
   const auto entry = segments_.find(range.segment);
   if (entry == segments_.end() || entry->second.size() <= get_first_lock_unit(range)) return false;
   const Unit& unit = entry->second[get_first_lock_unit(range)];

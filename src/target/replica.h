@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/check.h"
 #include "io/task_scope.h"
 #include "target/drive_records.h"
 #include "target/lock_table.h"
@@ -63,8 +64,14 @@ class Replica : public AutoUnlinkHook {
   bool admits_clients() const { return service_state_ >= ServiceState::kServingReads; }
   bool admits_authors() const { return service_state_ == ServiceState::kServingWrites; }
   // Precondition of these two: is_serving().
-  bool is_lock_owner() const { return is_lock_owner_; }
-  void note_write() { service_->repair.note_write(); }
+  bool is_lock_owner() const {
+    TWINBLOCK_CHECK(is_serving());
+    return is_lock_owner_;
+  }
+  void note_write() {
+    TWINBLOCK_CHECK(is_serving());
+    service_->repair.note_write();
+  }
   // L8: call before storing `runs`.
   void record_versions(const SegmentId& segment, RunSpan runs);
 

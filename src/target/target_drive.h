@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "base/check.h"
 #include "io/task_scope.h"
 #include "target/drive_witness.h"
 #include "target/shard_context.h"
@@ -44,7 +45,10 @@ class TargetDrive {
   bool is_healthy() const { return health_ == pb::DRIVE_HEALTH_OK; }
   bool is_failed() const { return health_ == pb::DRIVE_HEALTH_FAILED; }
   // Precondition: is_open().
-  BlockStore& get_store() const { return *store_; }
+  BlockStore& get_store() const {
+    TWINBLOCK_CHECK(is_open());
+    return *store_;
+  }
   uint64_t get_opened_commit_sequence() const { return opened_commit_sequence_; }
   Duration get_mean_commit_latency() const { return mean_commit_latency_; }
   DriveBudget& get_budget() { return budget_; }

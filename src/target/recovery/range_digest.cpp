@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/random.h"
 
 namespace twinblock {
@@ -31,6 +32,7 @@ void DigestBuilder::add_runs(RunSpan runs) {
     const uint64_t state_hash = hash_state(run);
     uint32_t block = run.first_block;
     for (uint32_t part = (block - first_block_) / part_block_count_; block < run.get_end_block(); ++part) {
+      TWINBLOCK_CHECK(block >= first_block_ && part < digests_.size());
       const uint32_t end_block = std::min(run.get_end_block(), first_block_ + (part + 1) * part_block_count_);
       RangeDigest& digest = digests_[part];
       digest.hash += state_hash * (mix_bits(end_block) - mix_bits(block));
