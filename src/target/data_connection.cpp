@@ -24,29 +24,26 @@ DataConnection::MemoryReservation::MemoryReservation(DataConnection& connection,
     : connection_(connection),
       drive_index_(replica.get_drive().get_index()),
       size_bytes_(kRequestOverheadBytes + data_size_bytes) {
-  connection.admitted_bytes_[drive_index_] += size_bytes_;
-  connection.total_admitted_bytes_ += size_bytes_;
-  connection.server_.admitted_bytes_[drive_index_] += size_bytes_;
-  connection.server_.total_admitted_bytes_ += size_bytes_;
+  connection.admitted_memory_.add_bytes(drive_index_, size_bytes_);
+  connection.server_.get_admitted_memory().add_bytes(drive_index_, size_bytes_);
 }
 
 DataConnection::MemoryReservation::~MemoryReservation() {
-  connection_.admitted_bytes_[drive_index_] -= size_bytes_;
-  connection_.total_admitted_bytes_ -= size_bytes_;
-  connection_.server_.admitted_bytes_[drive_index_] -= size_bytes_;
-  connection_.server_.total_admitted_bytes_ -= size_bytes_;
+  connection_.admitted_memory_.remove_bytes(drive_index_, size_bytes_);
+  connection_.server_.get_admitted_memory().remove_bytes(drive_index_, size_bytes_);
   if (connection_.is_paused_) connection_.resume_if_possible();
-  if (connection_.stream_ == nullptr && connection_.total_admitted_bytes_ == 0) {
+  if (connection_.stream_ == nullptr && connection_.admitted_memory_.get_total_bytes() == 0) {
     connection_.server_.remove_connection(connection_.peer_.connection_id);
   }
 }
 
-DataConnection::DataConnection(DataServer& server, uint64_t connection_id, std::unique_ptr<Stream> stream)
+DataConnection::DataConnection(ShardContext& shard, DataServer& server, uint64_t connection_id,
+                               std::unique_ptr<Stream> stream)
     : server_(server),
-      shard_(server.shard_),
+      shard_(shard),
       stream_(std::move(stream)),
       peer_{connection_id, {}, stream_->get_peer(), format_principal(stream_->get_peer())},
-      admitted_bytes_(server.drives_.size()),
+      admitted_memory_(server.get_drive_count()),
       tasks_(shard_.environment),
       lock_tasks_(shard_.environment) {
   stream_->set_handler(*this);
@@ -58,7 +55,7 @@ void DataConnection::close() {
   is_paused_ = false;
   lock_tasks_.cancel_all();
   queued_tasks_.cancel_all();
-  if (total_admitted_bytes_ == 0) server_.remove_connection(peer_.connection_id);
+  if (admitted_memory_.get_total_bytes() == 0) server_.remove_connection(peer_.connection_id);
 }
 
 void DataConnection::on_close(const Status& /*status*/) { close(); }
@@ -86,16 +83,11 @@ bool DataConnection::can_receive() const {
     return connection_bytes < kGuaranteedConnectionBytes ||
            (connection_bytes < kConnectionLimitBytes && shard_bytes < kShardLimitBytes);
   };
-  if (is_within_limits(total_admitted_bytes_, server_.total_admitted_bytes_)) return true;
+  const AdmittedMemory& shard_memory = server_.get_admitted_memory();
+  if (is_within_limits(admitted_memory_.get_total_bytes(), shard_memory.get_total_bytes())) return true;
   // A hung drive admits nothing more, and what it holds must not block the other drives.
-  size_t connection_bytes = 0;
-  size_t shard_bytes = 0;
-  for (size_t index = 0; index < admitted_bytes_.size(); ++index) {
-    if (!server_.drives_[index]->is_healthy()) continue;
-    connection_bytes += admitted_bytes_[index];
-    shard_bytes += server_.admitted_bytes_[index];
-  }
-  return is_within_limits(connection_bytes, shard_bytes);
+  return is_within_limits(server_.sum_healthy_drive_bytes(admitted_memory_),
+                          server_.sum_healthy_drive_bytes(shard_memory));
 }
 
 void DataConnection::resume_if_possible() {
@@ -161,7 +153,7 @@ void DataConnection::send_reply(const RequestHeader& request, Replica* replica, 
 
 void DataConnection::send_error(const RequestHeader& request, Replica* replica, const Status& error) {
   const ErrorCode code = error.get_code();
-  ++server_.refusal_counts_[code];
+  server_.count_refusal(code);
   spdlog::debug("refused opcode {} of {} in group {} epoch {}: {}", to_integer(request.opcode),
                 peer_.principal, to_integer(request.range.segment.group_id), to_integer(request.epoch),
                 error);

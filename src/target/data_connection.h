@@ -16,14 +16,15 @@ namespace twinblock {
 
 class DataConnection final : private StreamHandler {
  public:
-  DataConnection(DataServer& server, uint64_t connection_id, std::unique_ptr<Stream> stream);
+  DataConnection(ShardContext& shard, DataServer& server, uint64_t connection_id,
+                 std::unique_ptr<Stream> stream);
   ~DataConnection() override { is_paused_ = false; }
 
   const DataPeer& get_peer() const { return peer_; }
   // Requests that the store has started still finish, without a reply.
   void close();
   void resume_if_possible();
-  void set_drive_count(size_t drive_count) { admitted_bytes_.resize(drive_count); }
+  void set_drive_count(size_t drive_count) { admitted_memory_.set_drive_count(drive_count); }
   // T8. Called periodically. Sends the notice if requests wait now and did at the last call, and returns
   // whether it did.
   bool send_busy_notice();
@@ -79,15 +80,14 @@ class DataConnection final : private StreamHandler {
   DataServer& server_;
   ShardContext& shard_;
   std::unique_ptr<Stream> stream_;
-  ConnectionBudget::Account reply_account_{server_.reply_budget_, make_budget_callbacks()};
+  ConnectionBudget::Account reply_account_{server_.get_reply_budget(), make_budget_callbacks()};
   bool is_paused_ = false;
   bool was_delayed_ = false;  // At the last send_busy_notice().
   uint8_t reply_protocol_version_ = kOldestDataProtocolVersion;
-  size_t total_admitted_bytes_ = 0;
   TimePoint execution_time_;  // When the request that is being executed arrived, or left the queue.
   DataPeer peer_;
-  size_t deferred_lock_count_ = 0;                             // See RetriedWrites.
-  boost::container::small_vector<size_t, 10> admitted_bytes_;  // By drive.
+  size_t deferred_lock_count_ = 0;  // See RetriedWrites.
+  AdmittedMemory admitted_memory_;
   TaskScope tasks_;
   TaskScope lock_tasks_;  // Cancelled when the connection closes: nobody would release such a lock.
   TaskScope queued_tasks_{shard_.environment};  // Cancelled too.

@@ -70,7 +70,7 @@ void DataConnection::handle_request(DataRequest& request) {
 }
 
 FairQueue& DataConnection::get_queue(const Replica& replica) const {
-  return server_.queues_[replica.get_drive().get_index()];
+  return server_.get_queue(replica.get_drive().get_index());
 }
 
 // To the protocol, the wait is a delay in the network: nothing is checked or recorded before it.

@@ -20,6 +20,7 @@ constexpr Duration kOverloadReportTime = 3s;
 DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<TargetDrive>>& drives)
     : shard_(shard),
       drives_(drives),
+      admitted_memory_(drives.size()),
       closed_request_times_(kClosedConnectionCount),
       connection_cleanup_([this] { destroy_finished_connections(); }) {
   add_drives();
@@ -28,7 +29,7 @@ DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<Ta
 DataServer::~DataServer() = default;
 
 void DataServer::add_drives() {
-  admitted_bytes_.resize(drives_.size());
+  admitted_memory_.set_drive_count(drives_.size());
   while (queues_.size() < drives_.size()) queues_.emplace_back(shard_.environment);
   for (const auto& [connection_id, connection] : connections_) connection->set_drive_count(drives_.size());
 }
@@ -44,11 +45,20 @@ void DataServer::accept(std::unique_ptr<Stream> stream) {
   const PeerIdentity& peer = stream->get_peer();
   if (peer.role == Role::kAnonymous || revoked_serials_.contains(peer.certificate_serial)) {
     spdlog::debug("refused a data connection from {}", format_principal(peer));
-    ++refusal_counts_[ErrorCode::kPermissionDenied];
+    count_refusal(ErrorCode::kPermissionDenied);
     return;
   }
   const uint64_t connection_id = ++last_connection_id_;
-  connections_[connection_id] = std::make_unique<DataConnection>(*this, connection_id, std::move(stream));
+  connections_[connection_id] =
+      std::make_unique<DataConnection>(shard_, *this, connection_id, std::move(stream));
+}
+
+size_t DataServer::sum_healthy_drive_bytes(const AdmittedMemory& memory) const {
+  size_t size_bytes = 0;
+  for (const auto& drive : drives_) {
+    if (drive->is_healthy()) size_bytes += memory.get_drive_bytes(drive->get_index());
+  }
+  return size_bytes;
 }
 
 void DataServer::remove_connection(uint64_t connection_id) {
@@ -104,7 +114,7 @@ void DataServer::collect_metrics(MetricsSink& sink, const MetricsSink::Labels& l
   sink.add_gauge("twinblock_target_connections", "Open data connections.", labels,
                  static_cast<double>(connections_.size()));
   sink.add_gauge("twinblock_target_admitted_bytes", "Memory charged to unfinished requests.", labels,
-                 static_cast<double>(total_admitted_bytes_));
+                 static_cast<double>(admitted_memory_.get_total_bytes()));
   MetricsSink::Labels reason_labels = labels;
   for (const auto& [code, count] : refusal_counts_) {
     reason_labels["reason"] = get_error_name(code);

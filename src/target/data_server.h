@@ -11,6 +11,7 @@
 
 #include "io/connection_budget.h"
 #include "protocol/topology.pb.h"
+#include "target/admitted_memory.h"
 #include "target/fair_queue.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
@@ -36,21 +37,26 @@ class DataServer {
   std::optional<TimePoint> find_last_request_time(uint64_t connection_id) const;
   void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const;
 
- private:
-  friend class DataConnection;
-
-  void accept(std::unique_ptr<Stream> stream);
+  // For the connections.
+  size_t get_drive_count() const { return drives_.size(); }
+  AdmittedMemory& get_admitted_memory() { return admitted_memory_; }
+  size_t sum_healthy_drive_bytes(const AdmittedMemory& memory) const;
+  FairQueue& get_queue(size_t drive_index) { return queues_[drive_index]; }
+  ConnectionBudget& get_reply_budget() { return reply_budget_; }
+  void count_refusal(ErrorCode code) { ++refusal_counts_[code]; }
+  void schedule_busy_notices();
   // Destroys the connection later, so its own tasks may call this.
   void remove_connection(uint64_t connection_id);
+
+ private:
+  void accept(std::unique_ptr<Stream> stream);
   void destroy_finished_connections();
-  void schedule_busy_notices();
   void send_busy_notices();
 
   ShardContext& shard_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   std::set<uint64_t> revoked_serials_;
-  std::vector<size_t> admitted_bytes_;  // By drive.
-  size_t total_admitted_bytes_ = 0;
+  AdmittedMemory admitted_memory_;
   std::deque<FairQueue> queues_;  // By drive.
   Callback notice_callback_{[this] { send_busy_notices(); }};
   Timer notice_timer_{notice_callback_};
