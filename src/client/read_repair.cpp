@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "client/replica_fan_out.h"
+#include "client/rule_violations.h"
 
 namespace twinblock {
 namespace {
@@ -98,10 +99,8 @@ Task<Status> write_batch(const EpochContext& context, BlockRange range, const Re
                  Opcode::kRepairWrite);
     const Status status = co_await fan_out;
     if (status.get_code() == ErrorCode::kStaleEpoch && !is_rule_enabled(ProtocolRule::kC3)) {
-      const EpochContext next_epoch(context.io, context.group);
-      RepairBatch resent{batch.written_runs, batch.settled_runs, Buffer(ByteSpan(batch.data)),
-                         next_epoch.members.all};
-      co_return co_await write_batch(next_epoch, range, resent);
+      co_return co_await rule_violations::resend_stale_repair(context, range, to_span(batch.written_runs),
+                                                              batch.data, to_span(batch.settled_runs));
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
   }
