@@ -30,7 +30,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   }
 
   void send(ReplicaMask mask, Opcode opcode, ReadMode read_mode = ReadMode::kData);
-  // Sends an author's write to all replicas.
+  // Sends a client's write to all replicas.
   void send_write(Opcode opcode);
   // Sends only probes, so the fan-out ends with kStaleEpoch or another error.
   void wait_for_next_epoch();

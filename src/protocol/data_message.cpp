@@ -87,7 +87,7 @@ void send_data_message(Stream& stream, Header& header, RunSpan runs, ByteSpan da
 }
 
 Status validate_write(const DataRequest& request) {
-  // Only a repair may carry a state that exists on another replica but that no author creates.
+  // Only a repair may carry a state that exists on another replica but that no writer creates.
   const bool is_repair = request.header.opcode == Opcode::kRepairWrite;
   const uint32_t allowed_flags = kRunZero | kRunUnsettled | (is_repair ? kRunLost : 0);
   if (request.runs.empty()) return {ErrorCode::kInvalidArgument, "write has no runs"};

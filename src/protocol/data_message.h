@@ -30,9 +30,9 @@ enum class Opcode : uint8_t {
   kToken,
   // Returns the runs of `range` in `read_mode`.
   kRead,
-  // An author's unlocked write or discard. Carries `grant_count`, and may get kRetry (T6).
+  // A client's unlocked write or discard. Carries `grant_count`, and may get kRetry (T6).
   kWrite,
-  // An author's write under `lock_id`. Gets kLockNotHeld unless that lock is held (L3). The lock stays held.
+  // A client's write under `lock_id`. Gets kLockNotHeld unless that lock is held (L3). The lock stays held.
   kLockedWrite,
   // Writes runs that exist on another replica. Exempt from T6 and L3, and may use the reserve of a full
   // drive.

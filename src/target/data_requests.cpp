@@ -261,7 +261,7 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
   send_reply(header, &replica, reply, to_span(content.runs), content.data);
   if (is_paced) {
     const size_t reply_bytes = content.data.size() + content.runs.size() * sizeof(BlockRun);
-    drive.get_budget().throttle.charge(static_cast<int64_t>(reply_bytes - max_reply_bytes));
+    drive.get_budget().throttle.consume_budget(static_cast<int64_t>(reply_bytes - max_reply_bytes));
   } else if (header.read_mode == ReadMode::kData && header.attachment_id != AttachmentId{}) {
     const Duration latency = shard_.environment.get_time() - start_time;
     if (slot) slot->record_latency(latency, drive.get_mean_commit_latency());

@@ -38,7 +38,7 @@ class RangeLockTable {
   // L7: whether the attachment has held the lock since before it used `token`.
   bool is_lock_held(const BlockRange& range, AttachmentId attachment_id, Token token) const;
 
-  // L8: a range-locked write has reached this replica, from its author, by repair or by copy.
+  // L8: a range-locked write has reached this replica, from its writer, by repair or by copy.
   void record_version(AttachmentId attachment_id, Token token);
   bool has_received_version(AttachmentId attachment_id, Token token) const;
   // Whether this replica has recorded all versions since before `token` was used.

@@ -62,7 +62,7 @@ class Replica : public AutoUnlinkHook {
   Epoch get_installed_epoch() const { return installed_epoch_; }
   const pb::GroupRecord& get_active_record() const { return active_record_; }
   bool admits_clients() const { return service_state_ >= ServiceState::kServingReads; }
-  bool admits_authors() const { return service_state_ == ServiceState::kServingWrites; }
+  bool admits_client_writes() const { return service_state_ == ServiceState::kServingWrites; }
   // Precondition of these two: is_serving().
   bool is_lock_owner() const {
     TWINBLOCK_CHECK(is_serving());

@@ -11,7 +11,7 @@ enum class ServiceState : uint8_t {
   kFormer,         // The drive stores the replica.
   kInstalled,      // The installed epoch names this incarnation, and is the newest that the replica knows.
   kServingAgents,  // That epoch is active. A merge or salvage admits only recovery agents.
-  kServingReads,   // An epoch with one replica admits clients, but no author's write.
+  kServingReads,   // An epoch with one replica admits clients, but no client's write.
   kServingWrites,
 };
 

@@ -125,8 +125,8 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
   }
   attachment->connection_id = peer.connection_id;
   TWINBLOCK_RETURN_IF_ERROR(check_access(header, *attachment));
-  const bool is_author_write = header.opcode == Opcode::kWrite || header.opcode == Opcode::kLockedWrite;
-  if (!replica.admits_clients() || (is_author_write && !replica.admits_authors()))
+  const bool is_client_write = header.opcode == Opcode::kWrite || header.opcode == Opcode::kLockedWrite;
+  if (!replica.admits_clients() || (is_client_write && !replica.admits_client_writes()))
     return ErrorCode::kNotReady;
   return check_range(header, shard.volumes);
 }

@@ -168,12 +168,12 @@ void FaultInjector::corrupt_half_written_block() {
   Disk& disk = choose_disk(first_target);
   const std::shared_ptr<Disk> snapshot = disk.clone();
   if (!provoke_trigger(Trigger::kWrite)) return;
-  ClientMachine& author = *focused_client_;
+  ClientMachine& writer = *focused_client_;
   for (const TargetNode& target : cluster_.targets) {
-    if (&target != &first_target) block_links({&author.get_process()}, {&target.get_process()}, true, 200ms);
+    if (&target != &first_target) block_links({&writer.get_process()}, {&target.get_process()}, true, 200ms);
   }
   context_.simulation.run_for(context_.scenario.get_request_time());
-  stop_node(author, true);
+  stop_node(writer, true);
   corrupt_pages(disk, list_changed_pages(disk, *snapshot), draw_corruption());
 }
 

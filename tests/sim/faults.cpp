@@ -230,11 +230,11 @@ bool FaultInjector::provoke_trigger(Trigger trigger) {
   return true;
 }
 
-// Holds up the repair of a half-written block while the replicas that have it fail and its author is fenced.
+// Holds up the repair of a half-written block while the replicas that have it fail and its writer is fenced.
 void FaultInjector::interrupt_repair() {
   if (!provoke_trigger(Trigger::kWrite)) return;
-  ClientMachine& author = *focused_client_;
-  block_links({&author.get_process()}, {&focused_target_->get_process()}, true);
+  ClientMachine& writer = *focused_client_;
+  block_links({&writer.get_process()}, {&focused_target_->get_process()}, true);
   run_for(context_.scenario.get_request_time());
   if (!provoke_trigger(Trigger::kRepair)) return;
   const Duration duration = 2s + draw_fault_duration() / 4;
@@ -244,11 +244,11 @@ void FaultInjector::interrupt_repair() {
     if (target != focused_target_ && draw_boolean(random_, 0.6)) stop_node(*target, false);
   }
   for (const VolumeScenario& volume : context_.scenario.volumes)
-    admin_tasks_.spawn(fence_node(volume, author.get_name()));
+    admin_tasks_.spawn(fence_node(volume, writer.get_name()));
   if (draw_boolean(random_)) run_for(duration);
 }
 
-// Leaves a write on some replicas only, then removes its author, a replica, or both.
+// Leaves a write on some replicas only, then removes its writer, a replica, or both.
 void FaultInjector::interrupt_write() {
   if (!provoke_trigger(Trigger::kWrite)) return;
   ClientMachine& client = *focused_client_;

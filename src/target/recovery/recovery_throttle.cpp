@@ -48,7 +48,7 @@ Task<> RecoveryThrottle::acquire(int64_t cost_bytes, uint32_t priority) {
   co_await request.grant.wait();
 }
 
-void RecoveryThrottle::charge(int64_t cost_bytes) {
+void RecoveryThrottle::consume_budget(int64_t cost_bytes) {
   next_grant_time_ +=
       Duration(static_cast<int64_t>(1e9 * static_cast<double>(cost_bytes) / bytes_per_second_));
 }
@@ -73,7 +73,7 @@ void RecoveryThrottle::grant_request() {
   if (!requests_.empty() && next_grant_time_ <= now) {
     Request& request = requests_.front();
     request.unlink();
-    charge(request.cost_bytes);
+    consume_budget(request.cost_bytes);
     request.grant.notify_one();
   }
   was_limiting_ |= next_grant_time_ > now;

@@ -37,7 +37,7 @@ class RecoveryThrottle final : private Runnable {
   // Waits for the budget. Lower priorities go first.
   Task<> acquire(int64_t cost_bytes, uint32_t priority);
   // Corrects an estimated cost. `cost_bytes` may be negative.
-  void charge(int64_t cost_bytes);
+  void consume_budget(int64_t cost_bytes);
   double get_bytes_per_second() const { return bytes_per_second_; }
 
  private:

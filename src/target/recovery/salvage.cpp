@@ -16,7 +16,7 @@ namespace {
 
 // Each of these functions takes the state of one block on every replica of the salvage epoch.
 
-// A resent write can land on a blank replica although the others hold a higher version. Its author then
+// A resent write can land on a blank replica although the others hold a higher version. Its writer then
 // repairs the block before it settles the write. A version with a token from `since_epoch` or later is above
 // all earlier ones.
 bool may_be_superseded(const BlockRun& run, uint32_t since_epoch) {
@@ -68,7 +68,7 @@ bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
 }
 
 // An unsettled version on a former replica may have been acknowledged, but the group may as well have dropped
-// it and fenced its author. The same holds for one from before a rejoin, because the replica may have crashed
+// it and fenced its writer. The same holds for one from before a rejoin, because the replica may have crashed
 // before it marked the block as suspect.
 bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
   const pb::SalvageSource& source = group.replicas(index).salvage_source();

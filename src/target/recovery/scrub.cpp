@@ -65,7 +65,7 @@ Task<> scrub_drive(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& th
         }
         size_bytes = content.data.size();
       }
-      throttle.charge(static_cast<int64_t>(size_bytes));
+      throttle.consume_budget(static_cast<int64_t>(size_bytes));
       agent.counters.scrubbed_bytes += size_bytes;
       unpaused_bytes += size_bytes;
       if (unpaused_bytes < kBytesPerPause && range.block_count > 0) continue;
