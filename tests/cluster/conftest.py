@@ -7,7 +7,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
-from harness.machine import create_work_directory  # noqa: E402
+from harness.machine import PROMISED_STALL_SECONDS, create_work_directory, skipped_stall_goals  # noqa: E402
 from harness.media import MEDIA, replace_drives  # noqa: E402
 from harness.network import enter_mount_namespace, enter_network_namespace  # noqa: E402
 
@@ -15,6 +15,20 @@ from harness.network import enter_mount_namespace, enter_network_namespace  # no
 def pytest_collection_modifyitems(items):
     """A slow test that starts last would leave the other workers idle."""
     items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_runtest_call():
+    """Runs after the test function, and only if that has passed."""
+    if skipped_stall_goals:
+        pytest.skip(
+            f"the stall goal of {min(skipped_stall_goals):g} s needs 16 cores and no sanitizer; "
+            f"the limit of {PROMISED_STALL_SECONDS} s and all other assertions passed"
+        )
+
+
+def pytest_runtest_teardown():
+    skipped_stall_goals.clear()
 
 
 def pytest_generate_tests(metafunc):

@@ -62,6 +62,8 @@ class Scenario:
     def record_timing(self, name, value, at_most=None, at_least=None):
         """A speed goal, which a small machine does not have to meet."""
         self.record(name, value, *((at_most, at_least) if IS_FAST_MACHINE else ()))
+        if not IS_FAST_MACHINE:
+            print(f"{name}: goal SKIPPED on this machine", file=sys.stderr)
 
     def start_driver(self, command, *arguments, source_host=None):
         return self.cluster.spawn(
@@ -90,6 +92,8 @@ class Scenario:
             self.record(f"{phase}_{kind}_errors", sum(entry["errors"] for entry in statistics), at_most=0)
             longest_stall = max(entry["stall_seconds"] for entry in statistics)
             self.record(f"{phase}_{kind}_stall_seconds", longest_stall, at_most=get_stall_limit_seconds(goal))
+            if get_stall_limit_seconds(goal) > goal:
+                print(f"{phase}_{kind}_stall_seconds: goal of {goal:g} SKIPPED", file=sys.stderr)
         return reports
 
     def restore_cluster(self, phase):

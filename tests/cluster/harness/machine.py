@@ -19,6 +19,9 @@ IS_SANITIZED = BINARY_DIRECTORY.parent.name in ("asan", "tsan")
 IS_FAST_MACHINE = CORE_COUNT >= 16 and not IS_SANITIZED
 PROMISED_STALL_SECONDS = 10
 
+# The stall goals, in seconds, that get_stall_limit_seconds() has relaxed during the current test.
+skipped_stall_goals: set[float] = set()
+
 
 def scale_load(full_load, minimum=1):
     """Returns full_load on a fast machine, and proportionally less on a small or sanitized one."""
@@ -26,6 +29,8 @@ def scale_load(full_load, minimum=1):
 
 
 def get_stall_limit_seconds(goal_seconds):
+    if not IS_FAST_MACHINE and goal_seconds < PROMISED_STALL_SECONDS:
+        skipped_stall_goals.add(goal_seconds)
     return goal_seconds if IS_FAST_MACHINE else PROMISED_STALL_SECONDS
 
 
