@@ -52,12 +52,12 @@ def test_acknowledged_writes_survive_kill_of_every_process(cluster, mode):
 def test_clients_continue_after_cold_start(cluster):
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("writer", nodes=3)
-    time.sleep(1)
+    recorder.wait_for_writes()
     cluster.kill(*cluster.list_process_ids())
     time.sleep(1)
     cluster.start()
     cluster.wait_until_healthy()
-    time.sleep(1)
+    recorder.wait_for_writes()
     summary = recorder.stop()
     # L4 reports an error if every replica lost the lock and another node has written since.
     assert summary["fenced_attachments"] == 0 and summary["error_count"] <= 6, summary

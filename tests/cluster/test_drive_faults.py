@@ -280,7 +280,7 @@ def test_restart_with_changed_drives(start_cluster, change_drives):
     change_drives(cluster)
     cluster.start()
     cluster.wait_until_healthy()
-    time.sleep(0.5)
+    recorder.wait_for_writes()
     recorder.stop_without_errors()
     check_cluster(cluster, history)
 

@@ -51,7 +51,7 @@ def start_load(cluster):
     )
     assert cluster.get_target_status(FAULT_TARGET)["drives"][0]["replica_count"] > 0
     recorder = history.start_recorder("writer", nodes=3, queue_depth=4)
-    time.sleep(1)
+    recorder.wait_for_writes()
     return history, recorder
 
 

@@ -218,7 +218,7 @@ def test_metadata_is_rebuilt_from_the_drives(start_cluster, work_directory, loss
 
 def test_metadata_is_rebuilt_after_every_process_has_stopped(cluster):
     history, recorder = start_load(cluster)
-    time.sleep(1)
+    recorder.wait_for_writes()
     recorder.process.kill()
     cluster.kill(*cluster.list_process_ids())
     for path in (cluster.directory / "manager-1").glob("metadata.db*"):

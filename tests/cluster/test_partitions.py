@@ -28,7 +28,7 @@ def test_minority_of_one_client_and_one_target_makes_no_progress(cluster):
     minority = history.start_recorder(
         "minority", queue_depth=8, sector_write_weight=0, compare_and_write_weight=0
     )
-    time.sleep(1)
+    minority.wait_for_writes()
     fault_target = cluster.get_replica_targets("data")[0]
     others = [cluster.get_host(process) for process in cluster.list_process_ids() if process != fault_target]
     cluster.network.cut([minority.host, cluster.get_host(fault_target)], [*others, majority.host])
@@ -45,7 +45,7 @@ def test_one_client_cut_from_one_target_evicts_nothing(cluster, one_way):
     history = History(cluster, cluster.create_volume("data"))
     healthy = history.start_recorder("healthy", nodes=2)
     impaired = history.start_recorder("impaired", queue_depth=8)
-    time.sleep(1)
+    impaired.wait_for_writes()
     epochs = get_epochs(cluster, "data")
     fault_target = cluster.get_replica_targets("data")[1]
     cluster.network.cut([cluster.get_host(fault_target)], [impaired.host], one_way=one_way)

@@ -108,7 +108,7 @@ def start_held_rebuild(start_cluster, held_bytes):
     fill_volume(cluster, "filled", FILL_BYTES)
     history = History(cluster, "recorded", block_count=4096)
     recorder = history.start_recorder("writer", nodes=4, **WRITE_MIX)
-    time.sleep(0.5)
+    recorder.wait_for_writes()
     hold_copy_after(cluster, "target-2", "target-3", held_bytes)
     cluster.kill("target-1")
     cluster.wait_until_removed("target-1", "filled")

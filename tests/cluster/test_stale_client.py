@@ -104,7 +104,7 @@ def test_stale_writes_do_not_reach_a_volume_that_reuses_the_name_and_space(clust
 def test_paused_exclusive_client_that_nobody_replaced_resumes(cluster):
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("owner", mode="exclusive", queue_depth=32)
-    time.sleep(0.5)
+    recorder.wait_for_writes()
     recorder.process.pause()
     cluster.kill(cluster.get_replica_targets("data")[0])
     time.sleep(OUTAGE_SECONDS)

@@ -21,7 +21,8 @@ class Load:
             self.shared.start_recorder("late", nodes=2),
             self.exclusive.start_recorder("owner", mode="exclusive", queue_depth=8),
         ]
-        time.sleep(1)
+        for recorder in self.recorders:
+            recorder.wait_for_writes()
 
     def stop_and_check(self, stall_goal_seconds):
         for recorder in self.recorders:
@@ -111,7 +112,7 @@ def test_wrong_survivor_serves_nothing(start_cluster):
     time.sleep(0.5)
     cluster.kill(first)
     cluster.wait_until_removed(first, "data")
-    time.sleep(1)
+    recorder.wait_for_writes()
     recorder.stop_without_errors(0.5)
     cluster.kill(second, spare)
     cluster.start(only=first)
@@ -126,7 +127,7 @@ def test_no_write_is_acknowledged_on_one_copy(start_cluster):
     cluster = start_cluster(targets=2)
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("before")
-    time.sleep(0.5)
+    recorder.wait_for_writes()
     recorder.stop_without_errors()
     cluster.kill("target-1")
     cluster.wait_until_removed("target-1", "data")

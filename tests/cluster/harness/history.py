@@ -1,16 +1,45 @@
 """Recorded client load, and the checks that follow every fault."""
 
 import json
+import struct
 
 from harness.cluster import format_flags
 from harness.machine import get_stall_limit_seconds, scale_load, wait_until
 
 
+# The record type, operation kind and outcome of a record; see src/tools/history/history_file.cpp.
+RECORD_FORMAT = struct.Struct("<Q112xBB6x")
+UNUSED_RECORD, OPERATION_RECORD = 0, 2
+READ_KIND = 0
+OK_OUTCOME = 1
+
+
 class Recorder:
     """A running `twinblock history record`."""
 
-    def __init__(self, process, node, host):
-        self.process, self.node, self.host = process, node, host
+    def __init__(self, process, node, host, path):
+        self.process, self.node, self.host, self.path = process, node, host, path
+
+    def read_records(self):
+        records = RECORD_FORMAT.iter_unpack(self.path.read_bytes())
+        return [record for record in records if record[0] != UNUSED_RECORD]
+
+    def wait_for_writes(self):
+        """Waits until enough block writes that started after this call are acknowledged."""
+        first_index, expected_count = len(self.read_records()), scale_load(2000, minimum=100)
+
+        def count_writes():
+            self.process.assert_running()
+            return sum(
+                record_type == OPERATION_RECORD and kind != READ_KIND and outcome == OK_OUTCOME
+                for record_type, kind, outcome in self.read_records()[first_index:]
+            )
+
+        wait_until(
+            lambda: count_writes() >= expected_count,
+            f"{expected_count} writes of {self.node}",
+            interval_seconds=0.2,
+        )
 
     def wait_until_fenced(self):
         def has_logged_fence():
@@ -64,7 +93,7 @@ class History:
             node, [self.cluster.binary_path, "history", "record", *self.volume_names, *flags], host
         )
         wait_until(lambda: process.assert_running() or ready_path.exists(), f"the attachments of {node}")
-        return Recorder(process, node, host)
+        return Recorder(process, node, host, path)
 
     def fence(self, node):
         for volume_name in self.volume_names:
