@@ -22,7 +22,7 @@ double to_fraction(const Drive& drive, uint64_t size_bytes) {
 }
 
 bool is_copy_permitted(const Group& group, const ReplicaAssignment& assignment) {
-  return assignment.progress.copy_permitted == group.get_active().epoch();
+  return assignment.progress.copy_permitted == group.get_active_epoch();
 }
 
 bool is_copy_due(const ReplicaAssignment& assignment) {

@@ -98,8 +98,8 @@ bool is_steady(const Group& group) {
 
 // A replica reports damage until it receives an activation that resynchronizes it.
 bool is_resynchronization_in_flight(const Group& group, const ReplicaAssignment& assignment) {
-  return assignment.progress.activation_sent == group.get_active().epoch() &&
-         assignment.progress.activation_confirmed != group.get_active().epoch() &&
+  return assignment.progress.activation_sent == group.get_active_epoch() &&
+         assignment.progress.activation_confirmed != group.get_active_epoch() &&
          (assignment.replica->join_epoch() == group.get_active().epoch() ||
           group.count_running_copies() <= 1);
 }
@@ -190,9 +190,9 @@ void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
 }
 
 void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
-  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, uint32_t AssignmentProgress::* field) {
+  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, Epoch AssignmentProgress::* field) {
     visit_assignments(shard, entry.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
-      assignment.progress.*field = std::max(assignment.progress.*field, entry.epoch());
+      assignment.progress.*field = std::max(assignment.progress.*field, Epoch{entry.epoch()});
       assignment.drive->last_confirmation_time = state_.get_time();
       state_.wake_group(group);
     });
@@ -306,7 +306,7 @@ void GroupReconciler::reconcile(Group& group) {
 void GroupReconciler::check_confirmation_timeouts(Group& group) {
   for (ReplicaAssignment& assignment : group.assignments) {
     const AssignmentProgress& progress = assignment.progress;
-    const bool is_awaited = group.pending ? progress.install_sent == group.pending->epoch() &&
+    const bool is_awaited = group.pending ? progress.install_sent == Epoch{group.pending->epoch()} &&
                                                 progress.install_confirmed != progress.install_sent
                                           : !group.needs_epoch() && assignment.is_running() &&
                                                 progress.activation_confirmed != progress.activation_sent;
@@ -408,7 +408,7 @@ void GroupReconciler::propose_epoch(Group& group, pb::GroupRecord record) {
 }
 
 bool GroupReconciler::install_pending_epoch(Group& group) {
-  const uint32_t epoch = group.pending->epoch();
+  const Epoch epoch{group.pending->epoch()};
   bool is_confirmed = true;
   for (const pb::Replica& replica : group.pending->replicas()) {
     ReplicaAssignment& assignment = *group.find_assignment(replica.drive_uuid());
@@ -460,7 +460,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
 }
 
 void GroupReconciler::publish_active_epoch(Group& group) {
-  const uint32_t epoch = group.get_active().epoch();
+  const Epoch epoch = group.get_active_epoch();
   for (ReplicaAssignment& assignment : group.assignments) {
     Shard* shard = assignment.drive->shard;
     if (shard == nullptr || (assignment.replica != nullptr && !assignment.is_running())) continue;
@@ -515,8 +515,8 @@ void GroupReconciler::permit_copies(Group& group) {
         continue;
       }
     }
-    if (std::exchange(assignment->progress.copy_permitted, group.get_active().epoch()) ==
-        group.get_active().epoch())
+    if (std::exchange(assignment->progress.copy_permitted, group.get_active_epoch()) ==
+        group.get_active_epoch())
       continue;
     pb::CopyPermission& permission = *outbox_.get_update(*assignment->drive->shard).add_copy_permissions();
     permission.set_group_id(group.get_active().group_id());

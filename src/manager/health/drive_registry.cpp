@@ -294,7 +294,7 @@ void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& in
     const auto report = reports.find(id);
     if (report != reports.end() && report->second->is_serving()) {
       assignment.progress.activation_sent = assignment.progress.activation_confirmed =
-          report->second->installed_epoch();
+          Epoch{report->second->installed_epoch()};
     }
     state_.wake_group(*group);
     if (!is_rule_enabled(ProtocolRule::kE4Rollback)) continue;

@@ -85,7 +85,7 @@ bool Group::is_serving() const {
     return false;
   return std::ranges::all_of(assignments, [&](const ReplicaAssignment& assignment) {
     return assignment.replica == nullptr ||
-           (assignment.is_running() && assignment.progress.activation_confirmed == get_active().epoch());
+           (assignment.is_running() && assignment.progress.activation_confirmed == get_active_epoch());
   });
 }
 

@@ -15,13 +15,13 @@ namespace twinblock::manager {
 
 struct Volume;
 
-// What one shard session has been told about an assignment, and has confirmed. The numbers are epochs.
+// What one shard session has been told about an assignment, and has confirmed.
 struct AssignmentProgress {
-  uint32_t install_sent = 0;
-  uint32_t install_confirmed = 0;
-  uint32_t activation_sent = 0;
-  uint32_t activation_confirmed = 0;
-  uint32_t copy_permitted = 0;
+  Epoch install_sent{};
+  Epoch install_confirmed{};
+  Epoch activation_sent{};
+  Epoch activation_confirmed{};
+  Epoch copy_permitted{};
   bool has_volume_states = false;
   TimePoint request_time;  // Of the last install or activation.
 };
@@ -116,6 +116,7 @@ struct Group {
   GroupId get_id() const { return GroupId{get_active().group_id()}; }
   int get_copy_count() const { return static_cast<int>(get_active().copy_count()); }
   bool has_data() const { return !volumes.empty() && (get_active().epoch() != 0 || stored->is_missing); }
+  Epoch get_active_epoch() const { return Epoch{get_active().epoch()}; }
   bool needs_epoch() const { return is_epoch_requested || stored->last_epoch != get_active().epoch(); }
   bool is_blocked_by_dispute() const { return is_epoch_disputed && !is_salvage_requested; }
   bool is_waiting_for_cold_start() const { return replica_wait && replica_wait->is_cold_start; }

@@ -20,7 +20,7 @@ enum class FenceKind : uint8_t {
 
 // The progress of one fence (F1) in one group.
 struct GroupFence {
-  uint32_t epoch = 0;
+  Epoch epoch{};
   boost::container::flat_map<uint64_t, SessionId> repairs;  // Outstanding, by repair id.
   bool is_out_of_space = false;
   bool is_complete = false;

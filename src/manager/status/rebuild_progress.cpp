@@ -18,7 +18,7 @@ double get_copy_bytes(const Group& group) {
 }
 
 bool is_permitted(const Group& group, const ReplicaAssignment& assignment) {
-  return assignment.progress.copy_permitted == group.get_active().epoch();
+  return assignment.progress.copy_permitted == group.get_active_epoch();
 }
 
 // Prefers one that may copy.

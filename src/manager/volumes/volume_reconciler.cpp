@@ -30,7 +30,7 @@ void VolumeReconciler::handle_update_result(const Shard& shard, const pb::Target
     const auto [volume, group_index] = entry->second;
     GroupFence& fence = volume->group_fences[group_index];
     if (fence.repairs.at(repair.repair_id()) != shard.id) continue;
-    if (!repair.is_complete() || fence.epoch != volume->groups[group_index]->get_active().epoch()) {
+    if (!repair.is_complete() || fence.epoch != volume->groups[group_index]->get_active_epoch()) {
       mark_coverage("manager_fence_repair_restarted");
       reset_group_fence(fence);
       retried_volumes_.insert(volume->get_id());
@@ -144,17 +144,18 @@ void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_
   const Group& group = *volume.groups[group_index];
   if (fence.is_complete) return;
   const auto is_session_lost = [&](const auto& repair) { return !state_.shards.contains(repair.second); };
-  if (fence.epoch != group.get_active().epoch() || std::ranges::any_of(fence.repairs, is_session_lost)) {
+  if (fence.epoch != group.get_active_epoch() || std::ranges::any_of(fence.repairs, is_session_lost)) {
     reset_group_fence(fence);
   }
-  if (fence.epoch != 0 || !group.is_serving() || confirmed_version < volume.running_fence_version) return;
-  fence.epoch = group.get_active().epoch();
+  if (fence.epoch != Epoch{} || !group.is_serving() || confirmed_version < volume.running_fence_version)
+    return;
+  fence.epoch = group.get_active_epoch();
   for (const ReplicaAssignment& assignment : group.assignments) {
     if (assignment.replica == nullptr) continue;
     pb::RepairRequest& request = *outbox_.get_update(*assignment.drive->shard).add_repairs();
     request.set_repair_id(++last_repair_id_);
     request.set_group_id(group.get_active().group_id());
-    request.set_epoch(fence.epoch);
+    request.set_epoch(to_integer(fence.epoch));
     request.set_volume_id(to_integer(volume.get_id()));
     fence.repairs[last_repair_id_] = assignment.drive->shard->id;
     repairs_[last_repair_id_] = {&volume, group_index};
