@@ -224,8 +224,9 @@ Status apply_drive_list(AdminSession& session, const DriveOptions& options) {
   const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
   if (!target.is_ok()) return target.get_status();
   // Release 1.0.0 reports no version.
-  if (!options.shell_command.empty() || target->version().empty() || target->state() == "down" ||
-      target->state() == "stopped")
+  if (!options.shell_command.empty() || target->version().empty() ||
+      parse_target_state(target->state()) == TargetState::kDown ||
+      parse_target_state(target->state()) == TargetState::kStopped)
     return restart_target(session, options);
   return reload_target(session, *target, options.reload_command);
 }
@@ -243,8 +244,9 @@ Status wait_for_drive(AdminSession& session, const DriveOptions& options, const 
 
 Status wait_for_release(AdminSession& session, const DriveOptions& options, const std::string& drive_uuid) {
   return wait_for_drive(
-      session, options, "has not released drive " + drive_uuid,
-      [&](const pb::DriveStatus& drive) { return drive.uuid() == drive_uuid && drive.state() == "down"; });
+      session, options, "has not released drive " + drive_uuid, [&](const pb::DriveStatus& drive) {
+        return drive.uuid() == drive_uuid && parse_drive_state(drive.state()) == DriveState::kDown;
+      });
 }
 
 // The manager forgets only a drive that its target no longer has open. Reads the configuration and the status
@@ -324,8 +326,9 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   step.drive = old_drive->drive.uuid();
   TWINBLOCK_RETURN_IF_ERROR(apply_drive_list(**session, step));
   const auto is_new_drive = [&](const pb::DriveStatus& drive) {
-    return is_same_drive(drive.path(), new_path) && drive.uuid() != step.drive && drive.state() != "down" &&
-           drive.state() != "failed";
+    return is_same_drive(drive.path(), new_path) && drive.uuid() != step.drive &&
+           parse_drive_state(drive.state()) != DriveState::kDown &&
+           parse_drive_state(drive.state()) != DriveState::kFailed;
   };
   TWINBLOCK_RETURN_IF_ERROR(wait_for_drive(**session, step, "has not opened " + new_path, is_new_drive));
   TWINBLOCK_RETURN_IF_ERROR(drain_replicas(**session, step));
