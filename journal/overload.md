@@ -39,7 +39,8 @@ writes also timed out after a target was killed. The next section restores that 
 
 On real processes with 400 nodes, nobody is fenced or removed and a target peaks at about 260 MiB. Light writes take up to 4.6 s
 during the first 11 s, while the initial burst drains, and mostly under 1 s afterwards. Letting each connection keep 64 KiB above the
-shard's limit was expected to cure that, and did not. The cause is not traced.
+shard's limit was expected to cure that, and did not. The cause is not traced. Another guess was that 200 volumes use their credit
+of 512 KiB at once. Limiting the total credit to 16 MiB gave 2.3 and 6.2 s, against 5.4 s without it, so it was dropped.
 
 ## Drives of 2 MiB/s
 

@@ -36,13 +36,19 @@ failed 6 reads and the new code none (one run each).
 ## A returned original that stayed degraded
 
 One of three restarts of a target with a full drive left a group degraded. The first guess was blocks first written during the
-absence, but the load only overwrites. A rejoin marks the unsettled blocks suspect, which gives up their space. Repairs of the last
+absence, but that run only overwrote. A rejoin marks the unsettled blocks suspect, which gives up their space. Repairs of the last
 writes before "no space" can leave a drive above its capacity, and the copy was then refused the space for the same blocks. A copy over
-suspect blocks now counts as a repair (`StoreSpace.CopyRestoresSuspectBlocksFromTheReserve`). Six of six restarts then healed.
+suspect blocks now counts as a repair (`StoreSpace.CopyRestoresSuspectBlocksFromTheReserve`). Eight of ten restarts then healed.
+
+In the other two, the load also wrote new blocks during the absence. Release 1.0.0 probably refuses more of these, because its copies
+fill the survivors at once. One of the two runs also failed 288 reads. The likely cause: a node asked the original before a full
+replacement, and the repairs of the half-accepted overwrites used up the replacement's reserve. Replacements are now asked first, and a
+returned original may use half of the reserve. Seven of seven restarts without new blocks then healed, and three of four with a load
+that was widened to write many. No read failed. These runs are too few to show the gain of either change by itself.
 
 Overwrites still fail while the target is away, in release 1.0.0 too (1,692 in one run), and no system that acknowledges only two
 copies can avoid that. With four drives at 96%, the survivors have 23 MiB free, and the load overwrites about 120 MiB of blocks that
-have one copy left. The requirement is that such writes fail, reads continue, and freed space restores the service. All three held.
+have one copy left. The requirement is that such writes fail, reads continue, and freed space restores the service.
 
 ## Tests that were changed after they failed
 
@@ -53,5 +59,5 @@ have one copy left. The requirement is that such writes fail, reads continue, an
 
 ## Known weakness
 
-An original that returns to a 100% full drive cannot store the blocks that were first written during its absence. Its group
-stays degraded, and listed as blocked, until space is freed.
+An original that returns to a 100% full drive has 0.4% of the drive for the blocks that were first written during its absence.
+Beyond that its groups stay degraded, and listed as blocked, until space is freed.

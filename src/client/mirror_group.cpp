@@ -28,7 +28,11 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
                                      .incarnation = replica.incarnation(),
                                      .join_epoch = Epoch{replica.join_epoch()}}});
     membership_.all |= to_mask(index);
-    if (is_in_sync(replica)) membership_.in_sync |= to_mask(index);
+    if (is_in_sync(replica)) {
+      membership_.in_sync |= to_mask(index);
+    } else if (replica.complete_through_epoch() == 0) {
+      membership_.replacements |= to_mask(index);
+    }
   }
   membership_.is_serving = record.phase() == pb::GROUP_PHASE_SERVING && membership_.in_sync != 0;
   membership_.needs_exact_reads = !record.unrepaired_volume_ids().empty();

@@ -25,7 +25,8 @@ struct Membership {
   Epoch epoch{};
   ReplicaMask all = 0;
   ReplicaMask in_sync = 0;
-  bool is_serving = false;  // Admits attachments.
+  ReplicaMask replacements = 0;  // Syncing, and not known to have been complete before.
+  bool is_serving = false;       // Admits attachments.
   bool is_writable = false;
   bool needs_exact_reads = false;  // See GroupRecord.unrepaired_volume_ids.
 

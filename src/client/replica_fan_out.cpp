@@ -94,17 +94,18 @@ void ReplicaFanOut::send_write(Opcode opcode) {
 }
 
 // A write that only a full replica refuses would be repaired into that replica's reserve. So such a replica
-// is asked first, and the others only once it has accepted. Among several, a syncing one comes first, because
-// only there does an overwrite need space.
+// is asked first, and the others only once it has accepted. Among several, replacements come first, and then
+// the other syncing ones, because only there does an overwrite need space.
 void ReplicaFanOut::send_deferred_writes() {
   ReplicaMask mask = deferred_mask_;
   const TimePoint window_start = context_.io.get_clock().get_next_tick_time() - kNoSpaceWindow;
-  std::pair best_rank(false, window_start);
+  std::tuple best_rank(false, false, window_start);
   for (ReplicaMask rest = deferred_mask_; rest != 0; rest &= rest - 1) {
     const int index = std::countr_zero(rest);
     const TimePoint no_space_time = context_.group.get_replica(index).connection->get_no_space_time();
     if (no_space_time <= window_start) continue;
-    const std::pair rank(!has_replica(context_.members.in_sync, index), no_space_time);
+    const std::tuple rank(has_replica(context_.members.replacements, index),
+                          !has_replica(context_.members.in_sync, index), no_space_time);
     if (rank <= best_rank) continue;
     best_rank = rank;
     mask = to_mask(index);

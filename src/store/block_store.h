@@ -41,7 +41,12 @@ enum class WriteClass : uint8_t {
   kForeground,
   kRepair,      // May use the reserve of a full drive.
   kBackground,  // Copy traffic: a small share of each commit batch (R6).
+  kCatchUp,     // The copy traffic of a returned replica, which may use half of the reserve.
 };
+
+constexpr bool is_copy_traffic(WriteClass write_class) {
+  return write_class == WriteClass::kBackground || write_class == WriteClass::kCatchUp;
+}
 
 enum class WriteOutcome : uint8_t { kApplied, kSuperseded };
 

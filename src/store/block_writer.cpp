@@ -129,7 +129,7 @@ class BlockWriter::PlannedWrite {
   // other writes. So the copy that restores the block is a repair.
   bool has_capacity(std::span<const Piece> batch) const {
     uint64_t added_count = 0;
-    bool is_repair = write_class_ == WriteClass::kBackground;
+    bool is_repair = is_copy_traffic(write_class_);
     for (const Piece& piece : batch) {
       if (!piece.run.has_data() || piece.is_overwrite) continue;
       ++added_count;
@@ -180,8 +180,7 @@ class BlockWriter::PlannedWrite {
                                state_.drive.get_path());
         }
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_checkpoint());
-      } else if (write_class_ == WriteClass::kBackground && !has_awaited_commit &&
-                 writer_.is_background_share_used()) {
+      } else if (is_copy_traffic(write_class_) && !has_awaited_commit && writer_.is_background_share_used()) {
         retain_data();
         has_awaited_commit = true;
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.wait_for_background_share());
@@ -289,7 +288,7 @@ bool BlockWriter::try_append_without_lookup(const SegmentId& segment_id, RunSpan
   const auto needs_lookup = [&](const BlockRun& run) {
     return exceeds_discard_capacity(state_.budget, run, write_class);
   };
-  if (segment == nullptr || !std::ranges::all_of(runs, is_newest) || write_class == WriteClass::kBackground ||
+  if (segment == nullptr || !std::ranges::all_of(runs, is_newest) || is_copy_traffic(write_class) ||
       !state_.budget.has_capacity(data_block_count, write_class) || std::ranges::any_of(runs, needs_lookup) ||
       !space_.can_append(make_space_request(runs.size(), data_block_count))) {
     return false;

@@ -62,8 +62,10 @@ uint64_t SpaceBudget::get_used_block_count() const {
 }
 
 bool SpaceBudget::has_capacity(uint64_t added_block_count, WriteClass write_class) const {
-  return get_used_block_count() + added_block_count <=
-         capacity_block_count_ + (write_class == WriteClass::kRepair ? repair_block_count_ : 0);
+  uint64_t reserve_count = 0;
+  if (write_class == WriteClass::kRepair) reserve_count = repair_block_count_;
+  if (write_class == WriteClass::kCatchUp) reserve_count = repair_block_count_ / 2;
+  return get_used_block_count() + added_block_count <= capacity_block_count_ + reserve_count;
 }
 
 bool SpaceBudget::has_discard_capacity(uint64_t block_count, WriteClass write_class) const {

@@ -98,8 +98,10 @@ Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> r
       run.version.major = to_integer(make_token(get_epoch(), 1U << 30));
   }
   copy_observer(segment, runs);
+  const WriteClass copy_class =
+      get_own_replica().complete_through_epoch() != 0 ? WriteClass::kCatchUp : WriteClass::kBackground;
   // A full drive must not keep its group unavailable, so a merge may use the reserve.
-  const WriteClass write_class = is_throttled() ? WriteClass::kBackground : WriteClass::kRepair;
+  const WriteClass write_class = is_throttled() ? copy_class : WriteClass::kRepair;
   const auto outcome = co_await store.write(segment, runs, data, write_class);
   if (!outcome.is_ok()) co_return outcome.get_status();
   if (*outcome == WriteOutcome::kSuperseded) mark_coverage("copy_superseded");

@@ -64,6 +64,20 @@ TEST(StoreSpace, CopyRestoresSuspectBlocksFromTheReserve) {
             ErrorCode::kNoSpace);
 }
 
+TEST(StoreSpace, CatchUpLeavesHalfOfTheReserveToRepairs) {
+  StoreHarness harness(8 * kMiB);
+  uint32_t end_block = fill_store(harness, 1);
+  const auto count_accepted_writes = [&](WriteClass write_class) {
+    const uint32_t first_block = end_block;
+    while (harness.try_write({end_block, 1, 2}, kSegment, write_class).is_ok()) ++end_block;
+    return end_block - first_block;
+  };
+  EXPECT_EQ(count_accepted_writes(WriteClass::kBackground), 0U);
+  const uint32_t catch_up_count = count_accepted_writes(WriteClass::kCatchUp);
+  EXPECT_GT(catch_up_count, 0U);
+  EXPECT_GE(count_accepted_writes(WriteClass::kRepair), catch_up_count);
+}
+
 TEST(StoreSpace, FullFileSystemGivesNoSpaceUntilSpaceIsFreed) {
   StoreHarness harness(64 * kMiB);
   for (uint32_t block = 0; block < 1000; ++block) harness.write({block, 1, 1});
