@@ -27,6 +27,10 @@ bool needs_complete_fence(const IoContext& io, const Status& status) {
          is_rule_enabled(ProtocolRule::kC4FencedStatus);
 }
 
+bool is_unlimited(const pb::VolumeRecord& volume) {
+  return volume.iops_limit() == 0 && volume.bytes_per_second_limit() == 0;
+}
+
 }  // namespace
 
 // The part of an IO that one GroupChannel operation serves.
@@ -93,7 +97,7 @@ class VolumeAttachment::Io {
   Task<> wait_for_rate_limits() {
     for (double share_count = attachment_.limit_share_count_;;) {
       const bool is_notified = co_await attachment_.throttled_io_.wait(start_time_);
-      if (!is_notified || attachment_.is_fenced()) break;
+      if (!is_notified || attachment_.is_fenced() || is_unlimited(attachment_.state_.volume())) break;
       start_time_ = RateLimiter::scale_start_time(attachment_.environment_.get_time(), start_time_,
                                                   attachment_.limit_share_count_ / share_count);
       share_count = attachment_.limit_share_count_;
@@ -176,6 +180,8 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   }
   operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()));
   byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()));
+  // A front end's timeout runs again once the volume has no limit, so no IO may still wait for one.
+  if (is_unlimited(volume)) throttled_io_.notify_all();
   // A manager of release 1.0.0 lists all attachments, and sends no LimitShare.
   if (state.total_attachment_count() == 0) set_limit_share_count(state.attachments_size());
 

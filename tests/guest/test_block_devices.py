@@ -111,7 +111,7 @@ def test_nbd_device_with_a_request_that_outlasts_a_planned_restart(cluster, node
     """The restart closes the connection after its drain timeout, so the kernel must resend the request."""
     device = node.attach_device(cluster.create_volume("volume"), "nbd-device", mode)
     cluster.run("volume", "update", "volume", bandwidth_limit="256K")
-    node.start_job("zero", f"blkdiscard --zeroout --length 32M {device}")
+    node.start_job("zero", f"blkdiscard --zeroout --length 10M {device}")  # 36 s at that limit.
     inflight_path = f"/sys/block/$(basename {device})/inflight"  # Reads, then writes.
     wait_until(lambda: node.run_script(f"cat {inflight_path}").split()[1] != "0", "the request")
     node.run_script("twinblock daemon restart")

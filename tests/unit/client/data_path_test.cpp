@@ -252,6 +252,20 @@ TEST_F(ClientTest, EnforcesTheBandwidthLimit) {
   EXPECT_NEAR((simulation_.get_elapsed_time() - start_time) / 1.0s, 4, 0.2);
 }
 
+TEST_F(ClientTest, RemovingTheLimitStartsTheWaitingIo) {
+  Client& client = attach(kExclusive);
+  pb::UpdateVolume update;
+  update.set_iops_limit(10);
+  update_volume(update);
+  for (uint64_t block = 0; block < 200; ++block)
+    start_io(client.volume->write(block * kBlockSize, make_bytes(1)));
+  const Duration start_time = simulation_.get_elapsed_time();
+  update.set_iops_limit(0);
+  update_volume(update);
+  for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 3s);
+}
+
 TEST_F(ClientTest, IdleNodeSendsNothingToTargets) {
   attach(kShared);
   simulation_.run_for(30s);
