@@ -57,6 +57,7 @@ revocation, and `recover-metadata --allow-missing-targets` with only a former re
 | The newest reported target list shows which drives are missing. | Only one shard of each target stores the current list. With those drives erased, an old list hid a missing replica that had served alone: seed 1706014191 with `--destroy-data` | Simulator | A list that lacks a replica's drive is older than the record, so the recovery needs all its replicas. |
 | A salvage may ignore a node that knows a later epoch. | The replica that a backup listed as `in_sync` served old data, and no block was listed as lost. | Review | The salvage marks every block. Its epoch exceeds the node's, skipping at most 65,536, because the claim may be false. |
 | The request for a salvage can end the wait. | A registration before the activation reset `is_rolled_back`, so the old replica served. | Review | Only the activation ends it. |
+| An epoch that a node knows has served. | Its activation reached no replica, and the salvage marked intact blocks after the operator had accepted the group: seed 2009021563 at ba18524 with `--destroy-data` | Simulator | Accepting an unproven group also ends the dispute, which the status shows first. A disputed group that is not unproven still needs its replicas or a salvage. |
 
 ## Cost
 

@@ -189,6 +189,8 @@ int confirm_recorded_epochs(ClusterState& state, bool accepts_unproven_groups) {
     if (!has_inherited_proposal(group) && !is_accepted) continue;
     store_proposal(state, group);
     state.edit_group(group).is_unproven = false;
+    // A node may know an epoch whose activation reached no replica. A salvage would mark every block as lost.
+    if (is_accepted) group.is_epoch_disputed = false;
     state.wake_group(group);
     ++group_count;
   }

@@ -219,6 +219,20 @@ TEST_F(ForcedRecoveryTest, RegistrationBeforeTheSalvageEpochDoesNotProveAnOldRep
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(ForcedRecoveryTest, OperatorCanAcceptAnUnprovenGroupOfWhichANodeKnowsALaterEpoch) {
+  start(5);
+  add_node("a").epochs[get_group().group_id()] = 2;
+  StubTarget& spare_target = *std::ranges::find_if(
+      targets, [this](const StubTarget& target) { return &target != first && &target != second; });
+  crash_manager(0);
+  force_recovery({second, &spare_target});
+  EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("a node has seen a later epoch"));
+  expect_admin("confirm_metadata { accept_unproven_groups: true }");
+  simulation.run_for(10s);
+  EXPECT_GT(get_group().epoch(), 2);
+  EXPECT_EQ(get_group().last_salvage_epoch(), 0);
+}
+
 TEST_F(ForcedRecoveryTest, GroupIdsExceedThoseThatAnEarlierRecoveryMayHaveIssued) {
   const auto recover_last_group_id = [this] {
     crash_manager(0);
