@@ -1,4 +1,6 @@
 // Fills a healed cluster unevenly, and so far that the loss of a target cannot be rebuilt (R6).
+#include <sstream>
+
 #include "sim/extension.h"
 
 namespace twinblock::sim {
@@ -44,7 +46,10 @@ class FullPool final : public Extension {
  private:
   Status run_check(ClientNode& node) {
     step_ = "waiting until every drive and every pair of targets is usable";
+    simulation_.run_for(5s);  // A report from the last fault can still evict a drive.
     TWINBLOCK_RETURN_IF_ERROR(cluster_.wait_for_status(is_whole_pool_usable, kMaxProbationTime));
+    step_ = "deleting unknown volumes";
+    TWINBLOCK_RETURN_IF_ERROR(delete_unknown_volumes());
     step_ = "filling the pool";
     TargetNode& victim = choose_element(context_.random, cluster_.targets);
     TWINBLOCK_RETURN_IF_ERROR(create_volumes(victim.get_name()));
@@ -69,6 +74,18 @@ class FullPool final : public Extension {
       TWINBLOCK_RETURN_IF_ERROR(cluster_.run_admin(request).get_status());
     }
     return wait_for_moves();
+  }
+
+  // A target with an unknown volume keeps its former replicas, so a move frees no space on it.
+  Status delete_unknown_volumes() {
+    TWINBLOCK_RETURN_IF_ERROR(wait_for_moves());
+    const auto problem =
+        std::ranges::find(status_.problems(), pb::PROBLEM_CAUSE_UNKNOWN_VOLUMES, &pb::Problem::cause);
+    if (problem == status_.problems().end()) return {};
+    std::istringstream volume_ids(problem->action().substr(problem->action().find_first_of("0123456789")));
+    pb::AdminRequest request;
+    for (uint64_t id = 0; volume_ids >> id;) request.mutable_delete_unknown_volumes()->add_volume_ids(id);
+    return cluster_.run_admin(request).get_status();
   }
 
   Status wait_for_moves() {

@@ -49,6 +49,10 @@ std::string format_problems(const pb::ClusterStatus& status) {
   return text;
 }
 
+bool needs_resume(const pb::TargetStatus& target) {
+  return target.state().starts_with("drain") || target.state() == "stopping";
+}
+
 }  // namespace
 
 void SimulatedOperator::run_command(std::string_view action, const pb::AdminRequest& request) {
@@ -79,7 +83,7 @@ void SimulatedOperator::replace_destroyed_targets() {
 bool SimulatedOperator::resume_drained_targets(const pb::ClusterStatus& status) {
   bool has_acted = false;
   for (const pb::TargetStatus& target : status.targets()) {
-    if (!target.state().starts_with("drain") && target.state() != "stopping") continue;
+    if (!needs_resume(target)) continue;
     pb::AdminRequest request;
     request.mutable_change_target()->set_target_name(target.id());
     request.mutable_change_target()->set_action(pb::TARGET_ACTION_RESUME);
@@ -403,6 +407,7 @@ Status SimulatedOperator::wait_for_health() {
 
 Status SimulatedOperator::wait_for_all_drives() {
   const auto has_unusable_drive = [this](const pb::TargetStatus& target) {
+    if (needs_resume(target)) return true;
     // The status also lists the replaced drives.
     return static_cast<ptrdiff_t>(context_.scenario.drives_per_target) >
            std::ranges::count_if(target.drives(), [](const pb::DriveStatus& drive) {
