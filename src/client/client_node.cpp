@@ -189,6 +189,7 @@ void Node::register_node() {
     held.set_attachment_id(to_integer(id));
     held.set_volume_id(to_integer(attachment->get_volume_id()));
     held.set_state_version(attachment->get_volume_state().state_version());
+    held.set_access_generation(attachment->get_access_generation());
     held.set_is_idle(attachment->is_idle());
   }
   for (const MirrorGroup* group : groups_.list_groups()) {

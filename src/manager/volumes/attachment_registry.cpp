@@ -122,6 +122,11 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
     bind_attachment(*attachment, node);
     attachment->is_idle = held.is_idle();
     const Volume& volume = *attachment->volume;
+    // Targets refuse all IO under an access_generation that they do not have, and F4 forbids lowering it.
+    if (held.access_generation() > volume.get_attachment_record(*attachment).access_generation()) {
+      revoke_attachment(*attachment, "its node has seen a reservation change that the metadata lacks");
+      continue;
+    }
     if (held.state_version() < volume.stored->announced_version())
       node.changed_volumes.insert(volume.get_id());
     for (const Group* group : volume.groups) {

@@ -43,6 +43,16 @@ TEST_F(NodeReturnTest, RebootedMachineGetsAllVolumesWithinOneSecond) {
   EXPECT_LT(attach_all_volumes(add_node("a")), 1s);
 }
 
+TEST_F(NodeReturnTest, FencesAttachmentWhoseAccessGenerationTheMetadataLacks) {
+  const auto [attachment_id, volume_id] = *holder->attachments.begin();
+  holder->connection->send(parse_message<pb::ControlMessage>(
+      fmt::format("register_node {{ node_name: 'a' "
+                  "attachments {{ attachment_id: {} volume_id: {} access_generation: 1 }} }}",
+                  attachment_id, volume_id)));
+  simulation.run_for(1s);
+  EXPECT_THAT(holder->fenced_attachments, testing::ElementsAre(attachment_id));
+}
+
 TEST_F(NodeReturnTest, LiveHolderWithTheSameNameKeepsItsVolumes) {
   StubNode& duplicate = add_node("a");
   EXPECT_EQ(attach_volume(duplicate, 0), ErrorCode::kBusy);
