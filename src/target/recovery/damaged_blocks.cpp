@@ -173,11 +173,20 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
     // If the write was never acknowledged, this replica may hold the only copy of the current content.
     if (!is_proof && !is_suspect && damaged.flags == (kRunDamaged | kRunUnsettled))
       co_return co_await store_without_data(context, block.segment, damaged);
+    const bool needs_previous_content =
+        damaged.has_flag(kRunTorn) &&
+        (!is_suspect || can_replace_suspect_blocks(context.group.replicas(source_index)));
+    // A resumed copy skips a block that has the torn version, so that version goes last where possible.
+    // Copied content on a syncing replica proves nothing about a version from before its join_epoch.
+    if (needs_previous_content && !is_in_sync(replica) &&
+        get_creation_epoch(damaged.version) < Epoch{replica.join_epoch()}) {
+      const Result<bool> is_copied = co_await copy_previous_content(context, source_index, block, states);
+      if (!is_copied.is_ok()) co_return is_copied.get_status();
+      co_return co_await store_damaged_run(context, block.segment, damaged);
+    }
     // The version goes first: with only the previous content, this replica would be a proof after a crash.
     if (!is_proof) TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_damaged_run(context, block.segment, damaged));
-    if (!damaged.has_flag(kRunTorn) ||
-        (is_suspect && !can_replace_suspect_blocks(context.group.replicas(source_index))))
-      co_return Status();
+    if (!needs_previous_content) co_return Status();
     co_return (co_await copy_previous_content(context, source_index, block, states)).get_status();
   }
   if (damaged.has_flag(kRunTorn)) {

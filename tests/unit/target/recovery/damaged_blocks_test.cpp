@@ -134,6 +134,21 @@ TEST_F(DamagedBlocksTest, RebuildCopiesTheTornVersionAndThePreviousContent) {
   expect_state(1, "a", {2});
 }
 
+TEST_F(DamagedBlocksTest, InterruptedRejoinCopiesThePreviousContentOfATornBlock) {
+  tear_on_both_mirrors();
+  const uint32_t join_epoch = record.epoch() + 1;
+  activate_epoch({{0}, {1, join_epoch}});
+  const auto original_latency = std::exchange(targets[0]->disks[0]->faults.latency, 2s);
+  permit_copy(1);
+  simulation.run_for(300ms);
+  targets[0]->disks[0]->faults.latency = original_latency;
+  activate_epoch({{0}, {1, join_epoch}});  // Cancels the read of the previous content.
+  copy_replica(1);
+  expect_state(1, "torn", {1});
+  accept_torn_blocks({{1}});
+  expect_state(1, "a", {1});
+}
+
 TEST_F(DamagedBlocksTest, MirrorWithUnknownTailIsNoProofEvenAfterTheMerge) {
   write_unsettled({0}, 1, 't');
   tear_last_commit(0, 't');
