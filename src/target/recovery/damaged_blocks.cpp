@@ -119,13 +119,14 @@ void note_disproved_write(ReplicaContext& context, int source_index, const Block
   mask |= 1U << source_index;
 }
 
+Task<Result<RunBuffer>> read_previous_content(ReplicaContext& context, int source_index, BlockRange block) {
+  return context.read_source(source_index, block, ReadMode::kData, kRequestPreviousContent);
+}
+
 // Returns false if the source does not know that content.
-Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block,
-                                         const BlockStates& states) {
-  const auto content =
-      co_await context.read_source(source_index, block, ReadMode::kData, kRequestPreviousContent);
-  if (!content.is_ok()) co_return content.get_status();
-  BlockRun run = get_block_state(*content, block.first_block);
+Task<Result<bool>> store_previous_content(ReplicaContext& context, int source_index, BlockRange block,
+                                          const BlockStates& states, const RunBuffer& content) {
+  BlockRun run = get_block_state(content, block.first_block);
   if (run.has_flag(kRunSuspect) || may_be_stale(context.group.replicas(source_index), run)) co_return false;
   if (run.has_flag(kRunDamaged) && is_in_sync(context.get_own_replica())) {
     // R4: the source drops a damaged write that this replica proves unacknowledged.
@@ -139,8 +140,15 @@ Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_ind
       co_return true;
     }
   }
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(block.segment, {&run, 1}, content->data));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(block.segment, {&run, 1}, content.data));
   co_return true;
+}
+
+Task<Result<bool>> copy_previous_content(ReplicaContext& context, int source_index, BlockRange block,
+                                         const BlockStates& states) {
+  const auto content = co_await read_previous_content(context, source_index, block);
+  if (!content.is_ok()) co_return content.get_status();
+  co_return co_await store_previous_content(context, source_index, block, states, *content);
 }
 
 // Only a replica that lists the damaged version as torn still has the previous content. A new member needs
@@ -180,8 +188,15 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
     // Copied content on a syncing replica proves nothing about a version from before its join_epoch.
     if (needs_previous_content && !is_in_sync(replica) &&
         get_creation_epoch(damaged.version) < Epoch{replica.join_epoch()}) {
-      const Result<bool> is_copied = co_await copy_previous_content(context, source_index, block, states);
-      if (!is_copied.is_ok()) co_return is_copied.get_status();
+      const auto content = co_await read_previous_content(context, source_index, block);
+      if (!content.is_ok()) co_return content.get_status();
+      // An unwritten block is the exception: it has no applied_epoch that identifies it as copied.
+      const bool is_unwritten = get_block_state(*content, block.first_block).version == Version{};
+      if (is_unwritten)
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_damaged_run(context, block.segment, damaged));
+      const Result<bool> is_stored =
+          co_await store_previous_content(context, source_index, block, states, *content);
+      if (!is_stored.is_ok() || is_unwritten) co_return is_stored.get_status();
       co_return co_await store_damaged_run(context, block.segment, damaged);
     }
     // The version goes first: with only the previous content, this replica would be a proof after a crash.

@@ -149,6 +149,28 @@ TEST_F(DamagedBlocksTest, InterruptedRejoinCopiesThePreviousContentOfATornBlock)
   expect_state(1, "a", {1});
 }
 
+TEST_F(DamagedBlocksTest, RejoinDoesNotRollBackTheTornFirstWriteOfABlock) {
+  write_unsettled({0, 1}, 100, 't');
+  crash_target(1);
+  tear_last_commit(0, 't');
+  tear_last_commit(1, 't');
+  merge_replicas({{0}, {1}});
+  const uint32_t epoch = record.epoch();
+  activate_epoch({{0}, {.target_index = 1, .join_epoch = epoch + 1, .complete_through_epoch = epoch}});
+  targets[1]->disks[0]->faults.latency = 20ms;
+  permit_copy(1);
+  // Target 0 would take an unwritten block as proof that the write was never acknowledged.
+  std::string state;
+  for (int read_count = 0; read_count < 10000 && state != "torn"; ++read_count) {
+    state = read_block(1, 100);
+    ASSERT_NE(state, "unwritten");
+  }
+  ASSERT_TRUE(wait_for_copy(1));
+  expect_state(100, "torn");
+  accept_torn_blocks({{1}});
+  expect_state(100, "unwritten", {1});
+}
+
 TEST_F(DamagedBlocksTest, MirrorWithUnknownTailIsNoProofEvenAfterTheMerge) {
   write_unsettled({0}, 1, 't');
   tear_last_commit(0, 't');
