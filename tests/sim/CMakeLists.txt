@@ -9,6 +9,8 @@ if(TWINBLOCK_SIMULATION)
   set_tests_properties(simulator.fixed_seeds simulator.disabled_rules PROPERTIES RUN_SERIAL ON TIMEOUT 1800)
   add_test(NAME simulator.misspelled_rule COMMAND simulator --seed 1 --disable-rule epoch_chek)
   set_tests_properties(simulator.misspelled_rule PROPERTIES PASS_REGULAR_EXPRESSION "epoch_chek not in")
+  # In this seed, the manager refuses the first request to remove the IOPS limit.
+  add_test(NAME simulator.iops_limit_removal COMMAND simulator --seed 2115005648)
 else()
   add_library(simulator OBJECT EXCLUDE_FROM_ALL ${sources})
   target_compile_definitions(simulator PRIVATE TWINBLOCK_SIMULATION)

@@ -46,9 +46,10 @@ class FrontEndFaults final : public Extension {
   }
 
  private:
-  // Under the limit, a large request may never complete within its host's timeout.
+  // Under the limit, a large request may never complete within its host's timeout. The retry interval is
+  // well below the minimum host timeout of 1 s, so the limit cannot fail two bursts in a healthy cluster.
   Task<> remove_iops_limit() {
-    while (!co_await set_iops_limit(0)) co_await sleep_for(process_, 5s);
+    while (!co_await set_iops_limit(0)) co_await sleep_for(process_, 100ms);
   }
 
   Task<> run_faults() {
