@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "base/quoted_text.h"
+
 namespace twinblock {
 
 Result<HostAndPort> parse_address(std::string_view address) {
@@ -16,7 +18,8 @@ Result<HostAndPort> parse_address(std::string_view address) {
     const bool is_valid_host = !host.empty() && host.find_first_of(has_brackets ? " /" : " /:") == host.npos;
     if (is_valid_host && error == std::errc() && parsed_end == end) return result;
   }
-  return make_error(ErrorCode::kInvalidArgument, "invalid address {:?}: expected HOST:PORT", address);
+  return make_error(ErrorCode::kInvalidArgument, "invalid address {}: expected HOST:PORT",
+                    quote_text(address));
 }
 
 std::string format_address(const HostAndPort& address) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/quoted_text.h"
 
 namespace twinblock {
 namespace {
@@ -44,10 +45,11 @@ Result<uint64_t> parse_size(std::string_view text) {
   if (!unit || number.empty() || number.back() == '.' || point_index != number.rfind('.')) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "invalid size {:?}: expected a number and an optional unit, such as 4096, 512M, 1.5TiB or 50GB",
-        text);
+        "invalid size {}: expected a number and an optional unit, such as 4096, 512M, 1.5TiB or 50GB",
+        quote_text(text));
   }
-  const Status too_large = make_error(ErrorCode::kInvalidArgument, "size {:?} is out of range", text);
+  const Status too_large =
+      make_error(ErrorCode::kInvalidArgument, "size {} is out of range", quote_text(text));
   if (number.size() > kMaxDigitCount) return too_large;
 
   __uint128_t numerator = 0;
@@ -76,8 +78,8 @@ Result<uint64_t> parse_count(std::string_view text) {
   if ((count == 0 || count >= 1) && count <= INT32_MAX && std::abs(count - std::round(count)) < 1e-6)
     return static_cast<uint64_t>(std::round(count));
   return make_error(ErrorCode::kInvalidArgument,
-                    "expected a non-negative integer up to {}, such as 500, 20k or 1.5M, not {:?}", INT32_MAX,
-                    text);
+                    "expected a non-negative integer up to {}, such as 500, 20k or 1.5M, not {}", INT32_MAX,
+                    quote_text(text));
 }
 
 Result<std::chrono::seconds> parse_duration(std::string_view text) {
@@ -88,7 +90,8 @@ Result<std::chrono::seconds> parse_duration(std::string_view text) {
   const std::chrono::seconds duration(unit == kUnitSeconds.end() ? 0 : number * unit->second);
   if (duration.count() > 0 && duration <= std::chrono::years(30)) return duration;
   return make_error(ErrorCode::kInvalidArgument,
-                    "invalid duration {:?}: expected 1 s to 30 years, such as 90s, 30m, 12h or 7d", text);
+                    "invalid duration {}: expected 1 s to 30 years, such as 90s, 30m, 12h or 7d",
+                    quote_text(text));
 }
 
 std::string format_size(uint64_t size_bytes) {

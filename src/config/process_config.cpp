@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/quoted_text.h"
 #include "config/toml_reader.h"
 #include "protocol/control_channel.h"
 #include "protocol/names.h"
@@ -58,8 +59,8 @@ Status validate_etcd_url(const std::string& endpoint) {
   for (const std::string_view scheme : {"https://", "http://"}) {
     if (endpoint.starts_with(scheme)) return validate_address(endpoint.substr(scheme.size()));
   }
-  return make_error(ErrorCode::kInvalidArgument, "invalid endpoint {:?}: expected https://HOST:PORT",
-                    endpoint);
+  return make_error(ErrorCode::kInvalidArgument, "invalid endpoint {}: expected https://HOST:PORT",
+                    quote_text(endpoint));
 }
 
 uint32_t choose_shard_count(size_t drive_count, size_t target_count) {

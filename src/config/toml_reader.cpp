@@ -14,6 +14,7 @@
 
 #include "base/address.h"
 #include "base/files.h"
+#include "base/quoted_text.h"
 #include "base/size.h"
 
 namespace twinblock {
@@ -49,8 +50,9 @@ std::string explain_bare_value(std::string_view text, toml::source_index line_nu
   if (kTrueWords.contains(word) || kFalseWords.contains(word))
     return fmt::format("a boolean is true or false: write {}{}", key, kTrueWords.contains(word));
   if (line.find_first_of("[,") != std::string::npos)
-    return fmt::format("each string needs double quotes, as in {:?}", value.substr(0, value.find(',')));
-  return fmt::format("a string needs double quotes: write {}{:?}", key, value);
+    return fmt::format("each string needs double quotes, as in {}",
+                       quote_text(value.substr(0, value.find(','))));
+  return fmt::format("a string needs double quotes: write {}{}", key, quote_text(value));
 }
 
 }  // namespace
@@ -62,8 +64,8 @@ struct TomlReader::State {
   }
 
   Status make_key_error(const toml::node& node, const std::string& key, std::string_view cause) const {
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}: key {:?}: {}", path.string(),
-                      node.source().begin.line, key, cause);
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: key {}: {}", path.string(),
+                      node.source().begin.line, quote_text(key), cause);
   }
 
   void add_error(const toml::node& node, const std::string& key, std::string_view cause) {
@@ -137,8 +139,8 @@ bool TomlReader::has_key(const std::string& key) const {
 void TomlReader::require_keys(const std::vector<std::string>& keys) {
   for (const std::string& key : keys) {
     if (has_key(key) || !state_->value_error.is_ok()) continue;
-    state_->value_error =
-        make_error(ErrorCode::kInvalidArgument, "{}: key {:?} is required", state_->path.string(), key);
+    state_->value_error = make_error(ErrorCode::kInvalidArgument, "{}: key {} is required",
+                                     state_->path.string(), quote_text(key));
   }
 }
 
@@ -199,7 +201,7 @@ void TomlReader::read_strings(const std::string& key, std::vector<std::string>& 
   for (const toml::node& element : *node->as_array()) {
     std::string value = state_->read_string(element, key, validator);
     if (std::ranges::find(values, value) != values.end())
-      state_->add_error(element, key, fmt::format("{:?} is listed twice", value));
+      state_->add_error(element, key, fmt::format("{} is listed twice", quote_text(value)));
     values.push_back(std::move(value));
   }
 }
@@ -231,12 +233,13 @@ Status replace_toml_strings(const std::filesystem::path& path, const std::string
   const toml::parse_result document = toml::parse(*text);
   const toml::node* node = document ? document.table().get(key) : nullptr;
   if (node == nullptr)
-    return make_error(ErrorCode::kInvalidArgument, "{} has no key {:?}", path.string(), key);
+    return make_error(ErrorCode::kInvalidArgument, "{} has no key {}", path.string(), quote_text(key));
   const size_t begin_offset = find_byte_offset(*text, node->source().begin);
   text->replace(begin_offset, find_byte_offset(*text, node->source().end) - begin_offset,
                 format_toml_strings(values));
   if (!toml::parse(*text))
-    return make_error(ErrorCode::kInvalidArgument, "cannot edit key {:?} of {}", key, path.string());
+    return make_error(ErrorCode::kInvalidArgument, "cannot edit key {} of {}", quote_text(key),
+                      path.string());
   return write_file(path, *text);
 }
 

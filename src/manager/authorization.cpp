@@ -1,5 +1,6 @@
 #include "manager/authorization.h"
 
+#include "base/quoted_text.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock::manager {
@@ -42,7 +43,7 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
     case pb::ControlMessage::kRegisterNode: {
       const std::string& name = message.register_node().node_name();
       return check_permission(is_node && (peer.role == Role::kAdministrator || name == peer.name), peer,
-                              fmt::format("act as node {:?}", name.substr(0, 256)));
+                              fmt::format("act as node {}", quote_text(name.substr(0, 256))));
     }
     case pb::ControlMessage::kNodeReport:
     case pb::ControlMessage::kActivityReport:

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/checksum.h"
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "base/size.h"
 #include "manager/groups/replica_trust.h"
@@ -88,8 +89,8 @@ Result<DriveList> MaintenanceService::select_drives(const pb::ChangeTarget& requ
     std::erase_if(drives, [&](const Drive* drive) { return (drive->shard != nullptr) == is_removal; });
   }
   if (!drives.empty()) return drives;
-  return make_error(ErrorCode::kNotFound, "target {} has no drive with the UUID or path {:?}",
-                    request.target_name(), request.drive());
+  return make_error(ErrorCode::kNotFound, "target {} has no drive with the UUID or path {}",
+                    request.target_name(), quote_text(request.drive()));
 }
 
 Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget request,
@@ -225,8 +226,8 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
     for (const auto& [id, group] : drive->groups) {
       if (group->volumes.empty() || (!is_named(*group, *drive) && group->health != Health::kUnavailable))
         continue;
-      return make_error(ErrorCode::kBusy, "{} depends on drive {:?} of target {}; {}", describe_group(*group),
-                        drive->stored->path(), target.get_name(),
+      return make_error(ErrorCode::kBusy, "{} depends on drive {} of target {}; {}", describe_group(*group),
+                        quote_text(drive->stored->path()), target.get_name(),
                         group->health == Health::kUnavailable ? "bring the drive back, or salvage the volume"
                                                               : "drain it first");
     }
@@ -255,7 +256,7 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
     state_.remove_target(target);
     return fmt::format("target {} is removed", request.target_name());
   }
-  return fmt::format("drive {:?} of target {} is removed", request.drive(), request.target_name());
+  return fmt::format("drive {} of target {} is removed", quote_text(request.drive()), request.target_name());
 }
 
 pb::AdminReply MaintenanceService::start_rebalance() {

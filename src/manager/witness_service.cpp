@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
@@ -94,7 +95,7 @@ pb::AdminReply WitnessService::confirm_drives(const pb::ConfirmDrives& request) 
   std::set<std::string_view> target_names;
   for (const auto& [uuid, drive] : confirmed_drives) {
     mark_coverage("manager_confirmed_drive");
-    spdlog::warn("an operator has confirmed drive {:?} of target {}", drive->stored->path(),
+    spdlog::warn("an operator has confirmed drive {} of target {}", quote_text(drive->stored->path()),
                  drive->target->get_name());
     state_.edit_drive(*drive).set_confirmed_incarnation(drive->stored->incarnation());
     target_names.insert(drive->target->get_name());

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/quoted_text.h"
+
 namespace twinblock {
 namespace {
 
@@ -21,8 +23,8 @@ Status validate_label(const std::string& label) {
     return {};
   return make_error(
       ErrorCode::kInvalidArgument,
-      "invalid label {:?}: expected KEY=VALUE, in at most {} bytes of UTF-8 without control characters",
-      label.substr(0, kMaxLabelBytes), kMaxLabelBytes);
+      "invalid label {}: expected KEY=VALUE, in at most {} bytes of UTF-8 without control characters",
+      quote_text(label.substr(0, kMaxLabelBytes)), kMaxLabelBytes);
 }
 
 Result<Labels> change_labels(const Labels& labels, const Labels& added_labels, const Labels& removed_keys) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/quoted_text.h"
+
 namespace twinblock {
 
 Status validate_name(std::string_view kind, std::string_view name) {
@@ -21,8 +23,8 @@ Status validate_name(std::string_view kind, std::string_view name) {
   if (is_alphanumeric(name.front()) && std::ranges::all_of(name, is_allowed)) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
-      "{} name {:?} must start with a letter or digit and contain only letters, digits, '.', '_' and '-'",
-      kind, name);
+      "{} name {} must start with a letter or digit and contain only letters, digits, '.', '_' and '-'", kind,
+      quote_text(name));
 }
 
 }  // namespace twinblock

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/quoted_text.h"
 #include "protocol/target_control.pb.h"
 
 namespace twinblock {
@@ -84,7 +85,7 @@ Status VolumeIdSet::load_records(const std::map<std::string, std::string>& recor
     if (pb::VolumeIdRanges ranges; ranges.ParseFromString(entry->second)) {
       add_ranges(ranges);
     } else {
-      status = make_error(ErrorCode::kDataLoss, "record {:?} is damaged", entry->first);
+      status = make_error(ErrorCode::kDataLoss, "record {} is damaged", quote_text(entry->first));
     }
   }
   changed_record_indexes_.clear();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
 #include "manager/groups/drive_space.h"
@@ -24,8 +25,8 @@ ReplicaReports index_replicas(const pb::DriveInventory& inventory) {
 }
 
 void reject_drive(Shard& shard, const pb::DriveReport& report, DriveState state) {
-  spdlog::warn("drive {:?} of target {} is {}: {:?}", report.path(), shard.target->get_name(),
-               get_state_name(state), report.error_message());
+  spdlog::warn("drive {} of target {} is {}: {}", quote_text(report.path()), shard.target->get_name(),
+               get_state_name(state), quote_text(report.error_message()));
   pb::DriveStatus& status = shard.rejected_drives.emplace_back();
   status.set_uuid(report.drive_uuid());
   status.set_path(report.path());
@@ -108,9 +109,9 @@ Status DriveRegistry::confirm_rollbacks(const pb::RegisterShard& registration) {
     if (std::exchange(suspected_incarnation, registration.incarnation()) == registration.incarnation())
       continue;
     mark_coverage("manager_unconfirmed_rollback");
-    status = make_error(ErrorCode::kUnavailable,
-                        "drive {:?} seems to be rolled back; register again to confirm it",
-                        inventory.report().path());
+    status =
+        make_error(ErrorCode::kUnavailable, "drive {} seems to be rolled back; register again to confirm it",
+                   quote_text(inventory.report().path()));
   }
   return status;
 }
@@ -320,8 +321,8 @@ void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& in
   }
   if (rolled_back_count == 0) return;
   mark_coverage("manager_rolled_back_drive");
-  spdlog::warn("drive {:?} of target {} has been rolled back; {} of its replicas are no longer in_sync",
-               drive.stored->path(), drive.target->get_name(), rolled_back_count);
+  spdlog::warn("drive {} of target {} has been rolled back; {} of its replicas are no longer in_sync",
+               quote_text(drive.stored->path()), drive.target->get_name(), rolled_back_count);
 }
 
 void DriveRegistry::record_commit_sequences(Drive& drive) {
@@ -352,8 +353,9 @@ void DriveRegistry::handle_report(Shard& shard, pb::DriveReport report) {
   record_drive_usage(state_, drive);
   record_commit_sequences(drive);
   if (is_health_changed) {
-    spdlog::warn("drive {:?} of target {} reports {}: {:?}", drive.report.path(), shard.target->get_name(),
-                 pb::DriveHealth_Name(drive.report.health()), drive.report.error_message());
+    spdlog::warn("drive {} of target {} reports {}: {}", quote_text(drive.report.path()),
+                 shard.target->get_name(), pb::DriveHealth_Name(drive.report.health()),
+                 quote_text(drive.report.error_message()));
   }
   if (is_health_changed || drive.is_stopped()) detector_.update_availability(drive);
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_load.h"
 
@@ -195,7 +196,7 @@ void FailureDetector::handle_confirmation_timeout(Drive& drive) {
   const TimePoint now = state_.get_time();
   if (now < drive.excluded_until) return;
   mark_coverage("manager_confirmation_timeout");
-  spdlog::warn("drive {:?} of target {} does not confirm epoch changes", drive.stored->path(),
+  spdlog::warn("drive {} of target {} does not confirm epoch changes", quote_text(drive.stored->path()),
                drive.target->get_name());
   record_failure(drive.failure_history, now);
   drive.excluded_until = now + get_backoff(drive.failure_history.count + 2);
@@ -204,8 +205,8 @@ void FailureDetector::handle_confirmation_timeout(Drive& drive) {
 
 void FailureDetector::start_probation(Drive& drive, pb::EvictionCause cause) {
   if (drive.stored->is_slow()) return;
-  spdlog::warn("evicting drive {:?} of target {}: {}", drive.stored->path(), drive.target->get_name(),
-               describe_eviction_cause(cause));
+  spdlog::warn("evicting drive {} of target {}: {}", quote_text(drive.stored->path()),
+               drive.target->get_name(), describe_eviction_cause(cause));
   state_.edit_drive(drive).set_is_slow(true);
   state_.edit_drive(drive).set_eviction_cause(cause);
   drive.slowness = {};

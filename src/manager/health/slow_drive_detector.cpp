@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_load.h"
 #include "protocol/slowness.h"
@@ -235,7 +236,7 @@ void SlowDriveDetector::check_probation(Drive& drive) {
   const uint32_t exponent = std::clamp(drive.eviction_history.count, 1U, kMaxProbationExponent + 1) - 1;
   if (drive.slowness.healthy_duration < kMinProbationTime * (1 << exponent)) return;
   mark_coverage("manager_probation_ended");
-  spdlog::info("drive {:?} of target {} has passed its probation", drive.stored->path(),
+  spdlog::info("drive {} of target {} has passed its probation", quote_text(drive.stored->path()),
                drive.target->get_name());
   state_.edit_drive(drive).set_is_slow(false);
   detector_.update_availability(drive);

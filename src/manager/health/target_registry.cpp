@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/address.h"
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
@@ -104,8 +105,8 @@ Status check_other_process(ClusterState& state, SessionId id, const std::string&
     if (shard->id == id || shard->incarnation == registration.incarnation() || shard->is_silent ||
         may_displace(state, registration, *shard))
       continue;
-    return make_error(ErrorCode::kAlreadyExists, "another process is running as target {} at {:?}",
-                      target_name, shard->address);
+    return make_error(ErrorCode::kAlreadyExists, "another process is running as target {} at {}", target_name,
+                      quote_text(shard->address));
   }
   return {};
 }
@@ -238,8 +239,8 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
     target.replaced_incarnation = find_replaced_incarnation(target, registration);
   shard.address = registration.address();
   target.shards[shard.index] = &shard;
-  spdlog::info("target {} shard {} registered at {:?} with {} drives", target.get_name(), shard.index,
-               shard.address, registration.drives_size());
+  spdlog::info("target {} shard {} registered at {} with {} drives", target.get_name(), shard.index,
+               quote_text(shard.address), registration.drives_size());
   drives_.register_drives(shard, registration);
   drives_.resolve_moved_drives();
   register_missed_drives(state_, target.get_name(), registration);

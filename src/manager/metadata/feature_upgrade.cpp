@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/quoted_text.h"
 #include "manager/metadata/history_id.h"
 #include "protocol/control_channel.h"
 
@@ -18,7 +19,7 @@ std::set<std::string> list_outdated_processes(const ClusterState& state) {
       // Release 1.0.0 omits the field.
       if (shard->is_silent || !shard->heartbeat.has_outdated_managers()) names.insert("target " + name);
       for (const std::string& address : shard->heartbeat.outdated_managers().addresses())
-        names.insert(fmt::format("the manager at {:?}", address));
+        names.insert(fmt::format("the manager at {}", quote_text(address)));
     }
   }
   return names;

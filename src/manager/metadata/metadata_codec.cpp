@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/metadata/history_id.h"
 #include "manager/metadata/volume_records.h"
@@ -26,7 +27,7 @@ Status decode_records(const MetadataSnapshot& snapshot, std::string_view prefix,
        entry != snapshot.end() && entry->first.starts_with(prefix); ++entry) {
     Record record;
     if (!record.ParseFromString(entry->second) || !visit(record)) {
-      return make_error(ErrorCode::kDataLoss, "metadata record {:?} is damaged", entry->first);
+      return make_error(ErrorCode::kDataLoss, "metadata record {} is damaged", quote_text(entry->first));
     }
   }
   return {};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_witnesses.h"
 #include "manager/metadata/history_id.h"
@@ -160,7 +161,7 @@ void RecoveryEvidence::choose_history(const ShardInventories& shards) {
       history_holders_[history_id].insert(shard.peer.name);
     for (const pb::DriveInventory& drive : shard.registration.drives()) {
       history_holders_[manager::get_history_id(drive.replica_term_id())].insert(
-          fmt::format("{} {:?}", shard.peer.name, drive.report().path()));
+          fmt::format("{} {}", shard.peer.name, quote_text(drive.report().path())));
     }
   }
   history_holders_.erase(0);

@@ -1,6 +1,7 @@
 #include "manager/status/manager_problems.h"
 
 #include "base/address.h"
+#include "base/quoted_text.h"
 #include "base/version.h"
 
 namespace twinblock::manager {
@@ -65,8 +66,8 @@ std::map<std::string, ManagerReports> group_reports_by_manager(const ClusterStat
 void add_link_problem(const std::string& name, const ManagerReports& reports, ProblemList& problems) {
   const pb::ManagerLink& link = *reports.failed_link;
   const std::string failure =
-      fmt::format("{} cannot reach manager {} at {:?}: {:?}", format_names("target", reports.failed_targets),
-                  name, link.address(), link.error_message());
+      fmt::format("{} cannot reach manager {} at {}: {}", format_names("target", reports.failed_targets),
+                  name, quote_text(link.address()), quote_text(link.error_message()));
   if (is_resolution_error(link.error_message())) {
     problems.add_problem(pb::PROBLEM_CAUSE_DNS_FAILURE, "a DNS lookup fails, so " + failure,
                          "repair the DNS record or the resolver, or correct `managers` on those targets",
@@ -78,8 +79,9 @@ void add_link_problem(const std::string& name, const ManagerReports& reports, Pr
   } else {
     problems.add_problem(
         pb::PROBLEM_CAUSE_MANAGER_DOWN,
-        fmt::format("standby manager {} is down: {:?}", name, link.error_message()),
-        fmt::format("start it, or remove {:?} from `managers` on the targets and nodes", link.address()),
+        fmt::format("standby manager {} is down: {}", name, quote_text(link.error_message())),
+        fmt::format("start it, or remove {} from `managers` on the targets and nodes",
+                    quote_text(link.address())),
         {.key = name});
   }
 }

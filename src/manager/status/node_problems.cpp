@@ -1,5 +1,7 @@
 #include "manager/status/node_problems.h"
 
+#include "base/quoted_text.h"
+
 namespace twinblock::manager {
 namespace {
 
@@ -40,15 +42,15 @@ void add_io_failures(const ClusterState& state, const Observations& observations
   for (auto& [code, failures] : failures_by_code) {
     const bool is_full = code == ErrorCode::kNoSpace;
     failures.scope.key = std::to_string(to_integer(code));
-    problems.add_problem(
-        is_full ? pb::PROBLEM_CAUSE_WRITES_OUT_OF_SPACE : pb::PROBLEM_CAUSE_IO_ERRORS,
-        fmt::format("{} {} on {}, the last {} s ago: {:?}", failures.error_count,
-                    is_full ? "writes failed with no space" : "IO requests failed",
-                    format_names("node", failures.scope.nodes),
-                    (state.get_time() - failures.latest->time) / 1s, failures.latest->error_message),
-        fmt::format("{}; this is listed until {} s after the last failure", get_io_remedy(code),
-                    kIoFailureLifetime / 1s),
-        failures.scope);
+    problems.add_problem(is_full ? pb::PROBLEM_CAUSE_WRITES_OUT_OF_SPACE : pb::PROBLEM_CAUSE_IO_ERRORS,
+                         fmt::format("{} {} on {}, the last {} s ago: {}", failures.error_count,
+                                     is_full ? "writes failed with no space" : "IO requests failed",
+                                     format_names("node", failures.scope.nodes),
+                                     (state.get_time() - failures.latest->time) / 1s,
+                                     quote_text(failures.latest->error_message)),
+                         fmt::format("{}; this is listed until {} s after the last failure",
+                                     get_io_remedy(code), kIoFailureLifetime / 1s),
+                         failures.scope);
   }
 }
 

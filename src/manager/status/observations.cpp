@@ -1,6 +1,7 @@
 #include "manager/status/observations.h"
 
 #include "base/address.h"
+#include "base/quoted_text.h"
 #include "base/version.h"
 
 namespace twinblock::manager {
@@ -62,8 +63,8 @@ void Observations::record_link_failure(const std::string& target_name, const std
   if (!state_.targets.contains(target_name)) return;
   TargetLinkFailures& failures = link_failures[target_name];
   if (is_resolution_error(error_message)) {
-    failures.resolution_failure = {fmt::format("{} {} reports {:?}", is_node ? "node" : "target",
-                                               reporter_name, truncate_text(error_message)),
+    failures.resolution_failure = {fmt::format("{} {} reports {}", is_node ? "node" : "target", reporter_name,
+                                               quote_text(truncate_text(error_message))),
                                    state_.get_time()};
   }
   if (!is_node) return;

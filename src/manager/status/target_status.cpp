@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/quoted_text.h"
 #include "manager/groups/group_reconciler.h"
 #include "manager/maintenance_service.h"
 #include "protocol/status_states.h"
@@ -110,7 +111,7 @@ class TargetInspector {
           fmt::format("{} nodes (first: {}) cannot reach target {}, and their IO waits for it",
                       failures.nodes.size(), first_name, status_.id());
       if (!first_failure.error_message.empty())
-        description += fmt::format(": {:?}", first_failure.error_message);
+        description += fmt::format(": {}", quote_text(first_failure.error_message));
       problems_.add_problem(pb::PROBLEM_CAUSE_NODE_LINK_FAILED, description, kNetworkRemedy,
                             std::move(scope));
     }
@@ -180,7 +181,8 @@ class TargetInspector {
       return;
     add_problem(
         pb::PROBLEM_CAUSE_TARGET_DUPLICATE,
-        fmt::format("has a duplicate, such as a clone, at {:?}, which is refused", duplicate->second.address),
+        fmt::format("has a duplicate, such as a clone, at {}, which is refused",
+                    quote_text(duplicate->second.address)),
         "stop the duplicate; to add it as a target, give it its own credential and format its drives");
   }
 
@@ -188,10 +190,10 @@ class TargetInspector {
   void add_drive_problems(const pb::DriveStatus& status, const Drive* drive) {
     const auto add_drive_problem = [&](pb::ProblemCause cause, std::string_view prefix,
                                        std::string_view predicate, const char* action) {
-      pb::Problem problem = make_problem(
-          cause,
-          fmt::format("{}drive {:?} of target {} is {}", prefix, status.path(), status_.id(), predicate),
-          action);
+      pb::Problem problem = make_problem(cause,
+                                         fmt::format("{}drive {} of target {} is {}", prefix,
+                                                     quote_text(status.path()), status_.id(), predicate),
+                                         action);
       if (cause == pb::PROBLEM_CAUSE_DRIVE_MOVED) problem.set_wait_cause(pb::WAIT_CAUSE_MOVED_DRIVE);
       problems_.add_problem(
           std::move(problem),
@@ -202,7 +204,7 @@ class TargetInspector {
             std::ranges::find(kDriveFaults, parse_drive_state(status.state()), &DriveFault::state);
         fault != std::end(kDriveFaults)) {
       const std::string detail =
-          status.error_message().empty() ? "" : fmt::format(": {:?}", status.error_message());
+          status.error_message().empty() ? "" : fmt::format(": {}", quote_text(status.error_message()));
       if (fault->cause != pb::PROBLEM_CAUSE_DRIVE_SLOW || !has_dns_failure())
         add_drive_problem(fault->cause, "", status.state() + detail, fault->action);
     } else if (static_cast<double>(status.used_bytes()) >

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "base/quoted_text.h"
 #include "base/time.h"
 #include "platform/security/openssl_support.h"
 
@@ -33,15 +34,16 @@ std::optional<std::string> CertificateValidity::describe_problem(sys_seconds now
                                                                  std::chrono::days warning_period) const {
   if (now < start_time) {
     return fmt::format(
-        "the certificate {:?} for etcd is not valid before {}, and this machine's clock shows {}; correct "
+        "the certificate {} for etcd is not valid before {}, and this machine's clock shows {}; correct "
         "the clock",
-        path, format_utc_time(start_time), format_utc_time(now));
+        quote_text(path), format_utc_time(start_time), format_utc_time(now));
   }
   if (now + warning_period <= expiry_time) return std::nullopt;
   return fmt::format(
-      "the certificate {:?} for etcd {} at {}, and this machine's clock shows {}; renew the file, which "
+      "the certificate {} for etcd {} at {}, and this machine's clock shows {}; renew the file, which "
       "needs no restart",
-      path, now > expiry_time ? "expired" : "expires", format_utc_time(expiry_time), format_utc_time(now));
+      quote_text(path), now > expiry_time ? "expired" : "expires", format_utc_time(expiry_time),
+      format_utc_time(now));
 }
 
 Result<CertificateValidity> read_certificate_validity(const std::string& path) {
@@ -54,7 +56,7 @@ Result<CertificateValidity> read_certificate_validity(const std::string& path) {
   if (!certificate || ASN1_TIME_to_tm(X509_get0_notBefore(certificate.get()), &start) != 1 ||
       ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
     return take_openssl_error(ErrorCode::kInvalidArgument,
-                              fmt::format("read the certificate {:?} for etcd", path));
+                              fmt::format("read the certificate {} for etcd", quote_text(path)));
   }
   return CertificateValidity{path, sys_seconds(std::chrono::seconds(timegm(&start))),
                              sys_seconds(std::chrono::seconds(timegm(&expiry)))};

@@ -7,6 +7,7 @@
 
 #include "base/base64.h"
 #include "base/files.h"
+#include "base/quoted_text.h"
 
 namespace twinblock {
 namespace {
@@ -45,8 +46,8 @@ Status EtcdClient::load_credentials() {
     auto client = std::make_unique<httplib::Client>(endpoint, config_.certificate_path, config_.key_path);
     if (!client->is_valid()) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "cannot use etcd endpoint {} with certificate {:?} and key {:?}", endpoint,
-                        config_.certificate_path, config_.key_path);
+                        "cannot use etcd endpoint {} with certificate {} and key {}", endpoint,
+                        quote_text(config_.certificate_path), quote_text(config_.key_path));
     }
     if (!config_.authority_path.empty()) client->set_ca_cert_path(config_.authority_path);
     if (!config_.source_host.empty()) client->set_interface(config_.source_host);

@@ -24,6 +24,7 @@
 
 #include "base/base64.h"
 #include "base/failure_streak.h"
+#include "base/quoted_text.h"
 #include "io/task_scope.h"
 #include "platform/metadata/etcd_snapshot.h"
 #include "platform/metadata/etcd_worker.h"
@@ -137,7 +138,8 @@ class Election {
     const std::string format = get_etcd_bytes(*reply, "/responses/2/response_range/kvs/0/value");
     if (!format.empty() && format != kFormatVersion) {
       return make_error(ErrorCode::kUnsupportedVersion,
-                        "etcd holds metadata format {:?}; this release supports {}", format, kFormatVersion);
+                        "etcd holds metadata format {}; this release supports {}", quote_text(format),
+                        kFormatVersion);
     }
     const std::string owner_id = get_etcd_bytes(*reply, "/responses/3/response_range/kvs/0/value");
     if (!owner_id.empty()) TWINBLOCK_RETURN_IF_ERROR(check_metadata_owner(owner_id, cluster_id_));

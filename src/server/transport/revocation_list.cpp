@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "base/quoted_text.h"
 #include "io/task_scope.h"
 
 namespace twinblock {
@@ -72,7 +73,7 @@ std::set<uint64_t> list_recorded_revocations(const std::filesystem::path& direct
     if (std::from_chars(word.data(), end, serial).ptr == end && serial != 0) {
       serials.insert(serial);
     } else {
-      spdlog::warn("{}: ignoring {:?}, which is not a decimal serial number", path.string(), word);
+      spdlog::warn("{}: ignoring {}, which is not a decimal serial number", path.string(), quote_text(word));
     }
   }
   return serials;

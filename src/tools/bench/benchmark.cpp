@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/quoted_text.h"
 #include "platform/uring/uring_environment.h"
 #include "tools/bench/interruption.h"
 #include "tools/bench/volume_administrator.h"
@@ -120,7 +121,8 @@ Status check_ready_file(const std::string& path) {
     const Result<std::string> content = read_small_file(path);
     if (content.is_ok() && content->find_first_not_of("0123456789.\n") == std::string::npos) return {};
   }
-  return make_error(ErrorCode::kAlreadyExists, "--ready-file {:?} exists and holds other data", path);
+  return make_error(ErrorCode::kAlreadyExists, "--ready-file {} exists and holds other data",
+                    quote_text(path));
 }
 
 }  // namespace

@@ -77,11 +77,12 @@ std::string format_target_state(const pb::TargetStatus& target) {
 void print_status_summary(const pb::ClusterStatus& status, const Json& managers) {
   std::vector<std::string> manager_states;
   for (const Json& manager : managers) {
-    manager_states.push_back(fmt::format("{} ({}){}", manager.value("id", ""),
-                                         manager["leader"] == true  ? "leader"
-                                         : manager["state"] == "up" ? "standby"
-                                                                    : "down",
-                                         manager["version"] == "" ? "" : " " + manager.value("version", "")));
+    manager_states.push_back(
+        fmt::format("{} ({}){}", manager.value("id", ""),
+                    manager["leader"] == true  ? "leader"
+                    : manager["state"] == "up" ? "standby"
+                                               : "down",
+                    manager.value("version", "").empty() ? "" : " " + manager.value("version", "")));
   }
   std::vector<std::vector<std::string>> rows = {
       {"health:", format_headline(status)}, {"managers:", fmt::to_string(fmt::join(manager_states, ", "))}};

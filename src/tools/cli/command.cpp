@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "base/logging.h"
+#include "base/quoted_text.h"
 #include "base/size.h"
 #include "config/toml_reader.h"
 #include "protocol/names.h"
@@ -39,9 +40,9 @@ CLI::Validator make_decimal_normalizer(const char* expected_kind) {
     Number number{};
     const auto [parsed_end, error] =
         std::from_chars(trimmed.data() + (trimmed.starts_with('+') ? 1 : 0), end, number);
-    if (error == std::errc::result_out_of_range) return fmt::format("{:?} is out of range", text);
+    if (error == std::errc::result_out_of_range) return fmt::format("{} is out of range", quote_text(text));
     if (error != std::errc() || parsed_end != end || !std::isfinite(number))
-      return fmt::format("expected {} in decimal digits, not {:?}", expected_kind, text);
+      return fmt::format("expected {} in decimal digits, not {}", expected_kind, quote_text(text));
     text = fmt::to_string(number);
     return "";
   };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/quoted_text.h"
 #include "config/credential_files.h"
 #include "config/local_cluster.h"
 #include "config/process_config.h"
@@ -131,8 +132,8 @@ Result<std::vector<uint64_t>> select_serials(const std::string& selector, const 
     if (credential.principal == selector) serials.push_back(credential.serial);
   }
   if (serials.empty())
-    return make_error(ErrorCode::kNotFound,
-                      "no credential was issued to {:?}; see `twinblock credential list`", selector);
+    return make_error(ErrorCode::kNotFound, "no credential was issued to {}; see `twinblock credential list`",
+                      quote_text(selector));
   return serials;
 }
 

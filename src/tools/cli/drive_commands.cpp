@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/files.h"
+#include "base/quoted_text.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
 #include "protocol/status_states.h"
@@ -197,8 +198,8 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
   });
   if (matches.size() != 1) {
     return make_error(ErrorCode::kNotFound,
-                      "{} has {} drives that match {:?}; `twinblock cluster status --drives` lists the UUIDs",
-                      options.target_name, matches.size(), options.drive);
+                      "{} has {} drives that match {}; `twinblock cluster status --drives` lists the UUIDs",
+                      options.target_name, matches.size(), quote_text(options.drive));
   }
   const pb::DriveStatus& drive = matches.front();
   const auto is_successor = [&](const pb::DriveStatus& other) {

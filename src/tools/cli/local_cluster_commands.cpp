@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/files.h"
+#include "base/quoted_text.h"
 #include "config/process_config.h"
 #include "protocol/status_states.h"
 #include "tools/cli/admin_session.h"
@@ -49,7 +50,7 @@ Result<std::vector<LocalProcess>> select_processes(const std::string& directory,
   std::vector<LocalProcess> processes = list_local_processes(*absolute_path);
   for (const std::string& id : process_ids) {
     if (std::ranges::count(processes, id, &LocalProcess::id) == 0)
-      return make_error(ErrorCode::kNotFound, "{} has no process {:?}", directory, id);
+      return make_error(ErrorCode::kNotFound, "{} has no process {}", directory, quote_text(id));
   }
   if (!process_ids.empty())
     std::erase_if(processes, [&](const LocalProcess& process) {

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/address.h"
+#include "base/quoted_text.h"
 #include "protocol/status_states.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/local_etcd.h"
@@ -196,7 +197,7 @@ Result<pb::TargetStatus> fetch_target_status(AdminSession& session, const std::s
   const Result<pb::ClusterStatus> status = session.fetch_status();
   if (!status.is_ok()) return status.get_status();
   if (const pb::TargetStatus* target = find_target_status(*status, name)) return *target;
-  return make_error(ErrorCode::kNotFound, "the cluster has no target {:?}", name);
+  return make_error(ErrorCode::kNotFound, "the cluster has no target {}", quote_text(name));
 }
 
 Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action) {

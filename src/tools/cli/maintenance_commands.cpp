@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/quoted_text.h"
 #include "protocol/status_states.h"
 #include "tools/cli/maintenance.h"
 
@@ -18,7 +19,7 @@ Result<std::vector<std::string>> select_targets(AdminSession& session, const Mai
   if (!status.is_ok()) return status.get_status();
   for (const std::string& name : options.target_names) {
     if (find_target_status(*status, name) == nullptr)
-      return make_error(ErrorCode::kNotFound, "the cluster has no target {:?}", name);
+      return make_error(ErrorCode::kNotFound, "the cluster has no target {}", quote_text(name));
   }
   std::vector<std::string> names;
   for (const pb::TargetStatus& target : status->targets()) {
@@ -27,7 +28,7 @@ Result<std::vector<std::string>> select_targets(AdminSession& session, const Mai
       names.push_back(target.id());
   }
   if (names.empty())
-    return make_error(ErrorCode::kNotFound, "the cluster has no target in rack {:?}", options.rack);
+    return make_error(ErrorCode::kNotFound, "the cluster has no target in rack {}", quote_text(options.rack));
   return names;
 }
 

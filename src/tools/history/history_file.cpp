@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/bytes.h"
+#include "base/quoted_text.h"
 
 namespace twinblock::history {
 namespace {
@@ -189,7 +190,7 @@ Result<History> read_history_files(std::span<const std::string> paths,
   for (const auto& [path, offset_ns] : clock_offsets_ns) {
     if (std::ranges::count(paths, path) == 0)
       return make_error(ErrorCode::kInvalidArgument,
-                        "{:?} has a clock offset, but is not among the history files", path);
+                        "{} has a clock offset, but is not among the history files", quote_text(path));
   }
   History history;
   std::optional<FileHeader> first_header;

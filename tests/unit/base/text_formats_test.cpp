@@ -2,6 +2,7 @@
 
 #include "base/address.h"
 #include "base/base64.h"
+#include "base/quoted_text.h"
 #include "base/size.h"
 
 namespace twinblock {
@@ -54,6 +55,13 @@ TEST(Size, RejectsMalformedAndOverflowingText) {
                            "99999999999999999999999999999999999999999T"}) {
     EXPECT_EQ(parse_size(text).get_code(), ErrorCode::kInvalidArgument) << text;
   }
+}
+
+TEST(QuotedText, EscapesAnIncompleteSequenceAtTheEnd) {
+  EXPECT_EQ(quote_text("a\n\xc3\xa9"), "\"a\\n\xc3\xa9\"");
+  EXPECT_EQ(quote_text("a\xd0\xd0"), R"("a\xd0\xd0")");
+  EXPECT_EQ(quote_text("\xf0z"), R"("\xf0\x7a")");
+  EXPECT_EQ(parse_size("\n\xd0\xd0\xd0").get_code(), ErrorCode::kInvalidArgument);
 }
 
 TEST(Size, FormatsWithFourSignificantDigits) {
