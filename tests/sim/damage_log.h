@@ -167,4 +167,21 @@ class DamageLog {
   std::map<std::shared_ptr<const Disk>, CachedImage> images_;
 };
 
+inline bool can_revert(DamageKind kind) {
+  return kind == DamageKind::kZeroing || kind == DamageKind::kRestore;
+}
+
+// An unreadable `previous_image` may have had any version.
+inline bool shows_older_version(const DriveImage& image, const DriveImage& previous_image,
+                                const BlockRange& block) {
+  const std::optional<Version> version = image.find_version(block);
+  const std::optional<Version> previous_version = previous_image.find_version(block);
+  return version && (!previous_version || *version < *previous_version);
+}
+
+inline bool has_disk(const TargetNode& target, const Disk* disk) {
+  return std::ranges::any_of(target.disks,
+                             [&](const std::shared_ptr<Disk>& other) { return other.get() == disk; });
+}
+
 }  // namespace twinblock::sim
