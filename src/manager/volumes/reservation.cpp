@@ -207,8 +207,8 @@ Status apply_reservation_request(const std::string& node_name, const pb::Reserva
     const uint32_t generation = attachment.access_generation();
     update_access(state.reservation(), attachment);
     if (command.is_aborted(attachment.node_name())) attachment.set_access_generation(generation + 1);
-    if (command.is_removed(attachment.node_name()) && !attachment.has_removed_registration_key())
-      attachment.set_removed_registration_key(command.get_removed_key(attachment.node_name()));
+    if (command.is_removed(attachment.node_name()) && attachment.removed_registration_keys().empty())
+      attachment.add_removed_registration_keys(command.get_removed_key(attachment.node_name()));
   }
   return {};
 }
@@ -227,8 +227,8 @@ std::vector<AttachmentId> list_displaced_attachments(const pb::AttachmentRecord&
     if (other.node_name() != sender.node_name() || other.attachment_id() >= sender.attachment_id() ||
         other.mode() == pb::ATTACHMENT_MODE_READ_ONLY)
       continue;
-    const bool has_key = key == registrant->key() ||
-                         (other.has_removed_registration_key() && key == other.removed_registration_key());
+    const bool has_key =
+        key == registrant->key() || std::ranges::count(other.removed_registration_keys(), key) > 0;
     if (is_replacement || (is_preemption && has_key)) ids.push_back(AttachmentId{other.attachment_id()});
   }
   return ids;
