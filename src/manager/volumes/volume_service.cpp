@@ -424,7 +424,7 @@ Result<std::vector<Group*>> VolumeService::start_salvage(const Volume& volume, C
   return groups;
 }
 
-Task<Result<pb::AdminReply>> VolumeService::salvage_volume(pb::VolumeName request,
+Task<Result<pb::AdminReply>> VolumeService::salvage_volume(pb::SalvageVolume request,
                                                            CommandExecution execution) {
   const auto found_volume = find_volume(request.name(), request.volume_id());
   if (!found_volume.is_ok()) co_return found_volume.get_status();

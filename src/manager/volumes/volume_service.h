@@ -20,7 +20,7 @@ class VolumeService {
   Result<pb::AdminReply> delete_volume(const pb::VolumeName& request, CommandExecution execution);
   Task<Result<pb::AdminReply>> fence_node(pb::FenceNode request, CommandExecution execution);
   Task<Result<pb::AdminReply>> fence_whole_node(std::string node_name, CommandExecution execution);
-  Task<Result<pb::AdminReply>> salvage_volume(pb::VolumeName request, CommandExecution execution);
+  Task<Result<pb::AdminReply>> salvage_volume(pb::SalvageVolume request, CommandExecution execution);
   // Replaces the summary in a reply from the command log with the current state, if the volume still exists.
   void expand_volume_summary(pb::AdminReply& reply) const;
   Result<pb::AdminReply> show_volume(const std::string& name);
