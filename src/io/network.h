@@ -55,6 +55,10 @@ class Stream {
   // Whether the end of the peer's bytes has arrived, even if they are unread. An encrypted stream cannot
   // tell.
   virtual bool has_peer_closed() const { return false; }
+  // The same, but false for a peer that is known to have shut down only its sending side.
+  virtual bool has_peer_hung_up() const { return has_peer_closed(); }
+  // The process that connected a Unix socket, or 0 if it is outside this PID namespace.
+  virtual std::optional<int> get_peer_process_id() const { return std::nullopt; }
   // The bytes that have arrived and are not consumed, without those that on_receive is being given. An
   // encrypted stream returns 0.
   virtual size_t get_unread_bytes() const { return 0; }

@@ -34,6 +34,12 @@ Status make_connection_error(int error_number) {
                     std::generic_category().message(error_number));
 }
 
+bool is_unix_socket(int socket) {
+  int domain = 0;
+  socklen_t size_bytes = sizeof(domain);
+  return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size_bytes) == 0 && domain == AF_UNIX;
+}
+
 }  // namespace
 
 SocketStream::SocketStream(LoopContext& context, FileDescriptor socket, ByteSpan unconsumed_input)
@@ -62,6 +68,20 @@ void SocketStream::set_receiving(bool is_receiving) {
   if (std::exchange(is_receiving_, is_receiving) || !is_receiving) return;
   should_present_input_ = true;
   context_.environment.schedule(receive_call_);
+}
+
+// TCP sends the same FIN for a close and for a half-close.
+bool SocketStream::has_peer_hung_up() const {
+  pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
+  return poll(&state, 1, 0) > 0 && (state.revents != POLLRDHUP || !is_unix_socket(socket_.get()));
+}
+
+std::optional<int> SocketStream::get_peer_process_id() const {
+  ucred credentials{};
+  socklen_t size_bytes = sizeof(credentials);
+  if (!is_unix_socket(socket_.get())) return std::nullopt;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes);
+  return credentials.pid;
 }
 
 size_t SocketStream::get_unread_bytes() const {

@@ -28,6 +28,8 @@ class SocketStream final : public Stream {
     pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
     return poll(&state, 1, 0) > 0;
   }
+  bool has_peer_hung_up() const override;
+  std::optional<int> get_peer_process_id() const override;
   size_t get_unread_bytes() const override;
   std::optional<size_t> get_undelivered_bytes() const override;
   std::string get_local_address() const override;
