@@ -23,6 +23,8 @@ struct twinblock_volume {
   std::optional<twinblock::Callback> initial_fence_event;  // For a fence during the attach.
   std::atomic<uint64_t> attachment_id = 0;
   std::atomic<uint64_t> size_bytes = 0;
+  // F7: for the writes that are accepted now. -1 makes them fail.
+  std::atomic<int64_t> access_generation = 0;
   std::atomic<uint32_t> pending_request_count = 0;
   std::atomic<bool> is_fenced = false;
   std::atomic<bool> is_detaching = false;

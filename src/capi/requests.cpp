@@ -11,7 +11,8 @@ static_assert(TWINBLOCK_MAX_TRANSFER_SIZE == kMaxIoSizeBytes && TWINBLOCK_BLOCK_
 
 struct Request : twinblock_request {
   void* current = nullptr;
-  std::vector<iovec> buffers;  // In place of `output` or `data`, if there are several. None is empty.
+  std::vector<iovec> buffers;     // In place of `output` or `data`, if there are several. None is empty.
+  int64_t access_generation = 0;  // That of the volume when the caller's thread accepted the request.
 };
 
 Status check_buffer(const twinblock_request& request, const void* buffer, std::string_view name) {
@@ -126,8 +127,21 @@ Task<Status> run_vectored_operation(Attachment& attachment, const Request& reque
   co_return status;
 }
 
+// F7. The event loop may have learned of a preemption and of the release since the request was accepted.
+bool is_aborted_write(const Attachment& attachment, const Request& request) {
+  return request.access_generation != attachment.get_access_generation() &&
+         request.operation != TWINBLOCK_OPERATION_READ && request.operation != TWINBLOCK_OPERATION_FLUSH &&
+         attachment.get_mode() != pb::ATTACHMENT_MODE_READ_ONLY && !attachment.is_fenced();
+}
+
+Task<Status> refuse_aborted_write() {
+  co_return Status(ErrorCode::kReservationConflict,
+                   "a reservation command of another node has aborted the write");
+}
+
 // `request` must outlive the task.
 Task<Status> create_operation(Attachment& attachment, const Request& request) {
+  if (is_aborted_write(attachment, request)) return refuse_aborted_write();
   if (request.buffers.empty()) return create_contiguous_operation(attachment, request, request.current);
   return run_vectored_operation(attachment, request);
 }
@@ -155,6 +169,7 @@ Status submit_request(twinblock_volume& volume, Request request) {
     return make_error(ErrorCode::kBusy, "{} requests are pending on the volume, which is the limit",
                       TWINBLOCK_MAX_PENDING_REQUESTS);
   }
+  request.access_generation = volume.access_generation;
   loop.start_task(
       [&volume, request = std::move(request)]() mutable { return run_request(volume, std::move(request)); });
   return {};
@@ -167,9 +182,10 @@ Task<Status> run_awaited_request(twinblock_volume& volume, const Request& reques
   co_return status;
 }
 
-twinblock_status wait_for_request(twinblock_volume* volume, const Request& request) {
+twinblock_status wait_for_request(twinblock_volume* volume, Request request) {
   if (volume == nullptr) return report_null_argument("volume");
   if (const Status status = check_request(request); !status.is_ok()) return report_status(status);
+  request.access_generation = volume->access_generation;
   return report_status(
       volume->node.loop->run_blocking([&] { return run_awaited_request(*volume, request); }));
 }
@@ -183,7 +199,7 @@ twinblock_status run_vectored_request(twinblock_volume* volume, twinblock_operat
                                       uint64_t offset_bytes, const iovec* buffers, size_t buffer_count) {
   Request request{{operation, offset_bytes}};
   const Status status = set_buffers(request, buffers, buffer_count);
-  return status.is_ok() ? wait_for_request(volume, request) : report_status(status);
+  return status.is_ok() ? wait_for_request(volume, std::move(request)) : report_status(status);
 }
 
 }  // namespace

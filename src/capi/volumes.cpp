@@ -41,9 +41,16 @@ void report_event(twinblock_volume& volume, twinblock_event_type type) {
   volume.node.loop->run_application_callback([&] { volume.event_callback(&event, volume.event_user_data); });
 }
 
+void publish_access(twinblock_volume& volume) {
+  const Attachment& attachment = *volume.attachment;
+  volume.is_fenced = attachment.is_fenced();
+  volume.access_generation =
+      attachment.is_excluded_by_preemption() ? -1 : int64_t{attachment.get_access_generation()};
+}
+
 void publish_volume_state(twinblock_volume& volume) {
   const uint64_t size_bytes = volume.attachment->get_volume_state().volume().size_bytes();
-  volume.is_fenced = volume.attachment->is_fenced();
+  publish_access(volume);
   if (volume.size_bytes.exchange(size_bytes) != size_bytes) report_event(volume, TWINBLOCK_EVENT_RESIZED);
   if (volume.is_fenced && !std::exchange(volume.is_fence_reported, true))
     report_event(volume, TWINBLOCK_EVENT_FENCED);
@@ -58,7 +65,7 @@ Task<Status> attach_volume(twinblock_node& node, AttachRequest request, twinbloc
   volume.event_callback = request.event_callback;
   volume.event_user_data = request.event_user_data;
   volume.size_bytes = volume.attachment->get_volume_state().volume().size_bytes();
-  volume.is_fenced = volume.attachment->is_fenced();
+  publish_access(volume);
   volume.attachment_id = to_integer(volume.attachment->get_id());
   const auto publish_state = [&volume] { publish_volume_state(volume); };
   volume.attachment->set_change_callback(publish_state);

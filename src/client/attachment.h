@@ -34,10 +34,14 @@ class Attachment {
   virtual bool is_fenced() const = 0;
   // Called after a resize, a reservation change or the fence. It must not destroy the attachment.
   virtual void set_change_callback(std::function<void()> callback) = 0;
-  // Rises when a reservation takes write access away or aborts this node's commands. An operation is bound to
-  // the generation at its start. A caller that starts it later than its command arrived records the
+  // Rises when a reservation takes write access away or this node's key is preempted. An operation is bound
+  // to the generation at its start. A caller that starts it later than its command arrived records the
   // generation at the arrival, and fails the command if it differs at the start.
   virtual uint32_t get_access_generation() const = 0;
+  // F7: another node has preempted this node's key, and this node has not registered since.
+  virtual bool is_preempted() const { return false; }
+  // Whether, in addition, a reservation excludes this node.
+  virtual bool is_excluded_by_preemption() const { return false; }
   // Fails all started and future IO with kFenced. From this call on, no chunk of it takes a token or is sent
   // or resent. A shared attachment is then released at the manager, which drops its locks; any other stays
   // attached there until detach(). The change callback is not called.

@@ -21,6 +21,16 @@ constexpr Duration kManagerSilenceLimit = 1500ms;
 constexpr uint64_t kTicksPerKeepalive = 6;
 constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
 
+pb::HeldAttachment describe_attachment(const VolumeAttachment& attachment) {
+  pb::HeldAttachment held;
+  held.set_attachment_id(to_integer(attachment.get_id()));
+  held.set_volume_id(to_integer(attachment.get_volume_id()));
+  held.set_state_version(attachment.get_volume_state().state_version());
+  held.set_access_generation(attachment.get_access_generation());
+  held.set_is_idle(attachment.is_idle());
+  return held;
+}
+
 class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
  public:
   Node(Environment& environment, ClusterNetworks networks, ClientNodeOptions options)
@@ -68,6 +78,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void start_release(AttachmentId attachment_id, VolumeId volume_id) override {
     tasks_.spawn(release_attachment(attachment_id, volume_id));
   }
+  void confirm_access(const VolumeAttachment& attachment) override;
   void remove_attachment(const VolumeAttachment& attachment) override;
 
   void on_leader_connected() override;
@@ -157,6 +168,9 @@ Task<Result<pb::AttachmentList>> Node::list_attachments(pb::AttachmentQuery quer
 
 void Node::send_to_manager(const pb::ControlMessage& message) {
   if (!manager_.is_connected()) return;
+  // A manager of release 1.0.0 would close the connection.
+  if (message.has_activity_report() && manager_.get_leader_protocol_version() == kControlProtocolVersion)
+    return;
   ++manager_message_count_;
   manager_.send(message);
 }
@@ -170,6 +184,12 @@ Task<Status> Node::detach(AttachmentId attachment_id, VolumeId volume_id, Durati
   co_return reply.get_status();
 }
 
+void Node::confirm_access(const VolumeAttachment& attachment) {
+  pb::ControlMessage message;
+  *message.mutable_activity_report()->add_access_changes() = describe_attachment(attachment);
+  send_to_manager(message);
+}
+
 void Node::remove_attachment(const VolumeAttachment& attachment) { attachments_.erase(attachment.get_id()); }
 
 void Node::on_leader_connected() {
@@ -181,16 +201,11 @@ void Node::register_node() {
   pb::ControlMessage message;
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name_);
+  registration.set_confirms_access_changes(true);
   message.mutable_peer_report()->set_version(get_version());
   *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
-    if (attachment->is_fenced()) continue;
-    pb::HeldAttachment& held = *registration.add_attachments();
-    held.set_attachment_id(to_integer(id));
-    held.set_volume_id(to_integer(attachment->get_volume_id()));
-    held.set_state_version(attachment->get_volume_state().state_version());
-    held.set_access_generation(attachment->get_access_generation());
-    held.set_is_idle(attachment->is_idle());
+    if (!attachment->is_fenced()) *registration.add_attachments() = describe_attachment(*attachment);
   }
   for (const MirrorGroup* group : groups_.list_groups()) {
     pb::GroupEpoch& known = *registration.add_groups();
@@ -270,9 +285,7 @@ void Node::report_activity() {
     activity.set_attachment_id(to_integer(id));
     activity.set_is_idle(attachment->is_idle());
   }
-  // A manager of release 1.0.0 would close the connection.
-  if (message.has_activity_report() && manager_.get_leader_protocol_version() > kControlProtocolVersion)
-    send_to_manager(message);
+  if (message.has_activity_report()) send_to_manager(message);
 }
 
 void Node::report_slow_replicas() {

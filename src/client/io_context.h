@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "client/pause_clock.h"
+#include "protocol/write_access.h"
 
 namespace twinblock {
 
@@ -20,6 +21,7 @@ struct Requester {
   uint32_t access_generation = 0;
   Status fence_status;  // Once it is an error, no request is sent any more (C2).
   std::function<void()> on_fenced_by_target;
+  std::function<void(const WriteAccess&)> on_access_reported;  // F7, by a target.
 };
 
 // What all fan-outs of one IO share.

@@ -25,6 +25,8 @@ class NodeServices {
   virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) = 0;
   // Repeats detach() in the background until a manager answers.
   virtual void start_release(AttachmentId attachment_id, VolumeId volume_id) = 0;
+  // F7. See pb::ActivityReport.
+  virtual void confirm_access(const VolumeAttachment& attachment) = 0;
   virtual void remove_attachment(const VolumeAttachment& attachment) = 0;
 };
 

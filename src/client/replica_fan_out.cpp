@@ -121,6 +121,10 @@ void ReplicaFanOut::wait_for_next_epoch() {
 
 void ReplicaFanOut::handle_reply(ReplicaCall& call, const DataReply& reply) {
   call.reply = reply.header;
+  if (reports_write_access(call.opcode, reply.header.code) && get_requester().on_access_reported) {
+    if (const auto access = decode_write_access(reply.header.token))
+      get_requester().on_access_reported(*access);
+  }
   if (reply.header.code != ErrorCode::kOk) [[unlikely]] {
     send_time_.reset();
     return handle_rejection(call, reply);

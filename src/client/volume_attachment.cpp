@@ -142,17 +142,18 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
       chunk_window_(environment_, kChunkWindowSize),
       fence_notification_(environment_),
       idle_notification_(environment_),
-      change_notification_([this] {
-        if (change_callback_) change_callback_();
-      }),
       io_state_(node.get_clock(), options.io_timeout) {
   io_state_.is_exclusive = mode_ == pb::ATTACHMENT_MODE_EXCLUSIVE;
   io_state_.requester.attachment_id = AttachmentId{reply.attachment_id()};
   io_state_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
   io_state_.requester.on_fenced_by_target = [this] { fence("was fenced: a target rejects it"); };
+  io_state_.requester.on_access_reported = [this](const WriteAccess& access) {
+    if (access > access_) set_access(access);
+  };
   set_limit_share_count(reply.volume().total_attachment_count());
   update_state(reply.volume());
   change_notification_.unlink();
+  has_unconfirmed_access_ = false;
 }
 
 VolumeAttachment::~VolumeAttachment() {
@@ -188,11 +189,26 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
   const auto record =
       std::ranges::find(state.attachments(), to_integer(get_id()), &pb::AttachmentRecord::attachment_id);
   if (record != state.attachments().end()) {
-    io_state_.requester.can_write = record->can_write();
-    io_state_.requester.access_generation = record->access_generation();
+    const WriteAccess access = get_write_access(*record);
+    if (std::exchange(manager_access_, access) != access)
+      set_access(access.generation < access_.generation ? access_ : access);
   } else if (to_integer(get_id()) <= state.last_attachment_id()) {
     fence("was fenced by the manager");
   }
+}
+
+void VolumeAttachment::set_access(const WriteAccess& access) {
+  access_ = access;
+  io_state_.requester.can_write = access.can_write;
+  io_state_.requester.access_generation = access.generation;
+  has_unconfirmed_access_ = true;
+  environment_.schedule(change_notification_);
+}
+
+// F7. The callback makes the caller bind new commands to the access, so the confirmation follows it.
+void VolumeAttachment::notify_change() {
+  if (change_callback_) change_callback_();
+  if (std::exchange(has_unconfirmed_access_, false)) node_.confirm_access(*this);
 }
 
 void VolumeAttachment::set_limit_share_count(uint32_t share_count) {
@@ -494,6 +510,7 @@ Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::Reservati
   const auto reply = co_await node_.call_manager(std::move(message), deadline - environment_.get_time());
   if (!reply.is_ok()) co_return reply.get_status();
   if (reply->has_reservation_reply()) update_state(reply->reservation_reply());
+  if (has_unconfirmed_access_) co_await sleep_for(environment_, 0s);  // The change callback runs first.
   co_return reply->reservation_reply().reservation();
 }
 

@@ -27,6 +27,8 @@ class VolumeAttachment final : public Attachment {
     change_callback_ = std::move(callback);
   }
   uint32_t get_access_generation() const override { return io_state_.requester.access_generation; }
+  bool is_preempted() const override { return !access_.can_export_write; }
+  bool is_excluded_by_preemption() const override { return is_preempted() && !access_.can_write; }
   void abort_io() override;
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
@@ -70,6 +72,8 @@ class VolumeAttachment final : public Attachment {
   struct Chunk;
   enum class FenceProgress : uint8_t { kUnknown, kAwaited, kComplete, kAborted };
 
+  void set_access(const WriteAccess& access);
+  void notify_change();
   void stop_io(std::string_view reason);
   Task<> track_fence();
   Task<Status> wait_for_complete_fence(const IoContext& io);
@@ -109,9 +113,12 @@ class VolumeAttachment final : public Attachment {
   std::optional<VolumeLayout> layout_;
   boost::container::small_flat_map<GroupId, std::unique_ptr<GroupChannel>, kTypicalGroupCount> channels_;
   pb::VolumeState state_;
+  WriteAccess access_;                         // From state_, or a later one from a target.
+  std::optional<WriteAccess> manager_access_;  // From state_.
+  bool has_unconfirmed_access_ = false;
   Semaphore reservation_permits_{environment_, kMaxPendingReservationCommandCount};
   std::function<void()> change_callback_;
-  Callback change_notification_;
+  Callback change_notification_{[this] { notify_change(); }};
   Callback group_release_{[this] { release_groups(); }};
   LoadMeter load_meter_;
   AttachmentIoState io_state_;  // Last, because its background tasks use the channels.

@@ -24,7 +24,9 @@ ExportSession::ExportSession(std::shared_ptr<Export> exported, Transport& transp
 
 bool ExportSession::update_access() {
   const uint32_t generation = export_->attachment_->get_access_generation();
-  return std::exchange(access_generation_, generation) < generation;
+  // F7: until the node registers again, any command may have waited in the host since before the preemption.
+  const bool was_preempted = std::exchange(was_preempted_, export_->attachment_->is_preempted());
+  return std::exchange(access_generation_, generation) < generation || was_preempted;
 }
 
 // An NVMe host resends only on a new controller, and that closes the old one first.

@@ -88,6 +88,7 @@ class ExportSession : public AutoUnlinkHook {
   uint32_t queue_depth_;
   uint32_t client_id_;
   uint32_t access_generation_;
+  bool was_preempted_ = export_->attachment_->is_preempted();
   uint64_t reply_count_ = 0;
   WriteTable::EntryList answered_writes_;  // In the order of their replies.
   WriteTable::EntryList held_writes_;  // Their commands have arrived, and this session will not start them.

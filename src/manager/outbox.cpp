@@ -126,6 +126,11 @@ void Outbox::send_delta(Node& node) {
   state_.request_round();
 }
 
+void Outbox::send_urgent_delta(Node& node) {
+  node.rate_limit_time = std::min(node.rate_limit_time, state_.get_time());
+  send_delta(node);
+}
+
 void Outbox::notify_subscribers(const Group& group, bool is_urgent) {
   for (const auto& [id, volume] : group.volumes) {
     for (const Attachment* attachment : volume->attachments) {

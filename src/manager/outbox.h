@@ -35,6 +35,8 @@ class Outbox {
 
   // Call after a change to the unsent delta of `node`.
   void send_delta(Node& node);
+  // The same, but the rate limit does not delay it.
+  void send_urgent_delta(Node& node);
   // A change that is not urgent waits up to two seconds, because a target's rejection also delivers it (E1).
   void notify_subscribers(const Group& group, bool is_urgent);
   // Call after ClusterState::publish_volume().

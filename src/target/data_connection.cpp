@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/control_channel.h"
+#include "protocol/write_access.h"
 #include "target/replica.h"
 
 namespace twinblock {
@@ -142,6 +143,10 @@ void DataConnection::send_reply(const RequestHeader& request, Replica* replica, 
     const TargetDrive& drive = replica->get_drive();
     reply.commit_sequence = drive.get_store().get_statistics().commit_sequence;
     reply.opened_commit_sequence = drive.get_opened_commit_sequence();
+  }
+  if (reports_write_access(request.opcode, reply.code)) {
+    if (const AttachmentEntry* entry = shard_.volumes.find_attachment(request.attachment_id))
+      reply.token = encode_write_access({entry->access_generation, entry->can_write, !entry->is_preempted});
   }
   // The count of another epoch could hide a grant from T6.
   if (replica != nullptr && replica->is_serving(request.epoch)) {

@@ -45,6 +45,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
     entry.is_read_only = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY;
     entry.can_read = record.can_read();
     entry.can_write = record.can_write();
+    entry.is_preempted = record.is_preempted();
     entry.access_generation = record.access_generation();
   }
   std::ranges::sort(attachment_ids);

@@ -29,6 +29,7 @@ struct AttachmentEntry {
   bool is_read_only = false;
   bool can_read = false;
   bool can_write = false;
+  bool is_preempted = false;
   uint32_t access_generation = 0;
   uint64_t connection_id = 0;  // That used the attachment last (F2). Its principal has been checked.
   std::unique_ptr<const std::string> principal;

@@ -344,6 +344,7 @@ TEST(Library, NewProcessFencesItsPredecessorByReservation) {
   constexpr auto kType = TWINBLOCK_RESERVATION_WRITE_EXCLUSIVE;
   const std::vector<std::vector<twinblock_reservation_change>> takeovers = {
       {{TWINBLOCK_ACTION_REPLACE, kType, 1, 2}},
+      {{TWINBLOCK_ACTION_REPLACE, kType, 1, 1}},
       {{TWINBLOCK_ACTION_PREEMPT, kType, 1, 1}},
       {{TWINBLOCK_ACTION_PREEMPT_AND_ABORT, kType, 1, 1}},
       {{TWINBLOCK_ACTION_UNREGISTER, kType, 1},
@@ -357,8 +358,7 @@ TEST(Library, NewProcessFencesItsPredecessorByReservation) {
     ASSERT_EQ(old_volume.change_reservation({TWINBLOCK_ACTION_ACQUIRE, kType, 1}), TWINBLOCK_OK);
     Node new_node({.node_name = "node-1"});
     Volume new_volume(new_node, "data", kShared);
-    // These name no key of the old process, so both keep writing.
-    ASSERT_EQ(new_volume.change_reservation({TWINBLOCK_ACTION_REPLACE, kType, 1, 1}), TWINBLOCK_OK);
+    // This names no key of the old process, so both keep writing.
     ASSERT_EQ(new_volume.change_reservation({TWINBLOCK_ACTION_PREEMPT, kType, 1, 77}), TWINBLOCK_OK);
     ASSERT_EQ(old_volume.write(0, Bytes(kBlock, std::byte{1})), TWINBLOCK_OK);
 

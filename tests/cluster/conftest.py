@@ -10,6 +10,7 @@ from harness.cluster import Cluster  # noqa: E402
 from harness.machine import PROMISED_STALL_SECONDS, create_work_directory, skipped_stall_goals  # noqa: E402
 from harness.media import MEDIA, replace_drives  # noqa: E402
 from harness.network import enter_mount_namespace, enter_network_namespace  # noqa: E402
+from library_support import LibraryNode  # noqa: E402
 
 
 def pytest_collection_modifyitems(items):
@@ -89,3 +90,11 @@ def start_cluster(stopped_cluster, medium, exit_stack):
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster()
+
+
+@pytest.fixture
+def open_node(stopped_cluster):
+    """Returns a function that opens a LibraryNode, which is closed before the cluster."""
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments: stack.enter_context(LibraryNode(stopped_cluster, *arguments))
+        stopped_cluster.network.heal()

@@ -132,6 +132,7 @@ class FinalFaults final : public Extension {
     request.set_type(static_cast<pb::ReservationType>(1 + random_.draw_below(pb::ReservationType_MAX)));
     request.set_current_key(kOldKey);
     request.set_other_key(other_key);
+    request.set_ignore_current_key(action == pb::RESERVATION_ACTION_REPLACE);
     const Status status =
         simulation_.run_task(client.attachment->get_attachment().change_reservation(request)).get_status();
     spdlog::info("reservation command {}: {}", request.ShortDebugString(), status);
@@ -153,9 +154,12 @@ class FinalFaults final : public Extension {
       const pb::ReservationAction action =
           choose_value(random_, {pb::RESERVATION_ACTION_REPLACE, pb::RESERVATION_ACTION_PREEMPT,
                                  pb::RESERVATION_ACTION_PREEMPT_AND_ABORT});
+      const bool is_replacement = action == pb::RESERVATION_ACTION_REPLACE;
+      if (is_replacement && draw_boolean(random_))
+        change_reservation(*new_client, pb::RESERVATION_ACTION_UNREGISTER, 0);
       const int64_t invoke_ns = context_.get_time_ns();
       if (!change_reservation(*new_client, action,
-                              action == pb::RESERVATION_ACTION_REPLACE ? kNewKey : kOldKey))
+                              is_replacement && draw_boolean(random_) ? kNewKey : kOldKey))
         return;
       context_.add_fence({.volume_id = cluster_.volumes.at(volume_name_).volume_id(),
                           .attachment_id = to_integer(old_client->attachment->get_attachment().get_id()),

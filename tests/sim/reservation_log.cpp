@@ -38,6 +38,9 @@ Task<> ReservationLog::execute_random_command(Attachment& attachment, size_t cli
 Task<> ReservationLog::execute_command(Attachment& attachment, pb::ReservationRequest request) {
   Command& command = commands_.emplace_back(
       Command{attachment.get_volume_state().volume().volume_id(), context_.get_time_ns()});
+  command.is_preemption = request.action() == pb::RESERVATION_ACTION_PREEMPT ||
+                          request.action() == pb::RESERVATION_ACTION_PREEMPT_AND_ABORT;
+  command.attachment_id = to_integer(attachment.get_id());
   spdlog::info("reservation command: {}", request.ShortDebugString());
   const Result<pb::Reservation> result = co_await attachment.change_reservation(request);
   spdlog::info("reservation result: {}",
@@ -70,6 +73,33 @@ void ReservationLog::check_denial(const history::AttachEvent& attach, int64_t st
   }
 }
 
+// F7: it writes nothing from another node's preemption of its key until its node may have registered again.
+void ReservationLog::check_preempted_export(const history::History& history,
+                                            const history::AttachEvent& attach,
+                                            const std::vector<const Command*>& commands) const {
+  bool was_registered = false;
+  bool is_preempted = false;
+  for (size_t index = 0; index < commands.size(); ++index) {
+    const Command& command = *commands[index];
+    if (command.invoke_ns < export_times_ns_.at(attach.attachment_id) || !is_isolated(command, commands)) {
+      was_registered = is_preempted = false;
+      continue;
+    }
+    const auto sender =
+        std::ranges::find(history.attaches, command.attachment_id, &history::AttachEvent::attachment_id);
+    const bool is_from_other_node = sender != history.attaches.end() && sender->node != attach.node;
+    const bool is_registered =
+        std::ranges::count(command.result->registrants(), attach.node, &pb::Registrant::node_name) > 0;
+    is_preempted =
+        !is_registered && (is_preempted || (was_registered && command.is_preemption && is_from_other_node));
+    was_registered = is_registered;
+    if (!is_preempted) continue;
+    context_.count_event("check.preempted_export");
+    check_denial(attach, command.response_ns,
+                 index + 1 == commands.size() ? history::kNever : commands[index + 1]->invoke_ns);
+  }
+}
+
 void ReservationLog::check_commands(history::History& history) const {
   std::map<uint64_t, std::vector<const Command*>> commands_by_volume;
   for (const Command& command : commands_) {
@@ -78,6 +108,7 @@ void ReservationLog::check_commands(history::History& history) const {
   }
   for (const history::AttachEvent& attach : history.attaches) {
     const std::vector<const Command*>& commands = commands_by_volume[attach.volume_id];
+    if (export_times_ns_.contains(attach.attachment_id)) check_preempted_export(history, attach, commands);
     bool had_access = true;
     for (size_t index = 0; index < commands.size(); ++index) {
       const Command& command = *commands[index];

@@ -33,6 +33,8 @@ struct Attachment {
   uint32_t query_count = 0;        // Since its node became silent.
   bool is_idle = false;            // See AttachmentActivity. False unless its node has said so.
   uint32_t limit_share_count = 0;  // The last that was queued for its node's session.
+  // F7. The state version of the last change of its access, until its node confirms it. Otherwise 0.
+  uint64_t unconfirmed_access_version = 0;
 };
 
 // One registration of a client node.
@@ -41,6 +43,7 @@ struct Node {
   std::string name;
   std::string principal;
   uint32_t protocol_version = 0;  // Of the control protocol. Release 1.0.0 has 1.
+  bool confirms_access_changes = false;
   TimePoint last_contact_time;
   bool is_silent = false;
   TimePoint last_outage_time;  // When it returned from a silence.

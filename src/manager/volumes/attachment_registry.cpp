@@ -87,6 +87,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
           .try_emplace(id,
                        Node{.id = id, .name = registration.node_name(), .principal = format_principal(peer)})
           .first->second;
+  node.confirms_access_changes = registration.confirms_access_changes();
   const TimePoint previous_contact_time = std::exchange(node.last_contact_time, state_.get_time());
   if (!node.attachments.empty() && node.last_contact_time - previous_contact_time >= kNodeSilenceThreshold)
     node.last_outage_time = node.last_contact_time;
@@ -122,11 +123,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
     bind_attachment(*attachment, node);
     attachment->is_idle = held.is_idle();
     const Volume& volume = *attachment->volume;
-    // Targets refuse all IO under an access_generation that they do not have, and F4 forbids lowering it.
-    if (held.access_generation() > volume.get_attachment_record(*attachment).access_generation()) {
-      revoke_attachment(*attachment, "its node has seen a reservation change that the metadata lacks");
-      continue;
-    }
+    if (!confirm_access(*attachment, held)) continue;
     if (held.state_version() < volume.stored->announced_version())
       node.changed_volumes.insert(volume.get_id());
     for (const Group* group : volume.groups) {
@@ -137,6 +134,18 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
   node.known_revocation_count = state_.revoked_serials->count_known_serials(registration.revocation_cursor());
   outbox_.send_delta(node);
   return {};
+}
+
+bool AttachmentRegistry::confirm_access(Attachment& attachment, const pb::HeldAttachment& held) {
+  Volume& volume = *attachment.volume;
+  // Targets refuse all IO under an access_generation that they do not have, and F4 forbids lowering it.
+  if (held.access_generation() > volume.get_attachment_record(attachment).access_generation()) {
+    revoke_attachment(attachment, "its node has seen a reservation change that the metadata lacks");
+    return false;
+  }
+  uint64_t& version = attachment.unconfirmed_access_version;
+  if (held.state_version() >= version && std::exchange(version, 0) != 0) volume.changes.notify_all();
+  return true;
 }
 
 void AttachmentRegistry::unregister_node(Node& node, bool is_closed_by_peer) {
@@ -220,6 +229,10 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment, FenceKind kin
 }
 
 void AttachmentRegistry::handle_activity_report(Node& node, const pb::ActivityReport& report) {
+  for (const pb::HeldAttachment& held : report.access_changes()) {
+    Attachment* attachment = state_.find_attachment(held.attachment_id());
+    if (attachment != nullptr && attachment->node == &node) confirm_access(*attachment, held);
+  }
   for (const pb::AttachmentActivity& activity : report.attachments()) {
     Attachment* attachment = state_.find_attachment(activity.attachment_id());
     if (attachment == nullptr || attachment->node != &node) continue;

@@ -48,6 +48,8 @@ class AttachmentRegistry {
 
   // Whether neither the manager nor any target has heard from the attachment's node for `limit`.
   bool poll_silence(Attachment& attachment, Duration limit, Duration query_interval);
+  // Records the access that the node knows. Returns false if that has revoked the attachment.
+  bool confirm_access(Attachment& attachment, const pb::HeldAttachment& held);
   void reject_unknown_attachments(Node& node);
   void unbind_attachment(Attachment& attachment);
   // Returns whether any of the queried shards has been heard from since the previous query.

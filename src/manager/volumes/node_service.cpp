@@ -3,6 +3,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/volumes/reservation.h"
 #include "protocol/control_channel.h"
+#include "protocol/write_access.h"
 
 namespace twinblock::manager {
 namespace {
@@ -130,7 +131,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
 
   std::vector<std::pair<Attachment*, std::string_view>> revocations;
   Attachment* resumed_attachment = nullptr;
-  uint32_t access_generation = 0;  // F4: the commands that a node keeps across a restart are bound to it.
+  pb::AttachmentRecord resumed_fields;
   if (request.resume_kind() == pb::RESUME_KIND_REPLACE) {
     const auto attachment = find_own_attachment(session_id, request.resumed_attachment_id());
     if (!attachment.is_ok()) return attachment.get_status();
@@ -138,7 +139,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
     if (resumed_attachment == nullptr || resumed_attachment->volume != &volume) {
       return make_fenced_error(request.resumed_attachment_id());
     }
-    access_generation = volume.get_attachment_record(*resumed_attachment).access_generation();
+    resumed_fields = extract_resumed_fields(volume.get_attachment_record(*resumed_attachment));
     revocations.emplace_back(resumed_attachment, "its node resumes with a new attachment");
   }
   const auto has_live_session = [now = state_.get_time()](const Attachment* attachment) {
@@ -179,7 +180,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
   }
   Attachment& attachment = registry_.add_attachment(volume, node, request);
   pb::VolumeState& volume_state = *state_.edit_volume(volume).mutable_state();
-  volume_state.mutable_attachments()->rbegin()->set_access_generation(access_generation);
+  volume_state.mutable_attachments()->rbegin()->MergeFrom(resumed_fields);
   if (request.resume_kind() == pb::RESUME_KIND_NONE)
     volume_state.set_attach_count(volume_state.attach_count() + 1);
   return AttachAttempt{&attachment};
@@ -255,6 +256,7 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
     }
     co_return status;
   }
+  attachment->unconfirmed_access_version = 0;
   co_return make_attach_reply(*attachment);
 }
 
@@ -283,6 +285,54 @@ Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id
   co_return pb::ControlMessage();
 }
 
+Status NodeService::execute_reservation_command(const Attachment& attachment,
+                                                const pb::ReservationRequest& request) {
+  Volume& volume = *attachment.volume;
+  if (contains_key(volume.get_attachment_record(attachment).reservation_keys(), request.idempotency_key()))
+    return {};
+  if (attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY)
+    return {ErrorCode::kReadOnly, "a read-only attachment cannot change reservations"};
+  pb::VolumeState& volume_state = *state_.edit_volume(volume).mutable_state();
+  pb::AttachmentRecord& sender = *volume_state.mutable_attachments(volume.get_attachment_index(attachment));
+  const std::vector<AttachmentId> displaced_ids = list_displaced_attachments(sender, request, volume_state);
+  boost::container::flat_map<uint64_t, WriteAccess> previous_access;
+  for (const pb::AttachmentRecord& record : volume_state.attachments())
+    previous_access[record.attachment_id()] = get_write_access(record);
+  TWINBLOCK_RETURN_IF_ERROR(apply_reservation_request(sender.node_name(), request, volume_state));
+  remember_key(*sender.mutable_reservation_keys(), request.idempotency_key(),
+               kMaxPendingReservationCommandCount);
+  for (const AttachmentId id : displaced_ids) {
+    mark_coverage("manager_reservation_takeover");
+    registry_.revoke_attachment(
+        state_.attachments.at(id),
+        "a newer attachment of its node has replaced or preempted its reservation key");
+  }
+  reconciler_.start_fence(volume);
+  outbox_.notify_subscribers(volume);
+  for (const pb::AttachmentRecord& record : volume_state.attachments()) {
+    if (get_write_access(record) == previous_access.at(record.attachment_id())) continue;
+    Attachment& changed = state_.attachments.at(AttachmentId{record.attachment_id()});
+    changed.unconfirmed_access_version = volume.get_version();
+    if (changed.node != nullptr) outbox_.send_urgent_delta(*changed.node);
+  }
+  return {};
+}
+
+// F7. Until a node knows its access, its new writes conflict. No safety property depends on this wait.
+Task<> NodeService::wait_for_access_confirmations(std::shared_ptr<Volume> volume, bool includes_preempted) {
+  const auto is_awaited = [&](const Attachment* attachment) {
+    const Node* node = attachment->node;
+    if (attachment->unconfirmed_access_version == 0 || node == nullptr || node->is_silent ||
+        !node->confirms_access_changes)
+      return false;
+    const pb::AttachmentRecord& record = volume->get_attachment_record(*attachment);
+    return record.can_write() && (includes_preempted || !record.is_preempted());
+  };
+  const TimePoint deadline = state_.get_time() + kNodeSilenceThreshold;
+  while (state_.get_time() < deadline && std::ranges::any_of(volume->attachments, is_awaited))
+    co_await volume->changes.wait(state_.environment.get_time() + kTickInterval);
+}
+
 Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId session_id,
                                                                  pb::ReservationRequest request) {
   const auto found_attachment = find_own_attachment(session_id, request.attachment_id());
@@ -290,32 +340,16 @@ Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId sessi
   if (*found_attachment == nullptr) co_return make_fenced_error(request.attachment_id());
   const Attachment& attachment = **found_attachment;
   const std::shared_ptr<Volume> volume = attachment.volume->shared_from_this();
-  const int index = volume->get_attachment_index(attachment);
-  pb::VolumeState& volume_state = *state_.edit_volume(*volume).mutable_state();
-  auto& keys = *volume_state.mutable_attachments(index)->mutable_reservation_keys();
-  if (request.action() != pb::RESERVATION_ACTION_REPORT && !contains_key(keys, request.idempotency_key())) {
-    if (attachment.mode == pb::ATTACHMENT_MODE_READ_ONLY) {
-      co_return Status(ErrorCode::kReadOnly, "a read-only attachment cannot change reservations");
-    }
-    const pb::AttachmentRecord& sender = volume_state.attachments(index);
-    const std::vector<AttachmentId> displaced_ids = list_displaced_attachments(sender, request, volume_state);
-    TWINBLOCK_CO_RETURN_IF_ERROR(apply_reservation_request(sender.node_name(), request, volume_state));
-    remember_key(keys, request.idempotency_key(), kMaxPendingReservationCommandCount);
-    for (const AttachmentId id : displaced_ids) {
-      mark_coverage("manager_reservation_takeover");
-      registry_.revoke_attachment(
-          state_.attachments.at(id),
-          "a newer attachment of its node has replaced or preempted its reservation key");
-    }
-    reconciler_.start_fence(*volume);
-    outbox_.notify_subscribers(*volume);
-  }
+  const bool is_report = request.action() == pb::RESERVATION_ACTION_REPORT;
+  if (!is_report) TWINBLOCK_CO_RETURN_IF_ERROR(execute_reservation_command(attachment, request));
   // A report waits too: it must not show a reservation that the targets do not enforce yet.
   pb::ControlMessage reply;
   *reply.mutable_reservation_reply() = build_node_view(attachment);
-  *reply.mutable_reservation_reply()->mutable_reservation() = volume_state.reservation();
+  *reply.mutable_reservation_reply()->mutable_reservation() = volume->get_state().reservation();
   TWINBLOCK_CO_RETURN_IF_ERROR(
       co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kRequestTimeout));
+  // A node that is being preempted has probably failed, and must not delay the failover.
+  if (!is_report) co_await wait_for_access_confirmations(volume, !is_preemption(request));
   co_return reply;
 }
 

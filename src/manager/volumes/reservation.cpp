@@ -9,6 +9,8 @@ namespace twinblock::manager {
 namespace {
 
 constexpr size_t kMaxHostIdBytes = 16;
+// An attachment that has lost this many keys may have had any.
+constexpr int kMaxRemovedKeyCount = 8;
 
 bool is_all_registrants_type(pb::ReservationType type) {
   return type == pb::RESERVATION_TYPE_WRITE_EXCLUSIVE_ALL_REGISTRANTS ||
@@ -83,9 +85,8 @@ class ReservationCommand {
 
   bool is_removed(const std::string& node_name) const { return removed_keys_.contains(node_name); }
   uint64_t get_removed_key(const std::string& node_name) const { return removed_keys_.at(node_name); }
-  bool is_aborted(const std::string& node_name) const {
-    return request_.action() == pb::RESERVATION_ACTION_PREEMPT_AND_ABORT && node_name != node_name_ &&
-           is_removed(node_name);
+  bool is_preempted(const std::string& node_name) const {
+    return is_preemption(request_) && node_name != node_name_ && is_removed(node_name);
   }
 
  private:
@@ -197,7 +198,22 @@ class ReservationCommand {
   std::map<std::string, uint64_t> removed_keys_;  // By node name.
 };
 
+bool may_have_lost_key(const pb::AttachmentRecord& attachment, uint64_t key) {
+  const auto& keys = attachment.removed_registration_keys();
+  return keys.size() >= kMaxRemovedKeyCount || std::ranges::count(keys, key) > 0;
+}
+
+uint64_t get_original_id(const pb::AttachmentRecord& attachment) {
+  return attachment.original_attachment_id() != 0 ? attachment.original_attachment_id()
+                                                  : attachment.attachment_id();
+}
+
 }  // namespace
+
+bool is_preemption(const pb::ReservationRequest& request) {
+  return request.action() == pb::RESERVATION_ACTION_PREEMPT ||
+         request.action() == pb::RESERVATION_ACTION_PREEMPT_AND_ABORT;
+}
 
 Status apply_reservation_request(const std::string& node_name, const pb::ReservationRequest& request,
                                  pb::VolumeState& state) {
@@ -206,9 +222,15 @@ Status apply_reservation_request(const std::string& node_name, const pb::Reserva
   for (pb::AttachmentRecord& attachment : *state.mutable_attachments()) {
     const uint32_t generation = attachment.access_generation();
     update_access(state.reservation(), attachment);
-    if (command.is_aborted(attachment.node_name())) attachment.set_access_generation(generation + 1);
-    if (command.is_removed(attachment.node_name()) && attachment.removed_registration_keys().empty())
-      attachment.add_removed_registration_keys(command.get_removed_key(attachment.node_name()));
+    if (command.is_preempted(attachment.node_name())) {
+      attachment.set_access_generation(generation + 1);
+      attachment.set_is_preempted(true);
+    }
+    // Only a registration succeeds for a node that is not registered.
+    if (attachment.node_name() == node_name) attachment.set_is_preempted(false);
+    if (!command.is_removed(attachment.node_name())) continue;
+    const uint64_t key = command.get_removed_key(attachment.node_name());
+    if (!may_have_lost_key(attachment, key)) attachment.add_removed_registration_keys(key);
   }
   return {};
 }
@@ -216,22 +238,29 @@ Status apply_reservation_request(const std::string& node_name, const pb::Reserva
 std::vector<AttachmentId> list_displaced_attachments(const pb::AttachmentRecord& sender,
                                                      const pb::ReservationRequest& request,
                                                      const pb::VolumeState& state) {
+  if (!is_rule_enabled(ProtocolRule::kF6)) return {};
   const auto registrant = find_registrant(state.reservation().registrants(), sender.node_name());
-  if (registrant == state.reservation().registrants().end() || !is_rule_enabled(ProtocolRule::kF6)) return {};
   const uint64_t key = request.other_key();
-  const bool is_replacement = request.action() == pb::RESERVATION_ACTION_REPLACE && key != registrant->key();
-  const bool is_preemption = request.action() == pb::RESERVATION_ACTION_PREEMPT ||
-                             request.action() == pb::RESERVATION_ACTION_PREEMPT_AND_ABORT;
+  const bool is_own_key = registrant != state.reservation().registrants().end() && key == registrant->key();
+  const bool is_replacement = request.action() == pb::RESERVATION_ACTION_REPLACE;
   std::vector<AttachmentId> ids;
   for (const pb::AttachmentRecord& other : state.attachments()) {
-    if (other.node_name() != sender.node_name() || other.attachment_id() >= sender.attachment_id() ||
+    if (other.node_name() != sender.node_name() || get_original_id(other) >= get_original_id(sender) ||
         other.mode() == pb::ATTACHMENT_MODE_READ_ONLY)
       continue;
-    const bool has_key =
-        key == registrant->key() || std::ranges::count(other.removed_registration_keys(), key) > 0;
-    if (is_replacement || (is_preemption && has_key)) ids.push_back(AttachmentId{other.attachment_id()});
+    if (is_replacement || (is_preemption(request) && (is_own_key || may_have_lost_key(other, key))))
+      ids.push_back(AttachmentId{other.attachment_id()});
   }
   return ids;
+}
+
+pb::AttachmentRecord extract_resumed_fields(const pb::AttachmentRecord& attachment) {
+  pb::AttachmentRecord fields;
+  fields.set_access_generation(attachment.access_generation());
+  *fields.mutable_removed_registration_keys() = attachment.removed_registration_keys();
+  fields.set_original_attachment_id(get_original_id(attachment));
+  fields.set_is_preempted(attachment.is_preempted());
+  return fields;
 }
 
 void update_access(const pb::Reservation& reservation, pb::AttachmentRecord& attachment) {

@@ -217,6 +217,7 @@ class FrontEndFaults final : public Extension {
     if (!recorded.is_ok()) co_return;
     Attachment& attachment = (*recorded)->get_attachment();
     Host& host = victim.session.get_host();
+    victim.machine.get_client().get_reservations().add_export(host.get_id());
     const uint64_t victim_key = victim.machine.get_client_index() + 1;
     constexpr uint64_t kKey = 100;
     co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);

@@ -1,0 +1,91 @@
+"""Client nodes of libtwinblock in the test's own process. Calls return the name of their status."""
+
+import ctypes
+import os
+import struct
+import unittest.mock
+from queue import SimpleQueue
+
+from harness.machine import BINARY_DIRECTORY
+
+LIBRARY_PATH = BINARY_DIRECTORY.parent / "lib" / "libtwinblock.so"
+STATUS_NAMES = (
+    "OK INVALID_ARGUMENT OUT_OF_RANGE NOT_FOUND PERMISSION_DENIED BUSY NO_SPACE TIMEOUT UNAVAILABLE IO_ERROR "
+    "DATA_LOSS UNSUPPORTED_VERSION FENCED READ_ONLY MISCOMPARE RESERVATION_CONFLICT ALREADY_EXISTS"
+).split()
+EXCLUSIVE, SHARED, READ_ONLY = range(3)
+REGISTER, UNREGISTER, REPLACE, ACQUIRE, PREEMPT, PREEMPT_AND_ABORT, RELEASE = range(1, 8)
+WRITE_EXCLUSIVE = 1
+WRITE_OPERATION = 2
+Callback = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_void_p)
+
+
+class LibraryNode:
+    """A context manager that closes the node."""
+
+    def __init__(self, cluster, name, source_host=None):
+        self.library, self.handle = ctypes.CDLL(str(LIBRARY_PATH)), ctypes.c_void_p()
+        self.retained_objects = []  # The buffers and callbacks of submitted requests.
+        options = (ctypes.c_char_p * 3)(bytes(cluster.directory), name.encode(), None)
+        with unittest.mock.patch.dict(os.environ, cluster.get_environment(source_host)):
+            assert self.call_function("open_node", options, ctypes.byref(self.handle)) == "OK"
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def call_function(self, name, *arguments):
+        arguments = [ctypes.c_uint64(value) if isinstance(value, int) else value for value in arguments]
+        return STATUS_NAMES[getattr(self.library, f"twinblock_{name}")(*arguments)]
+
+    def try_attach(self, volume_name, mode=SHARED, preempt=False, io_timeout_ms=0, attach_timeout_ms=0):
+        """Returns the status and the volume."""
+        options = struct.pack("i?II", mode, preempt, io_timeout_ms, attach_timeout_ms)
+        volume = LibraryVolume(self)
+        arguments = (self.handle, volume_name.encode(), options, ctypes.byref(volume.handle))
+        return self.call_function("attach", *arguments), volume
+
+    def attach_volume(self, volume_name, **options):
+        status, volume = self.try_attach(volume_name, **options)
+        assert status == "OK"
+        return volume
+
+    def close(self):
+        handle, self.handle = self.handle, None
+        return self.call_function("close_node", handle)
+
+
+class LibraryVolume:
+    def __init__(self, node):
+        self.node, self.handle = node, ctypes.c_void_p()
+
+    def call_function(self, name, *arguments):
+        return self.node.call_function(name, self.handle, *arguments)
+
+    def read_block(self, offset_bytes=0):
+        """Returns the data, or the status of a failure."""
+        output = ctypes.create_string_buffer(4096)
+        status = self.call_function("read", offset_bytes, output, len(output))
+        return output.raw if status == "OK" else status
+
+    def write_data(self, data, offset_bytes=0):
+        return self.call_function("write", offset_bytes, data, len(data))
+
+    def submit_write(self, data, offset_bytes=0, on_completion=lambda: None):
+        """Returns a queue that gets the status. `on_completion` then runs on the event loop."""
+        statuses = SimpleQueue()
+        callback = Callback(lambda status, _: statuses.put(STATUS_NAMES[status]) or on_completion())
+        self.node.retained_objects.append((data, callback))
+        addresses = [
+            ctypes.cast(pointer, ctypes.c_void_p).value or 0 for pointer in (0, data, 0, callback, 0)
+        ]
+        request = struct.pack("iQQ5P", WRITE_OPERATION, offset_bytes, len(data), *addresses)
+        assert self.call_function("submit", request) == "OK"
+        return statuses
+
+    def change_reservation(self, action, current_key=0, other_key=0, ignore_current_key=False):
+        """Expects success. The type is write-exclusive."""
+        change = struct.pack("iiQQ?7x", action, WRITE_EXCLUSIVE, current_key, other_key, ignore_current_key)
+        assert self.call_function("change_reservation", change) == "OK"
