@@ -13,14 +13,17 @@ bool shares_rack_with_mirror(const Group& group, const Drive& drive) {
   });
 }
 
-bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {
+bool are_disconnected(const Target& first, const Target& second, TimePoint now) {
   const auto is_blocked = [&](const Target& source, const Target& destination) {
     const auto peer = source.blocked_peers_until.find(destination.get_name());
     return peer != source.blocked_peers_until.end() && now < peer->second;
   };
+  return is_blocked(first, second) || is_blocked(second, first);
+}
+
+bool can_join(const Drive& drive, const DriveList& members, TimePoint now) {
   return std::ranges::none_of(members, [&](const Drive* member) {
-    return member->target == drive.target || is_blocked(*drive.target, *member->target) ||
-           is_blocked(*member->target, *drive.target);
+    return member->target == drive.target || are_disconnected(*drive.target, *member->target, now);
   });
 }
 
@@ -36,6 +39,7 @@ bool DestinationFilter::shares_rack(const Drive& drive) const {
 
 bool DestinationFilter::accepts_drive(const Drive& drive, TimePoint now) const {
   if (!drive.load_key || get_provisionable_surplus(drive) < 0) return false;
+  if (allowed_targets != nullptr && !allowed_targets->contains(drive.target->get_name())) return false;
   if (max_used_fraction && (!has_physical_space(drive, used_bytes) ||
                             get_projected_fraction(drive, used_bytes) > *max_used_fraction)) {
     return false;

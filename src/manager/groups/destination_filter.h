@@ -12,6 +12,8 @@ using DriveList = std::vector<Drive*>;
 // An unlabelled target is a rack of its own.
 bool share_rack(const Drive& first, const Drive& second);
 bool shares_rack_with_mirror(const Group& group, const Drive& drive);
+// Whether the recovery agent of either has recently failed to reach the other.
+bool are_disconnected(const Target& first, const Target& second, TimePoint now);
 // Whether `drive` is on another target than all `members`, and their recovery agents can reach each other.
 bool can_join(const Drive& drive, const DriveList& members, TimePoint now);
 
@@ -19,6 +21,7 @@ struct DestinationFilter {
   DriveList members{};
   const Drive* leaving_member = nullptr;  // The source of a move. The destination may share its rack.
   bool needs_distinct_rack = false;
+  const std::set<std::string>* allowed_targets = nullptr;  // Null allows all.
 
   uint64_t provisioned_bytes = 0;
   // Of the drive's capacity, after `provisioned_bytes` are added.

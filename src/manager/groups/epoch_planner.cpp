@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
+#include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
@@ -142,11 +143,12 @@ class EpochPlanner {
           remove_rejoining_assignments(assignments);
           remove_surplus(assignments);
           remove_slow_replica(assignments);
-          remove_disconnected_mirror(assignments);
         }
+        Drive* replacement = must_be_running ? remove_disconnected_mirror(assignments) : nullptr;
         Drive* former_drive = must_be_running ? displace_for_former_replica(assignments) : nullptr;
         for (const ReplicaAssignment* assignment : assignments)
           add_replica(*assignment->drive, pb::REPLICA_STATE_IN_SYNC);
+        if (replacement != nullptr) add_replica(*replacement, pb::REPLICA_STATE_SYNCING);
         if (former_drive != nullptr) add_replica(*former_drive, pb::REPLICA_STATE_SYNCING);
         if (!must_be_running) plan_merge(assignments);
         return true;
@@ -286,17 +288,14 @@ class EpochPlanner {
     if (slow != assignments.end()) assignments.erase(slow);
   }
 
-  // Fences and repairs need every pair of replicas to reach each other.
-  void remove_disconnected_mirror(std::vector<const ReplicaAssignment*>& assignments) const {
-    DriveList earlier_drives;
-    for (const ReplicaAssignment* assignment : assignments) {
-      if (!can_join(*assignment->drive, earlier_drives, state_.get_time()) && can_replace(*assignment)) {
-        mark_coverage("manager_disconnected_mirror");
-        std::erase(assignments, assignment);
-        return;
-      }
-      earlier_drives.push_back(assignment->drive);
-    }
+  // Returns the drive that must replace the removed replica, if there is one.
+  Drive* remove_disconnected_mirror(std::vector<const ReplicaAssignment*>& assignments) const {
+    const std::optional<MirrorExchange> exchange =
+        plan_mirror_exchange(group_, assignments, placement_, state_.get_time());
+    if (!exchange || has_unreadable_blocks(group_)) return nullptr;
+    mark_coverage("manager_disconnected_mirror");
+    std::erase(assignments, exchange->leaving);
+    return exchange->replacement;
   }
 
   // R8. A record cannot name two drives of one target, so a member leaves for a former replica beside it.
@@ -327,7 +326,7 @@ class EpochPlanner {
     // degraded.
     for (const ReplicaAssignment* assignment : current_assignments_) {
       const Availability minimum = assignment->is_running() ? Availability::kQuarantined : Availability::kUp;
-      if (get_availability(*assignment->drive) < minimum || !can_add(*assignment->drive)) continue;
+      if (get_availability(*assignment->drive) < minimum || !can_stay(*assignment)) continue;
       if (assignment->drive->stored->is_slow() && can_replace(*assignment)) continue;
       add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
       if (assignment->stored->was_in_sync() || is_nearly_complete(assignment->copy)) --missing_count;
@@ -343,15 +342,28 @@ class EpochPlanner {
     add_replacements_for_blocked_copies();
   }
 
+  // Exchanging a replica that is cut from the only complete one would leave writes on that one alone.
+  bool can_stay(const ReplicaAssignment& assignment) const {
+    return can_add(*assignment.drive) ||
+           (std::ranges::count_if(record_.replicas(), is_in_sync) == 1 &&
+            !is_target_used(*assignment.drive) && !group_.is_eligible(assignment) &&
+            continues_former_replica(group_, assignment));
+  }
+
   bool lacks_copy_space(const Drive& drive) const {
     const ReplicaAssignment* assignment = group_.find_assignment(drive.get_uuid());
     return assignment != nullptr && is_copy_blocked(group_, *assignment);
   }
 
-  // R6. A replica without space for its copy stays, because it holds the writes acknowledged while degraded.
+  bool is_cut_from_first_member(const Drive& drive) const {
+    return are_disconnected(*drive.target, *members_.front()->target, state_.get_time());
+  }
+
+  // R6. A replica that cannot copy stays, because it holds the writes acknowledged while degraded.
   void add_replacements_for_blocked_copies() {
-    auto viable_count =
-        std::ranges::count_if(members_, [&](const Drive* member) { return !lacks_copy_space(*member); });
+    auto viable_count = std::ranges::count_if(members_, [&](const Drive* member) {
+      return !lacks_copy_space(*member) && !is_cut_from_first_member(*member);
+    });
     if (viable_count == std::ssize(members_)) return;
     for (; viable_count < group_.get_copy_count(); ++viable_count) {
       Drive* drive = placement_.choose_replacement_with_space(group_, members_);

@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/copy_count.h"
 #include "manager/groups/damaged_sources.h"
+#include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/epoch_planner.h"
 #include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"
@@ -499,8 +500,10 @@ void GroupReconciler::permit_copies(Group& group) {
     return;
   }
   // Only as many copy as the group lacks, originals first. The others just receive writes.
-  std::ranges::sort(syncing_assignments, std::greater(),
-                    [](const ReplicaAssignment* assignment) { return assignment->stored->was_in_sync(); });
+  std::ranges::sort(syncing_assignments, std::greater(), [&](const ReplicaAssignment* assignment) {
+    return std::pair(!is_cut_from_source(group, *assignment->drive, state_.get_time()),
+                     assignment->stored->was_in_sync());
+  });
   const size_t missing_count = std::max(group.get_copy_count() - copy_count, 1);
   if (syncing_assignments.size() > missing_count) syncing_assignments.resize(missing_count);
   for (ReplicaAssignment* assignment : syncing_assignments) {

@@ -1,6 +1,7 @@
 #include "manager/groups/handover.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/replica_trust.h"
 
 namespace twinblock::manager {
@@ -23,9 +24,9 @@ Group* find_group(ClusterState& state, const pb::Handover& handover) {
 void request_handover(ClusterState& state, Outbox& outbox, Group& group) {
   if (state.get_feature_level() < FeatureLevel::kLevel2 || group.count_running_copies() > 1) return;
   const std::optional<HandoverPair> pair = find_handover_pair(group);
-  if (!pair || !pair->evicted->drive->stored->is_slow() || is_handover_complete(group, *pair) ||
-      state.get_time() < group.next_handover_time)
-    return;
+  if (!pair || is_handover_complete(group, *pair) || state.get_time() < group.next_handover_time) return;
+  const Drive& evicted_drive = *pair->evicted->drive;
+  if (!evicted_drive.stored->is_slow() && !is_cut_from_source(group, evicted_drive, state.get_time())) return;
   group.next_handover_time = state.get_time() + kRetryInterval;
   state.wake_group_at(group, group.next_handover_time);
   pb::Handover& query = *outbox.get_update(*pair->evicted->drive->shard).add_handover_queries();

@@ -363,6 +363,12 @@ Drive* Placement::choose_replacement_with_space(const Group& group, const DriveL
   return drive != nullptr ? drive : choose_fallback_destination(std::move(filter));
 }
 
+Drive* Placement::choose_connected_replacement(const Group& group, Drive& member) {
+  DestinationFilter filter = make_copy_filter(group, {&member});
+  filter.allowed_targets = &member.target->connected_peers;
+  return choose_fallback_destination(std::move(filter));
+}
+
 Drive* Placement::choose_fallback_destination(DestinationFilter filter) const {
   filter.max_provisioned_fraction = std::numeric_limits<double>::infinity();
   if (Drive* drive = choose_copy_destination(filter)) return drive;

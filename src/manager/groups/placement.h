@@ -20,6 +20,8 @@ class Placement {
   // The same, but returns null if the data of the group fits on no drive.
   Drive* choose_replacement_with_space(const Group& group, const DriveList& members,
                                        uint64_t min_used_bytes = 0);
+  // The same for one member, among the connected_peers of its target.
+  Drive* choose_connected_replacement(const Group& group, Drive& member);
   // Returns a drive to take over the replica on `source` within its provisionable bytes and
   // `max_used_fraction`, or null.
   Drive* choose_move_destination(const Group& group, const Drive& source,

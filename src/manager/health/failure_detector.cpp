@@ -5,6 +5,7 @@
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_load.h"
+#include "manager/metadata/revision_quorum.h"
 
 namespace twinblock::manager {
 namespace {
@@ -38,7 +39,6 @@ constexpr size_t kNodesPerRequiredReport = 50;
 constexpr size_t kMinReporterCount = 2;
 constexpr size_t kTargetsPerOutlier = 50;
 constexpr Duration kAgentReportTime = 3s;
-constexpr Duration kBlockedPeerTime = 30s;
 
 constexpr Duration kEvictionWindow = 1h;
 
@@ -300,6 +300,7 @@ void FailureDetector::handle_agent_report(
       first_time = now;
     // Probes of both ends show whether one of them is cut from all targets.
     last_time = shard.target->last_unreachable_time = peer->second.last_unreachable_time = now;
+    shard.target->peer_report_times[name] = peer->second.peer_report_times[shard.target->get_name()] = now;
     TimePoint& blocked_until = shard.target->blocked_peers_until[name];
     if (now - first_time < kAgentReportTime || now < blocked_until) continue;
     mark_coverage("manager_blocked_target_pair");
@@ -370,11 +371,15 @@ void FailureDetector::check_silence() {
     has_timeout |= !shard.is_silent && now - shard.last_contact_time >= timeout;
   }
   if (!has_timeout) return;
-  // Heartbeats are not aligned. If most shards are late, they all become silent together, so that no epoch is
-  // proposed to a survivor that is just as unreachable.
-  const Duration limit = 2 * late_count > state_.shards.size() ? timeout / 2 : timeout;
+  // Heartbeats are not aligned. If most shards or a majority's votes are late, the late shards become silent
+  // together, so that no epoch is proposed whose survivor or voters are just as unreachable. Otherwise a
+  // majority must have been heard long after the shard.
+  const TimePoint majority_time = get_majority_contact_time(state_);
+  const bool is_widespread = 2 * late_count > state_.shards.size() || majority_time <= now - timeout / 2;
+  const TimePoint contact_limit =
+      is_widespread ? now - timeout / 2 : std::min(now - timeout, majority_time - 3 * timeout / 4);
   for (auto& [id, shard] : state_.shards) {
-    if (shard.is_silent || now - shard.last_contact_time < limit) continue;
+    if (shard.is_silent || shard.last_contact_time > contact_limit) continue;
     spdlog::warn("target {} shard {} is silent", shard.target->get_name(), shard.index);
     shard.is_silent = true;
   }

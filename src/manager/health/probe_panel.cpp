@@ -7,20 +7,31 @@ namespace {
 
 constexpr size_t kProberCount = 2;
 
-// Release 1.0.0 ignores the request.
-bool can_probe(const Shard& shard) { return shard.protocol_version > 1; }
-
-const pb::ProbeResult* find_result(const Drive& prober, const std::string& subject) {
-  const auto& results = prober.shard->heartbeat.probe_results();
-  const auto result = std::ranges::find(results, subject, &pb::ProbeResult::subject);
-  return result == results.end() ? nullptr : &*result;
-}
-
 Duration get_latency(const pb::ProbeResult* result) {
   return result == nullptr || result->is_unanswered() ? 0us : result->mean_latency_us() * 1us;
 }
 
 }  // namespace
+
+// Release 1.0.0 ignores the request.
+bool can_probe(const Shard& shard) { return shard.protocol_version > 1; }
+
+void request_link_probe(Outbox& outbox, Shard& prober, const Shard& subject) {
+  pb::ProbedShard& entry = *outbox.get_update(prober).mutable_probe_request()->add_shards();
+  entry.set_target_name(subject.target->get_name());
+  entry.set_address(subject.address);
+}
+
+const pb::ProbeResult* find_probe_result(const Shard& prober, const std::string& subject) {
+  const auto& results = prober.heartbeat.probe_results();
+  const auto result = std::ranges::find(results, subject, &pb::ProbeResult::subject);
+  return result == results.end() ? nullptr : &*result;
+}
+
+bool is_link_unanswered(const Shard& prober, const Shard& subject) {
+  const pb::ProbeResult* result = find_probe_result(prober, subject.address);
+  return result != nullptr && result->is_unanswered();
+}
 
 DriveList ProbePanel::list_probers() const {
   DriveList probers;
@@ -57,7 +68,7 @@ void ProbePanel::request_probes(const DriveList& suspects) {
   if (suspects.empty()) return prober_uuids_.clear();
   choose_probers(suspects);
   const DriveList probers = list_probers();
-  std::map<SessionId, const Shard*> shards;
+  std::map<SessionId, Shard*> shards;
   for (const DriveList* drives : {&suspects, &probers}) {
     for (const Drive* drive : *drives) {
       outbox_.get_update(*drive->shard).mutable_probe_request()->add_drive_uuids(drive->get_uuid());
@@ -67,9 +78,8 @@ void ProbePanel::request_probes(const DriveList& suspects) {
   for (const Drive* prober : probers) {
     for (const auto& [id, shard] : shards) {
       if (shard == prober->shard) continue;
-      pb::ProbedShard& entry = *outbox_.get_update(*prober->shard).mutable_probe_request()->add_shards();
-      entry.set_target_name(shard->target->get_name());
-      entry.set_address(shard->address);
+      request_link_probe(outbox_, *prober->shard, *shard);
+      request_link_probe(outbox_, *shard, *prober->shard);
     }
   }
 }
@@ -81,16 +91,20 @@ ProbeVerdict ProbePanel::evaluate_result(const pb::ProbeResult* result, Duration
                                                                                      : ProbeVerdict::kHealthy;
 }
 
+ProbeVerdict ProbePanel::evaluate_link(const Shard& prober, const Shard& subject, Duration baseline) const {
+  if (is_link_unanswered(subject, prober)) return ProbeVerdict::kUnanswered;
+  return evaluate_result(find_probe_result(prober, subject.address), baseline);
+}
+
 ProbeVerdict ProbePanel::get_link_verdict(const Drive& drive) const {
   const DriveList probers = list_probers();
   if (probers.empty()) return ProbeVerdict::kInconclusive;
   const Drive& first = *probers.front();
   const Drive& second = *probers.back();
-  const Duration baseline = std::max(get_latency(find_result(first, second.shard->address)),
-                                     get_latency(find_result(second, first.shard->address)));
-  const auto [best, worst] =
-      std::minmax({evaluate_result(find_result(first, drive.shard->address), baseline),
-                   evaluate_result(find_result(second, drive.shard->address), baseline)});
+  const Duration baseline = std::max(get_latency(find_probe_result(*first.shard, second.shard->address)),
+                                     get_latency(find_probe_result(*second.shard, first.shard->address)));
+  const auto [best, worst] = std::minmax({evaluate_link(*first.shard, *drive.shard, baseline),
+                                          evaluate_link(*second.shard, *drive.shard, baseline)});
   // One prober has no baseline, so it can only tell whether the shard answers.
   if (probers.size() == 1 && best == ProbeVerdict::kSlow) return ProbeVerdict::kInconclusive;
   return best == ProbeVerdict::kHealthy && worst != best ? ProbeVerdict::kInconclusive : best;
@@ -100,9 +114,9 @@ ProbeVerdict ProbePanel::get_drive_verdict(const Drive& drive) const {
   if (!can_probe(*drive.shard)) return ProbeVerdict::kHealthy;
   Duration baseline{};
   for (const Drive* prober : list_probers())
-    baseline = std::max(baseline, get_latency(find_result(*prober, prober->get_uuid())));
+    baseline = std::max(baseline, get_latency(find_probe_result(*prober->shard, prober->get_uuid())));
   if (baseline == 0s) return ProbeVerdict::kInconclusive;
-  return evaluate_result(find_result(drive, drive.get_uuid()), baseline);
+  return evaluate_result(find_probe_result(*drive.shard, drive.get_uuid()), baseline);
 }
 
 }  // namespace twinblock::manager

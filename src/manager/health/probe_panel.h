@@ -1,5 +1,5 @@
-// Has two healthy shards probe the suspected shards and each other, and has the suspected drives and one
-// healthy drive of each prober probe themselves. The healthy ones supply the baseline.
+// Has two healthy shards exchange probes with the suspected shards and each other, and has the suspected
+// drives and one healthy drive of each prober probe themselves. The healthy ones supply the baseline.
 #pragma once
 
 #include "manager/groups/placement.h"
@@ -9,6 +9,13 @@ namespace twinblock::manager {
 
 // In increasing order of severity.
 enum class ProbeVerdict : uint8_t { kHealthy, kInconclusive, kSlow, kUnanswered };
+
+bool can_probe(const Shard& shard);
+// Only the request of a probe is large, so it tests the path from `prober` to `subject`.
+void request_link_probe(Outbox& outbox, Shard& prober, const Shard& subject);
+// From the last heartbeat of `prober`, or null.
+const pb::ProbeResult* find_probe_result(const Shard& prober, const std::string& subject);
+bool is_link_unanswered(const Shard& prober, const Shard& subject);
 
 class ProbePanel {
  public:
@@ -26,6 +33,7 @@ class ProbePanel {
   // One drive of each probing shard.
   DriveList list_probers() const;
   void choose_probers(const DriveList& suspects);
+  ProbeVerdict evaluate_link(const Shard& prober, const Shard& subject, Duration baseline) const;
   ProbeVerdict evaluate_result(const pb::ProbeResult* result, Duration baseline) const;
 
   ClusterState& state_;

@@ -7,6 +7,7 @@
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_load.h"
+#include "manager/health/peer_probes.h"
 #include "protocol/slowness.h"
 
 namespace twinblock::manager {
@@ -114,7 +115,7 @@ DriveList SlowDriveDetector::list_suspects() const {
   std::ranges::sort(suspects, std::greater(), [](const Drive* drive) {
     return std::tuple(drive->stored->is_slow(), count_slow_windows(*drive),
                       drive->slowness.report_times.size() + drive->target->unreachable_reports.size(),
-                      std::string_view(drive->get_uuid()));
+                      drive->target->peer_report_times.size(), std::string_view(drive->get_uuid()));
   });
   suspects.resize(std::min(suspects.size(), probation_count + kMaxSuspectCount));
   return suspects;
@@ -164,6 +165,7 @@ void SlowDriveDetector::close_window() {
   const DriveList suspects = list_suspects();
   check_reachability(suspects);
   panel_.request_probes(suspects);
+  probe_disconnected_mirrors(state_, outbox_);
 }
 
 bool SlowDriveDetector::is_outlier(const Drive& drive, pb::EvictionCause cause) const {

@@ -10,7 +10,7 @@ namespace twinblock::manager {
 class SlowDriveDetector {
  public:
   SlowDriveDetector(ClusterState& state, FailureDetector& detector, Outbox& outbox)
-      : state_(state), detector_(detector), panel_(state, outbox) {}
+      : state_(state), detector_(detector), outbox_(outbox), panel_(state, outbox) {}
 
   void handle_report(const Node& node, const pb::NodeReport& report);
   // Call every kLatencyWindow.
@@ -30,6 +30,7 @@ class SlowDriveDetector {
 
   ClusterState& state_;
   FailureDetector& detector_;
+  Outbox& outbox_;
   ProbePanel panel_;
 };
 

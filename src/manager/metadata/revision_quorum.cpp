@@ -136,14 +136,26 @@ void skip_epochs(ClusterState& state) {
   for (auto& [id, group] : state.groups) state.edit_group(group).last_epoch += gap;
 }
 
-uint64_t get_majority_revision(const ClusterState& state, const VoterNames& names) {
-  if (names.empty()) return std::numeric_limits<uint64_t>::max();
-  std::vector<uint64_t> revisions;
-  revisions.reserve(names.size());
-  for (const std::string& name : names) revisions.push_back(get_stored_revision(find_target(state, name)));
-  const auto lowest = revisions.begin() + (get_majority_count(names) - 1);
-  std::ranges::nth_element(revisions, lowest, std::greater());
+// The highest value that a majority of `names` has reached, or `maximum` if there are none.
+template <typename Value>
+Value get_majority_value(const ClusterState& state, const VoterNames& names,
+                         Value (*get_value)(const Target*), Value maximum) {
+  if (names.empty()) return maximum;
+  std::vector<Value> values;
+  values.reserve(names.size());
+  for (const std::string& name : names) values.push_back(get_value(find_target(state, name)));
+  const auto lowest = values.begin() + (get_majority_count(names) - 1);
+  std::ranges::nth_element(values, lowest, std::greater());
   return *lowest;
+}
+
+uint64_t get_majority_revision(const ClusterState& state, const VoterNames& names) {
+  return get_majority_value(state, names, get_stored_revision, std::numeric_limits<uint64_t>::max());
+}
+
+TimePoint get_contact_time(const Target* target) {
+  const Shard* shard = find_voting_shard(target);
+  return shard == nullptr ? TimePoint::min() : shard->last_contact_time;
 }
 
 std::set<std::string> list_absent_voters(const ClusterState& state) {
@@ -310,6 +322,11 @@ Result<std::set<std::string>> RevisionQuorum::confirm_metadata() {
   }
   count_votes();
   return absent_names;
+}
+
+TimePoint get_majority_contact_time(const ClusterState& state) {
+  return std::min(get_majority_value(state, state.voters->names(), get_contact_time, state.get_time()),
+                  get_majority_value(state, state.voters->next_names(), get_contact_time, state.get_time()));
 }
 
 std::optional<pb::Problem> find_quorum_problem(const ClusterState& state) {

@@ -49,6 +49,10 @@ class RevisionQuorum {
   WaitQueue changes_{state_.environment};
 };
 
+// The latest time since which a majority of the voters has been heard. The current time if there are no
+// voters.
+TimePoint get_majority_contact_time(const ClusterState& state);
+
 // Describes why the leader cannot change epochs, if it lacks a majority.
 std::optional<pb::Problem> find_quorum_problem(const ClusterState& state);
 

@@ -63,6 +63,8 @@ struct FailureHistory {
   TimePoint last_time;
 };
 
+constexpr Duration kBlockedPeerTime = 30s;
+
 struct Target {
   Durable<pb::StoredTarget> stored;
   std::map<uint32_t, Shard*> shards;
@@ -85,6 +87,9 @@ struct Target {
   FailureHistory unreachable_history;
   TimePoint excluded_until;
   std::map<std::string, TimePoint> blocked_peers_until;  // Targets that its recovery agent cannot reach.
+  // By peer: when either end last reported that it cannot reach the other. See peer_probes.h.
+  std::map<std::string, TimePoint> peer_report_times;
+  std::set<std::string> connected_peers;  // Current probes pass in both directions.
 
   const std::string& get_name() const { return stored->name(); }
 };

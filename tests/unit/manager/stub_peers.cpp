@@ -192,6 +192,7 @@ void StubTarget::store_revision(const pb::TargetUpdate& update, pb::TargetUpdate
 }
 
 void StubTarget::apply_update(const pb::TargetUpdate& update) {
+  if (can_reach && update.has_probe_request()) probe_request_ = update.probe_request();
   pb::TargetUpdateResult result;
   store_revision(update, result);
   if (update.is_seal_requested()) seal();
@@ -269,6 +270,11 @@ void StubTarget::send_heartbeat(pb::ShardHeartbeat heartbeat) {
     if (group_bytes != nullptr) add_replica_usage(*this, drives[index], report);
   }
   heartbeat.set_busy_percent(busy_percent);
+  for (const pb::ProbedShard& shard : probe_request_.shards()) {
+    pb::ProbeResult& result = *heartbeat.add_probe_results();
+    result.set_subject(shard.address());
+    result.set_is_unanswered(!can_reach(shard.target_name()));
+  }
   for (const std::string& target_name : unreachable_targets) heartbeat.add_unreachable_targets(target_name);
   heartbeat.mutable_unreadable_blocks()->Add(unreadable_blocks.begin(), unreadable_blocks.end());
   const std::vector<std::string> addresses = connection_->list_outdated_managers();

@@ -74,6 +74,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::vector<pb::VersionedRange> unsettled_ranges;
   std::set<uint64_t> active_attachments;  // Reported as just used.
   std::vector<std::string> unreachable_targets;
+  std::function<bool(const std::string& target_name)> can_reach;  // Without it, probes have no result.
   uint32_t busy_percent = 0;
   std::vector<pb::UnreadableBlocks> unreadable_blocks;
   std::function<void(const pb::TargetUpdate&)> update_observer;
@@ -102,6 +103,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::set<uint64_t> applied_volume_ids_;
   std::set<uint64_t> deleted_volume_ids_;
   std::vector<pb::TargetUpdate> held_updates_;
+  pb::ProbeRequest probe_request_;
   Callback crash_callback_{[this] { crash(); }};
   std::unique_ptr<ManagerConnection> connection_;
   TaskScope tasks_;

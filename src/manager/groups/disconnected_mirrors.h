@@ -1,0 +1,29 @@
+// What a group does about replicas whose targets cannot reach each other. Fences and repairs need every pair.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "manager/groups/placement.h"
+
+namespace twinblock::manager {
+
+struct MirrorExchange {
+  const ReplicaAssignment* leaving = nullptr;
+  Drive* replacement = nullptr;  // Null if two complete copies remain.
+};
+
+// `members` are the running, complete replicas. One of the last two leaves only if probes show that the other
+// reaches the replacement, so the only complete copy is never on the isolated end.
+std::optional<MirrorExchange> plan_mirror_exchange(const Group& group,
+                                                   std::span<const ReplicaAssignment* const> members,
+                                                   Placement& placement, TimePoint now);
+
+// Whether the target of `drive` is cut from a running in_sync replica on another target.
+bool is_cut_from_source(const Group& group, const Drive& drive, TimePoint now);
+
+// Whether this syncing replica has received every write since a complete replica left that is still running
+// or in a planned stop. A salvage needs both if the in_sync replica is lost.
+bool continues_former_replica(const Group& group, const ReplicaAssignment& assignment);
+
+}  // namespace twinblock::manager
