@@ -148,6 +148,11 @@ class ConnectionSet {
       : environment_(environment), removals_(environment), lifetimes_(environment) {}
   ~ConnectionSet();
 
+  // Called when a connection with a session ends, unless its client has stated that it disconnects.
+  // `was_closed_while_idle`: the client closed it, after it had read the reply to every request.
+  using LossCallback = std::function<void(const Export& exported, bool was_closed_while_idle)>;
+  void set_loss_callback(LossCallback callback) { loss_callback_ = std::move(callback); }
+
   // Closes `connection` if there are already kMaxConnectionCount.
   void add(std::unique_ptr<Connection> connection);
   bool has_open_connection(const Export& exported) const;
@@ -165,12 +170,15 @@ class ConnectionSet {
   std::vector<SuspendedConnection> suspend_connections();
 
  private:
+  friend class Connection;
+
   Task<> run_connection(std::unique_ptr<Connection> connection);
   Connection* find_busy_connection() const;
 
   Environment& environment_;
   ConnectionBudget budget_{environment_};
   std::list<std::unique_ptr<Connection>> connections_;
+  LossCallback loss_callback_;
   WaitQueue removals_;
   TaskScope lifetimes_;
 };

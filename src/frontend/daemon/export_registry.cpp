@@ -353,7 +353,9 @@ void ExportRegistry::hold_connections(const pb::DaemonState& state) {
                                                            : connection.nbd().volume_name();
     held_connections_[entries_.contains(volume_name) ? volume_name : ""].push_back(connection);
   }
-  if (!entries_.empty()) nvme_server_.begin_resumption(std::move(controller_ids));
+  std::set<uint64_t> instance_ids;
+  for (const pb::ExportRecord& record : state.exports()) instance_ids.insert(record.instance_id());
+  nvme_server_.begin_resumption(std::move(instance_ids), std::move(controller_ids));
 }
 
 void ExportRegistry::resume_connections(const std::string& volume_name) {
@@ -387,7 +389,7 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
   resume_connections(entry.record.volume_name());
   // The volume may have grown while no daemon ran.
   if (entry.exported != nullptr) handle_resize(entry);
-  if (check_resumed().is_ok()) nvme_server_.end_resumption();
+  nvme_server_.end_resumption(entry.record.instance_id());
   resumption_ends_.notify_all();
 }
 

@@ -152,6 +152,7 @@ void NvmeController::set_configuration(uint32_t configuration) {
     close_queues(1);
     export_->get_write_table().remove_abandoned_entries(
         [&](const WriteTable::Entry& entry) { return entry.client_id == client_id_; });
+    server_.report_use(*this, false);
   }
   if (is_enabled()) return;
   close_queues(1);

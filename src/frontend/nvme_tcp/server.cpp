@@ -48,10 +48,31 @@ void NvmeServer::resume_connection(std::unique_ptr<Stream> stream,
     controller = add_controller(std::move(exported), state.controller());
   }
   if (controller == nullptr) return;
+  if (state.queue_id() != 0) report_use(*controller, true);
   auto queue = std::make_unique<NvmeQueue>(*this, std::move(stream), controller, state);
   queue->restore_session(connection_state);
   connections_.add(std::move(queue));
   controller->report_events();
+}
+
+void NvmeServer::begin_resumption(std::set<uint64_t> instance_ids, std::set<uint16_t> controller_ids) {
+  resuming_instance_ids_ = std::move(instance_ids);
+  resuming_controller_ids_ = std::move(controller_ids);
+}
+
+void NvmeServer::end_resumption(uint64_t instance_id) {
+  resuming_instance_ids_.erase(instance_id);
+  if (resuming_instance_ids_.empty()) resuming_controller_ids_.clear();
+}
+
+bool NvmeServer::is_resuming(std::string_view subsystem_nqn) const {
+  return std::ranges::any_of(resuming_instance_ids_, [&](uint64_t instance_id) {
+    return subsystem_nqn.ends_with(fmt::format(":{:012x}", instance_id));
+  });
+}
+
+void NvmeServer::report_use(const NvmeController& controller, bool is_in_use) const {
+  if (use_callback_ && controller.get_export() != nullptr) use_callback_(controller, is_in_use);
 }
 
 void NvmeServer::report_events() {
@@ -75,7 +96,7 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
   std::shared_ptr<Export> exported = find_subsystem(subsystem_nqn);
   pb::NvmeControllerState state;
   if (exported == nullptr && subsystem_nqn != nvme::kDiscoveryNqn) {
-    if (resuming_controller_ids_) co_return {.should_close = true};
+    if (is_resuming(subsystem_nqn)) co_return {.should_close = true};
     const bool is_accepted =
         queue_id == 0 ? is_repeated_reconnect(data) : find_controller(data.controller_id) != nullptr;
     schedule_rescans(subsystem_nqn);
@@ -97,6 +118,7 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
     if (exported != nullptr) co_await connections_.wait_for_closed_connections(*exported);
     // The controller may have been disabled meanwhile.
     if (!controller->is_enabled() || controller->has_queue(queue_id)) co_return {nvme::kCommandSequenceError};
+    report_use(*controller, true);
     co_return {.controller = std::move(controller)};
   }
 
@@ -192,7 +214,7 @@ uint16_t NvmeServer::allocate_controller_id() {
   do {
     last_controller_id_ = last_controller_id_ % kMaxControllerId + 1;
   } while (find_controller(last_controller_id_) != nullptr ||
-           (resuming_controller_ids_ && resuming_controller_ids_->contains(last_controller_id_)));
+           resuming_controller_ids_.contains(last_controller_id_));
   return last_controller_id_;
 }
 

@@ -33,11 +33,14 @@ class NvmeServer {
   // Continues a connection of the previous process, or closes it if its export is gone. The admin queue of a
   // controller must be resumed first.
   void resume_connection(std::unique_ptr<Stream> stream, const pb::ConnectionState& connection_state);
-  // Between these calls, exports are resuming, and `controller_ids` are reserved for resume_connection.
-  void begin_resumption(std::set<uint16_t> controller_ids) {
-    resuming_controller_ids_ = std::move(controller_ids);
-  }
-  void end_resumption() { resuming_controller_ids_.reset(); }
+  // The exports with `instance_ids` are resuming, and until the last has ended, `controller_ids` are reserved
+  // for resume_connection.
+  void begin_resumption(std::set<uint64_t> instance_ids, std::set<uint16_t> controller_ids);
+  void end_resumption(uint64_t instance_id);
+  // Called when a controller of an export gets an IO queue, and when its host shuts it down.
+  using UseCallback = std::function<void(const NvmeController& controller, bool is_in_use)>;
+  void set_use_callback(UseCallback callback) { use_callback_ = std::move(callback); }
+  void report_use(const NvmeController& controller, bool is_in_use) const;
   void report_events();
   uint32_t allocate_client_id() { return ++last_client_id_; }
 
@@ -45,6 +48,7 @@ class NvmeServer {
   Task<ConnectResult> connect_queue(nvme::Command command, const nvme::ConnectData& data);
 
  private:
+  bool is_resuming(std::string_view subsystem_nqn) const;
   bool is_repeated_reconnect(const nvme::ConnectData& data);
   void schedule_rescans(std::string_view ended_subsystem_nqn);
   Task<> request_rescans();
@@ -60,7 +64,9 @@ class NvmeServer {
   std::string allowed_host_nqn_;
   std::string address_;
   std::map<uint16_t, std::weak_ptr<NvmeController>> controllers_;
-  std::optional<std::set<uint16_t>> resuming_controller_ids_;
+  std::set<uint64_t> resuming_instance_ids_;
+  std::set<uint16_t> resuming_controller_ids_;
+  UseCallback use_callback_;
   uint16_t last_controller_id_ = 0;
   uint32_t last_client_id_ = 0;
   // Of refused connections to ended subsystems, by NQN and host identifier.

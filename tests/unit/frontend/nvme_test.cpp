@@ -238,13 +238,13 @@ TEST_F(NvmeTest, IoQueueNeedsAnEnabledControllerAndItsHostIdOrNone) {
   EXPECT_EQ(get_connect_status(options), nvme::kConnectInvalidParameters);
 }
 
-TEST_F(NvmeTest, ResumptionReservesControllerIdsAndLetsHostsOfMissingSubsystemsRetry) {
-  server.begin_resumption({1, 2});
+TEST_F(NvmeTest, ResumptionReservesControllerIdsAndLetsOnlyHostsOfResumingSubsystemsRetry) {
+  server.begin_resumption({0xa, 0xb}, {1, 2});
   NvmeConnectOptions options = make_options();
   EXPECT_EQ(run(open_connection<NvmeInitiator>()->connect_queue(options)).value, 3);
-  options.subsystem_nqn = "nqn.resuming";
+  options.subsystem_nqn = "nqn.resuming:00000000000a";
   EXPECT_EQ(get_connect_status(options), kConnectionLost);
-  server.end_resumption();
+  server.end_resumption(0xa);
   EXPECT_EQ(get_connect_status(options), nvme::kConnectInvalidParameters);
 }
 
@@ -399,7 +399,7 @@ TEST_F(NvmeSharedWriteTest, ShutdownKeepsTheRecordsOfAnEarlierControllerWithTheS
   std::set<uint16_t> reserved_ids;
   for (uint16_t controller_id = 2; controller_id < UINT16_MAX; ++controller_id)
     reserved_ids.insert(controller_id);
-  server.begin_resumption(reserved_ids);  // Each new controller gets id 1 again.
+  server.begin_resumption({0xa}, reserved_ids);  // Each new controller gets id 1 again.
   host = connect();
   execute_admin_command(make_shutdown_command());
   close_queue(host.admin);
