@@ -12,7 +12,8 @@ import time
 import nbd
 import pytest
 
-from harness.machine import REPOSITORY_DIRECTORY
+from harness.machine import REPOSITORY_DIRECTORY, TWINBLOCK, wait_until
+from harness.releases import all_releases
 
 BLOCK_SIZE = 4096
 MIB = 1 << 20
@@ -42,7 +43,7 @@ def connect(server, volume_name):
     return handle
 
 
-def create_fixture(cluster, archive_path):
+def create_fixture(cluster, archive_path=None):
     cluster.start(targets=3, drive_size="32M")
     cluster.create_volume("plain", VOLUME_SIZES["plain"])
     cluster.create_volume("resized", MIB, copies=3)
@@ -57,6 +58,8 @@ def create_fixture(cluster, archive_path):
             time.sleep(0.2 if size > MIB else 0)
     cluster.kill(*cluster.list_process_ids())
     server.kill()
+    if archive_path is None:
+        return
     options = ["--sparse", "--exclude=log", "--exclude=pid", "--exclude=audit.log", "--numeric-owner"]
     subprocess.run(["tar", "-C", cluster.directory, *options, "-cJf", archive_path, "."], check=True)
 
@@ -85,9 +88,33 @@ def test_current_format_opens(stopped_cluster, work_directory):
     check_content(stopped_cluster)
 
 
+@all_releases
+def test_crashed_cluster_of_release_opens_without_a_command(stopped_cluster, release_directory):
+    stopped_cluster.binary_path = release_directory / "twinblock"
+    create_fixture(stopped_cluster)
+    stopped_cluster.binary_path = TWINBLOCK
+    check_content(stopped_cluster)
+
+
+def confirm_copied_drives(cluster):
+    """Drives from another host may be clones (E7). Release 1.0.0 did not record the host."""
+
+    def needs_confirmation():
+        return "confirm-drives" in cluster.run("cluster", "status", check=False).stdout
+
+    cluster.start()
+    wait_until(
+        lambda: all(target["state"] == "up" for target in cluster.get_status()["targets"]), "the targets"
+    )
+    wait_until(needs_confirmation, "the request for a confirmation")
+    cluster.run("cluster", "confirm-drives")
+
+
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("archive_path", FIXTURE_PATHS, ids=lambda path: path.name)
 def test_released_format_opens(stopped_cluster, archive_path):
     stopped_cluster.directory.mkdir()
     subprocess.run(["tar", "-C", stopped_cluster.directory, "-xf", archive_path], check=True)
+    if archive_path.name != "1.0.0.tar.xz":
+        confirm_copied_drives(stopped_cluster)
     check_content(stopped_cluster)

@@ -1,4 +1,4 @@
-"""The rolling upgrade of docs/operations.md, from the previous release and under verified load."""
+"""The rolling upgrade of docs/operations.md, from each earlier release and under verified load."""
 
 import os
 import shutil
@@ -7,13 +7,10 @@ import pytest
 
 from frontend_support import Daemon, make_fio_command, run_program
 from harness.history import History
-from harness.machine import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, TWINBLOCK, wait_until
+from harness.machine import BINARY_DIRECTORY, TWINBLOCK, wait_until
+from harness.releases import RELEASE_DIRECTORIES, all_releases
 
-PREVIOUS_BINARY_DIRECTORY = REPOSITORY_DIRECTORY / "build/previous-release/build/bin"
-
-pytestmark = pytest.mark.skipif(
-    not PREVIOUS_BINARY_DIRECTORY.exists(), reason="needs scripts/build-previous-release"
-)
+PREVIOUS_BINARY_DIRECTORY = RELEASE_DIRECTORIES["1.0.0"]
 
 
 def install_binary(cluster, binary_path):
@@ -36,10 +33,10 @@ def start_recorders(cluster, name):
     ]
 
 
-def append_with_previous_example(cluster, message):
+def append_with_previous_example(cluster, release_directory, message):
     """Runs a program that was built against the previous header on the current library."""
     library_setting = f"LD_LIBRARY_PATH={BINARY_DIRECTORY.parent / 'lib'}"
-    command = ["env", library_setting, PREVIOUS_BINARY_DIRECTORY / "shared_log", "log", "logger", message]
+    command = ["env", library_setting, release_directory / "shared_log", "log", "logger", message]
     process = cluster.spawn("example", command)
     assert process.wait() == 0, process.stderr_path.read_text()
     return process.stdout_path.read_text().splitlines()
@@ -47,9 +44,10 @@ def append_with_previous_example(cluster, message):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("manager_count", [1, 3])
-def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
+@all_releases
+def test_rolling_upgrade_fails_no_io(stopped_cluster, release_directory, manager_count):
     cluster = stopped_cluster
-    install_binary(cluster, PREVIOUS_BINARY_DIRECTORY / "twinblock")
+    install_binary(cluster, release_directory / "twinblock")
     cluster.start(managers=manager_count, targets=4, drive_size="128M")
     cluster.create_volume("log", "1M")
     daemon = Daemon(cluster)
@@ -68,7 +66,7 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
     assert is_upgraded(daemon.process.pid)
     shared_history = loads[1][0]
     loads += [*start_recorders(cluster, "new"), (shared_history, shared_history.start_recorder("mixed"))]
-    append_with_previous_example(cluster, "before")
+    append_with_previous_example(cluster, release_directory, "before")
     # A crash upgrades one target before any manager.
     cluster.kill("target-2")
     cluster.start()
@@ -77,6 +75,9 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
     process_ids = cluster.list_process_ids("target") + cluster.list_process_ids("manager")
     assert all(is_upgraded(cluster.get_pid(process_id)) for process_id in process_ids)
     wait_until(lambda: cluster.get_status()["feature_level"] == 2, "feature level 2")
+    version = cluster.run("--version").stdout.split()[-1]
+    assert version != "1.0.0"
+    assert {target["version"] for target in cluster.get_status()["targets"]} == {version}
     cluster.kill("target-3")
     cluster.wait_until_removed("target-3", "aged")
     cluster.start()
@@ -91,4 +92,7 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
         history.check()
     cluster.verify_volume("aged")
     run_program(*make_fio_command(aged_uri, "--size=64M", "--bs=16k", "--rw=read"))
-    assert append_with_previous_example(cluster, "after") == ["0 logger: before", "1 logger: after"]
+    assert append_with_previous_example(cluster, release_directory, "after") == [
+        "0 logger: before",
+        "1 logger: after",
+    ]

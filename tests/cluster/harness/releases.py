@@ -1,0 +1,23 @@
+"""The programs of earlier releases, which scripts/build-previous-release builds."""
+
+import pytest
+
+from harness.machine import REPOSITORY_DIRECTORY
+
+RELEASE_DIRECTORIES = {
+    "1.0.0": REPOSITORY_DIRECTORY / "build/previous-release/build/bin",
+    "7ba0b0d": REPOSITORY_DIRECTORY / "build/release-7ba0b0d/build/bin",
+}
+
+# Runs a test with each `release_directory`.
+all_releases = pytest.mark.parametrize(
+    "release_directory",
+    [
+        pytest.param(
+            directory,
+            id=name,
+            marks=pytest.mark.skipif(not directory.exists(), reason="needs scripts/build-previous-release"),
+        )
+        for name, directory in RELEASE_DIRECTORIES.items()
+    ],
+)
