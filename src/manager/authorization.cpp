@@ -23,7 +23,7 @@ Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest&
   const pb::ChangeTarget& change = request.change_target();
   const bool is_own_stop = peer.role == Role::kTarget && change.target_name() == peer.name &&
                            change.action() == pb::TARGET_ACTION_PREPARE_STOP &&
-                           change.deferral_seconds() == 0;
+                           change.deferral_seconds() == 0 && change.additional_target_names().empty();
   return check_permission(
       peer.role == Role::kAdministrator || is_own_stop || (peer.role == Role::kManager && is_query(request)),
       peer, "administer the cluster");

@@ -6,6 +6,7 @@
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "base/size.h"
+#include "manager/groups/needed_drives.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/volumes/node_service.h"
 #include "protocol/group_record.h"
@@ -21,12 +22,20 @@ std::string describe_group(const Group& group) {
                      group.volumes.begin()->second->get_name());
 }
 
+// Also true if the manager only lacks contact with it. A failed, hung, sealed or missing drive of a running
+// target must not prevent the restart that repairs it.
+bool may_be_serving(const Drive& drive) {
+  if (drive.shard == nullptr)
+    return drive.target->shards.empty() || drive.availability == Availability::kUnknown;
+  return drive.report.health() == pb::DRIVE_HEALTH_OK && !drive.is_stopped();
+}
+
 // Fails if a group would have no running in_sync replica once `drives` and all stopping drives are gone.
 Status check_last_copies(const DriveList& drives) {
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
       const ReplicaAssignment& assignment = *group->find_assignment(drive->get_uuid());
-      if (!group->has_data() || !drive->is_reachable() || !group->is_eligible(assignment)) continue;
+      if (!group->has_data() || !may_be_serving(*drive) || !group->is_eligible(assignment)) continue;
       if (may_evict(*group, drives)) continue;
       return make_error(
           ErrorCode::kBusy,
@@ -39,11 +48,35 @@ Status check_last_copies(const DriveList& drives) {
 
 // Whether the groups of the drive serve without it.
 bool is_vacated(const Drive* drive) {
-  return !drive->is_reachable() || std::ranges::all_of(drive->groups, [&](const auto& entry) {
+  return !may_be_serving(*drive) || std::ranges::all_of(drive->groups, [&](const auto& entry) {
     const Group& group = *entry.second;
     return !group.has_data() || group.health == Health::kUnavailable ||
            (!is_named(group, *drive) && group.is_serving());
   });
+}
+
+Status check_removal(const Drive& drive, bool is_assumed_lost) {
+  for (const Group* group : list_dependent_groups(drive)) {
+    std::string_view remedy;
+    if (group->health == Health::kUnavailable) {
+      remedy = "the group is unavailable, so keep the drive and follow `twinblock cluster status`";
+    } else if (is_named(*group, drive)) {
+      remedy = "drain it first";
+    } else if (is_assumed_lost) {
+      continue;
+    } else if (group->health == Health::kOk) {
+      remedy =
+          "it may hold the last intact copy of an unreadable block, so bring it back, or pass --assume-lost "
+          "if it is lost for good";
+    } else {
+      remedy =
+          "the group lacks a copy, so wait until `twinblock cluster wait` succeeds, or pass --assume-lost if "
+          "the drive is lost for good";
+    }
+    return make_error(ErrorCode::kBusy, "{} depends on drive {} of target {}; {}", describe_group(*group),
+                      quote_text(drive.stored->path()), drive.target->get_name(), remedy);
+  }
+  return {};
 }
 
 }  // namespace
@@ -58,30 +91,44 @@ Status bind_command_to_drives(CommandExecution execution, const DriveList& drive
   return make_unknown_outcome_error("a target has restarted or its drives have changed since");
 }
 
-bool has_replicas(const Drive& drive) {
-  return std::ranges::any_of(drive.groups, [&](const auto& entry) {
-    return !entry.second->volumes.empty() && is_named(*entry.second, drive);
-  });
+Result<Target*> MaintenanceService::find_target(const std::string& name) {
+  TWINBLOCK_RETURN_IF_ERROR(validate_name("target", name));
+  const auto target = state_.targets.find(name);
+  if (target == state_.targets.end())
+    return make_error(ErrorCode::kNotFound, "target {} does not exist", name);
+  return &target->second;
+}
+
+Status MaintenanceService::select_additional_drives(const pb::ChangeTarget& request, DriveList& drives) {
+  for (const std::string& name : request.additional_target_names()) {
+    if (!request.drive().empty() ||
+        (request.action() != pb::TARGET_ACTION_PREPARE_STOP && request.action() != pb::TARGET_ACTION_DRAIN))
+      return {ErrorCode::kInvalidArgument,
+              "additional_target_names requires a stop or drain of whole targets"};
+    const Result<Target*> target = find_target(name);
+    if (!target.is_ok()) return target.get_status();
+    if (std::ranges::count(drives, *target, &Drive::target) > 0) continue;
+    for (const auto& [uuid, drive] : (*target)->drives) drives.push_back(drive);
+  }
+  return {};
 }
 
 Result<DriveList> MaintenanceService::select_drives(const pb::ChangeTarget& request) {
-  TWINBLOCK_RETURN_IF_ERROR(validate_name("target", request.target_name()));
-  const auto target = state_.targets.find(request.target_name());
-  if (target == state_.targets.end()) {
-    return make_error(ErrorCode::kNotFound, "target {} does not exist", request.target_name());
-  }
+  const Result<Target*> target = find_target(request.target_name());
+  if (!target.is_ok()) return target.get_status();
   // The delayed request of a process that has exited would exclude its successor for the whole deferral.
-  for (const auto& [index, shard] : target->second.shards) {
+  for (const auto& [index, shard] : (*target)->shards) {
     if (request.incarnation() == 0 || request.incarnation() == shard->incarnation) continue;
     return make_error(ErrorCode::kNotFound, "target {} runs as incarnation {}, not {}", request.target_name(),
                       shard->incarnation, request.incarnation());
   }
   DriveList drives;
-  for (const auto& [uuid, drive] : target->second.drives) {
+  for (const auto& [uuid, drive] : (*target)->drives) {
     if (request.drive().empty() || request.drive() == uuid || request.drive() == drive->stored->path()) {
       drives.push_back(drive);
     }
   }
+  TWINBLOCK_RETURN_IF_ERROR(select_additional_drives(request, drives));
   if (request.drive().empty()) return drives;
   // A replaced drive shares its path with its successor. Only the absent one can be removed.
   if (drives.size() > 1) {
@@ -101,9 +148,12 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
   Result<std::string> message = make_error(ErrorCode::kInvalidArgument, "target action {} is unknown",
                                            static_cast<int>(request.action()));
   if (request.action() == pb::TARGET_ACTION_PREPARE_STOP) {
-    message = co_await prepare_stop(request);
+    message = co_await prepare_stop(request, execution.is_resumed);
   } else if (request.action() == pb::TARGET_ACTION_DRAIN) {
     message = drain_drives(*drives);
+  } else if (request.action() == pb::TARGET_ACTION_RESUME && request.cancels_only_stop()) {
+    for (Drive* drive : *drives) cancel_stop(*drive);
+    message = fmt::format("the stop of target {} is cancelled", request.target_name());
   } else if (request.action() == pb::TARGET_ACTION_RESUME) {
     resume_drives(*drives);
     message =
@@ -118,12 +168,21 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
   co_return reply;
 }
 
-Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget request) {
+void MaintenanceService::cancel_stop(Drive& drive) {
+  if (!drive.stored->is_stopping()) return;
+  state_.edit_drive(drive).set_is_stopping(false);
+  detector_.update_availability(drive);
+  state_.should_wake_incomplete_groups = true;
+}
+
+// All drives are marked in one step, so that none of them becomes the replacement of another.
+Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget request, bool is_resumed) {
   if (request.deferral_seconds() > kMaxDeferralSeconds) {
     co_return make_error(ErrorCode::kInvalidArgument, "a deferral of {} s exceeds the limit of 7 days",
                          request.deferral_seconds());
   }
   const TimePoint deadline = state_.environment.get_time() + kRequestTimeout;
+  std::set<std::string> marked_uuids;
   for (bool is_first_pass = true;; is_first_pass = false) {
     const auto drives = select_drives(request);
     if (!drives.is_ok()) co_return drives.get_status();
@@ -134,12 +193,20 @@ Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget requ
                           request.target_name());
     }
     for (Drive* drive : *drives) {
-      if (status.is_ok() ? !is_first_pass : !drive->stored->is_stopping() || !drive->is_reachable()) continue;
-      if (request.deferral_seconds() != 0 || !drive->stored->is_stopping())
-        state_.edit_drive(*drive).set_stop_deferral_seconds(request.deferral_seconds());
-      state_.edit_drive(*drive).set_is_stopping(status.is_ok());
-      drive->stop_deadline = state_.get_time() + drive->get_stop_deferral();
-      detector_.update_availability(*drive);
+      if (!status.is_ok()) {
+        // The stop that an earlier command has completed stays in effect.
+        if (marked_uuids.contains(drive->get_uuid()) ||
+            (drive->is_reachable() &&
+             (is_resumed || !is_vacated(drive) || !check_last_copies({drive}).is_ok())))
+          cancel_stop(*drive);
+      } else if (is_first_pass) {
+        if (!drive->stored->is_stopping()) marked_uuids.insert(drive->get_uuid());
+        if (request.deferral_seconds() != 0 || !drive->stored->is_stopping())
+          state_.edit_drive(*drive).set_stop_deferral_seconds(request.deferral_seconds());
+        state_.edit_drive(*drive).set_is_stopping(true);
+        drive->stop_deadline = state_.get_time() + drive->get_stop_deferral();
+        detector_.update_availability(*drive);
+      }
     }
     if (!status.is_ok()) co_return status;
     if (std::ranges::all_of(*drives, is_vacated)) {
@@ -186,12 +253,12 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
   }
   uint32_t replica_count = 0;
   for (const Drive* drive : drives) {
-    for (const auto& [id, group] : drive->groups) {
-      if (group->volumes.empty() || !is_named(*group, *drive)) continue;
+    for (const Group* group : list_dependent_groups(*drive)) {
       ++replica_count;
       // The destination cannot be on the source's target, because both are replicas during the move.
       const auto other_target_count =
-          std::ssize(remaining_targets) - remaining_targets.count(drive->target->get_name());
+          std::ssize(remaining_targets) -
+          (is_named(*group, *drive) ? remaining_targets.count(drive->target->get_name()) : 0);
       if (std::cmp_greater_equal(other_target_count, group->get_copy_count())) continue;
       return make_error(ErrorCode::kNoSpace,
                         "{} needs {} other targets, but only {} are up; add a target first",
@@ -222,16 +289,8 @@ void MaintenanceService::resume_drives(const DriveList& drives) {
 Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& request,
                                                       const DriveList& drives) {
   Target& target = state_.targets.at(request.target_name());
-  for (const Drive* drive : drives) {
-    for (const auto& [id, group] : drive->groups) {
-      if (group->volumes.empty() || (!is_named(*group, *drive) && group->health != Health::kUnavailable))
-        continue;
-      return make_error(ErrorCode::kBusy, "{} depends on drive {} of target {}; {}", describe_group(*group),
-                        quote_text(drive->stored->path()), target.get_name(),
-                        group->health == Health::kUnavailable ? "bring the drive back, or salvage the volume"
-                                                              : "drain it first");
-    }
-  }
+  for (const Drive* drive : drives)
+    TWINBLOCK_RETURN_IF_ERROR(check_removal(*drive, request.is_assumed_lost()));
   const bool is_whole_target = request.drive().empty();
   if (is_whole_target ? !target.shards.empty() : std::ranges::any_of(drives, &Drive::shard)) {
     return make_error(ErrorCode::kBusy, "target {} is running and would register again; {}",

@@ -19,8 +19,11 @@ class MaintenanceService {
   uint32_t count_pending_moves() const { return mover_.count_pending_moves(); }
 
  private:
+  Result<Target*> find_target(const std::string& name);
   Result<DriveList> select_drives(const pb::ChangeTarget& request);
-  Task<Result<std::string>> prepare_stop(pb::ChangeTarget request);
+  Status select_additional_drives(const pb::ChangeTarget& request, DriveList& drives);
+  Task<Result<std::string>> prepare_stop(pb::ChangeTarget request, bool is_resumed);
+  void cancel_stop(Drive& drive);
   Status check_drain_space(DriveList drives);
   Result<std::string> drain_drives(const DriveList& drives);
   void resume_drives(const DriveList& drives);
@@ -33,8 +36,5 @@ class MaintenanceService {
 
 // Fails if the command is resumed, and first ran on other drives or incarnations.
 Status bind_command_to_drives(CommandExecution execution, const DriveList& drives);
-
-// Whether a group that has volumes, or may get some, names the drive in its active or pending epoch.
-bool has_replicas(const Drive& drive);
 
 }  // namespace twinblock::manager

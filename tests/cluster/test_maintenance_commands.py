@@ -57,9 +57,10 @@ def test_forced_format_refuses_the_last_in_sync_copy(start_cluster):
 
     missing_path = cluster.work_directory / "missing.toml"
     assert_refused(format_drive("target-1", cluster=missing_path), "--skip-last-copy-check")
+    assert_refused(format_drive("target-1"), "a group still needs this drive")
+    assert format_drive("target-1", cluster=missing_path, skip_last_copy_check=True).returncode == 0
     result = format_drive("target-1")
     assert result.returncode == 0 and "of this cluster" in result.stderr
-    assert format_drive("target-1", cluster=missing_path, skip_last_copy_check=True).returncode == 0
     cluster.start()
     cluster.wait_until_healthy()
     cluster.verify_volume("data")

@@ -5,13 +5,19 @@
 
 namespace twinblock::manager {
 
-std::optional<uint32_t> find_new_copy_count(const Group& group) {
+uint32_t get_requested_copy_count(const Group& group) {
   uint32_t copy_count = 0;
   for (const auto& [id, volume] : group.volumes)
     copy_count = std::max(copy_count, volume->get_record().copy_count());
+  return copy_count;
+}
+
+std::optional<uint32_t> find_new_copy_count(const Group& group) {
+  const uint32_t copy_count = get_requested_copy_count(group);
   const uint32_t active_count = group.get_active().copy_count();
   if (copy_count == 0 || copy_count == active_count || group.needs_epoch() || !group.acknowledges_writes() ||
-      group.stored->move_source != nullptr || group.stored->is_unproven || has_unreadable_blocks(group) ||
+      group.stored->move_source != nullptr || group.stored->is_unproven ||
+      (copy_count < active_count && has_unreadable_blocks(group)) ||
       std::cmp_less(group.count_running_copies(), std::min(copy_count, active_count)))
     return std::nullopt;
   return copy_count;
@@ -25,7 +31,9 @@ Status check_copy_space(const ClusterState& state, Placement& placement, const V
     if (group->get_active().copy_count() >= copy_count) continue;
     DriveList members;
     for (const Group::DriveAllocation& allocation : group->allocations) members.push_back(allocation.drive);
-    if (placement.choose_replacement_with_space(*group, members) == nullptr) {
+    while (members.size() < copy_count) {
+      members.push_back(placement.choose_replacement_with_space(*group, members));
+      if (members.back() != nullptr) continue;
       return make_error(ErrorCode::kNoSpace,
                         "no further target is up with space for a copy of group {}; add one first",
                         to_integer(group->get_id()));

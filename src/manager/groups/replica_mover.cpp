@@ -13,6 +13,8 @@ constexpr double kBalanceTolerance = 0.05;
 constexpr double kMinFillThreshold = 0.6;
 constexpr double kFillToleranceShare = 0.25;
 constexpr double kMinFillTolerance = 0.02;
+// A rebalance waits this long for a drive that has become unusable during it.
+constexpr Duration kAbsentDestinationTimeout = 60s;
 // Bounds the time of one call.
 constexpr size_t kMaxFillingSourceCount = 32;
 
@@ -58,8 +60,19 @@ void ReplicaMover::start_moves() {
   }
   const double fill_threshold = compute_fill_threshold();
   const bool is_relieving = relieve_filling_drives(fill_threshold);
-  if (state_.cluster->is_rebalancing() && !continue_rebalance(fill_threshold) && !is_relieving)
-    state_.edit_cluster().set_is_rebalancing(false);
+  if (!state_.cluster->is_rebalancing()) return;
+  const bool is_waiting = awaits_absent_destination();
+  if (continue_rebalance(fill_threshold) || is_relieving || is_waiting) return;
+  state_.edit_cluster().set_is_rebalancing(false);
+  max_destination_count_ = 0;
+}
+
+bool ReplicaMover::awaits_absent_destination() {
+  if (state_.placeable_drives.size() < max_destination_count_)
+    return state_.get_time() < destination_deadline_;
+  max_destination_count_ = state_.placeable_drives.size();
+  destination_deadline_ = state_.get_time() + kAbsentDestinationTimeout;
+  return false;
 }
 
 std::vector<const Group*> ReplicaMover::find_undrainable_groups() {

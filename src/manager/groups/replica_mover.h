@@ -31,11 +31,14 @@ class ReplicaMover {
   double compute_fill_threshold() const;
   bool relieve_filling_drives(double fill_threshold);
   bool continue_rebalance(double fill_threshold);
+  bool awaits_absent_destination();
   double get_mean_load() const;
   double get_load(const Drive& drive, uint64_t size_bytes) const;
 
   ClusterState& state_;
   Placement& placement_;
+  size_t max_destination_count_ = 0;  // Of the placeable drives during this rebalance.
+  TimePoint destination_deadline_;
 };
 
 }  // namespace twinblock::manager

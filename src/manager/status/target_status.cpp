@@ -4,7 +4,7 @@
 
 #include "base/quoted_text.h"
 #include "manager/groups/group_reconciler.h"
-#include "manager/maintenance_service.h"
+#include "manager/groups/needed_drives.h"
 #include "protocol/status_states.h"
 
 namespace twinblock::manager {
@@ -45,7 +45,7 @@ DriveState get_drive_state(const Drive& drive, TimePoint now) {
   if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return DriveState::kHung;
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return DriveState::kFailed;
   if (drive.stored->is_slow()) return DriveState::kSlow;
-  if (drive.stored->is_draining()) return has_replicas(drive) ? DriveState::kDraining : DriveState::kDrained;
+  if (drive.stored->is_draining()) return is_needed(&drive) ? DriveState::kDraining : DriveState::kDrained;
   return DriveState::kUp;
 }
 
@@ -162,8 +162,8 @@ class TargetInspector {
       add_problem(
           pb::PROBLEM_CAUSE_TARGET_DOWN, "is down",
           fmt::format(
-              "start it, or forget it with `twinblock target remove {}`; if it runs, its log says why "
-              "it reaches no manager",
+              "start it, or forget it with `twinblock target remove {}` once its copies are rebuilt; if it "
+              "runs, its log says why it reaches no manager",
               status_.id()));
     } else if (parse_target_state(status_.state()) == TargetState::kStopped) {
       add_problem(pb::PROBLEM_CAUSE_TARGET_SEALED, "is sealed and serves no IO", "restart it");
@@ -237,6 +237,7 @@ class TargetInspector {
     status.set_used_bytes(drive.report.used_bytes());
     status.set_provisioned_bytes(drive.provisioned_bytes);
     status.set_replica_count(drive.replica_count);
+    status.set_dependent_group_count(list_dependent_groups(drive).size());
     status.set_error_message(drive.report.error_message());
     if (parse_drive_state(status.state()) == DriveState::kSlow)
       status.set_error_message(describe_eviction_cause(drive.stored->eviction_cause()));
@@ -271,7 +272,7 @@ class TargetInspector {
       if (parse_drive_state(drive.state()) != DriveState::kMoved &&
           std::ranges::count(status_.drives(), drive.path(), &pb::DriveStatus::path) > 0)
         continue;
-      *status_.add_drives() = drive;
+      (*status_.add_drives() = drive).set_dependent_group_count(0);
       add_drive_problems(drive, nullptr);
     }
     if (shard.is_silent) return;
@@ -316,9 +317,7 @@ TargetState get_target_state(const Target& target, TimePoint now) {
   }
   if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_draining(); }))
     return TargetState::kUp;
-  return std::ranges::any_of(drives, [](const Drive* drive) { return has_replicas(*drive); })
-             ? TargetState::kDraining
-             : TargetState::kDrained;
+  return std::ranges::any_of(drives, is_needed) ? TargetState::kDraining : TargetState::kDrained;
 }
 
 void add_targets(const ClusterState& state, const Observations& observations, pb::ClusterStatus& status,

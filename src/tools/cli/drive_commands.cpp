@@ -1,5 +1,8 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
+#include "base/file_descriptor.h"
 #include "base/files.h"
 #include "base/quoted_text.h"
 #include "config/process_config.h"
@@ -63,21 +66,43 @@ bool is_same_drive(const std::string& left_path, const std::string& right_path) 
          std::filesystem::weakly_canonical(normalize_path(right_path), error);
 }
 
-// The caller has the drive open, so no target serves it. A group whose last in_sync copy is on the drive is
-// then unavailable, or only degraded if the manager still considers the drive up.
-Status check_no_last_copy(const std::string& drive_uuid, const GlobalOptions& global) {
+// Whether both paths name one directory entry. A symbolic link differs from the device that it points to.
+bool is_same_entry(const std::filesystem::path& left_path, const std::filesystem::path& right_path) {
+  return left_path.filename() == right_path.filename() &&
+         is_same_drive(left_path.parent_path(), right_path.parent_path());
+}
+
+Status check_same_cluster(const AdminSession& session, const TargetConfig& config) {
+  const std::string& cluster_id = session.get_config().credential.cluster_id;
+  if (cluster_id == config.cluster.credential.cluster_id) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "target {} belongs to cluster {}, but --cluster or $TWINBLOCK_CLUSTER selects cluster {}",
+                    config.cluster.credential.identity.name, config.cluster.credential.cluster_id,
+                    cluster_id);
+}
+
+Status check_no_last_copy(const std::string& drive_uuid, const std::string& path, const TargetConfig& config,
+                          const GlobalOptions& global) {
   auto session = AdminSession::open(global.cluster_path);
   if (!session.is_ok()) return session.get_status();
+  TWINBLOCK_RETURN_IF_ERROR(check_same_cluster(**session, config));
   const Result<pb::ClusterStatus> status = (*session)->fetch_status();
   if (!status.is_ok()) return status.get_status();
+  // The metadata may then be outdated, and not even list the drive.
+  if (parse_health(status->health()) == Health::kUnavailable)
+    return {ErrorCode::kBusy, "the cluster is unavailable"};
   for (const pb::TargetStatus& target : status->targets()) {
-    const auto drive = std::ranges::find(target.drives(), drive_uuid, &pb::DriveStatus::uuid);
-    if (drive == target.drives().end()) continue;
-    if (parse_health(status->health()) == Health::kUnavailable ||
-        (parse_health(status->health()) != Health::kOk &&
-         parse_drive_state(drive->state()) == DriveState::kUp)) {
-      return make_error(ErrorCode::kBusy, "it is a drive of target {}, and the cluster is {}", target.id(),
-                        status->health());
+    for (const pb::DriveStatus& drive : target.drives()) {
+      if (drive.uuid() != drive_uuid || !is_drive_needed(*status, drive)) continue;
+      // The caller has `path` open, so a drive that serves elsewhere is the original of this clone.
+      const bool is_clone =
+          parse_drive_state(drive.state()) == DriveState::kUp &&
+          parse_health(status->health()) == Health::kOk &&
+          (target.id() != config.cluster.credential.identity.name || !is_same_drive(drive.path(), path));
+      if (is_clone) continue;
+      return make_error(ErrorCode::kBusy,
+                        "a group still needs this drive of target {}; see `twinblock cluster status`",
+                        target.id());
     }
   }
   return {};
@@ -94,7 +119,7 @@ Status check_overwrite(UringEnvironment& environment, Drive& drive, const Target
     content =
         fmt::format("drive {} of {} cluster", identity->drive_uuid, is_own_cluster ? "this" : "another");
     const Status status = is_own_cluster && !options.skips_last_copy_check
-                              ? check_no_last_copy(identity->drive_uuid, global)
+                              ? check_no_last_copy(identity->drive_uuid, drive.get_path(), config, global)
                               : Status();
     if (!status.is_ok()) {
       return make_error(
@@ -184,13 +209,39 @@ Status save_drive_list(const TargetFile& target) {
   return replace_toml_strings(target.path, "drives", paths);
 }
 
+// Reads the configuration, applies `edit` and saves the list of drives. Concurrent commands take turns.
+Status edit_drive_list(const std::string& config_path, const std::function<Status(TargetFile&)>& edit) {
+  std::error_code error;
+  const std::string directory = std::filesystem::weakly_canonical(config_path, error).parent_path();
+  const FileDescriptor directory_lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (flock(directory_lock.get(), LOCK_EX) != 0) return make_system_error(errno, "cannot lock " + directory);
+  Result<TargetConfig> config = load_target_config(config_path);
+  if (!config.is_ok()) return config.get_status();
+  TargetFile target{config_path, std::move(*config)};
+  TWINBLOCK_RETURN_IF_ERROR(edit(target));
+  return save_drive_list(target);
+}
+
+Status format_and_list_drive(const std::string& config_path, const std::string& path,
+                             const DriveOptions& options, const GlobalOptions& global) {
+  return edit_drive_list(config_path, [&](TargetFile& target) {
+    TWINBLOCK_RETURN_IF_ERROR(check_unlisted(target, path));
+    TWINBLOCK_RETURN_IF_ERROR(format_path(target.config, path, options, global));
+    target.config.drive_paths.push_back(normalize_path(path));
+    return Status();
+  });
+}
+
 struct DriveSelection {
   pb::DriveStatus drive;
+  bool is_needed = false;
   bool has_successor = false;  // Another drive has taken over its path.
 };
 
 Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& options) {
-  const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  const Result<pb::TargetStatus> target = get_target_status(*status, options.target_name);
   if (!target.is_ok()) return target.get_status();
   std::vector<pb::DriveStatus> matches;
   std::ranges::copy_if(target->drives(), std::back_inserter(matches), [&](const pb::DriveStatus& drive) {
@@ -208,7 +259,12 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
            (parse_drive_state(other.state()) != DriveState::kDown ||
             parse_drive_state(drive.state()) == DriveState::kDown);
   };
-  return DriveSelection{drive, std::ranges::any_of(target->drives(), is_successor)};
+  // The statement gives up only former replicas, and none of an unavailable group.
+  const bool is_given_up = options.is_assumed_lost && drive.replica_count() == 0 &&
+                           parse_drive_state(drive.state()) != DriveState::kDraining &&
+                           parse_health(status->health()) != Health::kUnavailable;
+  return DriveSelection{drive, is_drive_needed(*status, drive) && !is_given_up,
+                        std::ranges::any_of(target->drives(), is_successor)};
 }
 
 Status check_reloadable(AdminSession& session, const DriveOptions& options) {
@@ -255,12 +311,22 @@ Status wait_for_release(AdminSession& session, const DriveOptions& options, cons
 Status release_drive(AdminSession& session, const DriveOptions& options, const GlobalOptions& global) {
   const Result<DriveSelection> selection = select_drive(session, options);
   if (!selection.is_ok() || selection->has_successor) return selection.get_status();
-  Result<TargetFile> target = load_target_file(options, global);
+  const std::optional<DriveState> state = parse_drive_state(selection->drive.state());
+  // The manager then refuses the removal, and says why.
+  if (selection->is_needed || state == DriveState::kUp) return {};
+  const Result<TargetFile> target = load_target_file(options, global);
   if (!target.is_ok()) return target.get_status();
-  if (std::erase_if(target->config.drive_paths, std::bind_front(is_same_drive, selection->drive.path())) == 0)
-    return {};
+  // The device name of an absent drive may by now belong to a successor, which is listed by a symbolic link.
+  const auto is_entry = [&](const std::string& path) {
+    return state == DriveState::kDrained ? is_same_drive(path, selection->drive.path())
+                                         : is_same_entry(path, selection->drive.path());
+  };
+  if (std::ranges::none_of(target->config.drive_paths, is_entry)) return {};
   TWINBLOCK_RETURN_IF_ERROR(check_reloadable(session, options));
-  TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
+  TWINBLOCK_RETURN_IF_ERROR(edit_drive_list(target->path, [&](TargetFile& file) {
+    std::erase_if(file.config.drive_paths, is_entry);
+    return Status();
+  }));
   TWINBLOCK_RETURN_IF_ERROR(apply_drive_list(session, options));
   return wait_for_release(session, options, selection->drive.uuid());
 }
@@ -275,14 +341,10 @@ Status format_drives(const DriveOptions& options, const GlobalOptions& global) {
 }
 
 Status add_drives(const DriveOptions& options, const GlobalOptions& global) {
-  Result<TargetFile> target = load_target_file(options, global);
+  const Result<TargetFile> target = load_target_file(options, global);
   if (!target.is_ok()) return target.get_status();
-  for (const std::string& path : options.paths) {
-    TWINBLOCK_RETURN_IF_ERROR(check_unlisted(*target, path));
-    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, path, options, global));
-    target->config.drive_paths.push_back(normalize_path(path));
-    TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
-  }
+  for (const std::string& path : options.paths)
+    TWINBLOCK_RETURN_IF_ERROR(format_and_list_drive(target->path, path, options, global));
   print_message(global, fmt::format("added to {}; reload or restart {} to put the drives into service",
                                     target->path, options.target_name));
   return {};
@@ -293,15 +355,15 @@ Status remove_drive(const DriveOptions& options, const GlobalOptions& global) {
   if (!session.is_ok()) return session.get_status();
   const Result<TargetFile> target = load_target_file(options, global);
   if (!target.is_ok() && !options.config_path.empty()) return target.get_status();
+  if (target.is_ok()) TWINBLOCK_RETURN_IF_ERROR(check_same_cluster(**session, target->config));
   const Result<DriveSelection> selection = select_drive(**session, options);
   if (!selection.is_ok()) return selection.get_status();
   const pb::DriveStatus& drive = selection->drive;
-  const bool is_unused = drive.replica_count() == 0 &&
-                         parse_drive_state(drive.state()) != DriveState::kDraining &&
-                         parse_drive_state(drive.state()) != DriveState::kUp;
-  if (target.is_ok() && is_unused) TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, options, global));
+  if (target.is_ok()) TWINBLOCK_RETURN_IF_ERROR(release_drive(**session, options, global));
   TWINBLOCK_RETURN_IF_ERROR(change_target(
-      **session, {.target_name = options.target_name, .drive = drive.uuid()}, pb::TARGET_ACTION_REMOVE));
+      **session,
+      {.target_name = options.target_name, .drive = drive.uuid(), .is_assumed_lost = options.is_assumed_lost},
+      pb::TARGET_ACTION_REMOVE));
   print_message(global, describe_subject(options) + " is removed");
   return {};
 }
@@ -310,19 +372,18 @@ Status remove_drive(const DriveOptions& options, const GlobalOptions& global) {
 Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   auto session = AdminSession::open(global.cluster_path);
   if (!session.is_ok()) return session.get_status();
-  Result<TargetFile> target = load_target_file(options, global);
+  const Result<TargetFile> target = load_target_file(options, global);
   if (!target.is_ok()) return target.get_status();
+  TWINBLOCK_RETURN_IF_ERROR(check_same_cluster(**session, target->config));
   const Result<DriveSelection> old_drive = select_drive(**session, options);
   if (!old_drive.is_ok()) return old_drive.get_status();
   const std::string& new_path = options.paths.front();
   const std::string& old_path = old_drive->drive.path();
   const bool is_same_path = is_same_drive(new_path, old_path);
-  if (!is_same_path) TWINBLOCK_RETURN_IF_ERROR(check_unlisted(*target, new_path));
   TWINBLOCK_RETURN_IF_ERROR(check_reloadable(**session, options));
 
-  TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
-  if (!is_same_path) target->config.drive_paths.push_back(normalize_path(new_path));
-  TWINBLOCK_RETURN_IF_ERROR(save_drive_list(*target));
+  TWINBLOCK_RETURN_IF_ERROR(is_same_path ? format_path(target->config, new_path, options, global)
+                                         : format_and_list_drive(target->path, new_path, options, global));
   DriveOptions step = options;
   step.drive = old_drive->drive.uuid();
   TWINBLOCK_RETURN_IF_ERROR(apply_drive_list(**session, step));
@@ -393,6 +454,7 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
       remove_drive);
   add_drive_argument(remove, *options);
   add_reload_options(remove, *options);
+  add_assume_lost_flag(remove, *options);
   CLI::App& replace = add_command(
       "replace", "Add a new drive, then drain and remove the old one; run it on the target's server",
       replace_drive);
@@ -400,6 +462,7 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   add_format_options(replace, *options, "NEW_PATH");
   replace.get_option("NEW_PATH")->expected(1);
   add_reload_options(replace, *options);
+  add_assume_lost_flag(replace, *options);
   add_timeout_option(replace, options->timeout);
 });
 

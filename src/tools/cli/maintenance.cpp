@@ -51,9 +51,24 @@ ServerProcess describe_target(const pb::TargetStatus& target) {
   return {"target", target.id(), target.addresses().empty() ? "" : target.addresses(0)};
 }
 
+pb::AdminRequest make_change_request(const MaintenanceOptions& options, pb::TargetAction action) {
+  pb::AdminRequest request;
+  pb::ChangeTarget& change = *request.mutable_change_target();
+  change.set_target_name(options.target_name);
+  change.set_drive(options.drive);
+  change.set_action(action);
+  if (action == pb::TARGET_ACTION_PREPARE_STOP && options.deferral)
+    change.set_deferral_seconds(options.deferral->count());
+  change.set_is_assumed_lost(action == pb::TARGET_ACTION_REMOVE && options.is_assumed_lost);
+  return request;
+}
+
 // Ends the prepared stop if the process could not be stopped, so that its replicas are not left behind.
 Status resume_on_failure(AdminSession& session, const MaintenanceOptions& options, Status status) {
-  if (!status.is_ok()) (void)change_target(session, options, pb::TARGET_ACTION_RESUME);
+  if (status.is_ok()) return status;
+  pb::AdminRequest request = make_change_request(options, pb::TARGET_ACTION_RESUME);
+  request.mutable_change_target()->set_cancels_only_stop(true);
+  (void)session.send_request(request, kLongAdminTimeout);
   return status;
 }
 
@@ -143,6 +158,26 @@ Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const Ma
   return plan;
 }
 
+std::vector<const pb::DriveStatus*> list_needed_drives(const pb::ClusterStatus& status,
+                                                       const MaintenanceOptions& options) {
+  std::vector<const pb::DriveStatus*> drives;
+  const pb::TargetStatus* target = find_target_status(status, options.target_name);
+  if (target == nullptr) return drives;
+  for (const pb::DriveStatus& drive : target->drives()) {
+    if ((options.drive.empty() || options.drive == drive.path() || options.drive == drive.uuid()) &&
+        is_drive_needed(status, drive))
+      drives.push_back(&drive);
+  }
+  return drives;
+}
+
+// R8: only an unreadable block makes a group with all its copies need an absent drive. No copy ends that.
+bool is_awaited_for_repair(const pb::ClusterStatus& status, const pb::DriveStatus* needed_drive) {
+  const std::optional<DriveState> state = parse_drive_state(needed_drive->state());
+  return (state == DriveState::kDown || state == DriveState::kFailed) &&
+         parse_health(status.health()) == Health::kOk;
+}
+
 }  // namespace
 
 std::optional<Duration> StepTimer::get_remaining_time() const {
@@ -176,6 +211,12 @@ void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::
       ->type_name("COMMAND");
 }
 
+void add_assume_lost_flag(CLI::App& command, MaintenanceOptions& options) {
+  command.add_flag(
+      "--assume-lost", options.is_assumed_lost,
+      "State that it is lost for good, and give up the former replicas that a group still needs");
+}
+
 void add_wait_options(CLI::App& command, MaintenanceOptions& options) {
   command.add_flag("--no-wait", options.skips_wait, "Return once the work has started");
   add_timeout_option(command, options.timeout);
@@ -193,22 +234,30 @@ std::string describe_subject(const MaintenanceOptions& options) {
                                : fmt::format("drive {} of {}", options.drive, options.target_name);
 }
 
-Result<pb::TargetStatus> fetch_target_status(AdminSession& session, const std::string& name) {
-  const Result<pb::ClusterStatus> status = session.fetch_status();
-  if (!status.is_ok()) return status.get_status();
-  if (const pb::TargetStatus* target = find_target_status(*status, name)) return *target;
+Result<pb::TargetStatus> get_target_status(const pb::ClusterStatus& status, const std::string& name) {
+  if (const pb::TargetStatus* target = find_target_status(status, name)) return *target;
   return make_error(ErrorCode::kNotFound, "the cluster has no target {}", quote_text(name));
 }
 
-Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action) {
-  pb::AdminRequest request;
-  pb::ChangeTarget& change = *request.mutable_change_target();
-  change.set_target_name(options.target_name);
-  change.set_drive(options.drive);
-  change.set_action(action);
-  if (action == pb::TARGET_ACTION_PREPARE_STOP && options.deferral)
-    change.set_deferral_seconds(options.deferral->count());
+Result<pb::TargetStatus> fetch_target_status(AdminSession& session, const std::string& name) {
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  return get_target_status(*status, name);
+}
+
+Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action,
+                     const std::vector<std::string>& additional_target_names) {
+  pb::AdminRequest request = make_change_request(options, action);
+  request.mutable_change_target()->mutable_additional_target_names()->Add(additional_target_names.begin(),
+                                                                          additional_target_names.end());
   return session.send_request(request, kLongAdminTimeout).get_status();
+}
+
+bool is_drive_needed(const pb::ClusterStatus& status, const pb::DriveStatus& drive) {
+  if (drive.has_dependent_group_count()) return drive.dependent_group_count() != 0;
+  // An older manager does not say which groups keep a former replica on the drive.
+  return drive.replica_count() != 0 || parse_drive_state(drive.state()) == DriveState::kDraining ||
+         parse_health(status.health()) != Health::kOk;
 }
 
 Status drain_replicas(AdminSession& session, const MaintenanceOptions& options) {
@@ -218,20 +267,23 @@ Status drain_replicas(AdminSession& session, const MaintenanceOptions& options) 
 
 Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options) {
   if (options.skips_wait) return {};
-  return wait_for_status(session, "draining", options.timeout, [&](const pb::ClusterStatus& status) {
-    const pb::TargetStatus* target = find_target_status(status, options.target_name);
-    const auto is_occupied = [&](const pb::DriveStatus& drive) {
-      if (!options.drive.empty() && options.drive != drive.path() && options.drive != drive.uuid())
-        return false;
-      if (parse_drive_state(drive.state()) == DriveState::kDrained ||
-          parse_drive_state(drive.state()) == DriveState::kDraining)
-        return parse_drive_state(drive.state()) == DriveState::kDraining;
-      // The state of an unhealthy drive hides the drain, and a replica leaves the count when its move starts.
-      return drive.replica_count() != 0 || status.rebuild().group_count() != 0;
-    };
-    if (target == nullptr || std::ranges::none_of(target->drives(), is_occupied)) return std::string();
-    return fmt::format("{} replicas have still to move", status.pending_move_count());
-  });
+  bool is_blocked = false;
+  TWINBLOCK_RETURN_IF_ERROR(
+      wait_for_status(session, "draining", options.timeout, [&](const pb::ClusterStatus& status) {
+        const std::vector<const pb::DriveStatus*> drives = list_needed_drives(status, options);
+        is_blocked = std::ranges::any_of(drives, std::bind_front(is_awaited_for_repair, std::cref(status))) &&
+                     status.pending_move_count() == 0;
+        if (drives.empty() || is_blocked) return std::string();
+        return status.pending_move_count() == 0
+                   ? describe_health(status)
+                   : fmt::format("{} replicas have still to move", status.pending_move_count());
+      }));
+  if (!is_blocked || options.is_assumed_lost) return {};
+  return make_error(
+      ErrorCode::kBusy,
+      "{} may hold the last intact copy of an unreadable block; bring it back, or remove it with "
+      "--assume-lost",
+      describe_subject(options));
 }
 
 Status check_restartable(AdminSession& session, const MaintenanceOptions& options, const std::string& id) {

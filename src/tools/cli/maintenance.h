@@ -14,6 +14,7 @@ struct MaintenanceOptions {
   bool skips_wait = false;
   std::optional<Duration> timeout;
   std::optional<std::chrono::seconds> deferral{};  // Of the rebuild after a stop.
+  bool is_assumed_lost = false;                    // For a removal.
   // For the commands that take several targets.
   std::vector<std::string> target_names{};
   std::string rack{};
@@ -23,6 +24,7 @@ void add_target_argument(CLI::App& command, MaintenanceOptions& options);
 void add_drive_argument(CLI::App& command, MaintenanceOptions& options);
 // `verb` is "stop" or "restart".
 void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::string& verb);
+void add_assume_lost_flag(CLI::App& command, MaintenanceOptions& options);
 void add_wait_options(CLI::App& command, MaintenanceOptions& options);
 
 // Gives each step of a command the time that remains of --timeout.
@@ -44,8 +46,12 @@ std::optional<LocalProcess> find_local_process(const std::string& local_director
 // Returns the target or drive as text.
 std::string describe_subject(const MaintenanceOptions& options);
 
+Result<pb::TargetStatus> get_target_status(const pb::ClusterStatus& status, const std::string& name);
 Result<pb::TargetStatus> fetch_target_status(AdminSession& session, const std::string& name);
-Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action);
+Status change_target(AdminSession& session, const MaintenanceOptions& options, pb::TargetAction action,
+                     const std::vector<std::string>& additional_target_names = {});
+// Whether a group needs the data of the drive, as the manager has decided.
+bool is_drive_needed(const pb::ClusterStatus& status, const pb::DriveStatus& drive);
 Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options);
 Status drain_replicas(AdminSession& session, const MaintenanceOptions& options);
 

@@ -1,6 +1,6 @@
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
-#include <span>
+#include <map>
 
 #include "base/quoted_text.h"
 #include "protocol/status_states.h"
@@ -32,23 +32,12 @@ Result<std::vector<std::string>> select_targets(AdminSession& session, const Mai
   return names;
 }
 
-// If one target is refused, those that were in service return to it.
+// The first request changes all targets or none. An older manager changes only one target for each request.
 Status change_targets(AdminSession& session, const StepTimer& timer, const std::vector<std::string>& names,
                       pb::TargetAction action) {
-  const Result<pb::ClusterStatus> before = session.fetch_status();
-  if (!before.is_ok()) return before.get_status();
-  for (size_t index = 0; index < names.size(); ++index) {
-    Status status = change_target(session, timer.make_step(names[index]), action);
-    if (status.is_ok()) continue;
-    for (const std::string& name : std::span(names).first(index)) {
-      const pb::TargetStatus* target = find_target_status(*before, name);
-      if (target == nullptr || parse_target_state(target->state()) != TargetState::kUp) continue;
-      if (const Status result = change_target(session, timer.make_step(name), pb::TARGET_ACTION_RESUME);
-          !result.is_ok())
-        spdlog::warn("cannot return {} to service: {}", name, result);
-    }
-    return status;
-  }
+  for (auto name = names.begin(); name != names.end(); ++name)
+    TWINBLOCK_RETURN_IF_ERROR(
+        change_target(session, timer.make_step(*name), action, {name + 1, names.end()}));
   return {};
 }
 
@@ -130,7 +119,24 @@ Result<std::string> run_remove(AdminSession& session, const MaintenanceOptions& 
   return fmt::format("{} is removed; its files remain in {}", local->id, local->directory.string());
 }
 
+// The UUID of each drive that takes replicas, with the name of its target.
+Result<std::map<std::string, std::string>> fetch_usable_drives(AdminSession& session) {
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  std::map<std::string, std::string> drives;
+  for (const pb::TargetStatus& target : status->targets()) {
+    for (const pb::DriveStatus& drive : target.drives()) {
+      if (parse_target_state(target.state()) == TargetState::kUp &&
+          parse_drive_state(drive.state()) == DriveState::kUp)
+        drives[drive.uuid()] = target.id();
+    }
+  }
+  return drives;
+}
+
 Result<std::string> run_rebalance(AdminSession& session, const MaintenanceOptions& options) {
+  const auto initial_drives = fetch_usable_drives(session);
+  if (!initial_drives.is_ok()) return initial_drives.get_status();
   pb::AdminRequest request;
   request.mutable_rebalance();
   TWINBLOCK_RETURN_IF_ERROR(session.send_request(request).get_status());
@@ -140,6 +146,14 @@ Result<std::string> run_rebalance(AdminSession& session, const MaintenanceOption
         if (status.pending_move_count() == 0 && status.rebuild().group_count() == 0) return std::string();
         return fmt::format("{} moves are pending", status.pending_move_count());
       }));
+  const auto final_drives = fetch_usable_drives(session);
+  if (!final_drives.is_ok()) return final_drives.get_status();
+  for (const auto& [uuid, target_name] : *initial_drives) {
+    if (final_drives->contains(uuid)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "the rebalance has ended without drive {} of {}; repeat it when that drive is up", uuid,
+                      target_name);
+  }
   return "the replicas are balanced";
 }
 
@@ -188,10 +202,11 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
                      *options);
     add_command(subject + " resume", "Put a drained " + subject + " back into service", run_resume);
   }
-  add_exec_option(
+  CLI::App& remove =
       add_command("target remove", "Stop and forget a target that is drained, or has failed and been rebuilt",
-                  run_remove),
-      *options, "stop");
+                  run_remove);
+  add_exec_option(remove, *options, "stop");
+  add_assume_lost_flag(remove, *options);
 
   add_wait_options(
       add_command("cluster rebalance", "Spread the replicas evenly over the drives", run_rebalance),

@@ -467,6 +467,8 @@ TEST_F(FailoverTest, SalvageUsesSyncingAndFormerReplicas) {
   EXPECT_TRUE(wait_for_success(salvage));
   EXPECT_THAT(describe_replicas(), ElementsAre(replacement.name, first->name + " syncing"));
   EXPECT_EQ(get_group().replicas(1).join_epoch(), get_group().epoch());
+  EXPECT_EQ(change_target(second->name, "REMOVE").get_code(), ErrorCode::kBusy);
+  ASSERT_TRUE(complete_copies());
   EXPECT_OK(change_target(second->name, "REMOVE").get_status());
 }
 

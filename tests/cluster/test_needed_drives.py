@@ -1,0 +1,125 @@
+"""No command reports a drive as drained, forgets it or formats it while a group needs its data."""
+
+import tomllib
+
+import pytest
+
+from harness.machine import TWINBLOCK, wait_until
+from maintenance_support import (
+    VOLUME_BYTES,
+    block_copies,
+    format_drive,
+    get_config_path,
+    list_replicas,
+    prepare_stop,
+    start_targets,
+    start_with_one_group,
+    terminate_targets,
+    wait_for_problem,
+    wait_for_target_state,
+)
+from operations_support import assert_refused
+from recovery_support import check_volume, corrupt_pattern, make_block
+
+
+def list_configured_drives(cluster, target_id):
+    return tomllib.loads(get_config_path(cluster, target_id).read_text())["drives"]
+
+
+def test_drain_of_a_former_replica_waits_for_the_rebuild(start_cluster):
+    cluster, (drained_id, mirror_id) = start_with_one_group(start_cluster)
+    block_copies(cluster, mirror_id)
+    prepare_stop(cluster, drained_id)
+    assert_refused(cluster.run("target", "drain", drained_id, timeout=1, check=False), "timed out")
+    cluster.kill(drained_id)
+    wait_for_target_state(cluster, drained_id, "down")
+    assert_refused(cluster.run("target", "remove", drained_id, check=False), "the group lacks a copy")
+    assert_refused(format_drive(cluster, drained_id), "a group still needs this drive")
+
+    cluster.network.heal()
+    cluster.run("target", "drain", drained_id, timeout=60)
+    assert len(list_replicas(cluster, "in_sync")) == 2
+    assert format_drive(cluster, drained_id).returncode == 0
+    cluster.run("target", "remove", drained_id)
+
+
+def test_refused_drive_removal_leaves_the_drive_in_service(start_cluster):
+    cluster, (drained_id, mirror_id) = start_with_one_group(start_cluster, drives=2)
+    drive_uuid = list_replicas(cluster, "in_sync")[0]["drive_uuid"]
+    block_copies(cluster, mirror_id)
+    terminate_targets(cluster, drained_id)
+    cluster.run("drive", "drain", drained_id, drive_uuid, no_wait=True)
+    cluster.kill(mirror_id)
+    start_targets(cluster, drained_id)
+    wait_for_problem(cluster, cause="groups_unavailable", targets=[mirror_id])
+
+    assert_refused(cluster.run("drive", "remove", drained_id, drive_uuid, check=False), "depends on drive")
+    assert list_configured_drives(cluster, drained_id) == ["drive-1.img", "drive-2.img"]
+    cluster.network.heal()
+    cluster.run("volume", "salvage", "data")
+    check_volume(cluster, "data", VOLUME_BYTES)
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["returned", "assumed_lost"])
+def test_drive_with_the_last_intact_copy_of_a_block_is_kept(start_cluster, is_lost):
+    cluster, (crashed_id, mirror_id) = start_with_one_group(start_cluster)
+    assert corrupt_pattern(cluster.get_drive_path(mirror_id), make_block("data", 100))
+    cluster.kill(crashed_id)
+    wait_for_problem(cluster, cause="lost_blocks")
+    cluster.wait_until_healthy()
+
+    assert_refused(format_drive(cluster, crashed_id), "a group still needs this drive")
+    for command in ["remove", "drain"]:
+        assert_refused(cluster.run("target", command, crashed_id, check=False), "last intact copy")
+    if is_lost:
+        cluster.run("target", "remove", crashed_id, assume_lost=True)
+        assert crashed_id not in [target["id"] for target in cluster.get_status()["targets"]]
+    else:
+        cluster.start(only=crashed_id)
+        wait_for_target_state(cluster, crashed_id, "drained")
+        check_volume(cluster, "data", VOLUME_BYTES)
+
+
+def test_drive_commands_do_not_ask_another_cluster(start_cluster):
+    cluster, target_ids = start_with_one_group(start_cluster)
+    cluster.run("cluster", "down", cluster.directory)
+    own_directory, cluster.directory = cluster.directory, cluster.work_directory / "other"
+    cluster.start(targets=5, drive_size="256M")
+
+    config_path = own_directory / target_ids[0] / "config.toml"
+    drive_path = config_path.with_name("drive-1.img")
+    for arguments in [
+        ["format", drive_path, "--force"],
+        ["remove", target_ids[0], drive_path],
+        ["replace", target_ids[0], drive_path, drive_path],
+    ]:
+        assert_refused(
+            cluster.run("drive", *arguments, config=config_path, check=False), "belongs to cluster"
+        )
+
+
+def test_removal_of_a_dead_drive_keeps_the_successor_with_its_device_name(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, drive_size="256M")
+    old_uuid = cluster.get_target_status("target-1")["drives"][1]["uuid"]
+    config_path, device_path = get_config_path(cluster, "target-1"), cluster.get_drive_path("target-1", 2)
+    cluster.run("target", "stop", "target-1")
+    device_path.unlink()
+    cluster.run("drive", "format", device_path, config=config_path, size="256M")
+    device_path.with_name("by-id").symlink_to(device_path)
+    config_path.write_text(config_path.read_text().replace(device_path.name, "by-id"))
+    start_targets(cluster, "target-1")
+    wait_until(lambda: len(cluster.get_target_status("target-1")["drives"]) == 3, "the successor")
+
+    cluster.run("drive", "remove", "target-1", old_uuid)
+    assert list_configured_drives(cluster, "target-1") == ["drive-1.img", "by-id"]
+
+
+def test_concurrent_additions_list_every_drive(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    paths = [cluster.get_drive_path("target-1", number) for number in range(1, 8)]
+    additions = [
+        cluster.spawn("add", [TWINBLOCK, "drive", "add", "target-1", path, "--size", "64M"])
+        for path in paths[1:]
+    ]
+    assert [addition.wait() for addition in additions] == [0] * len(additions)
+    assert sorted(list_configured_drives(cluster, "target-1")) == [path.name for path in paths]

@@ -1,0 +1,43 @@
+"""A planned stop changes all its targets or none, and defers only the rebuild of its own copies."""
+
+from maintenance_support import (
+    pause_until_down,
+    prepare_stop,
+    start_with_one_group,
+)
+from operations_support import assert_refused
+
+
+def test_rack_stop_places_no_replacement_in_that_rack(start_cluster):
+    cluster = start_cluster(targets=6, racks=3, groups_per_volume=32, drive_size="256M")
+    cluster.create_volume("data", "32M")
+    epochs = [group["epoch"] for group in cluster.show_volume("data")["groups"]]
+    cluster.run("target", "stop", rack="rack-1")
+    new_epochs = [group["epoch"] for group in cluster.show_volume("data")["groups"]]
+    assert max(new_epoch - epoch for new_epoch, epoch in zip(new_epochs, epochs)) == 1
+
+
+def test_stop_is_refused_for_a_last_copy_on_a_silent_target(start_cluster):
+    cluster, (stopped_id, mirror_id) = start_with_one_group(start_cluster)
+    cluster.run("target", "stop", stopped_id)
+    with pause_until_down(cluster, mirror_id):
+        assert_refused(prepare_stop(cluster, mirror_id, check=False), "last in_sync copy")
+
+
+def test_refused_or_failed_stop_keeps_a_drain(start_cluster):
+    cluster, target_ids = start_with_one_group(start_cluster, drives=2)
+    first_id = min(target_ids)
+    drive = min(cluster.get_target_status(first_id)["drives"], key=lambda drive: drive["replica_count"])
+    cluster.run("drive", "drain", first_id, drive["uuid"])
+
+    def list_states():
+        target = cluster.get_target_status(first_id)
+        return target["state"], sorted(drive["state"] for drive in target["drives"])
+
+    assert_refused(cluster.run("target", "stop", *target_ids, check=False), "last in_sync copy")
+    assert list_states() == ("up", ["drained", "up"])
+    assert cluster.get_status()["health"] == "ok"
+    assert_refused(
+        cluster.run("target", "stop", first_id, exec="false", check=False), "--exec command failed"
+    )
+    assert list_states() == ("up", ["drained", "up"])
