@@ -28,7 +28,10 @@ class Process:
         ), f"exit status {self.popen.returncode}: {self.stderr_path.read_text()[-2000:]}"
 
     def pause(self):
+        """Returns once all threads have stopped. On a busy machine they run on after the signal."""
         self.popen.send_signal(signal.SIGSTOP)
+        if self.is_running():
+            os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self):
         self.popen.send_signal(signal.SIGCONT)
