@@ -4,22 +4,9 @@
 
 #include "base/simulation_hooks.h"
 #include "frontend/export_session.h"
-#include "io/task_scope.h"
 
 namespace twinblock {
 namespace {
-
-// Longer than a manager failover, and shorter than the IO timeout.
-constexpr Duration kConfirmationTimeout = 5s;
-constexpr Duration kRefreshTimeout = 500ms;
-// Resends ask one after another, and must not each wait for an unreachable manager.
-constexpr Duration kRefreshRetryDelay = 2s;
-
-// The reply to a reservation report has the whole volume state.
-Task<> request_report(Attachment& attachment, std::optional<Status>& status, WaitQueue& completion) {
-  status = (co_await attachment.change_reservation({})).get_status();
-  completion.notify_one();
-}
 
 Task<Status> complete_with(Status status) { co_return status; }
 
@@ -98,39 +85,20 @@ Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest 
   co_return co_await attachment_->change_reservation(std::move(request));
 }
 
-Task<Status> Export::refresh_attach_count() {
-  if (environment_.get_time() < next_refresh_time_) co_return ErrorCode::kTimeout;
-  const Status status = co_await refresh_volume_state(kRefreshTimeout);
-  if (status.is_ok()) co_return status;
-  const TimePoint time = environment_.get_time();
-  const bool is_new_outage = next_refresh_time_ + kConfirmationTimeout < time;
-  if (is_new_outage) failover_deadline_ = time + kConfirmationTimeout - kRefreshTimeout;
-  next_refresh_time_ = time + kRefreshRetryDelay;
-  co_return status;
-}
-
-Task<Status> Export::wait_for_failover() {
-  const Duration timeout = failover_deadline_ - environment_.get_time();
-  return timeout > 0s ? refresh_volume_state(timeout) : complete_with(ErrorCode::kTimeout);
-}
-
-Task<Status> Export::confirm_attachment() { return refresh_volume_state(kConfirmationTimeout); }
-
 Task<Status> Export::refresh_volume_state(Duration timeout) {
-  std::optional<Status> status;
-  WaitQueue completion(environment_);
-  TaskScope report(environment_);
-  report.spawn(request_report(*attachment_, status, completion));
-  if (!status) co_await completion.wait(environment_.get_time() + timeout);
-  if (status && status->is_ok()) next_refresh_time_ = TimePoint::min();
-  co_return status.value_or(ErrorCode::kTimeout);
+  return state_query_.refresh_state(state_query_.get_start_time() + timeout);
+}
+
+Task<Status> Export::confirm_attachment() {
+  return state_query_.refresh_state(environment_.get_time() + kConfirmationTimeout);
 }
 
 uint8_t Export::get_foreign_flags(uint32_t attach_count) const {
   const pb::VolumeState& volume = attachment_->get_volume_state();
   const bool was_alone = volume.attachments_size() <= 1 && volume.total_attachment_count() <= 1 &&
                          volume.attach_count() == attach_count;
-  if (!is_shared()) return was_alone ? 0 : WriteRecord::kObserved;
+  // Only an exclusive attachment excludes other writers.
+  if (!is_shared() && !is_read_only()) return was_alone ? 0 : WriteRecord::kObserved;
   // The count stays 0 under a manager of release 1.0.0.
   return was_alone && attach_count != 0 ? 0 : kConflictFlags;
 }

@@ -7,6 +7,7 @@
 
 #include "client/attachment.h"
 #include "frontend/operation_gate.h"
+#include "frontend/volume_state_query.h"
 #include "frontend/write_table.h"
 
 namespace twinblock {
@@ -21,6 +22,8 @@ class Export {
  public:
   // How long a matched record waits for a client that is reconnecting. It is Linux's default ctrl_loss_tmo.
   static constexpr Duration kMatchedRecordTimeout = 600s;
+  // Longer than a manager failover, and shorter than the IO timeout.
+  static constexpr Duration kConfirmationTimeout = 5s;
 
   struct DefaultNameCallbacks {
     std::function<Status()> save_selection;
@@ -63,11 +66,9 @@ class Export {
 
   Task<Status> flush();
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
-  // Asks the manager for the volume's attachments. All IO waits meanwhile, so it soon fails with kTimeout.
-  Task<Status> refresh_attach_count();
-  // Asks again for the duration of a failover. All calls in one outage share that time, so that a client with
-  // a short timeout does not resend for ever. Precondition: refresh_attach_count() has failed.
-  Task<Status> wait_for_failover();
+  // Asks the manager for the volume's state. All calls in one manager outage share `timeout`, so that a
+  // client with a short request timeout does not resend for ever.
+  Task<Status> refresh_volume_state(Duration timeout);
   // Succeeds if the manager states that nobody has fenced the attachment. It also works after close().
   Task<Status> confirm_attachment();
   // Stores in the abandoned writes what the attachments so far may have done to them. The next export takes
@@ -80,6 +81,9 @@ class Export {
   friend class ExportRequest;
   friend class ExportSession;
 
+  // Bounds the buffers and the block locks of the resends that compare their ranges concurrently.
+  static constexpr size_t kMaxComparedBlockCount = 1024;
+
   // Returns what other attachments may have done to a write that started at `attach_count`.
   uint8_t get_foreign_flags(uint32_t attach_count) const;
   void retain_matched_records() {
@@ -88,7 +92,6 @@ class Export {
   // Removes the matched records at their deadline or at the limit, and fails the export beyond the limit.
   void limit_abandoned_writes();
   void handle_attachment_change();
-  Task<Status> refresh_volume_state(Duration timeout);
   void stop_io(std::string_view cause);
 
   Environment& environment_;
@@ -96,14 +99,14 @@ class Export {
   uint64_t instance_id_;
   uint64_t reported_size_bytes_;
   Status status_;
-  TimePoint next_refresh_time_ = TimePoint::min();
-  TimePoint failover_deadline_;
   std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
   bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;
   DefaultNameCallbacks default_name_callbacks_;
   WriteTable writes_;
   OperationGate gate_;
+  Semaphore comparison_permits_{environment_, kMaxComparedBlockCount};
+  VolumeStateQuery state_query_{environment_, *attachment_};
   IntrusiveList<AutoUnlinkHook> sessions_;
 };
 

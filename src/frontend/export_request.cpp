@@ -12,7 +12,7 @@
 // The write may also be a new one that has overtaken the resend. So its original stays, marked as matched,
 // for the sessions that may still be resending.
 //
-// A resend runs alone, so that no read or write changes these facts after they were checked.
+// A resend runs alone in its range, so that no read or write changes these facts after they were checked.
 #include "frontend/export_request.h"
 
 #include <isa-l/crc64.h>
@@ -31,6 +31,8 @@ using Kind = WriteRecord::Kind;
 using Operation = OperationGate::Operation;
 
 constexpr Duration kTimeoutTick = 250ms;
+// For an answer of the manager that does not decide the result of the write. It covers two slow commits.
+constexpr Duration kOptionalQueryTimeout = 1500ms;
 constexpr size_t kRewriteBatchBlockCount = 256;
 
 ByteSpan get_zeros(size_t size_bytes) {
@@ -83,8 +85,12 @@ ExportRequest::~ExportRequest() {
 }
 
 Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
-  Operation operation(export_.gate_, OperationGate::Mode::kConcurrent);
-  Task<Status> task = execute_read({offset_bytes, data.size()}, data, operation);
+  TWINBLOCK_CO_RETURN_IF_ERROR(export_.get_status());
+  TWINBLOCK_CO_RETURN_IF_ERROR(export_.check_range(offset_bytes, data.size()));
+  if (data.empty()) co_return {};
+  const ByteRange range{offset_bytes, data.size()};
+  Operation operation(export_.gate_, OperationGate::Mode::kConcurrent, range);
+  Task<Status> task = execute_read(range, data, operation);
   if (!operation.has_started()) task = limit_duration(std::move(task));
   co_return co_await task;
 }
@@ -92,8 +98,6 @@ Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
 Task<Status> ExportRequest::execute_read(ByteRange range, MutableByteSpan data, Operation& operation) {
   if (!operation.has_started()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
   TWINBLOCK_CO_RETURN_IF_ERROR(export_.get_status());
-  TWINBLOCK_CO_RETURN_IF_ERROR(export_.check_range(range.offset_bytes, range.size_bytes));
-  if (data.empty()) co_return {};
   const Status status = co_await export_.attachment_->read(range.offset_bytes, data);
   export_.gate_.report_status(status);
   if (status.is_ok()) record_read(range, operation);
@@ -199,8 +203,8 @@ Task<Status> ExportRequest::execute_write(Write write) {
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
   close_lost_sessions(write);
   const bool is_resend = !find_originals(write).empty();
-  Operation operation(export_.gate_,
-                      is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent);
+  Operation operation(
+      export_.gate_, is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent, write.range);
   if (!is_resend && !write.allocates_zeroes && operation.has_started())
     co_return co_await execute_new_write(write, operation);
   Task<Status> task = execute_delayed_write(write, operation, is_resend);
@@ -240,33 +244,23 @@ Task<Status> ExportRequest::execute_new_write(const Write& write, const Operatio
 
 // Nodes are not told of new attachments, so without an answer from the manager there may be one. Returns the
 // flags that it would give to the originals of `write`, or 0.
-Task<Result<uint8_t>> ExportRequest::query_other_attachments(const Write& write, Operation& operation) {
+Task<uint8_t> ExportRequest::query_other_attachments(const Write& write) {
   const uint8_t unknown_flags = export_.is_shared() ? kConflictFlags : uint8_t{WriteRecord::kObserved};
-  while (true) {
-    bool has_visible_original = false;
-    uint8_t flags = 0;
-    for (const Entry* original : find_originals(write)) {
-      has_visible_original |= is_visible(original);
-      flags |= get_flags(*original);
-    }
-    if (!has_visible_original || (flags | unknown_flags) == flags) co_return unknown_flags;
-    Status status = co_await export_.refresh_attach_count();
-    if (status.is_ok()) co_return uint8_t{0};
-    if ((flags | unknown_flags) != kConflictFlags) co_return unknown_flags;
-    status = co_await compare_content(write);
-    if (status.get_code() != ErrorCode::kMiscompare) co_return unknown_flags;
-    // The write would fail only for lack of the answer, so it waits for a failover while other IO continues.
-    operation.leave_gate();
-    status = co_await export_.wait_for_failover();
-    operation.enter_gate();
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
-    if (!status.is_ok()) co_return unknown_flags;
+  bool has_visible_original = false;
+  uint8_t flags = 0;
+  for (const Entry* original : find_originals(write)) {
+    has_visible_original |= is_visible(original);
+    flags |= get_flags(*original);
   }
+  if (!has_visible_original || (flags | unknown_flags) == flags) co_return unknown_flags;
+  const bool may_conflict = (flags | unknown_flags) == kConflictFlags;
+  const Status status = co_await export_.refresh_volume_state(may_conflict ? Export::kConfirmationTimeout
+                                                                           : kOptionalQueryTimeout);
+  co_return status.is_ok() ? 0 : unknown_flags;
 }
 
 Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operation) {
-  const Result<uint8_t> unknown_flags = co_await query_other_attachments(write, operation);
-  if (!unknown_flags.is_ok()) co_return unknown_flags.get_status();
+  const uint8_t unknown_flags = co_await query_other_attachments(write);
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
 
   // The reply to the resend can be lost too, so its record inherits the flags.
@@ -275,7 +269,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   for (const Entry* original : originals) flags |= get_flags(*original);
   const uint8_t possible_flags =
       std::ranges::any_of(originals, std::bind_front(&ExportRequest::is_visible, this))
-          ? *unknown_flags | flags
+          ? unknown_flags | flags
           : 0;
   if (possible_flags == kConflictFlags && flags != kConflictFlags) {
     mark_coverage("f5_attachment_assumed");
@@ -375,6 +369,13 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write) {
   co_return first_error;
 }
 
+// A large comparison takes none: it has no timeout that would end its wait, or that of the others behind it.
+Task<Semaphore::Permit> ExportRequest::acquire_comparison_permit(const Write& write) const {
+  if (write.range.size_bytes > kMaxIoSizeBytes) co_return {};
+  co_return co_await export_.comparison_permits_.acquire(
+      std::min((write.range.size_bytes + kBlockSize - 1) / kBlockSize, kRewriteBatchBlockCount));
+}
+
 // Gigabytes take longer than kRequestTimeout without any stall. No step changes data, so other IO continues
 // beside such a range, and only the timeout of each step applies.
 Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation& operation) {
@@ -383,6 +384,7 @@ Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation&
     operation.leave_gate();
     ++large_comparison_count_;
   }
+  const Semaphore::Permit permit = co_await acquire_comparison_permit(write);
   Status status = co_await compare_content(write);
   if (status.is_ok()) status = co_await rewrite_equal_content(write);
   if (is_large) --large_comparison_count_;
@@ -529,7 +531,7 @@ void ExportRequest::record_write_end(Entry& entry, const Operation& operation, c
   if (status.get_code() == ErrorCode::kReservationConflict)
     export_.writes_.get_record(entry).flags |= WriteRecord::kAborted;
   // An operation that has left the gate has changed no data.
-  if (!status.is_ok() || !operation.is_linked()) return;
+  if (!status.is_ok() || !operation.is_in_gate()) return;
   for (Entry* other : find_overlapping_writes(entry.range)) {
     if (other->end_sequence > operation.get_start_sequence() || !entry.range.contains(other->range)) continue;
     // Equal data sets no kOverwritten, so later writes must still find that record.

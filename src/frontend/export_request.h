@@ -65,10 +65,11 @@ class ExportRequest {
   Task<Status> execute_read(ByteRange range, MutableByteSpan data, OperationGate::Operation& operation);
   Task<Status> execute_new_write(const Write& write, const OperationGate::Operation& operation);
   Task<Status> limit_duration(Task<Status> task);
-  Task<Result<uint8_t>> query_other_attachments(const Write& write, OperationGate::Operation& operation);
+  Task<uint8_t> query_other_attachments(const Write& write);
   Task<Status> execute_resend(const Write& write, OperationGate::Operation& operation);
   Task<Status> apply_write(const Write& write);
   Task<Status> write_zero_chunks(ByteRange range);
+  Task<Semaphore::Permit> acquire_comparison_permit(const Write& write) const;
   Task<Status> compare_content(const Write& write);
   Task<Status> rewrite_equal_content(const Write& write);
   Task<Status> confirm_equal_content(const Write& write, OperationGate::Operation& operation);

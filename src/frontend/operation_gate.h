@@ -1,38 +1,39 @@
 #pragma once
 
-#include "base/status.h"
+#include "frontend/write_table.h"
 #include "io/synchronization.h"
 
 namespace twinblock {
 
-// Numbers the reads and writes of an export, and lets one of them run alone. They start in arrival order.
+// Numbers the reads and writes of an export, and lets an operation run alone in its range. It and the
+// operations that overlap it start in arrival order.
 class OperationGate {
+  using RangeHook =
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
  public:
   enum class Mode : uint8_t { kConcurrent, kAlone };
   static constexpr Duration kRequestTimeout = 9750ms;
 
   // One read or write, from its arrival to its completion or cancellation.
-  class Operation : public AutoUnlinkHook {
+  class Operation : public AutoUnlinkHook, public RangeHook {
    public:
-    Operation(OperationGate& gate, Mode mode) : gate_(gate), mode_(mode), start_(gate.environment_) {
+    Operation(OperationGate& gate, Mode mode, const ByteRange& range)
+        : gate_(gate), mode_(mode), range_(range), start_(gate.environment_) {
       enter_gate();
     }
     Operation(const Operation&) = delete;
     ~Operation() { leave_gate(); }
 
     void leave_gate() {
-      unlink();
-      gate_.start_operations();
+      if (is_in_gate()) gate_.remove_operation(*this);
     }
     // Queues it behind all others. Precondition: it is neither running nor waiting.
-    void enter_gate() {
-      start_sequence_ = 0;
-      gate_.waiting_.push_back(*this);
-      gate_.start_operations();
-    }
+    void enter_gate() { gate_.add_operation(*this); }
+    bool is_in_gate() const { return AutoUnlinkHook::is_linked(); }
     bool has_started() const { return start_sequence_ != 0; }
     Task<Status> wait_for_start() {
-      if (!has_started() && is_linked()) co_await start_.wait();
+      if (!has_started() && is_in_gate()) co_await start_.wait();
       co_return has_started() ? ErrorCode::kOk : ErrorCode::kTimeout;
     }
     uint64_t get_start_sequence() const { return start_sequence_; }
@@ -42,8 +43,11 @@ class OperationGate {
 
     OperationGate& gate_;
     Mode mode_;
+    ByteRange range_;
     TimePoint deadline_ = gate_.environment_.get_time() + kRequestTimeout;
+    uint64_t arrival_sequence_ = 0;
     uint64_t start_sequence_ = 0;
+    size_t blocker_count_ = 0;  // The earlier operations in the gate that conflict with it.
     WaitQueue start_;
   };
 
@@ -51,34 +55,34 @@ class OperationGate {
 
   // G5: a timeout also fails the operations that have waited for kRequestTimeout. Under a volume's limit they
   // have no timer, so each would wait for a timeout of its own in turn.
-  void report_status(const Status& status) {
-    if (status.get_code() != ErrorCode::kTimeout) return;
-    for (; !waiting_.empty() && waiting_.front().deadline_ <= environment_.get_time(); waiting_.pop_front()) {
-      waiting_.front().start_.notify_one();
-    }
-  }
+  void report_status(const Status& status);
   uint64_t advance_sequence() { return ++sequence_; }
   // Precondition: an operation is running.
   uint64_t get_oldest_sequence() const { return running_.front().start_sequence_; }
 
  private:
-  bool can_start(Mode mode) const {
-    return running_.empty() || (mode == Mode::kConcurrent && running_.front().mode_ == Mode::kConcurrent);
-  }
-  void start_operations() {
-    while (!waiting_.empty() && can_start(waiting_.front().mode_)) {
-      Operation& operation = waiting_.front();
-      waiting_.pop_front();
-      running_.push_back(operation);
-      operation.start_sequence_ = advance_sequence();
-      operation.start_.notify_one();
-    }
-  }
+  struct Offset {
+    using type = uint64_t;  // NOLINT(readability-identifier-naming): Boost requires it.
+    type operator()(const Operation& operation) const { return operation.range_.offset_bytes; }
+  };
+  using Operations = boost::container::small_vector<Operation*, 8>;
+
+  void add_operation(Operation& operation);
+  void remove_operation(Operation& operation);
+  void index_operation(Operation& operation);
+  void start_operation(Operation& operation);
+  Operations find_conflicts(const Operation& operation);
 
   Environment& environment_;
   uint64_t sequence_ = 0;
+  size_t alone_count_ = 0;  // The operations in the gate that have Mode::kAlone.
   IntrusiveList<Operation> waiting_;
   IntrusiveList<Operation> running_;
+  // All operations in the gate, or none while alone_count_ is 0.
+  boost::intrusive::multiset<Operation, boost::intrusive::key_of_value<Offset>,
+                             boost::intrusive::constant_time_size<false>>
+      range_index_;
+  uint64_t max_indexed_size_bytes_ = 0;
 };
 
 }  // namespace twinblock

@@ -517,10 +517,11 @@ TEST_F(ResendTest, EachRangeOfARequestNeedsTheAccessOfItsArrival) {
 
 TEST_F(ResendTest, TimeoutEndsOnlyTheWaitingOperationsThatArePastTheirDeadline) {
   OperationGate gate(process);
-  std::optional<OperationGate::Operation> running(std::in_place, gate, OperationGate::Mode::kAlone);
-  OperationGate::Operation expired(gate, OperationGate::Mode::kAlone);
+  const ByteRange range{0, kBlockSize};
+  std::optional<OperationGate::Operation> running(std::in_place, gate, OperationGate::Mode::kAlone, range);
+  OperationGate::Operation expired(gate, OperationGate::Mode::kAlone, range);
   simulation.run_for(OperationGate::kRequestTimeout);
-  const OperationGate::Operation recent(gate, OperationGate::Mode::kAlone);
+  const OperationGate::Operation recent(gate, OperationGate::Mode::kAlone, range);
   gate.report_status(ErrorCode::kTimeout);
   running.reset();
   EXPECT_EQ(run(expired.wait_for_start()).get_code(), ErrorCode::kTimeout);
