@@ -45,6 +45,7 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   }
   for (const uint64_t attachment_id : update.queried_attachment_ids())
     report_silence(AttachmentId{attachment_id});
+  if (update.has_query_time_ns()) get_pending_result().set_answered_query_time_ns(update.query_time_ns());
   if (update.is_volume_inventory_requested()) report_volume_inventory();
   voter_.start_vote(update);
   confirm_drained_states();
