@@ -244,6 +244,7 @@ void StubTarget::apply_update(const pb::TargetUpdate& update) {
   for (const uint64_t id : update.queried_attachment_ids()) {
     if (active_attachments.contains(id)) result.add_attachment_silences()->set_attachment_id(id);
   }
+  if (update.has_query_time_ns()) result.set_answered_query_time_ns(update.query_time_ns());
   result.set_has_volume_inventory(update.is_volume_inventory_requested());
   if (update.is_volume_inventory_requested()) {
     recorded_deletions.encode_ranges(*result.mutable_recorded_deletions());
