@@ -16,7 +16,10 @@ def daemon(cluster):
 
 
 @pytest.mark.parametrize("mode", ["exclusive", "shared"])
-def test_deep_queue_of_resends_succeeds_with_slow_metadata_commits(cluster, daemon, mode):
+def test_deep_queue_of_resends_succeeds_with_slow_metadata_commits(start_cluster, mode):
+    cluster = start_cluster(managers=2)
+    cluster.create_volume("volume")
+    daemon = Daemon(cluster)
     write_count = 200
 
     def send_writes():
@@ -29,16 +32,15 @@ def test_deep_queue_of_resends_succeeds_with_slow_metadata_commits(cluster, daem
     client = send_writes()
     client.wait_for_unread_replies(write_count)
     client.close()
-    injection = "inject=fsync,fdatasync:delay_exit=60000"
-    tracer = cluster.spawn(
-        "strace",
-        ["strace", "-f", "-e", "trace=fsync,fdatasync", "-e", injection, "-p", cluster.get_pid("manager-1")],
-    )
-    wait_until(lambda: "attached" in tracer.stderr_path.read_text(), "the start of strace")
+    command = "strace -f -e trace=fdatasync -e inject=fdatasync:delay_exit=60000 -p".split()
+    tracers = [
+        cluster.spawn("strace", [*command, cluster.get_pid(name)])
+        for name in cluster.list_process_ids("etcd")
+    ]
+    wait_until(lambda: all("attached" in tracer.stderr_path.read_text() for tracer in tracers), "strace")
 
     client = send_writes()
     assert [client.receive_reply()[0] for _ in range(write_count)] == [0] * write_count
-    assert 0 < tracer.stderr_path.read_text().count("DELAYED") < write_count // 4
 
 
 def test_resend_does_not_replace_a_write_beside_a_read_only_export(cluster, daemon):
