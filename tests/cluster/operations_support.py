@@ -83,3 +83,19 @@ def scrape_metrics(address):
         for sample in family.samples:
             samples.setdefault(sample.name, []).append(sample)
     return samples
+
+
+def get_problems(cluster):
+    return {
+        problem["cause"]: problem
+        for problem in cluster.run_json("cluster", "status", check=False)["problems"]
+    }
+
+
+def wait_for_problem(cluster, cause):
+    return wait_until(lambda: get_problems(cluster).get(cause), f"the problem {cause}", interval_seconds=0.2)
+
+
+def edit_config(path, **values):
+    lines = [line for line in path.read_text().splitlines() if line.partition(" =")[0] not in values]
+    path.write_text("\n".join([*(f"{key} = {value!r}" for key, value in values.items()), *lines, ""]))

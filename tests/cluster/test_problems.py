@@ -9,23 +9,7 @@ import pytest
 
 from frontend_support import connect_nbd, run_program
 from harness.machine import wait_until
-from operations_support import get_manager, scrape_metrics
-
-
-def get_problems(cluster):
-    return {
-        problem["cause"]: problem
-        for problem in cluster.run_json("cluster", "status", check=False)["problems"]
-    }
-
-
-def wait_for_problem(cluster, cause):
-    return wait_until(lambda: get_problems(cluster).get(cause), f"the problem {cause}", interval_seconds=0.2)
-
-
-def edit_config(path, **values):
-    lines = [line for line in path.read_text().splitlines() if line.partition(" =")[0] not in values]
-    path.write_text("\n".join([*(f"{key} = {value!r}" for key, value in values.items()), *lines, ""]))
+from operations_support import edit_config, get_manager, get_problems, scrape_metrics, wait_for_problem
 
 
 def mount_tmpfs(exit_stack, path, size):
