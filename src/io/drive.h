@@ -45,6 +45,10 @@ class Drive {
   virtual bool is_preallocated() const { return false; }
 
   virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
+  // The same, but bypasses any cache of the host.
+  virtual Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data) {
+    return read(offset_bytes, data);
+  }
   // These bytes, and no others, are durable on completion.
   virtual Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) = 0;
   // Readable on completion, and durable after a later sync(). The writes must not overlap.

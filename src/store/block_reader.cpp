@@ -6,6 +6,22 @@
 #include "base/simulation_hooks.h"
 
 namespace twinblock::store {
+namespace {
+
+// A read of a bad sector can take seconds, so the next one waits for this multiple of its duration.
+constexpr int kRereadDelayFactor = 100;
+
+bool has_checksum_failure(const RunBuffer& result) {
+  ByteSpan data = result.data;
+  for (const BlockRun& run : result.runs) {
+    if (!run.has_data()) continue;
+    if (compute_crc32c(data.first(kBlockSize)) != run.checksum) return true;
+    data = data.subspan(kBlockSize);
+  }
+  return false;
+}
+
+}  // namespace
 
 void BlockReader::collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result) {
   const uint32_t end_block = range.get_end_block();
@@ -16,7 +32,8 @@ void BlockReader::collect_unsettled_runs(const Segment& segment, const BlockRang
       result.covered_block_count = first_block - range.first_block;
       return;
     }
-    result.runs.push_back(cursor->get_slice(first_block, std::min(end_block, cursor->get_end_block())).run);
+    const BlockRun run = cursor->get_slice(first_block, std::min(end_block, cursor->get_end_block())).run;
+    result.runs.push_back(state_.map.get_damage_marks().apply_mark(segment.id, run));
   }
   result.covered_block_count = range.block_count;
 }
@@ -27,9 +44,13 @@ std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockR
   const uint32_t first_block = range.first_block + result.covered_block_count;
   auto unsettled = segment.unsettled.find(first_block);
   std::optional<uint32_t> limit_block;
+  const DamageMarks& marks = state_.map.get_damage_marks();
   const auto add_extent = [&](const MapEntry& extent) {
-    const bool needs_data = mode == ReadMode::kData && extent.has_data();
+    const bool is_marked = !marks.is_empty() && marks.is_marked(segment.id, extent.to_run());
+    const bool needs_data = mode == ReadMode::kData && extent.has_data() && !is_marked;
     if (needs_data && sectors.size() == max_data_block_count) return false;
+    if ((extent.flags & kRunLost) != 0) [[unlikely]]
+      note_lost_blocks(segment);
     // An extent is split where its unsettled flag changes.
     for (uint32_t block = extent.get_first_block(); block < extent.get_end_block();) {
       if (result.runs.size() == kMaxRunCount) {
@@ -45,6 +66,7 @@ std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockR
       }
       BlockRun& run = result.runs.emplace_back(extent.get_slice(block, end_block).to_run());
       if (is_unsettled && !run.has_flag(kRunSuspect)) run.flags |= kRunUnsettled;
+      if (is_marked) run.flags |= kRunDamaged;
       block = end_block;
     }
     if (needs_data) sectors.push_back(extent.get_sector());
@@ -56,22 +78,58 @@ std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockR
   return scanner.take_missing_leaves();
 }
 
-std::vector<MapEntry> BlockReader::verify_data(const SectorList& sectors, RunBuffer& result) {
-  std::vector<MapEntry> damaged;
+// Earlier releases stored no hint.
+void BlockReader::note_lost_blocks(const Segment& segment) {
+  if (state_.map.get_loss_hints().insert(segment.id).second) space_.request_deferred_checkpoint();
+}
+
+TimePoint BlockReader::get_reread_time(TimePoint failed_read_start) const {
+  const TimePoint now = state_.environment.get_time();
+  return now + kRereadDelayFactor * (now - failed_read_start);
+}
+
+Task<> BlockReader::handle_checksum_failures(SegmentId segment_id, const SectorList& sectors,
+                                             RunBuffer& result, std::optional<AddressPins::Pin>& pin) {
+  std::vector<std::pair<MapEntry, TimePoint>> failures;
+  Buffer intact_data;
   size_t index = 0;
   for (BlockRun& run : result.runs) {
     if (!run.has_data()) continue;
     const ByteSpan block = ByteSpan(result.data).subspan(index * kBlockSize, kBlockSize);
-    if (compute_crc32c(block) != run.checksum && is_rule_enabled(ProtocolRule::kR4)) {
-      damaged.push_back(MapEntry::from_run(run, sectors[index]));
-      run.flags |= kRunDamaged;
-    } else if (!damaged.empty()) {
-      std::ranges::copy(block, result.data.begin() + (index - damaged.size()) * kBlockSize);
+    const Sector sector = sectors[index++];
+    if (compute_crc32c(block) == run.checksum) {
+      intact_data.append(block);
+      continue;
     }
-    ++index;
+    const TimePoint start = state_.environment.get_time();
+    const Buffer reread_block = co_await state_.drive.reread_block(sector, run.checksum);
+    intact_data.append(reread_block);
+    if (!reread_block.empty()) continue;
+    failures.emplace_back(MapEntry::from_run(run, sector), get_reread_time(start));
+    run.flags |= kRunDamaged;
   }
-  result.data.resize((index - damaged.size()) * kBlockSize);
-  return damaged;
+  result.data = std::move(intact_data);
+  pin.reset();
+  for (const auto& [extent, reread_time] : failures) co_await record_damage(segment_id, extent, reread_time);
+}
+
+Task<> BlockReader::reread_marked_blocks(const Segment& segment, BlockRange range) {
+  DamageMarks& marks = state_.map.get_damage_marks();
+  range.block_count = std::min(range.block_count, kMaxDataBlockCount);
+  for (const uint32_t block : marks.list_due_blocks(range, state_.environment.get_time())) {
+    const std::optional<MapEntry> extent = co_await find_extent(segment, block);
+    if (extent && marks.is_marked(segment.id, extent->to_run())) {
+      const TimePoint start = state_.environment.get_time();
+      if ((co_await state_.drive.reread_block(extent->get_sector(), extent->checksum)).empty()) {
+        marks.set_mark(segment.id, block, extent->version, get_reread_time(start));
+        continue;
+      }
+      spdlog::warn("drive {}: the block at offset {} passes its checksum again", state_.drive.get_path(),
+                   get_offset_bytes(extent->get_sector()));
+    }
+    marks.erase_marks({segment.id, block, 1});
+    space_.request_deferred_checkpoint();
+  }
 }
 
 void BlockReader::overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result,
@@ -124,7 +182,7 @@ Task<std::optional<MapEntry>> BlockReader::find_extent(const Segment& segment, u
 }
 
 // Needs no log entry: a restart that forgets the mark finds the damage again.
-Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent) {
+Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent, TimePoint reread_time) {
   mark_coverage("store_block_damaged");
   const uint32_t block = extent.get_first_block();
   Operation operation(state_.order, Operation::Kind::kWrite, BlockRange{segment_id, block, 1});
@@ -134,23 +192,19 @@ Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent) {
   if (segment == nullptr) co_return;
   const std::optional<MapEntry> stored = co_await find_extent(*segment, block);
   if (!stored || !stored->has_data() || stored->payload != extent.payload ||
-      stored->version != extent.version)
+      stored->version != extent.version ||
+      state_.map.get_damage_marks().is_marked(segment_id, extent.to_run()))
     co_return;
   spdlog::warn("drive {}: the block at offset {} fails its checksum (volume {}, segment {}, block {})",
                state_.drive.get_path(), get_offset_bytes(extent.get_sector()),
                to_integer(segment_id.volume_id), segment_id.index, block);
   ++state_.counters.damaged_block_count;
-  BlockRun run = extent.to_run();
-  run.flags = kRunDamaged;
-  const auto unsettled = segment->unsettled.find(block);
-  const bool is_unsettled = unsettled.starts_before(block + 1);
-  if (is_unsettled) run.flags |= kRunUnsettled;
-  state_.map.apply_write(*segment, MapEntry::from_run(run),
-                         is_unsettled ? unsettled->write_time : TimePoint());
+  state_.map.get_damage_marks().set_mark(segment_id, block, extent.version, reread_time);
+  space_.request_deferred_checkpoint();
 }
 
 Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_data_block_count,
-                               RunBuffer& result, TornBlockView view) {
+                               RunBuffer& result, TornBlockView view, CachePolicy policy) {
   result.runs.clear();
   result.data.clear();
   result.covered_block_count = 0;
@@ -164,6 +218,8 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
   if (const Segment* segment = state_.map.find_segment(range.segment); segment == nullptr) {
     result.covered_block_count = range.block_count;
   } else {
+    if (mode == ReadMode::kData && !state_.map.get_damage_marks().is_empty()) [[unlikely]]
+      co_await reread_marked_blocks(*segment, range);
     if (!state_.log.is_durable(segment->last_record_sequence)) {
       sequence = std::max(sequence, state_.log.find_pending_write(range));
     }
@@ -181,9 +237,9 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
   if (!state_.log.is_durable(sequence))
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.log.wait_until_durable(sequence));
   if (sectors.empty()) co_return state_.drive.get_failure();
-  result.data = co_await state_.drive.read_blocks(sectors);
-  pin.reset();
-  for (const MapEntry& extent : verify_data(sectors, result)) co_await record_damage(range.segment, extent);
+  result.data = co_await state_.drive.read_blocks(sectors, policy);
+  if (has_checksum_failure(result) && is_rule_enabled(ProtocolRule::kR4)) [[unlikely]]
+    co_await handle_checksum_failures(range.segment, sectors, result, pin);
   co_return state_.drive.get_failure();
 }
 

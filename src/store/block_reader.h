@@ -1,7 +1,7 @@
 // The read path: looks up the extents, waits until they are durable (T3), and verifies the data (R4).
 #pragma once
 
-#include "store/store_state.h"
+#include "store/space_manager.h"
 
 namespace twinblock::store {
 
@@ -9,25 +9,33 @@ enum class TornBlockView : uint8_t { kTornVersion, kPreviousContent };
 
 class BlockReader {
  public:
-  explicit BlockReader(StoreState& state) : state_(state) {}
+  BlockReader(StoreState& state, SpaceManager& space) : state_(state), space_(space) {}
 
   Task<Status> read(BlockRange range, ReadMode mode, uint32_t max_data_block_count, RunBuffer& result,
-                    TornBlockView view = TornBlockView::kTornVersion);
+                    TornBlockView view = TornBlockView::kTornVersion,
+                    CachePolicy policy = CachePolicy::kAllow);
   // What the map holds for one block. Precondition: the caller holds a pin, and an operation on the block.
   Task<std::optional<MapEntry>> find_extent(const Segment& segment, uint32_t block);
 
  private:
   // R7: puts the highest torn version of each block in place of its previous content.
   void overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result, SectorList& sectors);
-  static void collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result);
+  void collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result);
   // Continues at result.covered_block_count. Returns the leaves to load if it must be called again.
   std::vector<Leaf> collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
                                  uint32_t max_data_block_count, RunBuffer& result, SectorList& sectors);
-  // Returns the runs that it marked as damaged, as they are stored.
-  std::vector<MapEntry> verify_data(const SectorList& sectors, RunBuffer& result);
-  Task<> record_damage(SegmentId segment_id, MapEntry extent);
+  // Reads each block again that fails its checksum. If that does not help, marks it and removes its data.
+  // Releases `pin`.
+  Task<> handle_checksum_failures(SegmentId segment_id, const SectorList& sectors, RunBuffer& result,
+                                  std::optional<AddressPins::Pin>& pin);
+  Task<> record_damage(SegmentId segment_id, MapEntry extent, TimePoint reread_time);
+  // Erases the marks of the blocks that are intact. Precondition: as for find_extent().
+  Task<> reread_marked_blocks(const Segment& segment, BlockRange range);
+  void note_lost_blocks(const Segment& segment);
+  TimePoint get_reread_time(TimePoint failed_read_start) const;
 
   StoreState& state_;
+  SpaceManager& space_;
 };
 
 }  // namespace twinblock::store

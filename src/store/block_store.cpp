@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "store/block_reader.h"
 #include "store/block_writer.h"
+#include "store/metadata_verifier.h"
 #include "store/store_recovery.h"
 #include "store/torn_block_editor.h"
 
@@ -43,7 +44,9 @@ class LogStructuredStore final : public BlockStore {
  public:
   LogStructuredStore(Environment& environment, Drive& drive, const Superblock& superblock,
                      const StoreOptions& options)
-      : identity_(get_superblock_identity(superblock)), state_(environment, drive, superblock, options) {}
+      : identity_(get_superblock_identity(superblock)),
+        state_(environment, drive, superblock, options),
+        verifier_(state_, space_, drive) {}
 
   Task<Status> recover(Drive& drive) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await recover_store(state_, drive));
@@ -58,15 +61,17 @@ class LogStructuredStore final : public BlockStore {
   StoreStatistics get_statistics() const override {
     const uint64_t capacity_count = state_.budget.get_capacity_block_count();
     const LatencyHistogram& latencies = state_.log.get_commit_latencies();
-    return {.capacity_bytes = capacity_count * kBlockSize,
-            .used_bytes = std::min(capacity_count, state_.budget.get_used_block_count()) * kBlockSize,
-            .commit_sequence = state_.log.get_commit_sequence(),
-            .discarded_record_count = state_.superblock.log_start.discarded_record_count,
-            .commit_count = latencies.get_count(),
-            .total_commit_time = latencies.get_sum(),
-            .oldest_drive_io_start = state_.drive.get_oldest_io_start(),
-            .failure = state_.drive.get_failure(),
-            .is_file_system_full = space_.is_file_system_full()};
+    return {
+        .capacity_bytes = capacity_count * kBlockSize,
+        .used_bytes = std::min(capacity_count, state_.budget.get_used_block_count()) * kBlockSize,
+        .commit_sequence = state_.log.get_commit_sequence(),
+        .discarded_record_count = state_.superblock.log_start.discarded_record_count,
+        .checksum_failure_count = state_.counters.damaged_block_count + state_.counters.damaged_page_count,
+        .commit_count = latencies.get_count(),
+        .total_commit_time = latencies.get_sum(),
+        .oldest_drive_io_start = state_.drive.get_oldest_io_start(),
+        .failure = state_.drive.get_failure(),
+        .is_file_system_full = space_.is_file_system_full()};
   }
 
   void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const override {
@@ -90,7 +95,7 @@ class LogStructuredStore final : public BlockStore {
     add_counter("checkpoints", "Completed checkpoints.", counters.checkpoint_count);
     add_counter("space_waits", "Waits of an operation for log space.", counters.space_wait_count);
     add_counter("damaged_blocks", "Data blocks that failed their checksum.", counters.damaged_block_count);
-    add_counter("damaged_pages", "Map pages that failed their checksum.", counters.damaged_page_count);
+    add_counter("damaged_pages", "Metadata pages that failed their checksum.", counters.damaged_page_count);
     add_gauge("log_tail_bytes", "Log written since the last checkpoint began.", state_.log.get_tail_bytes());
     add_gauge("allocated_bytes", "Space of the drive in use, with garbage and spare zones.",
               state_.geometry.get_zone_offset(state_.zones.get_backed_zone_count()));
@@ -112,8 +117,16 @@ class LogStructuredStore final : public BlockStore {
     return reader_.read(range, mode, kMaxDataBlockCount, result);
   }
 
-  Task<Status> read_prefix(BlockRange range, uint32_t max_data_block_count, RunBuffer& result) override {
-    return reader_.read(range, ReadMode::kData, max_data_block_count, result);
+  Task<Status> read_from_medium(BlockRange range, uint32_t max_data_block_count, RunBuffer& result) override {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await reader_.read(range, ReadMode::kData, max_data_block_count, result,
+                                                       TornBlockView::kTornVersion, CachePolicy::kBypass));
+    range.block_count = result.covered_block_count;
+    co_await verifier_.verify_map_pages(range);
+    co_return state_.drive.get_failure();
+  }
+
+  Task<> verify_recovery_metadata(ReadPacer pace_read) override {
+    return verifier_.verify_recovery_metadata(std::move(pace_read));
   }
 
   void settle(SegmentId segment_id, RunSpan runs) override {
@@ -127,13 +140,26 @@ class LogStructuredStore final : public BlockStore {
                                                  .version = run.version,
                                                  .flags = kRunZero});
       if (!entry.extent.is_valid(state_.geometry)) continue;
-      if (!state_.log.append_lazily(entry)) has_dropped_settle_ = true;
-      space_.notify_append();
+      if (state_.log.does_entry_fit_in_zone() || space_.has_free_space({SpaceClass::kWithoutData, 1})) {
+        state_.log.append_lazily(entry);
+        space_.notify_append();
+      } else {
+        // A checkpoint that is running may have saved the run already.
+        settle_checkpoint_count_ =
+            state_.counters.checkpoint_count + (space_.get_idle_checkpoint_count() ? 1 : 2);
+        space_.request_deferred_checkpoint();
+      }
     }
   }
 
   void checkpoint_dropped_settles() override {
-    if (std::exchange(has_dropped_settle_, false)) space_.request_checkpoint();
+    if (has_dropped_settle()) space_.request_checkpoint();
+  }
+
+  Task<Status> commit_settles() override {
+    if (has_dropped_settle()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_checkpoint());
+    state_.log.commit_lazy_entries();
+    co_return co_await state_.log.wait_until_durable(state_.log.get_last_sequence());
   }
 
   std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const override {
@@ -211,6 +237,18 @@ class LogStructuredStore final : public BlockStore {
     co_return co_await finish_barrier(operation);
   }
 
+  std::map<SegmentId, uint64_t> list_loss_hints() override {
+    std::map<SegmentId, uint64_t> hints;
+    for (const SegmentId& segment_id : state_.map.get_loss_hints())
+      hints[segment_id] = get_change_count(segment_id);
+    return hints;
+  }
+
+  void erase_loss_hint(SegmentId segment_id, uint64_t change_count) override {
+    if (change_count % 2 == 0 && change_count == get_change_count(segment_id))
+      state_.map.get_loss_hints().erase(segment_id);
+  }
+
   std::vector<SegmentId> list_segments(GroupId group_id) const override {
     std::vector<SegmentId> segment_ids;
     for (const Segment* segment : state_.map.list_segments(group_id)) {
@@ -276,6 +314,15 @@ class LogStructuredStore final : public BlockStore {
   }
 
  private:
+  // Odd while the last write is not durable, because more can join its record.
+  uint64_t get_change_count(const SegmentId& segment_id) const {
+    const Segment* segment = state_.map.find_segment(segment_id);
+    const uint64_t sequence = segment == nullptr ? 0 : segment->last_record_sequence;
+    return 2 * sequence - (state_.log.is_durable(sequence) ? 0 : 1);
+  }
+
+  bool has_dropped_settle() const { return state_.counters.checkpoint_count < settle_checkpoint_count_; }
+
   Operation start_barrier() { return {state_.order, Operation::Kind::kWrite, std::nullopt}; }
 
   Task<Status> finish_barrier(Operation& operation) {
@@ -285,11 +332,12 @@ class LogStructuredStore final : public BlockStore {
 
   const DriveIdentity identity_;
   StoreState state_;
-  bool has_dropped_settle_ = false;
+  uint64_t settle_checkpoint_count_ = 0;  // At this count, checkpoints hold the settles that the log lacks.
   SpaceManager space_{state_};
   BlockWriter writer_{state_, space_};
-  BlockReader reader_{state_};
+  BlockReader reader_{state_, space_};
   TornBlockEditor torn_block_editor_{state_, space_, reader_, writer_};
+  MetadataVerifier verifier_;
 };
 
 }  // namespace

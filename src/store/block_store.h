@@ -48,7 +48,8 @@ constexpr bool is_copy_traffic(WriteClass write_class) {
   return write_class == WriteClass::kBackground || write_class == WriteClass::kCatchUp;
 }
 
-enum class WriteOutcome : uint8_t { kApplied, kSuperseded };
+// Whether a write has stored all of its blocks, some or none.
+enum class WriteOutcome : uint8_t { kApplied, kPartlySuperseded, kSuperseded };
 
 struct UnsettledQuery {
   GroupId group_id{};
@@ -74,12 +75,16 @@ struct StoreStatistics {
   // How often opening has found an unknown tail: entries after `commit_sequence` were damaged or unreadable.
   // They were torn, or were acknowledged and corrupted since; only a mirror or a witness can tell (R7).
   uint64_t discarded_record_count = 0;
+  uint64_t checksum_failure_count = 0;  // Of blocks and metadata pages, since the store was opened.
   uint64_t commit_count = 0;
   Duration total_commit_time{};
   std::optional<TimePoint> oldest_drive_io_start;  // Of the outstanding drive operations.
   Status failure;
   bool is_file_system_full = false;  // A sparse file needs to grow, and its last attempt has failed.
 };
+
+// Awaited for each read of a background scan.
+using ReadPacer = std::function<Task<>(size_t size_bytes)>;
 
 class BlockStore {
  public:
@@ -100,18 +105,23 @@ class BlockStore {
   virtual Task<> wait_for_background_space() = 0;
 
   // Fills `result`. Data that fails its checksum is reported as kRunDamaged, and stays so for T2 until it is
-  // rewritten. A long range of zero or never-written blocks costs time in proportion to its runs.
+  // rewritten or a later read finds it intact. A long range of zero or never-written blocks costs time in
+  // proportion to its runs.
   virtual Task<Status> read(BlockRange range, ReadMode mode, RunBuffer& result) = 0;
   // The same in ReadMode::kData, for a prefix of the range with at most `max_data_block_count` blocks of
-  // data.
-  virtual Task<Status> read_prefix(BlockRange range, uint32_t max_data_block_count, RunBuffer& result) = 0;
+  // data. It bypasses the host's cache, and also verifies the cached map pages that start in the prefix.
+  virtual Task<Status> read_from_medium(BlockRange range, uint32_t max_data_block_count,
+                                        RunBuffer& result) = 0;
+  // Reads the superblocks, the checkpoint and the log tail, and replaces them all if one is damaged.
+  virtual Task<> verify_recovery_metadata(ReadPacer pace_read) = 0;
 
-  // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Not durable at
-  // once.
+  // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Durable within
+  // about 100 ms, or with the next checkpoint if the log has no free zone.
   virtual void settle(SegmentId segment, RunSpan runs) = 0;
-  // The log drops the settles that would need a new zone. If it has, this starts a checkpoint, which stores
-  // them.
+  // Starts that checkpoint at once, if it is needed.
   virtual void checkpoint_dropped_settles() = 0;
+  // Makes all settles so far durable, without changing the commit sequence.
+  virtual Task<Status> commit_settles() = 0;
   // From memory, and including writes that have started but are not yet durable.
   virtual std::vector<BlockRange> list_unsettled(const UnsettledQuery& query) const = 0;
 
@@ -134,6 +144,11 @@ class BlockStore {
 
   // E5: durably turns the unsettled blocks of the group into suspect ones.
   virtual Task<Status> mark_unsettled_suspect(GroupId group_id) = 0;
+
+  // The segments that may have lost blocks (R5), each with a number that every write to it changes.
+  virtual std::map<SegmentId, uint64_t> list_loss_hints() = 0;
+  // For a scan that found none. Has no effect if the segment has changed since it had `change_count`.
+  virtual void erase_loss_hint(SegmentId segment, uint64_t change_count) = 0;
 
   // The segments of the group that hold anything, and the bytes of data in one.
   virtual std::vector<SegmentId> list_segments(GroupId group_id) const = 0;

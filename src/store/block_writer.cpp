@@ -63,7 +63,7 @@ class BlockWriter::PlannedWrite {
       if (!is_exact_) state_.map.mark_block_count_inexact();
       remaining = remaining.subspan(batch.size());
     }
-    co_return WriteOutcome::kApplied;
+    co_return has_superseded_block_ ? WriteOutcome::kPartlySuperseded : WriteOutcome::kApplied;
   }
 
  private:
@@ -82,7 +82,12 @@ class BlockWriter::PlannedWrite {
   }
 
   void add_piece(const BlockRun& run, uint32_t data_offset, const BlockRun& stored) {
-    if (run.block_count == 0 || (is_rule_enabled(ProtocolRule::kT2) && !is_newer(run, stored))) return;
+    if (run.block_count == 0) return;
+    if (is_rule_enabled(ProtocolRule::kT2) &&
+        !is_newer(run, state_.map.get_damage_marks().apply_mark(segment_id_, stored))) {
+      has_superseded_block_ = true;
+      return;
+    }
     if (!pieces_.empty() && !run.has_data() && is_run_continued_ &&
         pieces_.back().run.get_end_block() == run.first_block) {
       pieces_.back().run.block_count += run.block_count;
@@ -247,6 +252,7 @@ class BlockWriter::PlannedWrite {
   const WriteClass write_class_;
   bool is_exact_ = false;  // Whether every overwrite is known as such, which a full drive needs.
   bool is_run_continued_ = false;
+  bool has_superseded_block_ = false;
   boost::container::small_vector<Piece, 2> pieces_;
 };
 

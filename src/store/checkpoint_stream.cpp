@@ -23,6 +23,14 @@ class StreamWriter {
     }
   }
 
+  Task<> append_record(std::string key, std::string value) {
+    const CheckpointRecord header{.key_size_bytes = static_cast<uint32_t>(key.size()),
+                                  .value_size_bytes = static_cast<uint32_t>(value.size())};
+    co_await append(get_object_bytes(header));
+    co_await append(to_bytes(key));
+    co_await append(to_bytes(value));
+  }
+
   Task<std::vector<Sector>> finish() {
     write_page({});
     sectors_.pop_back();
@@ -147,11 +155,22 @@ class CheckpointReader {
       case CheckpointTag::kRecord: {
         const std::string_view text = to_text(item.subspan(sizeof(CheckpointRecord)));
         const uint32_t key_size = load_object<CheckpointRecord>(item).key_size_bytes;
-        state_.map.apply_record(std::string(text.substr(0, key_size)), std::string(text.substr(key_size)));
+        restore_record(text.substr(0, key_size), text.substr(key_size));
         return true;
       }
     }
     return false;
+  }
+
+  void restore_record(std::string_view key, std::string_view value) {
+    if (key == DamageMarks::kRecordKey) {
+      state_.map.get_damage_marks().restore_marks(value);
+    } else if (key == BlockMap::kLossHintsKey) {
+      for (; value.size() >= sizeof(SegmentId); value.remove_prefix(sizeof(SegmentId)))
+        state_.map.get_loss_hints().insert(load_object<SegmentId>(to_bytes(value)));
+    } else {
+      state_.map.apply_record(std::string(key), std::string(value));
+    }
   }
 
   bool restore_segment(ByteSpan item) {
@@ -223,21 +242,24 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
     co_await stream.append(get_object_bytes(saved));
   }
 
+  if (const DamageMarks& marks = state.map.get_damage_marks(); !marks.is_empty())
+    co_await stream.append_record(std::string(DamageMarks::kRecordKey), marks.encode_marks());
+  std::string loss_hints;
+  for (const SegmentId& segment_id : state.map.get_loss_hints())
+    loss_hints += to_text(get_object_bytes(segment_id));
+  if (!loss_hints.empty()) co_await stream.append_record(std::string(BlockMap::kLossHintsKey), loss_hints);
+
   const auto& records = state.map.get_records();
   for (auto record = records.begin(); record != records.end();) {
-    const auto [key, value] = *record;
-    const CheckpointRecord header{.key_size_bytes = static_cast<uint32_t>(key.size()),
-                                  .value_size_bytes = static_cast<uint32_t>(value.size())};
-    co_await stream.append(get_object_bytes(header));
-    co_await stream.append(to_bytes(key));
-    co_await stream.append(to_bytes(value));
+    const std::string key = record->first;
+    co_await stream.append_record(key, record->second);
     co_await pacer.add_work(30 * kMapEntryCost);
     record = records.upper_bound(key);
   }
 
   for (uint32_t index = 1; index < state.zones.get_zone_limit(); ++index) {
     const ZoneAllocator::Zone& zone = state.zones.get_zone(index);
-    if (zone.state == ZoneState::kUnbacked) continue;
+    if (zone.state == ZoneState::kUnbacked && !state.zones.is_formerly_backed(index)) continue;
     const CheckpointZone saved{
         .zone = index,
         .is_log_zone = zone.state != ZoneState::kSlots,

@@ -43,6 +43,17 @@ class LogReader {
     co_return end;
   }
 
+  Task<bool> has_records(uint64_t last_sequence, const ReadPacer& pace_read) {
+    for (LogPosition position = superblock_.log_start; position.record_sequence <= last_sequence;) {
+      const auto record = co_await read_record(position);
+      if (!record.is_ok() || !record->has_value()) co_return false;
+      const uint32_t previous_zone = position.zone;
+      position = get_position_after(**record);
+      if (position.zone != previous_zone) co_await pace_read(geometry_.zone_size_bytes);
+    }
+    co_return true;
+  }
+
  private:
   const TornRecord* find_torn_record(uint64_t record_sequence) const {
     const auto* found =
@@ -98,7 +109,8 @@ class LogReader {
   Task<std::optional<LogRecord>> read_summary(LogPosition position) {
     Buffer bytes(geometry_.get_summary_size_bytes());
     const uint64_t offset_bytes = geometry_.get_zone_offset(position.next_zone + 1) - bytes.size();
-    if (bytes.empty() || !(co_await drive_.read(offset_bytes, bytes)).is_ok()) co_return std::nullopt;
+    if (bytes.empty() || !(co_await drive_.read_uncached(offset_bytes, bytes)).is_ok())
+      co_return std::nullopt;
     std::optional<LogRecord> summary = decode_record(geometry_, get_summary_salt(superblock_.salt), bytes);
     if (!summary || summary->entries.empty() || summary->header.record_sequence < position.record_sequence ||
         summary->entries.front().extent.version.major != position.record_sequence) {
@@ -115,17 +127,23 @@ class LogReader {
   // Returns whether a record may have been written at `position`. Fails if a later one is intact.
   Task<Result<bool>> inspect_log_end(LogPosition position) {
     bool may_have_record = false;
-    for (const uint32_t zone : {position.next_zone, position.zone}) {
+    std::vector<uint32_t> zones{position.next_zone, position.zone};
+    for (size_t index = 0; index < zones.size(); ++index) {
+      const uint32_t zone = zones[index];
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
-      may_have_record |=
-          has_header(zone == position.zone ? position.offset_bytes : 0, position.record_sequence);
-      for (uint32_t offset = 0; offset < geometry_.zone_size_bytes; offset += geometry_.write_unit_bytes) {
-        const auto record = decode_loaded_record(offset);
-        if (!record || record->header.record_sequence <= position.record_sequence) continue;
+      if (zone == position.zone)
+        may_have_record |= has_header(position.offset_bytes, position.record_sequence);
+      if (index == 0 && has_header(0, position.record_sequence)) {
+        may_have_record = true;
+        // The successor of a record that fills its zone is in the zone that its header names.
+        const uint32_t named_zone = load_object<RecordHeader>(zone_bytes_).next_zone;
+        if (geometry_.is_valid_zone(named_zone)) zones.push_back(named_zone);
+      }
+      if (const auto successor = find_later_record(superblock_, zone_bytes_, position.record_sequence)) {
         mark_coverage("store_log_damaged");
         co_return make_error(ErrorCode::kDataLoss,
                              "drive {}: log record {} is damaged, and record {} follows it",
-                             drive_.get_path(), position.record_sequence, record->header.record_sequence);
+                             drive_.get_path(), position.record_sequence, *successor);
       }
     }
     co_return may_have_record;
@@ -194,6 +212,24 @@ Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
                                 std::function<Status(const LogRecord&)> apply) {
   LogReader reader(drive, superblock);
   co_return co_await reader.replay(std::move(apply));
+}
+
+Task<bool> is_log_intact(Drive& drive, const Superblock& superblock, uint64_t last_sequence,
+                         const ReadPacer& pace_read) {
+  LogReader reader(drive, superblock);
+  co_return co_await reader.has_records(last_sequence, pace_read);
+}
+
+std::optional<uint64_t> find_later_record(const Superblock& superblock, ByteSpan zone_bytes,
+                                          uint64_t record_sequence) {
+  const Geometry& geometry = superblock.geometry;
+  for (size_t offset = 0; offset < zone_bytes.size(); offset += geometry.write_unit_bytes) {
+    for (const uint64_t salt : {superblock.salt, get_summary_salt(superblock.salt)}) {
+      const auto record = decode_record(geometry, salt, zone_bytes.subspan(offset));
+      if (record && record->header.record_sequence > record_sequence) return record->header.record_sequence;
+    }
+  }
+  return std::nullopt;
 }
 
 Task<Status> truncate_log(Drive& drive, const Geometry& geometry, LogPosition end) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/drive.h"
+#include "store/block_store.h"
 #include "store/disk_format.h"
 
 namespace twinblock::store {
@@ -33,6 +34,14 @@ struct LogEnd {
 // durable. Fails with kDataLoss if a record before the last is unreadable.
 Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
                                 std::function<Status(const LogRecord&)> apply);
+
+// Whether replay_log() would find all records up to `last_sequence`. Writes nothing.
+Task<bool> is_log_intact(Drive& drive, const Superblock& superblock, uint64_t last_sequence,
+                         const ReadPacer& pace_read);
+
+// Returns the sequence of a record or summary in the zone that is above `record_sequence`.
+std::optional<uint64_t> find_later_record(const Superblock& superblock, ByteSpan zone_bytes,
+                                          uint64_t record_sequence);
 
 // Erases what follows `end`, so that a later write cannot complete the remains of a torn record.
 Task<Status> truncate_log(Drive& drive, const Geometry& geometry, LogPosition end);

@@ -133,12 +133,6 @@ void LogWriter::append_block(LogEntry& entry, ByteSpan data) {
   append({&entry, 1});
 }
 
-bool LogWriter::append_lazily(const LogEntry& entry) {
-  if (!fits_in_open_record(1, 0) && !fits_in_new_record(1, 0)) return false;
-  reserve(1, 0).entries.push_back(entry);
-  return true;
-}
-
 void LogWriter::commit_lazy_entries() {
   if (open_record_ != nullptr) {
     request_commit(*open_record_);

@@ -30,8 +30,9 @@ class LogWriter {
   void append(std::span<const LogEntry> entries);
   // Sets the sector of `entry`.
   void append_block(LogEntry& entry, ByteSpan data);
-  // Waits for the next commit instead of causing one. Returns false, and drops it, if it needs a new zone.
-  bool append_lazily(const LogEntry& entry);
+  // Waits for the next commit instead of causing one. Precondition: the required zones are free.
+  void append_lazily(const LogEntry& entry) { reserve(1, 0).entries.push_back(entry); }
+  bool does_entry_fit_in_zone() const { return fits_in_open_record(1, 0) || fits_in_new_record(1, 0); }
   // Starts the commit of a large batch at once, because a shard with a backlog does not become idle. On an
   // inline drive the commit also completes within this call.
   void commit_large_batch() {
@@ -44,6 +45,8 @@ class LogWriter {
 
   // Of the last record with an entry that is not lazy.
   uint64_t get_appended_sequence() const { return appended_sequence_; }
+  uint64_t get_last_sequence() const { return durable_sequence_ + records_.size(); }
+  uint64_t get_durable_sequence() const { return durable_sequence_; }
   bool is_durable(uint64_t record_sequence) const { return record_sequence <= durable_sequence_; }
   // Returns the last record that is not yet durable and writes to `range`, or 0.
   uint64_t find_pending_write(const BlockRange& range) const;

@@ -21,7 +21,7 @@ Task<Result<std::vector<size_t>>> read_intact_sectors(Drive& drive, uint64_t off
     const MutableByteSpan part = parts.back();
     parts.pop_back();
     const size_t offset = part.data() - data.data();
-    const Status status = co_await drive.read(offset_bytes + offset, part);
+    const Status status = co_await drive.read_uncached(offset_bytes + offset, part);
     if (status.is_ok()) continue;
     if (const size_t half_size = part.size() / sector_size / 2 * sector_size; half_size > 0) {
       parts.push_back(part.subspan(half_size));

@@ -1,5 +1,7 @@
 #include "store/slot_writer.h"
 
+#include "base/checksum.h"
+
 namespace twinblock::store {
 namespace {
 
@@ -31,8 +33,9 @@ void SlotWriter::add_page(Sector sector, ByteSpan bytes) {
   ++state_.counters.written_page_count;
 }
 
-void SlotWriter::add_copy(Sector source, Sector destination) {
-  copies_.push_back({source, destination});
+void SlotWriter::add_copy(const MapEntry& source, Sector destination, bool is_marked_damaged) {
+  (is_marked_damaged ? damaged_copies_ : copies_)
+      .push_back({source.get_sector(), destination, source.checksum});
   ++state_.counters.evacuated_block_count;
 }
 
@@ -69,6 +72,8 @@ Task<> SlotWriter::flush() {
     remaining = remaining.subspan(count);
   }
   copies_.clear();
+  for (const Copy& copy : damaged_copies_) co_await copy_damaged_block(copy);
+  damaged_copies_.clear();
   co_await flush_pages();
 }
 
@@ -90,18 +95,25 @@ Task<> SlotWriter::copy_blocks(std::span<const Copy> copies) {
     }
     offsets.push_back(sectors.size() * kBlockSize - (read_end - start));
   }
-  const uint64_t read_error_count = state_.drive.get_read_error_count();
-  Buffer blocks = co_await state_.drive.read_blocks(std::move(sectors));
-  // An extended read is not aligned to the stored blocks, so one bad sector has zeroed parts of two.
-  if (state_.drive.get_read_error_count() != read_error_count) {
-    for (size_t index = 0; index < copies.size(); ++index) {
-      const Buffer block = co_await state_.drive.read_blocks(SectorList(1, copies[index].source));
-      std::ranges::copy(ByteSpan(block), MutableByteSpan(blocks).subspan(offsets[index]).begin());
+  const Buffer blocks = co_await state_.drive.read_blocks(std::move(sectors));
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const ByteSpan block = ByteSpan(blocks).subspan(offsets[index], kBlockSize);
+    if (compute_crc32c(block) == copies[index].checksum) {
+      add_write(copies[index].destination, block);
+    } else {
+      damaged_copies_.push_back(copies[index]);
     }
   }
-  for (size_t index = 0; index < copies.size(); ++index) {
-    add_write(copies[index].destination, ByteSpan(blocks).subspan(offsets[index], kBlockSize));
+  if (!writes_.empty()) co_await flush_writes();
+}
+
+Task<> SlotWriter::copy_damaged_block(Copy copy) {
+  Buffer block = co_await state_.drive.reread_block(copy.source, copy.checksum);
+  if (block.empty()) {
+    block.resize(kBlockSize);
+    std::ranges::fill(block, std::byte{});
   }
+  add_write(copy.destination, block);
   co_await flush_writes();
 }
 

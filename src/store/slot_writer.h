@@ -15,10 +15,10 @@ class SlotWriter {
   Sector allocate_slot(SlotUse use);
   // Pads `bytes` with zeros to a slot.
   void add_page(Sector sector, ByteSpan bytes);
-  // Copies the block without verifying it: its checksum stays in the map, and a read detects any damage.
-  void add_copy(Sector source, Sector destination);
+  // Reads the block again if it fails its checksum. If it still does, a later read detects the damage.
+  void add_copy(const MapEntry& source, Sector destination, bool is_marked_damaged);
 
-  bool is_empty() const { return page_sectors_.empty() && copies_.empty(); }
+  bool is_empty() const { return page_sectors_.empty() && copies_.empty() && damaged_copies_.empty(); }
   bool is_page_batch_full() const { return page_sectors_.size() >= get_batch_size(); }
   bool is_copy_batch_full() const;
   Task<> flush_pages();
@@ -29,11 +29,13 @@ class SlotWriter {
   struct Copy {
     Sector source;
     Sector destination;
+    uint32_t checksum;
   };
 
   size_t get_batch_size() const { return state_.drive.is_inline() ? 4 : 128; }
   bool should_sort_copies() const;
   Task<> copy_blocks(std::span<const Copy> copies);
+  Task<> copy_damaged_block(Copy copy);
   void add_write(Sector sector, ByteSpan block);
   Task<> flush_writes();
 
@@ -42,6 +44,7 @@ class SlotWriter {
   std::vector<Sector> page_sectors_;
   Buffer pages_;
   std::vector<Copy> copies_;
+  std::vector<Copy> damaged_copies_;  // Known bad sectors must not count towards a failure of the drive.
   std::vector<DriveWrite> writes_;
 };
 

@@ -126,6 +126,11 @@ void SpaceManager::request_checkpoint() {
   checkpoint_requests_.notify_all();
 }
 
+void SpaceManager::request_deferred_checkpoint() {
+  has_deferred_checkpoint_ = true;
+  notify_append();
+}
+
 void SpaceManager::notify_append() {
   idle_period_count_ = 0;
   if (!periodic_timer_.is_armed()) {
@@ -146,7 +151,7 @@ void SpaceManager::notify_append() {
 bool SpaceManager::is_idle_checkpoint_due() const {
   const BlockMap::ChangeCounters& changes = state_.map.get_active_changes();
   const uint64_t min_count = state_.map.get_leaf_count() / 16;
-  return changes.removed_block_count > min_count ||
+  return has_deferred_checkpoint_ || changes.removed_block_count > min_count ||
          merged_removed_block_count_ > min_count + state_.geometry.get_slots_per_zone() ||
          (idle_period_count_ >= kIdlePeriodCount && changes.write_count > min_count + kEntriesPerPage);
 }
@@ -169,7 +174,7 @@ Task<> SpaceManager::write_checkpoints() {
     while (!state_.budget.has_free_space({}, 0) && co_await state_.zones.back_zone()) {
     }
     const TimePoint start = state_.environment.get_time();
-    is_checkpoint_requested_ = false;
+    is_checkpoint_requested_ = has_deferred_checkpoint_ = false;
     const bool is_space_short = std::exchange(is_space_short_, false);
     ++started_checkpoint_count_;
     merged_removed_block_count_ =
@@ -211,14 +216,14 @@ bool SpaceManager::should_zero_new_zones() const {
 // Space that the next tails would take again is kept.
 bool SpaceManager::is_shrinking_due() const {
   const uint64_t kept_bytes = 4 * tail_limit_bytes_ + state_.map.get_block_count_bound() * kBlockSize / 2;
-  return state_.budget.get_spare_zone_count() >
+  return state_.budget.get_spare_zone_count() + state_.zones.get_formerly_backed_zone_count() >
          2 * state_.budget.get_spare_zone_target() +
              static_cast<int64_t>(kept_bytes / state_.geometry.zone_size_bytes);
 }
 
 Task<> SpaceManager::back_zones() {
   while (true) {
-    if (blocked_requests_.empty()) co_await backing_requests_.wait();
+    if (blocked_requests_.empty() && !is_shrinking_due()) co_await backing_requests_.wait();
     for (bool is_growing = false; !blocked_requests_.empty() || is_backing_due(is_growing);
          is_growing = true) {
       std::erase_if(blocked_requests_, [&](const SpaceRequest& request) { return has_free_space(request); });
@@ -231,7 +236,7 @@ Task<> SpaceManager::back_zones() {
       blocked_requests_.clear();
       backing_results_.notify_all();
     }
-    while (blocked_requests_.empty() && is_shrinking_due()) {
+    while (blocked_requests_.empty() && is_shrinking_due() && !is_backing_due(false)) {
       co_await state_.zones.unback_zone();
       co_await sleep_for(state_.environment, 1ms);
     }

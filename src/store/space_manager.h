@@ -13,6 +13,7 @@ class SpaceManager {
   // Call once, after recovery.
   void start();
 
+  bool has_free_space(const SpaceRequest& request) const;
   // Whether the request can be appended to the log now.
   bool can_append(const SpaceRequest& request) const;
   // Returns once can_append(request) holds. Fails with kNoSpace if reclaiming cannot free space.
@@ -21,13 +22,19 @@ class SpaceManager {
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   void request_checkpoint();
+  // For state that only a checkpoint stores. Such checkpoints take at most a tenth of the time.
+  void request_deferred_checkpoint();
+  // Changes when a checkpoint starts. Empty while one is running.
+  std::optional<uint64_t> get_idle_checkpoint_count() const {
+    if (started_checkpoint_count_ != finished_checkpoint_count_) return std::nullopt;
+    return finished_checkpoint_count_;
+  }
   // Call after appending to the log.
   void notify_append();
   // See StoreStatistics.
   bool is_file_system_full() const;
 
  private:
-  bool has_free_space(const SpaceRequest& request) const;
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
   void update_limits();
@@ -49,6 +56,7 @@ class SpaceManager {
   // Consecutive checkpoints that tried to free space and freed nothing.
   uint64_t ineffective_checkpoint_count_ = 0;
   bool is_checkpoint_requested_ = false;
+  bool has_deferred_checkpoint_ = false;
   bool is_space_short_ = false;
   // By the last checkpoint, on a sparse file. Only the next one can evacuate the zones that held them.
   uint64_t merged_removed_block_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
+
 namespace twinblock::store {
 
 // This many different unreadable blocks in a row mean a failed drive, whose data must not be recorded as
@@ -25,7 +27,7 @@ std::optional<TimePoint> StoreDrive::get_oldest_io_start() const {
   return outstanding_.front().start;
 }
 
-Task<Buffer> StoreDrive::read_blocks(SectorList sectors) {
+Task<Buffer> StoreDrive::read_blocks(SectorList sectors, CachePolicy policy) {
   const auto batch = std::make_shared<ReadBatch>(environment_, sectors.size() * kBlockSize);
   for (size_t first = 0, end = 1; first < sectors.size(); first = end++) {
     while (end < sectors.size() &&
@@ -34,7 +36,7 @@ Task<Buffer> StoreDrive::read_blocks(SectorList sectors) {
     }
     ++batch->outstanding_count;
     const auto data = MutableByteSpan(batch->data).subspan(first * kBlockSize, (end - first) * kBlockSize);
-    reads_.spawn(read_into_batch(batch, sectors[first], data));
+    reads_.spawn(read_into_batch(batch, sectors[first], data, policy));
   }
   if (batch->outstanding_count > 0) co_await batch->completion.wait();
   co_return std::move(batch->data);
@@ -43,26 +45,48 @@ Task<Buffer> StoreDrive::read_blocks(SectorList sectors) {
 Task<Status> StoreDrive::retry_read(uint64_t offset_bytes, MutableByteSpan block) {
   const TimePoint deadline = environment_.get_time() + kMaxReadRetryTime;
   for (uint32_t retry_count = 1;; ++retry_count) {
-    Status status = co_await drive_.read(offset_bytes, block);
+    Status status = co_await drive_.read_uncached(offset_bytes, block);
     if (status.is_ok() || retry_count == kMaxReadRetryCount || environment_.get_time() >= deadline)
       co_return status;
   }
 }
 
-Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data) {
+Task<Status> StoreDrive::read_uncached(uint64_t offset_bytes, MutableByteSpan data) {
+  ++counters_.read_count;
+  counters_.read_bytes += data.size();
+  return track_io(drive_.read_uncached(offset_bytes, data));
+}
+
+Task<Buffer> StoreDrive::reread_block(Sector sector, uint32_t checksum, size_t checked_bytes) {
+  const TimePoint deadline = environment_.get_time() + kMaxReadRetryTime;
+  Buffer block(kBlockSize);
+  for (uint32_t count = 0; count < kMaxReadRetryCount && failure_.is_ok(); ++count) {
+    const Status status = co_await read_uncached(get_offset_bytes(sector), block);
+    if (status.is_ok() && compute_crc32c(ByteSpan(block).first(checked_bytes)) == checksum) co_return block;
+    if (environment_.get_time() >= deadline) break;
+  }
+  co_return Buffer();
+}
+
+Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data,
+                                   CachePolicy policy) {
   const OutstandingIo io(*this);
   ++counters_.read_count;
   counters_.read_bytes += data.size();
-  if (!(co_await drive_.read(get_offset_bytes(sector), data)).is_ok()) {
+  Task<Status> read = policy == CachePolicy::kBypass ? drive_.read_uncached(get_offset_bytes(sector), data)
+                                                     : drive_.read(get_offset_bytes(sector), data);
+  if (!(co_await read).is_ok()) {
     // Each block is retried alone, so that a bad sector or a transient error does not damage its neighbours.
     for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
       const MutableByteSpan block = data.subspan(offset, kBlockSize);
       const Status status = co_await retry_read(get_offset_bytes(sector) + offset, block);
-      if (status.is_ok()) continue;
+      if (status.is_ok()) {
+        unreadable_offsets_.clear();
+        continue;
+      }
       spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
                    status);
       std::ranges::fill(block, std::byte{});
-      ++read_error_count_;
       if (failure_.is_ok()) unreadable_offsets_.insert(get_offset_bytes(sector) + offset);
       if (unreadable_offsets_.size() >= kMaxUnreadableCount) std::ignore = record_result(status);
     }

@@ -15,6 +15,8 @@ namespace twinblock::store {
 
 using SectorList = boost::container::small_vector<Sector, 4>;
 
+enum class CachePolicy : uint8_t { kAllow, kBypass };
+
 class StoreDrive {
  public:
   struct Counters {
@@ -38,8 +40,11 @@ class StoreDrive {
 
   // Reads 4 KiB at each sector, in parallel. A block that stays unreadable is returned as zeros, for the
   // caller's checksum to reject. Cancellation does not wait for the drive.
-  Task<Buffer> read_blocks(SectorList sectors);
-  uint64_t get_read_error_count() const { return read_error_count_; }
+  Task<Buffer> read_blocks(SectorList sectors, CachePolicy policy = CachePolicy::kAllow);
+  // These two bypass the host's cache, and their errors do not fail the store.
+  Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data);
+  // Reads 4 KiB until its first `checked_bytes` have `checksum`. Empty if a few attempts fail.
+  Task<Buffer> reread_block(Sector sector, uint32_t checksum, size_t checked_bytes = kBlockSize);
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data);
   Task<Status> write(std::span<const DriveWrite> writes);
   Task<Status> sync();
@@ -59,7 +64,8 @@ class StoreDrive {
   struct ReadBatch;
 
   Task<Status> retry_read(uint64_t offset_bytes, MutableByteSpan block);
-  Task<> read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data);
+  Task<> read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data,
+                         CachePolicy policy);
   Task<Status> track_io(Task<Status> io);
 
   Environment& environment_;
@@ -68,7 +74,6 @@ class StoreDrive {
   Counters counters_;
   Status failure_;
   std::set<uint64_t> unreadable_offsets_;  // Since the last successful read.
-  uint64_t read_error_count_ = 0;
   IntrusiveList<OutstandingIo> outstanding_;
   TaskScope reads_;
 };

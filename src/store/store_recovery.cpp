@@ -97,6 +97,27 @@ class LogReplayer {
   uint32_t data_block_index_ = 0;  // In the current record.
 };
 
+// Damage that hides the end of the log leaves later records in free zones. The log reuses their sequences, so
+// the next recovery could replay them.
+Task<> erase_stale_records(StoreState& state, uint32_t zone) {
+  const Geometry& geometry = state.geometry;
+  const uint64_t offset_bytes = geometry.get_zone_offset(zone);
+  const uint64_t last_sequence = state.log.get_durable_sequence();
+  Buffer bytes(kBlockSize);
+  if ((co_await state.drive.read_uncached(offset_bytes, bytes)).is_ok()) {
+    const auto header = load_object<RecordHeader>(bytes);
+    const uint64_t max_record_count = geometry.zone_size_bytes / geometry.write_unit_bytes;
+    if (header.salt != state.superblock.salt || header.record_sequence + max_record_count <= last_sequence)
+      co_return;
+  }
+  bytes.resize(geometry.zone_size_bytes);
+  if ((co_await state.drive.read_uncached(offset_bytes, bytes)).is_ok() &&
+      !find_later_record(state.superblock, bytes, last_sequence))
+    co_return;
+  std::ranges::fill(bytes, std::byte{});
+  std::ignore = co_await state.drive.write_durably(offset_bytes, bytes);
+}
+
 }  // namespace
 
 Task<Result<Superblock>> read_superblock(Drive& drive) {
@@ -137,6 +158,7 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
       drive, state.superblock, [&](const LogRecord& record) { return replayer.apply_record(record); });
   if (!end.is_ok()) co_return end.get_status();
   state.zones.finish_restore();
+  state.zones.set_zone_initializer(std::bind_front(erase_stale_records, std::ref(state)));
   // The count is durable before the record is erased, so another crash cannot hide it.
   if (end->has_unknown_tail) {
     mark_coverage("store_unknown_tail");

@@ -63,7 +63,10 @@ Task<Status> TornBlockEditor::rewrite_previous_content(TornBlock block, Version 
     // A checkpoint may have saved the torn version as the unsettled one.
     const bool is_unsettled = segment.unsettled.find(block_index).starts_before(block_index + 1);
     if (run.has_flag(kRunSuspect) || (run.version <= mirrored_version && !is_unsettled)) co_return Status();
-    if (run.has_data()) data = co_await state_.drive.read_blocks(SectorList(1, extent->get_sector()));
+    if (extent && extent->has_data()) {
+      data = co_await state_.drive.reread_block(extent->get_sector(), extent->checksum);
+      if (data.empty()) run.flags = kRunDamaged;
+    }
   }
   if (run.version != Version{}) run.flags |= kRunUnsettled;
   const SpaceRequest request{run.has_data() ? SpaceClass::kData : SpaceClass::kControl, 1, run.has_data()};

@@ -72,17 +72,17 @@ bool ZoneAllocator::restore_tail_zone(uint32_t zone_index) {
 void ZoneAllocator::finish_restore() {
   // The file may have become sparse since the checkpoint, so every free zone is backed again before its use.
   // Those that had space go first, because that succeeds on a full file system.
-  std::vector<uint32_t> formerly_backed;
   for (uint32_t index = zones_.size() - 1; index > 0; --index) {
     Zone& zone = zones_[index];
     if (zone.state == ZoneState::kUnbacked) unbacked_zones_.push_back(index);
     if (zone.state == ZoneState::kFree) {
       zone.state = ZoneState::kUnbacked;
-      formerly_backed.push_back(index);
+      formerly_backed_zones_.insert(index);
     }
     if (zone.state == ZoneState::kSlots) add_slot_zone(index);
   }
-  unbacked_zones_.insert(unbacked_zones_.end(), formerly_backed.begin(), formerly_backed.end());
+  unbacked_zones_.insert(unbacked_zones_.end(), formerly_backed_zones_.rbegin(),
+                         formerly_backed_zones_.rend());
   untried_zone_count_ = unbacked_zones_.size();
 }
 
@@ -109,6 +109,7 @@ Task<bool> ZoneAllocator::back_zone(bool should_write_zeros) {
   }
   is_backing_exhausted_ = !status.is_ok();
   if (is_backing_exhausted_) co_return false;
+  if (initialize_zone_) co_await initialize_zone_(zone);
   if (should_write_zeros) {
     Buffer zeros(geometry_.zone_size_bytes);
     std::ranges::fill(zeros, std::byte{});
@@ -116,15 +117,21 @@ Task<bool> ZoneAllocator::back_zone(bool should_write_zeros) {
     std::ignore = co_await drive_.write({&write, 1});
   }
   unbacked_zones_.pop_back();
+  formerly_backed_zones_.erase(zone);
   free_zone(zone);
   co_return true;
 }
 
 Task<> ZoneAllocator::unback_zone() {
   const auto permit = co_await backing_lock_.acquire();
-  if (free_zones_.empty()) co_return;
-  const uint32_t zone = take_free_zone(ZoneState::kUnbacked);
-  unbacked_zones_.push_back(zone);
+  uint32_t zone = 0;
+  if (!formerly_backed_zones_.empty()) {
+    zone = formerly_backed_zones_.extract(std::prev(formerly_backed_zones_.end())).value();
+  } else if (!free_zones_.empty()) {
+    zone = unbacked_zones_.emplace_back(take_free_zone(ZoneState::kUnbacked));
+  } else {
+    co_return;
+  }
   // A drive that cannot deallocate merely keeps the space.
   std::ignore = co_await drive_.deallocate(geometry_.get_zone_offset(zone), geometry_.zone_size_bytes);
 }

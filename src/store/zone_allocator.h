@@ -64,9 +64,16 @@ class ZoneAllocator {
   bool has_unbacked_zone() const { return get_backed_zone_count() + 1 < geometry_.zone_count; }
   // Whether the last attempt to get space from the file system failed.
   bool is_backing_exhausted() const { return is_backing_exhausted_; }
+  // Awaited for each zone that back_zone() makes free.
+  void set_zone_initializer(std::function<Task<>(uint32_t zone)> initializer) {
+    initialize_zone_ = std::move(initializer);
+  }
   // Makes one more zone free. Returns false if there is none, or the file system is full.
   Task<bool> back_zone(bool should_write_zeros = false);
-  // Returns the space of one free zone to the file system.
+  uint32_t get_formerly_backed_zone_count() const { return formerly_backed_zones_.size(); }
+  // Whether the zone is unbacked only because the store was opened, and may still have its space.
+  bool is_formerly_backed(uint32_t zone) const { return formerly_backed_zones_.contains(zone); }
+  // Returns the space of one formerly backed or free zone to the file system.
   Task<> unback_zone();
 
   // Precondition: a zone is free.
@@ -122,10 +129,12 @@ class ZoneAllocator {
   StoreDrive& drive_;
   const Geometry geometry_;
   Semaphore backing_lock_;
+  std::function<Task<>(uint32_t zone)> initialize_zone_;
   std::deque<Zone> zones_;
   std::vector<bool> evacuating_zones_;  // Repeats a state compactly, because a checkpoint tests every extent.
   std::deque<uint32_t> unbacked_zones_;  // Below the zone limit; the last is backed first.
   std::vector<uint32_t> free_zones_;     // The last is used first, while it may still be in a cache.
+  std::set<uint32_t> formerly_backed_zones_;
   std::deque<uint32_t> tail_zones_;
   // By SlotUse: the hole count and index of each slot zone that has holes and is not open.
   std::array<std::set<std::pair<uint32_t, uint32_t>>, 2> zones_by_hole_count_;

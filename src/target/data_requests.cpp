@@ -169,7 +169,7 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   TargetDrive& drive = replica.get_drive();
   const auto outcome = co_await drive.get_store().write(header.range.segment, runs, data, write_class);
   Status status = check_store_result(header, replica, outcome.get_status());
-  const bool is_superseded = status.is_ok() && *outcome == WriteOutcome::kSuperseded;
+  const bool is_superseded = status.is_ok() && *outcome != WriteOutcome::kApplied;
   if (is_superseded && has_old_token) status = co_await check_superseded_write(header, replica);
   if (!status.is_ok()) co_return send_error(header, &replica, status);
   const uint8_t flags = (is_superseded ? kReplySuperseded : 0) |
@@ -248,8 +248,13 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
   RunBuffer content;
   const bool is_previous_content =
       (header.flags & kRequestPreviousContent) != 0 && header.read_mode == ReadMode::kData;
-  Task<Status> read = is_previous_content ? drive.get_store().read_previous_content(header.range, content)
-                                          : drive.get_store().read(header.range, header.read_mode, content);
+  // `volume verify` checks the medium, not a cache.
+  const bool is_verification =
+      peer_.identity.role == Role::kAdministrator && header.read_mode == ReadMode::kData;
+  BlockStore& store = drive.get_store();
+  Task<Status> read = is_previous_content ? store.read_previous_content(header.range, content)
+                      : is_verification   ? store.read_from_medium(header.range, kMaxDataBlockCount, content)
+                                          : store.read(header.range, header.read_mode, content);
   Status status = co_await read;
   // Suspect content under a torn block is no new damage: it stays until the block is resolved.
   if (status.is_ok() && replica.is_serving(header.epoch) && !is_previous_content) {

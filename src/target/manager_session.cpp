@@ -179,7 +179,6 @@ void ManagerSession::send_heartbeat() {
   const RecoveryAgent& agent = shard_.agent;
   heartbeat.set_recovery_bytes_received(agent.counters.received_bytes);
   heartbeat.set_repaired_block_count(agent.counters.repaired_block_count);
-  heartbeat.set_unreadable_block_count(agent.counters.lost_block_count);
   heartbeat.set_p99_latency_us(p99_latency_ / 1us);
   heartbeat.set_is_overloaded(agent.is_overloaded());
   heartbeat.set_busy_percent(busy_percent_);

@@ -7,7 +7,7 @@
 #include "base/simulation_hooks.h"
 #include "protocol/uuid.h"
 #include "target/drive_records.h"
-#include "target/recovery/scrub.h"
+#include "target/medium_claims.h"
 #include "target/replica.h"
 
 namespace twinblock {
@@ -43,21 +43,37 @@ Task<> TargetDrive::open(std::function<void()> on_no_space) {
   error_ = status;
   spdlog::error("drive {} is not usable: {}", get_path(), status);
   // `drive format` needs the medium.
-  if (used_uuids_ || status.get_code() == ErrorCode::kNotFound) drive_->close();
+  if (used_uuids_ || status.get_code() == ErrorCode::kNotFound ||
+      status.get_code() == ErrorCode::kAlreadyExists)
+    close_medium();
+}
+
+void TargetDrive::close_medium() {
+  drive_->close();
+  if (shard_.options.medium_claims != nullptr) shard_.options.medium_claims->release_medium(*drive_);
+}
+
+Task<Result<DriveIdentity>> TargetDrive::format_blank_drive() {
+  const TargetShardOptions& options = shard_.options;
+  if (!options.format_blank_drives) {
+    co_return Status(ErrorCode::kNotFound,
+                     "the drive is blank; run `twinblock drive format` on it, and reload the target");
+  }
+  MediumClaims::UuidLock lock;
+  if (options.medium_claims != nullptr)
+    lock = co_await options.medium_claims->lock_uuid(shard_.environment, std::string());
+  const DriveIdentity identity{to_string(generate_uuid(shard_.environment.get_random())), options.cluster_id};
+  const Status status = co_await format_drive(shard_.environment, *drive_, identity, options.store, false);
+  // The medium may have been formatted through another path meanwhile.
+  if (status.get_code() == ErrorCode::kAlreadyExists) co_return co_await read_drive_identity(*drive_);
+  if (!status.is_ok()) co_return status;
+  co_return identity;
 }
 
 Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   const TargetShardOptions& options = shard_.options;
   auto identity = co_await read_drive_identity(*drive_);
-  if (identity.get_code() == ErrorCode::kNotFound) {
-    if (!options.format_blank_drives) {
-      co_return Status(ErrorCode::kNotFound,
-                       "the drive is blank; run `twinblock drive format` on it, and reload the target");
-    }
-    identity = DriveIdentity{to_string(generate_uuid(shard_.environment.get_random())), options.cluster_id};
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await format_drive(shard_.environment, *drive_, *identity, options.store, false));
-  }
+  if (identity.get_code() == ErrorCode::kNotFound) identity = co_await format_blank_drive();
   if (!identity.is_ok()) co_return identity.get_status();
   drive_uuid_ = identity->drive_uuid;
   if (identity->cluster_id != options.cluster_id) {
@@ -65,11 +81,20 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
     co_return make_error(ErrorCode::kPermissionDenied, "the drive belongs to cluster {}, not {}",
                          identity->cluster_id, options.cluster_id);
   }
+  bool is_uuid_used = used_uuids_ && used_uuids_->contains(drive_uuid_);
+  if (MediumClaims* claims = options.medium_claims) {
+    is_uuid_used |= used_uuids_ && claims->was_uuid_claimed(drive_uuid_);
+    if (Status status = co_await claims->claim_medium(shard_.environment, *drive_, drive_uuid_);
+        !status.is_ok()) {
+      drive_uuid_.clear();
+      co_return status;
+    }
+  }
   auto store = co_await open_block_store(shard_.environment, *drive_, options.store);
   if (!store.is_ok()) co_return store.get_status();
   const auto records = decode_records((*store)->get_records());
   if (!records.is_ok()) co_return records.get_status();
-  if (used_uuids_ && (used_uuids_->contains(drive_uuid_) || !(*store)->get_records().empty())) {
+  if (is_uuid_used || (admission_ == DriveAdmission::kNewlyFormatted && !(*store)->get_records().empty())) {
     co_return Status(ErrorCode::kAlreadyExists,
                      "a reload accepts only a newly formatted drive; restart the target to use this one");
   }
@@ -112,7 +137,9 @@ void TargetDrive::release() {
   health_ = pb::DRIVE_HEALTH_FAILED;
   described_volume_ids_.clear();
   for (const auto& [group_id, replica] : replicas_) replica->suspend();
-  drive_->close();
+  scrub_.reset();
+  lost_blocks_.reset();
+  close_medium();
 }
 
 void TargetDrive::start() {
@@ -133,13 +160,15 @@ void TargetDrive::start() {
   const auto report_damage = [this](const SegmentId& segment, RunSpan runs) {
     find_or_add_replica(segment.group_id).inspect_runs(segment, runs);
   };
-  tasks_.spawn(scrub_drive(shard_.agent, *store_, budget_.throttle, shard_.options.scrub_period,
-                           list_serving_groups, report_damage));
+  scrub_.emplace(shard_.agent, *store_, budget_.throttle, shard_.options.scrub_period, list_serving_groups,
+                 report_damage);
+  lost_blocks_.emplace(shard_.agent, *store_);
 }
 
 Task<> TargetDrive::seal() {
   for (const auto& [group_id, replica] : replicas_) replica->retire();
-  if (!check_result(co_await store_->drain())) co_return;
+  if (scrub_) co_await scrub_->stop();
+  if (!check_result(co_await store_->drain()) || !check_result(co_await store_->commit_settles())) co_return;
   final_commit_sequence_ = store_->get_statistics().commit_sequence;
   shard_.reporter->request_heartbeat();
 }
@@ -281,6 +310,8 @@ bool TargetDrive::check_health() {
     set_failed(statistics.failure);
     return true;
   }
+  if (scrub_) scrub_->check_failure_count();
+  if (lost_blocks_) lost_blocks_->update_counts();
   const bool is_stalled =
       statistics.oldest_drive_io_start && statistics.oldest_drive_io_start == oldest_io_start_;
   oldest_io_start_ = statistics.oldest_drive_io_start;
@@ -327,6 +358,8 @@ pb::DriveReport TargetDrive::make_report() const {
   report.set_capacity_bytes(statistics.capacity_bytes);
   report.set_used_bytes(statistics.used_bytes);
   report.set_is_file_system_full(statistics.is_file_system_full);
+  report.set_has_mass_corruption(scrub_ && scrub_->has_mass_corruption());
+  if (lost_blocks_) lost_blocks_->add_to_report(report);
   report.set_commit_sequence(statistics.commit_sequence);
   if (final_commit_sequence_) report.set_final_commit_sequence(*final_commit_sequence_);
   report.set_traffic_bytes_per_second(traffic_bytes_per_second_);

@@ -9,11 +9,15 @@
 #include "base/check.h"
 #include "io/task_scope.h"
 #include "target/drive_witness.h"
+#include "target/recovery/lost_block_counter.h"
+#include "target/recovery/scrub.h"
 #include "target/shard_context.h"
 
 namespace twinblock {
 
 enum class RequestKind : uint8_t { kRead, kWrite };
+
+enum class DriveAdmission : uint8_t { kFirstOpening, kNewlyFormatted };
 
 class TargetDrive {
  public:
@@ -23,9 +27,12 @@ class TargetDrive {
   // Recovers the store and its records. A drive that cannot be used ends up failed or foreign.
   // On a full file system it calls `on_no_space` once, and completes only when there is space.
   Task<> open(std::function<void()> on_no_space);
-  // E6: a witness describes one opening per incarnation, so a running target accepts only a drive without a
-  // past. Makes open() fail if a target has used the drive, or if its UUID is in `used_uuids`.
-  void require_unused(std::set<std::string> used_uuids) { used_uuids_ = std::move(used_uuids); }
+  // E6: a witness describes one opening per incarnation. Makes open() fail if this incarnation has opened the
+  // drive's UUID, or if that is in `used_uuids`. With kNewlyFormatted, no target may have used the drive.
+  void require_unused(std::set<std::string> used_uuids, DriveAdmission admission) {
+    used_uuids_ = std::move(used_uuids);
+    admission_ = admission;
+  }
   // Fails the drive and closes its medium. The object stays, because requests and tasks may refer to it.
   // Precondition: !is_opening().
   void release();
@@ -92,6 +99,8 @@ class TargetDrive {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  Task<Result<DriveIdentity>> format_blank_drive();
+  void close_medium();
   Task<Status> open_store(std::function<void()> on_no_space);
   Task<> write_descriptor(VolumeId volume_id);
   Task<> write_metadata_revision();
@@ -108,6 +117,7 @@ class TargetDrive {
   Status error_{ErrorCode::kTimeout, "the drive has not yet completed its recovery"};
   std::string drive_uuid_;
   std::optional<std::set<std::string>> used_uuids_;
+  DriveAdmission admission_ = DriveAdmission::kFirstOpening;
   bool is_opening_ = true;
   bool is_released_ = false;
   uint64_t opened_commit_sequence_ = 0;
@@ -131,6 +141,8 @@ class TargetDrive {
   std::map<VolumeId, std::pair<pb::VolumeState, int>> pending_descriptors_;
   // A deleted replica stays here, empty, so that requests and tasks may keep a reference to a replica.
   std::map<GroupId, std::unique_ptr<Replica>> replicas_;
+  std::optional<DriveScrub> scrub_;
+  std::optional<LostBlockCounter> lost_blocks_;
   TaskScope tasks_;
 };
 

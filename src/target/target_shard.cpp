@@ -67,7 +67,7 @@ class Shard final : public TargetShard {
     const auto previous_missing_drives = std::exchange(context_.options.missing_drives, {});
     for (const std::string& path : paths) {
       if (auto drive = open_path(path); drive.is_ok()) {
-        add_drive(std::move(*drive));
+        add_drive(std::move(*drive), DriveAdmission::kNewlyFormatted);
       } else if (!newest_drives_.contains(path)) {
         context_.options.missing_drives.emplace_back(path, drive.get_status().get_message());
       }
@@ -75,6 +75,18 @@ class Shard final : public TargetShard {
     if (context_.options.missing_drives != previous_missing_drives) session_.send_registration();
     if (!std::exchange(is_releasing_, true)) tasks_.spawn(release_unlisted_drives());
     return {};
+  }
+
+  bool retry_missing_drive(const std::string& path, const DriveOpener& open_path) override {
+    auto& missing_drives = context_.options.missing_drives;
+    const auto has_path = [&](const auto& entry) { return entry.first == path; };
+    if (std::ranges::none_of(missing_drives, has_path) || session_.is_sealed()) return false;
+    if (!is_started_) return true;
+    auto drive = open_path(path);
+    if (!drive.is_ok()) return true;
+    std::erase_if(missing_drives, has_path);
+    add_drive(std::move(*drive), DriveAdmission::kFirstOpening);
+    return false;
   }
 
   Task<Status> prepare_stop() override {
@@ -118,14 +130,14 @@ class Shard final : public TargetShard {
   }
 
  private:
-  void add_drive(std::unique_ptr<Drive> medium) {
+  void add_drive(std::unique_ptr<Drive> medium, DriveAdmission admission) {
     std::set<std::string> used_uuids;
     for (const auto& drive : drives_) {
       if (drive->is_open()) used_uuids.insert(drive->get_uuid());
     }
     TargetDrive& drive =
         *drives_.emplace_back(std::make_unique<TargetDrive>(context_, std::move(medium), drives_.size()));
-    drive.require_unused(std::move(used_uuids));
+    drive.require_unused(std::move(used_uuids), admission);
     newest_drives_[drive.get_path()] = &drive;
     server_.add_drives();
     session_.add_drives();

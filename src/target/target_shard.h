@@ -14,6 +14,8 @@
 
 namespace twinblock {
 
+class MediumClaims;
+
 struct TargetShardOptions {
   std::string target_name;
   std::string cluster_id;
@@ -27,6 +29,8 @@ struct TargetShardOptions {
   StoreOptions store;
   // Must outlive the shard. Without them, a crash leaves no witness (E6).
   CommitCounters* commit_counters = nullptr;
+  // Must outlive the shard. May be null if no medium has two paths.
+  MediumClaims* medium_claims = nullptr;
   // Formats a blank drive, under a new UUID, instead of reporting it as failed. For local clusters.
   bool format_blank_drives = false;
   Duration scrub_period = 168h;
@@ -51,6 +55,8 @@ class TargetShard {
   // that is no longer at one of `paths` is released as soon as it has failed or is in no group.
   // `open_path` must fail for a medium that the shard holds.
   virtual Status reload_drives(const std::vector<std::string>& paths, const DriveOpener& open_path) = 0;
+  // Opens a drive that could not be opened at the start. Returns whether a later attempt may succeed.
+  virtual bool retry_missing_drive(const std::string& path, const DriveOpener& open_path) = 0;
 
   // A clean stop calls prepare_stop() on one shard of the target, and then seal() on all.
   // Moves the target's epochs away. Fails with kBusy if it holds a last in_sync copy for 10 s.

@@ -98,4 +98,6 @@ def wait_for_problem(cluster, cause):
 
 def edit_config(path, **values):
     lines = [line for line in path.read_text().splitlines() if line.partition(" =")[0] not in values]
-    path.write_text("\n".join([*(f"{key} = {value!r}" for key, value in values.items()), *lines, ""]))
+    path.write_text(
+        "\n".join([*(f"{key} = {json.dumps(value)}" for key, value in values.items()), *lines, ""])
+    )

@@ -27,6 +27,9 @@ struct DiskFaults {
   uint32_t reads_before_failure_count = 0;
   uint32_t failing_write_count = 0;
   uint32_t failing_sync_count = 0;
+  // The next so many reads that include this offset return a flipped bit there. The medium stays intact.
+  uint64_t misread_offset_bytes = 0;
+  uint32_t misread_count = 0;
 };
 
 struct DiskStatistics {

@@ -33,6 +33,9 @@ class SimulatedDrive final : public Drive {
     }
     if (!disk_->is_readable(offset_bytes, data.size())) co_return make_io_error("read");
     disk_->read_bytes(offset_bytes, data);
+    if (const uint64_t index = disk_->faults.misread_offset_bytes - offset_bytes;
+        index < data.size() && consume_failure(disk_->faults.misread_count))
+      data[index] ^= std::byte{1};
     co_await wait_for_device();
     co_return Status();
   }

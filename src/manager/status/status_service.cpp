@@ -4,6 +4,7 @@
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
 #include "manager/status/cluster_metrics.h"
+#include "manager/status/damage_status.h"
 #include "manager/status/manager_problems.h"
 #include "manager/status/node_problems.h"
 #include "manager/status/target_status.h"
@@ -68,6 +69,7 @@ pb::ClusterStatus StatusService::inspect_cluster(ProblemList& problems) {
   if (const auto problem = find_upgrade_problem(state_)) problems.add_problem(*problem);
   add_groups(state_, rebuild_, status, problems);
   add_targets(state_, observations_, status, problems);
+  add_damage_problems(state_, problems);
   if (is_cluster_stopped(state_, status)) {
     status.set_health(get_health_name(Health::kUnavailable));
     // The commands of the waits give up targets that only need a restart.

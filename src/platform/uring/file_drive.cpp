@@ -1,6 +1,7 @@
 #include "platform/uring/file_drive.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
@@ -41,6 +42,7 @@ struct DriveProperties {
   bool is_in_memory = false;
   bool has_unwritten_extents = false;
   bool is_preallocated = false;
+  bool is_buffered = false;
   HardwareIds hardware_ids;
 };
 
@@ -118,13 +120,36 @@ class RunQueueYield final : private Runnable, public std::suspend_always {
   std::coroutine_handle<> handle_;
 };
 
+// Whether every byte of the range has space that no other file shares.
+bool is_range_allocated(int file, uint64_t offset_bytes, uint64_t size_bytes) {
+  alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> storage{};
+  auto* const request = reinterpret_cast<fiemap*>(storage.data());
+  for (const uint64_t end_bytes = offset_bytes + size_bytes; offset_bytes < end_bytes;) {
+    request->fm_start = offset_bytes;
+    request->fm_length = end_bytes - offset_bytes;
+    request->fm_extent_count = 1;
+    if (ioctl(file, FS_IOC_FIEMAP, request) != 0 || request->fm_mapped_extents == 0) return false;
+    const auto extent = load_object<fiemap_extent>(ByteSpan(storage).subspan(sizeof(fiemap)));
+    if (extent.fe_logical > offset_bytes || extent.fe_logical + extent.fe_length <= offset_bytes ||
+        (extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0)
+      return false;
+    offset_bytes = extent.fe_logical + extent.fe_length;
+  }
+  return true;
+}
+
 class FileDrive final : public Drive {
  public:
   FileDrive(LoopContext& context, std::string path, FileDescriptor file, DriveProperties properties)
       : context_(context),
         path_(std::move(path)),
         file_(std::make_shared<FileDescriptor>(std::move(file))),
-        properties_(properties) {}
+        properties_(properties) {
+    if (!properties_.is_buffered) return;
+    const std::string link = fmt::format("/proc/self/fd/{}", file_->get());
+    FileDescriptor direct_file(open(link.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT));
+    if (direct_file.is_valid()) direct_file_ = std::make_shared<FileDescriptor>(std::move(direct_file));
+  }
 
   const std::string& get_path() const override { return path_; }
   uint64_t get_size_bytes() const override { return properties_.size_bytes; }
@@ -139,6 +164,15 @@ class FileDrive final : public Drive {
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     return transfer(Transfer::kRead, offset_bytes, data);
+  }
+  Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data) override {
+    if (properties_.is_buffered && direct_file_ == nullptr) {
+      io_uring_sqe request{};
+      io_uring_prep_fadvise(&request, file_->get(), offset_bytes / kBlockSize * kBlockSize,
+                            data.size() + kBlockSize, POSIX_FADV_DONTNEED);
+      co_await execute(request, create_resources());
+    }
+    co_return co_await transfer(Transfer::kRead, offset_bytes, data, direct_file_);
   }
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) override {
     return transfer(Transfer::kDurableWrite, offset_bytes, data);
@@ -169,7 +203,15 @@ class FileDrive final : public Drive {
 
   Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes) override {
     if (properties_.is_preallocated) co_return Status();
-    co_return co_await change_allocation("allocate", FALLOC_FL_KEEP_SIZE, offset_bytes, size_bytes);
+    Status status = co_await change_allocation("allocate", FALLOC_FL_KEEP_SIZE, offset_bytes, size_bytes);
+    if (status.get_code() != ErrorCode::kNoSpace || properties_.is_in_memory) co_return status;
+    // A full XFS also refuses a range that is allocated already.
+    const auto resources = create_resources();
+    const auto query_extents = [resources, offset_bytes, size_bytes] {
+      resources->result = is_range_allocated(resources->file->get(), offset_bytes, size_bytes) ? 0 : -ENOSPC;
+    };
+    co_await run_on_thread(context_, query_extents, OnCancel::kDetach, kNoDeadline);
+    co_return resources->result == 0 ? Status() : status;
   }
   Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes) override {
     if (properties_.is_block_device) co_return co_await discard_range(offset_bytes, size_bytes);
@@ -179,7 +221,10 @@ class FileDrive final : public Drive {
                                          offset_bytes, size_bytes);
   }
 
-  void close() override { file_ = std::make_shared<FileDescriptor>(); }
+  void close() override {
+    file_ = std::make_shared<FileDescriptor>();
+    direct_file_.reset();
+  }
 
  private:
   enum class Transfer : uint8_t { kRead, kWrite, kDurableWrite };
@@ -240,7 +285,9 @@ class FileDrive final : public Drive {
     }
   }
 
-  Task<Status> transfer(Transfer type, uint64_t offset_bytes, ByteSpan data) {
+  // `file` replaces file_ unless it is null.
+  Task<Status> transfer(Transfer type, uint64_t offset_bytes, ByteSpan data,
+                        std::shared_ptr<const FileDescriptor> file = nullptr) {
     const char* const verb = type == Transfer::kRead ? "read" : "write";
     TWINBLOCK_CO_RETURN_IF_ERROR(check_range(verb, offset_bytes, data.size()));
     while (!data.empty()) {
@@ -263,10 +310,13 @@ class FileDrive final : public Drive {
         const ByteSpan part = data.first(std::min(data.size(), kMaxRequestBytes));
         // A smaller Buffer is not aligned for direct IO.
         const auto resources = create_resources(Buffer(std::max<size_t>(part.size(), kBlockSize)));
+        if (file != nullptr) resources->file = file;
         if (type != Transfer::kRead) std::ranges::copy(part, resources->buffer.data());
         io_uring_sqe request{};
-        io_uring_prep_rw(type == Transfer::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request, file_->get(),
-                         resources->buffer.data(), part.size(), offset_bytes);
+        io_uring_prep_rw(type == Transfer::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request,
+                         resources->file->get(), resources->buffer.data(), part.size(), offset_bytes);
+        // btrfs would sync a buffered write inside io_uring_enter().
+        if (properties_.is_buffered && type != Transfer::kRead) request.flags |= IOSQE_ASYNC;
         std::optional<CountedScope> durable_write;
         if (type == Transfer::kDurableWrite) {
           request.rw_flags = RWF_DSYNC;
@@ -327,6 +377,7 @@ class FileDrive final : public Drive {
   LoopContext& context_;
   std::string path_;
   std::shared_ptr<const FileDescriptor> file_;
+  std::shared_ptr<const FileDescriptor> direct_file_;  // If file_ is buffered and direct IO is possible.
   DriveProperties properties_;
   bool supports_discard_ = true;
   CancelledRequests cancelled_requests_;
@@ -366,7 +417,6 @@ Result<DriveProperties> get_properties(int file, const std::string& path) {
     struct statfs file_system{};
     properties.is_in_memory = fstatfs(file, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
     if (!properties.is_in_memory) {
-      properties.has_unwritten_extents = lseek(file, 0, SEEK_HOLE) != static_cast<off_t>(status.stx_size);
       const bool is_alignment_known =
           (status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0;
       properties.alignment_bytes = is_alignment_known ? status.stx_dio_offset_align : kBlockSize;
@@ -390,6 +440,27 @@ Result<DriveProperties> get_properties(int file, const std::string& path) {
   return properties;
 }
 
+// With copy-on-write, every overwrite needs new space, which allocate() cannot reserve. btrfs accepts the
+// flag only at size 0, so a file that has any data stays as it is.
+Status disable_copy_on_write(int file, const std::string& path) {
+  struct statfs file_system{};
+  struct stat attributes{};
+  int flags = 0;
+  if (fstatfs(file, &file_system) != 0 || file_system.f_type != BTRFS_SUPER_MAGIC ||
+      ioctl(file, FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_NOCOW_FL) != 0 ||
+      fstat(file, &attributes) != 0 || lseek(file, 0, SEEK_DATA) >= 0 || errno != ENXIO) {
+    return {};
+  }
+  if (ftruncate(file, 0) != 0) return make_system_error(errno, "truncate " + path);
+  flags |= FS_NOCOW_FL;
+  ioctl(file, FS_IOC_SETFLAGS, &flags);
+  const bool was_preallocated = attributes.st_size > 0 && attributes.st_blocks * 512 >= attributes.st_size;
+  if (ftruncate(file, attributes.st_size) != 0 ||
+      (was_preallocated && fallocate(file, 0, 0, attributes.st_size) != 0) || fsync(file) != 0)
+    return make_system_error(errno, "restore the size of " + path);
+  return {};
+}
+
 Status make_open_error(int error_number, const std::string& path) {
   if (error_number != EWOULDBLOCK && error_number != EBUSY)
     return make_system_error(error_number, "open " + path);
@@ -402,15 +473,22 @@ Status make_open_error(int error_number, const std::string& path) {
 Result<std::unique_ptr<Drive>> open_file_drive(LoopContext& context, const std::string& path,
                                                DriveOpenOptions options) {
   // O_EXCL refuses a block device that is mounted or claimed, and has no effect on a regular file.
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_EXCL));
+  FileDescriptor file(open(path.c_str(), O_CLOEXEC | (options.is_read_only ? O_RDONLY : O_RDWR | O_EXCL)));
   if (!file.is_valid()) return make_open_error(errno, path);
-  const auto properties = get_properties(file.get(), path);
+  auto properties = get_properties(file.get(), path);
   if (!properties.is_ok()) return properties.get_status();
   // udev processes no event of a block device while another process holds a flock on it.
-  if (!properties->is_block_device && flock(file.get(), LOCK_EX | LOCK_NB) != 0)
-    return make_open_error(errno, path);
+  if (!properties->is_block_device && !options.is_read_only) {
+    if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return make_open_error(errno, path);
+    TWINBLOCK_RETURN_IF_ERROR(disable_copy_on_write(file.get(), path));
+    // After the lock, because lseek() waits for the IO of a holder whose drive is hung.
+    properties->has_unwritten_extents =
+        !properties->is_in_memory &&
+        lseek(file.get(), 0, SEEK_HOLE) < static_cast<off_t>(properties->size_bytes);
+  }
   // A file system without direct IO refuses the flag. Buffered IO gives the same guarantees there.
-  if (!options.is_buffered && !properties->is_in_memory) fcntl(file.get(), F_SETFL, O_DIRECT);
+  properties->is_buffered =
+      !properties->is_in_memory && (options.is_buffered || fcntl(file.get(), F_SETFL, O_DIRECT) != 0);
   return std::make_unique<FileDrive>(context, path, std::move(file), *properties);
 }
 

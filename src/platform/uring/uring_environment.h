@@ -15,6 +15,8 @@ namespace twinblock {
 struct DriveOpenOptions {
   // Uses the page cache and fdatasync instead of direct IO.
   bool is_buffered = false;
+  // Takes no lock, so it also opens a drive that is in use. Writes fail.
+  bool is_read_only = false;
 };
 
 struct ReleasedSocket {

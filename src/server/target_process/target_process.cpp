@@ -17,6 +17,7 @@
 #include "server/process/server_process.h"
 #include "server/target_process/counter_files.h"
 #include "server/transport/cluster_transport.h"
+#include "target/medium_claims.h"
 #include "target/target_shard.h"
 
 namespace twinblock {
@@ -25,6 +26,7 @@ namespace {
 constexpr Duration kRegistrationPollInterval = 10ms;
 constexpr Duration kMaxRegistrationPollInterval = 500ms;
 constexpr Duration kMaxSealTime = 3s;
+constexpr Duration kDriveRetryInterval = 1s;
 
 template <typename Value>
 Value take_value_or_exit(Result<Value> result) {
@@ -60,8 +62,10 @@ class TargetProcess {
     if (shard_index != 0) prctl(PR_SET_NAME, fmt::format("shard-{}", shard_index).c_str());
     const ClusterRuntime runtime = take_value_or_exit(create_cluster_runtime(config_.cluster));
     const auto& environment = runtime.environment;
-    const auto shard = take_value_or_exit(retry_while_busy(
-        [&] { return start_shard(*environment, runtime.transport->get_networks(), shard_index); }));
+    std::map<std::string, ErrorCode> open_errors;  // By drive path.
+    const auto shard = take_value_or_exit(retry_while_busy([&] {
+      return start_shard(*environment, runtime.transport->get_networks(), shard_index, open_errors);
+    }));
     const auto registration = metrics_->add_collector(*environment, [&](MetricsSink& sink) {
       shard->collect_metrics(sink);
       sink.add_counter("twinblock_target_idle_seconds_total", "Time that the shard has waited for work.",
@@ -76,6 +80,7 @@ class TargetProcess {
     }
     TaskScope tasks(*environment);
     tasks.spawn(report_registration(*environment, *shard));
+    for (const auto& [path, code] : open_errors) tasks.spawn(retry_drive(*environment, *shard, path, code));
     {
       const std::scoped_lock lock(requests_mutex_);
       reload_requests_[shard_index] = [&](const std::vector<std::string>& paths) {
@@ -89,7 +94,8 @@ class TargetProcess {
   }
 
   Result<std::unique_ptr<TargetShard>> start_shard(UringEnvironment& environment, ClusterNetworks networks,
-                                                   uint32_t shard_index) const {
+                                                   uint32_t shard_index,
+                                                   std::map<std::string, ErrorCode>& open_errors) {
     HostAndPort address = config_.listen_address;
     if (address.port != 0) address.port += shard_index;
     TargetShardOptions options{
@@ -104,6 +110,7 @@ class TargetProcess {
         .manager_addresses = config_.cluster.manager_addresses,
         .store = {.log_size_bytes = config_.log_size_bytes, .cache_size_bytes = config_.cache_size_bytes},
         .commit_counters = commit_counters_.get(),
+        .medium_claims = &medium_claims_,
         .format_blank_drives = config_.format_blank_drives,
         .scrub_period = std::chrono::seconds(config_.scrub_period_seconds),
         .max_recovery_mib_per_second = config_.max_recovery_mib_per_second};
@@ -117,10 +124,26 @@ class TargetProcess {
         drives.push_back(std::move(*drive));
       } else {
         spdlog::error("{}", drive.get_status());
+        open_errors[path] = drive.get_code();
         options.missing_drives.emplace_back(path, drive.get_status().get_message());
       }
     }
     return start_target_shard(environment, networks, std::move(drives), std::move(options));
+  }
+
+  // The IO of a killed target holds a stalled drive, and a device node can appear after the start. A file
+  // that appears is left to `drive replace`, which is about to format it.
+  Task<> retry_drive(UringEnvironment& environment, TargetShard& shard, std::string path,
+                     ErrorCode first_error) const {
+    const DriveOpener open_path = [&](const std::string& /*path*/) -> Result<std::unique_ptr<Drive>> {
+      std::error_code error;
+      if (first_error != ErrorCode::kBusy && !std::filesystem::is_block_file(path, error))
+        return Status(first_error);
+      return environment.open_drive(path, {.is_buffered = config_.is_buffered});
+    };
+    do {
+      co_await sleep_for(environment, kDriveRetryInterval);
+    } while (shard.retry_missing_drive(path, open_path));
   }
 
   void reload_shard(UringEnvironment& environment, TargetShard& shard,
@@ -221,6 +244,7 @@ class TargetProcess {
   const uint64_t incarnation_ = draw_incarnation();
   std::unique_ptr<MetricsServer> metrics_;
   std::unique_ptr<CommitCounters> commit_counters_;
+  MediumClaims medium_claims_;
   // By drive path. A path keeps its shard, which knows the UUIDs that have been at that path.
   std::map<std::string, size_t> shard_indexes_;
   std::mutex requests_mutex_;

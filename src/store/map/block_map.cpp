@@ -41,6 +41,10 @@ void BlockMap::apply_write(Segment& segment, MapEntry extent, TimePoint time, bo
   extent.entry_kind = 0;
   if (!torn_blocks_.is_empty()) [[unlikely]]
     torn_blocks_.erase_replaced(segment.id, extent.to_run());
+  if ((extent.flags & kRunLost) != 0) [[unlikely]]
+    loss_hints_.insert(segment.id);
+  if (!damage_marks_.is_empty()) [[unlikely]]
+    damage_marks_.erase_marks({segment.id, extent.get_first_block(), extent.to_run().block_count});
   unsettled_count_ -= segment.unsettled.get_size();
   if ((extent.flags & kRunUnsettled) != 0) {
     segment.unsettled.assign({extent.to_run(), time});
@@ -95,6 +99,8 @@ void BlockMap::apply_torn_block(const TornBlock& block) {
 void BlockMap::apply_delete(const SegmentId& id) {
   for (const TornBlock& block : torn_blocks_.list_blocks({id, 0, kMaxSegmentBlockCount}))
     torn_blocks_.erase(block);
+  damage_marks_.erase_marks({id, 0, kMaxSegmentBlockCount});
+  loss_hints_.erase(id);
   auto node = segments_.extract({id.group_id, id.volume_id, id.index});
   if (node.empty()) return;
   segments_by_id_.erase(id);

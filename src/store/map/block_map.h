@@ -4,9 +4,11 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "store/map/damage_marks.h"
 #include "store/map/segment.h"
 #include "store/map/torn_block_list.h"
 
@@ -41,6 +43,10 @@ class BlockMap {
   const std::map<std::string, std::string>& get_records() const { return records_; }
   const TornBlockList& get_torn_blocks() const { return torn_blocks_; }
   TornBlockList& get_torn_blocks() { return torn_blocks_; }
+  DamageMarks& get_damage_marks() { return damage_marks_; }
+  // See BlockStore::list_loss_hints(). A checkpoint saves them as a record with kLossHintsKey.
+  static constexpr std::string_view kLossHintsKey = "loss-hints/1";
+  std::set<SegmentId>& get_loss_hints() { return loss_hints_; }
 
   // `is_overwrite`: the block is known to have had data.
   void apply_write(Segment& segment, MapEntry extent, TimePoint time, bool is_overwrite = false);
@@ -71,9 +77,11 @@ class BlockMap {
   uint64_t get_block_count_bound() const { return block_count_bound_; }
   uint64_t get_leaf_count() const { return leaf_count_; }
   uint64_t get_unsettled_count() const { return unsettled_count_; }
-  // In a checkpoint, with the torn blocks.
+  // In a checkpoint, with the torn blocks, damage marks and loss hints.
   uint64_t get_record_bytes() const {
-    return record_bytes_ + torn_blocks_.get_size() * sizeof(CheckpointTornBlock);
+    return record_bytes_ + torn_blocks_.get_size() * sizeof(CheckpointTornBlock) +
+           damage_marks_.get_checkpoint_bytes() +
+           loss_hints_.size() * (sizeof(CheckpointRecord) + kLossHintsKey.size() + sizeof(SegmentId));
   }
   // Upper bounds for the last durable checkpoint and for each one that the entries so far can lead to.
   uint64_t get_extent_count_bound() const { return extent_count_bound_; }
@@ -89,6 +97,8 @@ class BlockMap {
   uint64_t generation_ = 0;
   std::map<std::string, std::string> records_;
   TornBlockList torn_blocks_;
+  DamageMarks damage_marks_;
+  std::set<SegmentId> loss_hints_;
   ChangeCounters active_changes_;
   bool is_snapshot_inexact_ = false;
   uint64_t block_count_bound_ = 0;

@@ -112,11 +112,12 @@ Task<> MapMerger::merge_segment(Segment& segment) {
       // Output that is too short for a page of its own absorbs the next page.
       bool is_changed = overlay.starts_before(limit_block) || output_end_block_ > leaf->first_block ||
                         (!output_.empty() && output_.size() < kMinEntriesPerPage) ||
-                        state_.pages.is_damaged(*leaf);
+                        state_.pages.needs_rewrite(*leaf);
       if (is_changed || is_evacuating_) {
         if (state_.pages.find_page(*leaf).empty()) co_await load_pages(segment, index, is_evacuating_);
         page = state_.pages.find_page(*leaf);
-        is_changed = is_changed || has_evacuating_block(page);
+        // A damaged page may verify after a restart, and would then refer to the zones that are freed now.
+        is_changed = is_changed || has_evacuating_block(page) || state_.pages.needs_rewrite(*leaf);
       }
       if (!is_changed) {
         if (!output_.empty()) co_await write_output(1);
@@ -215,7 +216,8 @@ void MapMerger::write_page(std::span<MapEntry> extents) {
     leaf.max_version = std::max(leaf.max_version, extent.version);
     if (!is_evacuating_ || !extent.has_data() || !state_.zones.is_evacuating(extent.get_sector())) continue;
     const Sector destination = writer_.allocate_slot(SlotUse::kData);
-    writer_.add_copy(extent.get_sector(), destination);
+    writer_.add_copy(extent, destination,
+                     state_.map.get_damage_marks().is_marked(current_.segment->id, extent.to_run()));
     state_.zones.remove_reference(extent.get_sector());
     extent.payload = to_integer(destination);
   }

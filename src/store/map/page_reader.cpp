@@ -8,7 +8,7 @@
 namespace twinblock::store {
 
 bool PageReader::is_intact(const Leaf& leaf, std::span<const MapEntry> extents) const {
-  if (is_damaged(leaf) || compute_crc32c(std::as_bytes(extents)) != leaf.checksum) return false;
+  if (compute_crc32c(std::as_bytes(extents)) != leaf.checksum) return false;
   uint32_t end_block = leaf.first_block;
   for (const MapEntry& extent : extents) {
     if (!extent.is_valid(geometry_) || extent.get_first_block() < end_block) return false;
@@ -20,13 +20,26 @@ bool PageReader::is_intact(const Leaf& leaf, std::span<const MapEntry> extents) 
 Task<> PageReader::load_pages(SegmentId segment, std::vector<Leaf> leaves) {
   SectorList sectors;
   for (const Leaf& leaf : leaves) sectors.push_back(leaf.get_sector());
-  const Buffer pages = co_await drive_.read_blocks(std::move(sectors));
+  Buffer pages = co_await drive_.read_blocks(std::move(sectors));
+  const auto get_extents = [&](size_t index) {
+    return std::span(reinterpret_cast<const MapEntry*>(pages.data() + index * kBlockSize),
+                     leaves[index].extent_count);
+  };
+  // The next checkpoint makes the damage permanent, so one bad read is no proof.
+  std::vector<bool> are_intact(leaves.size());
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    const Leaf& leaf = leaves[index];
+    are_intact[index] = is_intact(leaf, get_extents(index));
+    if (are_intact[index] || needs_rewrite(leaf)) continue;
+    const Buffer page = co_await reread_page(leaf);
+    std::ranges::copy(ByteSpan(page), pages.begin() + index * kBlockSize);
+    are_intact[index] = is_intact(leaf, get_extents(index));
+  }
   for (size_t index = leaves.size(); index-- > 0;) {
     const Leaf& leaf = leaves[index];
-    const std::span extents(reinterpret_cast<const MapEntry*>(pages.data() + index * kBlockSize),
-                            leaf.extent_count);
-    if (is_intact(leaf, extents)) {
-      cache_.insert(leaf.get_sector(), extents);
+    if (retained_pages_.contains(leaf.get_sector())) continue;
+    if (are_intact[index] && !is_damaged(leaf)) {
+      cache_.insert(leaf.get_sector(), get_extents(index));
       continue;
     }
     const BlockRange range{segment, static_cast<uint32_t>(leaf.first_block),
@@ -44,8 +57,24 @@ Task<> PageReader::load_pages(SegmentId segment, std::vector<Leaf> leaves) {
   }
 }
 
+Task<Buffer> PageReader::reread_page(const Leaf& leaf) {
+  return drive_.reread_block(leaf.get_sector(), leaf.checksum, leaf.extent_count * sizeof(MapEntry));
+}
+
+Task<bool> PageReader::verify_cached_page(Leaf leaf) {
+  const std::span<const MapEntry> cached_extents = find_page(leaf);
+  if (cached_extents.empty() || needs_rewrite(leaf)) co_return true;
+  std::vector<MapEntry> extents(cached_extents.begin(), cached_extents.end());
+  if (!(co_await reread_page(leaf)).empty() || needs_rewrite(leaf)) co_return true;
+  spdlog::warn("drive {}: the map page at offset {} is damaged, and is rewritten from memory",
+               drive_.get_path(), get_offset_bytes(leaf.get_sector()));
+  retained_pages_.emplace(leaf.get_sector(), std::move(extents));
+  co_return false;
+}
+
 void PageReader::add_written_page(const Leaf& leaf, std::span<const MapEntry> extents) {
   damaged_sectors_.erase(leaf.get_sector());
+  retained_pages_.erase(leaf.get_sector());
   cache_.insert(leaf.get_sector(), extents);
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
+#include <vector>
 
 #include "store/map/page_cache.h"
 #include "store/store_drive.h"
@@ -19,23 +21,36 @@ class PageReader {
   uint64_t get_cache_size_bytes() const { return cache_.get_size_bytes(); }
   uint64_t get_capacity() const { return cache_.get_capacity(); }
   // Returns an empty span if the page must be loaded. The result is valid until the next suspension.
-  std::span<const MapEntry> find_page(const Leaf& leaf) { return cache_.find(leaf.get_sector()); }
+  std::span<const MapEntry> find_page(const Leaf& leaf) {
+    if (!retained_pages_.empty()) [[unlikely]] {
+      if (const auto page = retained_pages_.find(leaf.get_sector()); page != retained_pages_.end())
+        return page->second;
+    }
+    return cache_.find(leaf.get_sector());
+  }
   // Reads the pages in parallel. When it returns, the first is cached. A damaged page is reported once, and
   // reads as one suspect extent.
   Task<> load_pages(SegmentId segment, std::vector<Leaf> leaves);
   bool is_damaged(const Leaf& leaf) const { return damaged_sectors_.contains(leaf.get_sector()); }
+  // Reads a cached page from the medium. If it is damaged there, retains the cached copy and returns false.
+  Task<bool> verify_cached_page(Leaf leaf);
+  bool needs_rewrite(const Leaf& leaf) const {
+    return is_damaged(leaf) || retained_pages_.contains(leaf.get_sector());
+  }
 
   void add_written_page(const Leaf& leaf, std::span<const MapEntry> extents);
   void evict_page(const Leaf& leaf) { cache_.erase(leaf.get_sector()); }
 
  private:
   bool is_intact(const Leaf& leaf, std::span<const MapEntry> extents) const;
+  Task<Buffer> reread_page(const Leaf& leaf);
 
   StoreDrive& drive_;
   const Geometry geometry_;
   PageCache cache_;
   DamageCallback on_damage_;
   std::set<Sector> damaged_sectors_;
+  std::map<Sector, std::vector<MapEntry>> retained_pages_;  // Intact only here, until the sector is reused.
 };
 
 }  // namespace twinblock::store

@@ -3,12 +3,46 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "io/task_scope.h"
 #include "protocol/group_record.h"
 
 namespace twinblock {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kSourceCheckInterval = 15s;
+constexpr Duration kThrottledRequestTimeout = 24h;
+
+Task<> receive_reply(Task<Result<ReplicaReply>> call, std::optional<Result<ReplicaReply>>& reply,
+                     WaitQueue& completion) {
+  reply.emplace(co_await call);
+  completion.notify_all();
+}
+
+// The source's throttle can delay a request for any time, and a retry would repeat its scan. So the request
+// times out only if the source also leaves an unthrottled read unanswered.
+Task<Result<ReplicaReply>> call_throttled_source(RecoveryAgent& agent, int source_index,
+                                                 RequestHeader header) {
+  Environment& environment = agent.environment;
+  std::optional<Result<ReplicaReply>> reply;
+  WaitQueue completion(environment);
+  TaskScope call(environment);
+  header.flags |= kRequestBackground;
+  call.spawn(receive_reply(agent.copy_client->call_replica(source_index, header,
+                                                           environment.get_time() + kThrottledRequestTimeout),
+                           reply, completion));
+  const RequestHeader check{.opcode = Opcode::kRead,
+                            .read_mode = ReadMode::kUnsettled,
+                            .epoch = header.epoch,
+                            .range = {header.range.segment, header.range.first_block, 1}};
+  while (!reply) {
+    if (co_await completion.wait(environment.get_time() + kSourceCheckInterval)) continue;
+    const auto answer = co_await agent.copy_client->call_replica(
+        source_index, check, environment.get_time() + kSourceCheckInterval);
+    if (!answer.is_ok() && !reply) co_return answer.get_status();
+  }
+  co_return std::move(*reply);
+}
 
 }  // namespace
 
@@ -57,8 +91,10 @@ Task<> ReplicaContext::wait_before_retry(const Status& error) {
 
 Task<Result<RunBuffer>> ReplicaContext::call_source(int source_index, RequestHeader header) {
   header.epoch = get_epoch();
-  header.flags |= is_throttled() ? kRequestBackground : 0;
-  auto reply = co_await agent.copy_client->call_replica(source_index, header, get_deadline());
+  Task<Result<ReplicaReply>> call =
+      is_throttled() ? call_throttled_source(agent, source_index, header)
+                     : agent.copy_client->call_replica(source_index, header, get_deadline());
+  auto reply = co_await call;
   if (!reply.is_ok()) co_return reply.get_status();
   RunBuffer& content = reply->content;
   agent.counters.received_bytes +=
@@ -105,7 +141,7 @@ Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> r
   const auto outcome = co_await store.write(segment, runs, data, write_class);
   if (!outcome.is_ok()) co_return outcome.get_status();
   if (*outcome == WriteOutcome::kSuperseded) mark_coverage("copy_superseded");
-  if (*outcome == WriteOutcome::kApplied && !data.empty()) is_out_of_space = false;
+  if (*outcome != WriteOutcome::kSuperseded && !data.empty()) is_out_of_space = false;
   agent.counters.copied_bytes += data.size();
   co_return Status();
 }

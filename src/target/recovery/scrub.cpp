@@ -7,7 +7,12 @@ namespace twinblock {
 namespace {
 
 constexpr std::string_view kPositionKey = "scrub-position/1";
-constexpr Duration kPositionSaveInterval = 10min;
+constexpr Duration kMinSaveInterval = 1s;
+constexpr Duration kMaxSaveInterval = 1min;
+constexpr Duration kMaxFirstMetadataDelay = 1min;
+constexpr uint64_t kMassCorruptionFailureCount = 16;  // In one pass.
+constexpr Duration kRepairTimeout = 200ms;
+constexpr Duration kRepairPollInterval = 1ms;
 // Bounds a pause, which is computed from the amount of data at its start.
 constexpr Duration kMaxPause = 10s;
 // One read occupies the shard for about 20 us. A pause follows several, so that an idle target rarely wakes.
@@ -27,61 +32,143 @@ std::optional<SegmentId> find_next_segment(const BlockStore& store, const std::v
   return std::nullopt;
 }
 
-SegmentId load_position(const BlockStore& store) {
-  const auto record = store.get_records().find(std::string(kPositionKey));
-  if (record == store.get_records().end() || record->second.size() != sizeof(SegmentId)) return {};
-  return load_object<SegmentId>(to_bytes(record->second));
+bool has_damaged_run(const RunBuffer& content) {
+  return std::ranges::any_of(content.runs, [](const BlockRun& run) { return run.has_flag(kRunDamaged); });
 }
 
 }  // namespace
 
-Task<> scrub_drive(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& throttle, Duration period,
-                   std::function<std::vector<GroupId>()> list_serving_groups,
-                   std::function<void(const SegmentId&, RunSpan)> report_damage) {
-  Environment& environment = agent.environment;
-  SegmentId position = load_position(store);
-  TimePoint save_time = environment.get_time();
-  while (store.get_statistics().failure.is_ok()) {
-    const std::vector<GroupId> group_ids = list_serving_groups();
-    const std::optional<SegmentId> segment = find_next_segment(store, group_ids, position);
-    if (!segment) {
-      if (!group_ids.empty()) position = {};
-      co_await sleep_for(environment, std::clamp<Duration>(period / 10, 100ms, kMaxPause));
+DriveScrub::DriveScrub(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& throttle, Duration period,
+                       std::function<std::vector<GroupId>()> list_serving_groups,
+                       std::function<void(const SegmentId&, RunSpan)> report_damage)
+    : agent_(agent),
+      store_(store),
+      throttle_(throttle),
+      period_(period),
+      list_serving_groups_(std::move(list_serving_groups)),
+      report_damage_(std::move(report_damage)),
+      position_(load_position(store)),
+      save_time_(agent.environment.get_time()),
+      corruption_events_(agent.environment),
+      tasks_(agent.environment) {
+  tasks_.spawn(scrub_blocks());
+  tasks_.spawn(scrub_recovery_metadata());
+}
+
+DriveScrub::Position DriveScrub::load_position(const BlockStore& store) {
+  const auto record = store.get_records().find(std::string(kPositionKey));
+  if (record == store.get_records().end()) return {};
+  const ByteSpan value = to_bytes(record->second);
+  // Earlier releases store the last complete segment.
+  if (value.size() == sizeof(SegmentId)) return {load_object<SegmentId>(value), kMaxSegmentBlockCount};
+  return value.size() == sizeof(Position) ? load_object<Position>(value) : Position{};
+}
+
+Task<> DriveScrub::save_position() {
+  save_time_ = agent_.environment.get_time();
+  if (position_ == load_position(store_)) co_return;
+  // A full file system may refuse the record. The scrub continues, and a restart repeats more of it.
+  std::ignore = co_await store_.put_record(std::string(kPositionKey),
+                                           std::string(to_text(get_object_bytes(position_))));
+}
+
+Task<> DriveScrub::stop() {
+  tasks_.cancel_all();
+  return save_position();
+}
+
+bool DriveScrub::has_many_failures() const {
+  return store_.get_statistics().checksum_failure_count - initial_failure_count_ >=
+         kMassCorruptionFailureCount;
+}
+
+void DriveScrub::check_failure_count() {
+  if (!has_mass_corruption() && has_many_failures()) corruption_events_.notify_all();
+}
+
+void DriveScrub::start_pass() {
+  position_ = {.has_mass_corruption = has_many_failures()};
+  initial_failure_count_ = store_.get_statistics().checksum_failure_count;
+  if (has_mass_corruption()) corruption_events_.notify_all();
+}
+
+Task<> DriveScrub::scrub_blocks() {
+  Environment& environment = agent_.environment;
+  size_t unpaused_bytes = 0;
+  for (bool is_segment_selected = false; store_.get_statistics().failure.is_ok();) {
+    if (!has_mass_corruption() && has_many_failures()) {
+      start_pass();
+      is_segment_selected = false;
+      co_await save_position();
+    }
+    if (!is_segment_selected) {
+      const std::vector<GroupId> group_ids = list_serving_groups_();
+      if (position_.next_block < kMaxSegmentBlockCount &&
+          std::ranges::count(group_ids, position_.segment.group_id) > 0) {
+        is_segment_selected = true;
+      } else if (const auto segment = find_next_segment(store_, group_ids, position_.segment)) {
+        position_.segment = *segment;
+        position_.next_block = 0;
+      } else {
+        if (!group_ids.empty()) start_pass();
+        const Duration pause = has_mass_corruption() ? 0s : period_ / 10;
+        co_await corruption_events_.wait(environment.get_time() +
+                                         std::clamp<Duration>(pause, 100ms, kMaxPause));
+      }
       continue;
     }
-    size_t unpaused_bytes = 0;
-    for (BlockRange range{*segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
-      co_await throttle.acquire(RecoveryThrottle::kRequestCostBytes, kLowestPriority);
-      size_t size_bytes = 0;
-      {
-        RunBuffer content;
-        if (const Status status = co_await store.read_prefix(range, kSliceBlockCount, content);
-            !status.is_ok())
-          break;
-        remove_prefix(range, content.covered_block_count);
-        if (std::ranges::any_of(content.runs,
-                                [](const BlockRun& run) { return run.has_flag(kRunDamaged); })) {
-          report_damage(*segment, to_span(content.runs));
-        }
-        size_bytes = content.data.size();
-      }
-      throttle.consume_budget(static_cast<int64_t>(size_bytes));
-      agent.counters.scrubbed_bytes += size_bytes;
-      unpaused_bytes += size_bytes;
-      if (unpaused_bytes < kBytesPerPause && range.block_count > 0) continue;
-      const double fraction =
-          static_cast<double>(unpaused_bytes) /
-          static_cast<double>(std::max(store.get_statistics().used_bytes, unpaused_bytes + 1));
-      unpaused_bytes = 0;
-      co_await sleep_for(environment,
-                         std::min(std::chrono::duration_cast<Duration>(period * fraction), kMaxPause));
-    }
-    position = *segment;
-    if (environment.get_time() - save_time < kPositionSaveInterval) continue;
-    save_time = environment.get_time();
-    // A full file system may refuse the record. The scrub continues, and a restart repeats more of it.
-    std::ignore = co_await store.put_record(std::string(kPositionKey),
-                                            std::string(to_text(get_object_bytes(position))));
+    unpaused_bytes += co_await scrub_slice();
+    is_segment_selected = position_.next_block < kMaxSegmentBlockCount;
+    if (unpaused_bytes < kBytesPerPause && is_segment_selected) continue;
+    if (environment.get_time() - save_time_ >= std::clamp(period_ / 8, kMinSaveInterval, kMaxSaveInterval))
+      co_await save_position();
+    const double fraction =
+        static_cast<double>(unpaused_bytes) /
+        static_cast<double>(std::max(store_.get_statistics().used_bytes, unpaused_bytes + 1));
+    unpaused_bytes = 0;
+    if (has_mass_corruption()) continue;
+    const Duration pause = std::min(std::chrono::duration_cast<Duration>(period_ * fraction), kMaxPause);
+    co_await corruption_events_.wait(environment.get_time() + pause);
+  }
+}
+
+Task<size_t> DriveScrub::scrub_slice() {
+  co_await throttle_.acquire(RecoveryThrottle::kRequestCostBytes, kLowestPriority);
+  BlockRange range{position_.segment, position_.next_block, kMaxSegmentBlockCount - position_.next_block};
+  RunBuffer content;
+  if (!(co_await store_.read_from_medium(range, kSliceBlockCount, content)).is_ok()) {
+    position_.next_block = kMaxSegmentBlockCount;
+    co_return 0;
+  }
+  range.block_count = content.covered_block_count;
+  position_.next_block = range.get_end_block();
+  throttle_.consume_budget(static_cast<int64_t>(content.data.size()));
+  agent_.counters.scrubbed_bytes += content.data.size();
+  if (has_damaged_run(content)) {
+    report_damage_(range.segment, to_span(content.runs));
+    if (has_mass_corruption()) co_await wait_for_repair(range);
+  }
+  co_return content.data.size();
+}
+
+// The queue of repairs is bounded, and a pass without pauses would overflow it.
+Task<> DriveScrub::wait_for_repair(BlockRange range) {
+  const TimePoint deadline = agent_.environment.get_time() + kRepairTimeout;
+  RunBuffer content;
+  do {
+    co_await sleep_for(agent_.environment, kRepairPollInterval);
+    if (!(co_await store_.read(range, ReadMode::kMetadata, content)).is_ok()) co_return;
+  } while (has_damaged_run(content) && agent_.environment.get_time() < deadline);
+}
+
+Task<> DriveScrub::scrub_recovery_metadata() {
+  const ReadPacer pace_read = [this](size_t size_bytes) {
+    return throttle_.acquire(static_cast<int64_t>(size_bytes), kLowestPriority);
+  };
+  for (Duration delay = std::min(period_ / 2, kMaxFirstMetadataDelay);
+       store_.get_statistics().failure.is_ok(); delay = period_ / 2) {
+    co_await corruption_events_.wait(agent_.environment.get_time() + delay);
+    co_await store_.verify_recovery_metadata(pace_read);
   }
 }
 

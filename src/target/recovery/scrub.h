@@ -1,15 +1,60 @@
+// R4: reads all data and metadata of one drive from its medium, once in each period.
 #pragma once
 
 #include <functional>
 
+#include "io/task_scope.h"
 #include "target/recovery/replica_context.h"
 
 namespace twinblock {
 
-// R4: reads all data of one drive once in each `period`, without end, and passes the runs of each read that
-// found damage to `report_damage`. The position is stored on the drive, so restarts do not starve its end.
-Task<> scrub_drive(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& throttle, Duration period,
-                   std::function<std::vector<GroupId>()> list_serving_groups,
-                   std::function<void(const SegmentId&, RunSpan)> report_damage);
+class DriveScrub {
+ public:
+  // Starts at the position that is stored on the drive. `report_damage` receives the runs of each read that
+  // found damage.
+  DriveScrub(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle& throttle, Duration period,
+             std::function<std::vector<GroupId>()> list_serving_groups,
+             std::function<void(const SegmentId&, RunSpan)> report_damage);
+
+  // Many checksum failures suggest more in the data that nobody reads. Passes then run without pauses, until
+  // one finds few.
+  bool has_mass_corruption() const { return position_.has_mass_corruption != 0; }
+  // Call periodically.
+  void check_failure_count();
+  // Ends the scrub, and stores its position.
+  Task<> stop();
+
+ private:
+  // As it is stored.
+  struct Position {
+    SegmentId segment;
+    uint32_t next_block = 0;
+    uint32_t has_mass_corruption = 0;
+
+    bool operator==(const Position&) const = default;
+  };
+
+  static Position load_position(const BlockStore& store);
+  Task<> save_position();
+  bool has_many_failures() const;
+  void start_pass();
+  Task<> scrub_blocks();
+  // Returns the size of the data that it has read.
+  Task<size_t> scrub_slice();
+  Task<> wait_for_repair(BlockRange range);
+  Task<> scrub_recovery_metadata();
+
+  RecoveryAgent& agent_;
+  BlockStore& store_;
+  RecoveryThrottle& throttle_;
+  const Duration period_;
+  const std::function<std::vector<GroupId>()> list_serving_groups_;
+  const std::function<void(const SegmentId&, RunSpan)> report_damage_;
+  Position position_;
+  TimePoint save_time_;
+  uint64_t initial_failure_count_ = 0;  // Of the store, at the start of the pass.
+  WaitQueue corruption_events_;
+  TaskScope tasks_;
+};
 
 }  // namespace twinblock

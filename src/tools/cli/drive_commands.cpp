@@ -10,6 +10,7 @@
 #include "protocol/status_states.h"
 #include "protocol/uuid.h"
 #include "store/block_store.h"
+#include "tools/cli/drive_aliases.h"
 #include "tools/cli/drive_signatures.h"
 #include "tools/cli/maintenance.h"
 #include "tools/cli/output.h"
@@ -159,6 +160,8 @@ Status format_open_drive(UringEnvironment& environment, Drive& drive, const Targ
   const Result<uint32_t> write_unit_bytes = select_write_unit(drive, options.write_unit_bytes);
   if (!write_unit_bytes.is_ok()) return write_unit_bytes.get_status();
   if (options.overwrites_data) {
+    TWINBLOCK_RETURN_IF_ERROR(
+        run_task(environment, check_no_listed_alias(environment, drive, config.drive_paths)));
     TWINBLOCK_RETURN_IF_ERROR(check_overwrite(environment, drive, config, options, global));
     TWINBLOCK_RETURN_IF_ERROR(erase_drive(environment, drive));
   } else {

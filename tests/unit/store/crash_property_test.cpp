@@ -208,15 +208,19 @@ class Scenario {
       if (request.data.size() > 30 * kBlockSize || random.draw_below(2) == 0) break;
     }
     WriteOutcome expected = WriteOutcome::kSuperseded;
+    bool has_superseded_block = false;
     const size_t base_index = segment_index * kBlockCount;
     for (const BlockRun& run : request.runs) {
       for (BlockRun& stored :
            std::span(history_[step]).subspan(base_index + run.first_block, run.block_count)) {
+        has_superseded_block |= !is_newer(run, stored);
         if (!is_newer(run, stored)) continue;
         stored = run;
         expected = WriteOutcome::kApplied;
       }
     }
+    if (has_superseded_block && expected == WriteOutcome::kApplied)
+      expected = WriteOutcome::kPartlySuperseded;
     const auto write_class = static_cast<WriteClass>(random.draw_below(3));
     const auto result = co_await harness_.store->write(kSegments[segment_index], to_span(request.runs),
                                                        request.data, write_class);

@@ -208,6 +208,9 @@ TEST(StoreSpace, DiscardOfTwoTerabytesReadsNothing) {
   for (uint32_t index = 0; index < 1024; ++index) harness.write({index, 8, 1}, make_segment(index));
   harness.simulation.run_for(5s);
   harness.restart();
+  // The first commit makes the store prepare its spare zones, whose headers it reads.
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
+  harness.simulation.run_for(1s);
   const sim::DiskStatistics before = harness.disk->statistics;
   for (uint32_t index = 0; index < 64; ++index) {
     harness.write({0, kMaxSegmentBlockCount, 2, kRunZero}, make_segment(index));

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "manager/status/problem_list.h"
+
+namespace twinblock::manager {
+
+// Adds the blocks that are marked as lost (R5), and the drives with mass corruption.
+void add_damage_problems(const ClusterState& state, ProblemList& problems);
+
+}  // namespace twinblock::manager

@@ -1,0 +1,64 @@
+#include "target/medium_claims.h"
+
+#include <algorithm>
+
+#include "io/synchronization.h"
+#include "store/medium_nonce.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kLockPollInterval = 2ms;
+
+}  // namespace
+
+bool MediumClaims::try_lock_uuid(const std::string& drive_uuid) {
+  const std::scoped_lock lock(mutex_);
+  return locked_uuids_.insert(drive_uuid).second;
+}
+
+Task<MediumClaims::UuidLock> MediumClaims::lock_uuid(Environment& environment, std::string drive_uuid) {
+  while (!try_lock_uuid(drive_uuid)) co_await sleep_for(environment, kLockPollInterval);
+  co_return UuidLock(this, [drive_uuid](MediumClaims* claims) {
+    const std::scoped_lock lock(claims->mutex_);
+    claims->locked_uuids_.erase(drive_uuid);
+  });
+}
+
+std::vector<MediumClaims::Claim> MediumClaims::list_claims(const std::string& drive_uuid) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Claim> claims = claims_;
+  std::erase_if(claims, [&](const Claim& claim) { return claim.drive_uuid != drive_uuid; });
+  return claims;
+}
+
+Task<Status> MediumClaims::claim_medium(Environment& environment, Drive& drive, std::string drive_uuid) {
+  const UuidLock uuid_lock = co_await lock_uuid(environment, drive_uuid);
+  const std::vector<Claim> claims = list_claims(drive_uuid);
+  for (const Claim& claim : claims) {
+    const Result<uint64_t> nonce = co_await read_nonce(drive, NonceSlot::kTarget);
+    if (nonce.is_ok() && claim.nonce && *nonce != *claim.nonce) continue;
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "it {} a second path to {}, which is in use; list only one of them in `drives`, and "
+                         "format neither",
+                         nonce.is_ok() && claim.nonce ? "is" : "may be", claim.path);
+  }
+  Claim claim{&drive, drive.get_path(), drive_uuid, environment.get_random()()};
+  if (!(co_await write_nonce(drive, NonceSlot::kTarget, *claim.nonce)).is_ok()) claim.nonce.reset();
+  const std::scoped_lock lock(mutex_);
+  claimed_uuids_.insert(drive_uuid);
+  claims_.push_back(std::move(claim));
+  co_return Status();
+}
+
+void MediumClaims::release_medium(const Drive& drive) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(claims_, [&](const Claim& claim) { return claim.drive == &drive; });
+}
+
+bool MediumClaims::was_uuid_claimed(const std::string& drive_uuid) {
+  const std::scoped_lock lock(mutex_);
+  return claimed_uuids_.contains(drive_uuid);
+}
+
+}  // namespace twinblock

@@ -1,0 +1,50 @@
+// Keeps one process from opening a medium twice. The kernel's locks cover one device node, but a multipath
+// drive has several, and two stores on one medium overwrite each other's log.
+//
+// A clone has the same content as a second path. Only a write tells them apart, so each drive receives a
+// random nonce before its store opens, and a drive that has the nonce of an open one is refused.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/drive.h"
+#include "io/environment.h"
+
+namespace twinblock {
+
+// Shared by the shards of a target, and thread-safe.
+class MediumClaims {
+ public:
+  // Excludes other openings of drives with one UUID. It must not outlive its MediumClaims.
+  using UuidLock = std::shared_ptr<void>;
+
+  // The empty UUID stands for all blank drives.
+  Task<UuidLock> lock_uuid(Environment& environment, std::string drive_uuid);
+  // Fails with kAlreadyExists, and writes nothing, if the medium of `drive` is claimed.
+  Task<Status> claim_medium(Environment& environment, Drive& drive, std::string drive_uuid);
+  void release_medium(const Drive& drive);
+  bool was_uuid_claimed(const std::string& drive_uuid);
+
+ private:
+  struct Claim {
+    const Drive* drive = nullptr;
+    std::string path;
+    std::string drive_uuid;
+    std::optional<uint64_t> nonce;  // Empty if the drive has refused the write.
+  };
+
+  std::vector<Claim> list_claims(const std::string& drive_uuid);
+  bool try_lock_uuid(const std::string& drive_uuid);
+
+  std::mutex mutex_;
+  std::set<std::string> locked_uuids_;
+  std::set<std::string> claimed_uuids_;  // Released ones included.
+  std::vector<Claim> claims_;
+};
+
+}  // namespace twinblock

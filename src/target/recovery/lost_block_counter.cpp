@@ -1,0 +1,74 @@
+#include "target/recovery/lost_block_counter.h"
+
+#include "protocol/lost_range_list.h"
+
+namespace twinblock {
+namespace {
+
+constexpr int kPauseFactor = 20;  // Of the duration of a scan.
+
+}  // namespace
+
+void LostBlockCounter::update_counts() {
+  if (!tasks_.is_empty()) return;
+  std::map<SegmentId, uint64_t> hints = store_.list_loss_hints();
+  std::erase_if(counts_, [&](const auto& entry) { return !hints.contains(entry.first); });
+  if (!hints.empty()) tasks_.spawn(count_segments(std::move(hints)));
+}
+
+Task<> LostBlockCounter::count_segments(std::map<SegmentId, uint64_t> hints) {
+  const TimePoint start = agent_.environment.get_time();
+  for (const auto& [segment, change_count] : hints) {
+    if (agent_.volumes.find_layout(segment.volume_id) == nullptr) continue;
+    const uint64_t size_bytes = agent_.volumes.get_size_bytes(segment.volume_id);
+    const SegmentCount& previous = counts_[segment];
+    if (previous.change_count == change_count && previous.volume_size_bytes == size_bytes) continue;
+    const SegmentCount count{.change_count = change_count, .volume_size_bytes = size_bytes};
+    co_await count_segment(segment, count);
+  }
+  const Duration scan_time = agent_.environment.get_time() - start;
+  co_await sleep_for(agent_.environment, std::min<Duration>(kPauseFactor * scan_time, 5s + scan_time));
+}
+
+Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
+  LostRangeList ranges(kMaxSegmentBlockCount / kMaxLostRangeCount);
+  bool has_lost_run = false;
+  for (BlockRange range{segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
+    RunBuffer metadata;
+    if (!(co_await store_.read(range, ReadMode::kMetadata, metadata)).is_ok()) co_return;
+    const VolumeLayout* layout = agent_.volumes.find_layout(segment.volume_id);
+    if (layout == nullptr) co_return;
+    const bool is_in_layout =
+        std::ranges::count(layout->list_segments(segment.group_id), segment, &BlockRange::segment) > 0;
+    for (const BlockRun& run : metadata.runs) {
+      if (!run.has_flag(kRunLost)) continue;
+      has_lost_run = true;
+      if (is_in_layout)
+        ranges.add_blocks(get_run_range(segment, run), *layout, count.volume_size_bytes / kBlockSize);
+    }
+    remove_prefix(range, metadata.covered_block_count);
+    co_await yield_at_low_priority(agent_.environment, RecoveryThrottle::kMaxDeferral);
+  }
+  for (const pb::LostRange& range : ranges.take_ranges()) {
+    if (count.block_count == 0) count.first_range = range;
+    count.block_count += range.size_bytes() / kBlockSize;
+  }
+  if (!has_lost_run) store_.erase_loss_hint(segment, count.change_count);
+  counts_[segment] = std::move(count);
+}
+
+void LostBlockCounter::add_to_report(pb::DriveReport& report) const {
+  std::map<GroupId, pb::UnreadableBlocks> groups;
+  std::set<std::pair<GroupId, VolumeId>> listed_volumes;
+  for (const auto& [segment, count] : counts_) {
+    if (count.block_count == 0 || agent_.volumes.find_layout(segment.volume_id) == nullptr) continue;
+    pb::UnreadableBlocks& blocks = groups[segment.group_id];
+    blocks.set_group_id(to_integer(segment.group_id));
+    blocks.set_block_count(std::min<uint64_t>(blocks.block_count() + count.block_count, UINT32_MAX));
+    if (listed_volumes.emplace(segment.group_id, segment.volume_id).second)
+      *blocks.add_ranges() = count.first_range;
+  }
+  for (auto& [group_id, blocks] : groups) *report.add_lost_blocks() = std::move(blocks);
+}
+
+}  // namespace twinblock

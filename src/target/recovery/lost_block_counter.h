@@ -1,0 +1,37 @@
+// R5: counts the blocks of one drive that are marked as lost, for the cluster status.
+#pragma once
+
+#include <map>
+
+#include "io/task_scope.h"
+#include "target/recovery/replica_context.h"
+
+namespace twinblock {
+
+class LostBlockCounter {
+ public:
+  LostBlockCounter(RecoveryAgent& agent, BlockStore& store)
+      : agent_(agent), store_(store), tasks_(agent.environment) {}
+
+  // Call periodically. Counts the segments again that have changed, in the background.
+  void update_counts();
+  void add_to_report(pb::DriveReport& report) const;
+
+ private:
+  struct SegmentCount {
+    uint64_t change_count = 0;
+    uint64_t volume_size_bytes = 0;
+    uint64_t block_count = 0;
+    pb::LostRange first_range;
+  };
+
+  Task<> count_segments(std::map<SegmentId, uint64_t> hints);
+  Task<> count_segment(SegmentId segment, SegmentCount count);
+
+  RecoveryAgent& agent_;
+  BlockStore& store_;
+  std::map<SegmentId, SegmentCount> counts_;
+  TaskScope tasks_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,46 @@
+#include "tools/cli/drive_aliases.h"
+
+#include <filesystem>
+
+#include "io/task_scope.h"
+#include "store/block_store.h"
+#include "store/medium_nonce.h"
+
+namespace twinblock {
+namespace {
+
+// A listed drive may be hung, and is then the reason for the command.
+constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kProbePollInterval = 1ms;
+
+Task<> probe_path(UringEnvironment& environment, std::string path, uint64_t expected_nonce,
+                  std::string& alias_path) {
+  const auto drive = environment.open_drive(path, {.is_read_only = true});
+  if (!drive.is_ok()) co_return;
+  const Result<uint64_t> nonce = co_await read_nonce(**drive, NonceSlot::kFormatCommand);
+  if (nonce.is_ok() && *nonce == expected_nonce) alias_path = std::move(path);
+}
+
+}  // namespace
+
+Task<Status> check_no_listed_alias(UringEnvironment& environment, Drive& drive,
+                                   std::vector<std::string> listed_paths) {
+  if (!(co_await read_drive_identity(drive)).is_ok()) co_return Status();
+  const uint64_t nonce = environment.get_random()();
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_nonce(drive, NonceSlot::kFormatCommand, nonce));
+  std::string alias_path;
+  TaskScope probes(environment);
+  for (const std::string& path : listed_paths) {
+    std::error_code error;
+    if (std::filesystem::canonical(path, error) != std::filesystem::canonical(drive.get_path(), error))
+      probes.spawn(probe_path(environment, path, nonce, alias_path));
+  }
+  const TimePoint deadline = environment.get_time() + kProbeTimeout;
+  while (!probes.is_empty() && environment.get_time() < deadline)
+    co_await sleep_for(environment, kProbePollInterval);
+  if (alias_path.empty()) co_return Status();
+  co_return make_error(ErrorCode::kBusy, "{} is a second path to {}, which the target lists in `drives`",
+                       drive.get_path(), alias_path);
+}
+
+}  // namespace twinblock

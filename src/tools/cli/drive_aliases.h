@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "platform/uring/uring_environment.h"
+
+namespace twinblock {
+
+// Fails with kBusy if one of `listed_paths` is another device node or file that leads to the medium of
+// `drive`. The lock of a target covers only the path that it has opened.
+Task<Status> check_no_listed_alias(UringEnvironment& environment, Drive& drive,
+                                   std::vector<std::string> listed_paths);
+
+}  // namespace twinblock

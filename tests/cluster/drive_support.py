@@ -1,0 +1,80 @@
+"""Drive images, aliases and file systems under drives, for the tests of the block store."""
+
+import contextlib
+import os
+import struct
+import subprocess
+
+import nbd
+
+from frontend_support import run_program
+from harness.media import attach_loop_device, create_sparse_file
+from recovery_support import BLOCK_SIZE, MIB
+
+SECTOR_SIZE = 512
+
+
+def list_drive_states(cluster, target_id):
+    return sorted(drive["state"] for drive in cluster.get_target_status(target_id)["drives"])
+
+
+def read_block(handle, block):
+    """Returns None if the read fails."""
+    try:
+        return handle.pread(BLOCK_SIZE, block * BLOCK_SIZE)
+    except nbd.Error:
+        return None
+
+
+def read_bytes(path, offset_bytes, size_bytes):
+    with open(path, "rb") as file:
+        return os.pread(file.fileno(), size_bytes, offset_bytes)
+
+
+def flip_bit(path, offset_bytes):
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), bytes([read_bytes(path, offset_bytes, 1)[0] ^ 1]), offset_bytes)
+
+
+def find_offset(path, content):
+    """Returns the first offset of `content` in the first 16 MiB of the drive, or None."""
+    offset_bytes = read_bytes(path, 0, 16 * MIB).find(content)
+    return offset_bytes if offset_bytes >= 0 else None
+
+
+def get_checkpoint_offset(path):
+    """Returns 0 before the first checkpoint (docs/store-format.md)."""
+    return struct.unpack("<Q", read_bytes(path, 56, 8))[0] * SECTOR_SIZE
+
+
+def get_map_page_offset(path):
+    """The first leaf follows the headers of the checkpoint page and of its first segment."""
+    return int.from_bytes(read_bytes(path, get_checkpoint_offset(path) + 48, 5), "little") * SECTOR_SIZE
+
+
+@contextlib.contextmanager
+def mount_new_file_system(device_path, mount_path, file_system):
+    run_program(f"mkfs.{file_system}", "-q", device_path)
+    mount_path.mkdir()
+    run_program("mount", device_path, mount_path)
+    try:
+        yield mount_path
+    finally:
+        subprocess.run(["umount", "--lazy", mount_path], check=True)
+
+
+def link_blank_drive(drive_path, directory, size_bytes):
+    """Replaces `drive_path` by a link to a sparse file in `directory`."""
+    path = directory / "drive.img"
+    path.touch()
+    os.truncate(path, size_bytes)
+    drive_path.unlink()
+    drive_path.symlink_to(path)
+
+
+def move_to_small_file_system(cluster, target_id, file_system, exit_stack):
+    image_path = exit_stack.enter_context(create_sparse_file(cluster.work_directory, 320 * MIB))
+    device_path = exit_stack.enter_context(attach_loop_device(image_path))
+    mount_path = cluster.work_directory / f"{target_id}-mount"
+    exit_stack.enter_context(mount_new_file_system(device_path, mount_path, file_system))
+    link_blank_drive(cluster.get_drive_path(target_id), mount_path, 4096 * MIB)

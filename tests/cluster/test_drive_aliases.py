@@ -1,0 +1,51 @@
+"""Two loop devices on one file stand for the two paths of a multipath drive."""
+
+import pytest
+
+from drive_support import list_drive_states
+from harness.machine import wait_until
+from harness.media import attach_loop_device, erase_cluster
+from operations_support import assert_refused, edit_config
+from recovery_support import MIB, check_volume, copy_sparse_file, fill_volume
+
+TARGET = "target-1"
+
+
+@pytest.mark.parametrize("is_blank", [False, True])
+def test_second_path_of_a_drive_is_not_opened(start_cluster, exit_stack, is_blank):
+    cluster = start_cluster(targets=2, drives=2, shards=2, drive_size="256M")
+    if is_blank:
+        erase_cluster(cluster)
+    else:
+        cluster.kill(TARGET)
+    first_path, second_path = (cluster.get_drive_path(TARGET, number) for number in (1, 2))
+    devices = [str(exit_stack.enter_context(attach_loop_device(first_path))) for _ in range(2)]
+    edit_config(cluster.directory / TARGET / "config.toml", drives=[*devices, str(second_path)])
+    cluster.start()
+    wait_until(lambda: list_drive_states(cluster, TARGET).count("up") == 2, "two drives")
+    wait_until(lambda: len(list_drive_states(cluster, TARGET)) == 3, "the report of the second path")
+    assert "is a second path to /dev/loop" in str(cluster.get_status()["problems"])
+
+    fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
+    for _ in range(20):
+        cluster.run("volume", "delete", cluster.create_volume("temporary", "4M"))
+    cluster.kill(TARGET)
+    cluster.start()
+    wait_until(lambda: list_drive_states(cluster, TARGET) == ["failed", "up", "up"], "the restart")
+    cluster.wait_until_healthy()
+    cluster.verify_volume("data")
+    check_volume(cluster, "data", MIB)
+
+
+def test_format_refuses_a_second_path_and_accepts_a_copy(start_cluster, work_directory):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
+    drive_path, copy_path = cluster.get_drive_path(TARGET), work_directory / "copy.img"
+    options = {"config": drive_path.with_name("config.toml"), "force": True, "skip_last_copy_check": True}
+    with attach_loop_device(drive_path) as device_path:
+        result = cluster.run("drive", "format", device_path, check=False, **options)
+    assert_refused(result, f"is a second path to {drive_path}")
+
+    copy_sparse_file(drive_path, copy_path)
+    cluster.run("drive", "format", copy_path, **options)
+    cluster.verify_volume("data")

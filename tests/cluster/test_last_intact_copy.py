@@ -1,0 +1,74 @@
+"""Faults beside the only intact copy of a block."""
+
+import nbd
+
+from drive_support import find_offset, flip_bit, read_block
+from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
+from recovery_support import make_block, open_volume, start_with_spare_target
+
+OLD_BLOCK, NEW_BLOCK = make_block("old", 0), make_block("new", 0)
+NODE_HOST = "127.5.0.1"
+
+
+def flip_block_bit(cluster, target_id, block):
+    path = cluster.get_drive_path(target_id)
+    flip_bit(path, find_offset(path, block[:16]) + 100)
+
+
+def test_block_returns_after_a_transient_fault_in_its_last_copy(start_cluster):
+    cluster = start_with_spare_target(start_cluster, ["data"])
+    with open_volume(cluster, "data") as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+        cluster.pause("target-2")
+        flip_block_bit(cluster, "target-1", OLD_BLOCK)
+        cluster.kill("target-2")
+        assert read_block(handle, 0) is None
+        cluster.wait_until_healthy()
+        flip_block_bit(cluster, "target-1", OLD_BLOCK)
+        wait_until(lambda: read_block(handle, 0) == OLD_BLOCK, "the intact block", 20)
+    wait_until(lambda: cluster.run("volume", "verify", "data", check=False).returncode == 0, "the repair")
+
+
+def write_to_one_mirror(start_cluster, receiver_id, other_id):
+    """Returns a cluster with OLD_BLOCK on both targets, NEW_BLOCK on one, and target-2 and the node dead."""
+    cluster = start_cluster(targets=2)
+    with open_volume(cluster, cluster.create_volume("data")) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+    server = cluster.serve("data", source_host=NODE_HOST)
+    handle = connect_nbd(server.get_uri())
+    handle.pwrite(make_block("token", 1), len(OLD_BLOCK))
+    cluster.network.cut([NODE_HOST, cluster.get_host(receiver_id)], [cluster.get_host(other_id)])
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0)
+    wait_until(lambda: find_offset(cluster.get_drive_path(receiver_id), NEW_BLOCK), "the write")
+    server.kill()
+    cluster.kill("target-2")
+    cluster.wait_until_removed("target-2", "data")
+    cluster.network.allow_new_connections()
+    return cluster
+
+
+def read_after_rejoin(cluster):
+    cluster.start()
+    cluster.wait_until_healthy()
+    server = cluster.serve("data", preempt=True)
+    return read_block(connect_nbd(server.get_uri()), 0)
+
+
+@known_issue("a damaged, unacknowledged write replaces the intact block of a returning mirror")
+def test_damaged_half_write_leaves_the_block_of_the_mirror(start_cluster):
+    cluster = write_to_one_mirror(start_cluster, "target-1", "target-2")
+    flip_block_bit(cluster, "target-1", NEW_BLOCK)
+    block = read_after_rejoin(cluster)
+    with expect_defect():
+        assert block == OLD_BLOCK
+
+
+@known_issue("a rejoin drops the unacknowledged write that has replaced the last intact copy")
+def test_half_write_over_the_last_intact_copy_leaves_a_readable_block(start_cluster):
+    cluster = write_to_one_mirror(start_cluster, "target-2", "target-1")
+    flip_block_bit(cluster, "target-1", OLD_BLOCK)
+    block = read_after_rejoin(cluster)
+    with expect_defect():
+        assert block in (OLD_BLOCK, NEW_BLOCK)

@@ -1,0 +1,114 @@
+// Reads that return wrong bytes from an intact medium.
+#include "unit/store/store_harness.h"
+
+namespace twinblock {
+namespace {
+
+constexpr SegmentId kOtherSegment{kSegment.group_id, 1, kSegment.volume_id};
+
+class TransientFaultTest : public testing::Test, public StoreHarness {
+ public:
+  TransientFaultTest() : StoreHarness(16 << 20) {}
+
+  // Of the first sector that has `content` after `skipped_bytes`.
+  uint64_t find_offset(ByteSpan content, size_t skipped_bytes = 0) const {
+    Buffer bytes(content.size());
+    for (const uint64_t page_offset : disk->list_written_pages()) {
+      for (uint64_t offset = page_offset + skipped_bytes; offset < page_offset + kBlockSize;
+           offset += kSectorSize) {
+        disk->read_bytes(offset, bytes);
+        if (std::ranges::equal(bytes, content)) return offset;
+      }
+    }
+    ADD_FAILURE() << "the disk lacks the content";
+    return 0;
+  }
+  uint64_t find_first_block() const { return find_offset(ByteSpan(make_block(0, 10)).first(24)); }
+  uint64_t find_first_map_page() const {
+    const store::MapEntry extent = store::MapEntry::from_run(WriteRequest(0, 1, 10).runs[0]);
+    return find_offset(get_object_bytes(extent).subspan(8), 8);
+  }
+  void misread(uint64_t offset_bytes, uint32_t read_count) {
+    disk->faults.misread_offset_bytes = offset_bytes;
+    disk->faults.misread_count = read_count;
+  }
+
+  // Leaves block 0 alone in its map page and its log zone, and the cache empty.
+  void write_isolated_block() {
+    write({0, 1, 10});
+    write({0, 64, 11}, kOtherSegment);
+    write({0, 64, 12, kRunZero}, kOtherSegment);
+    simulation.run_for(5s);
+    restart();
+  }
+  // Only a full drive evacuates every zone with garbage.
+  void evacuate_zones() {
+    for (uint32_t block = 0; try_write({block, 16, 13}, kOtherSegment).is_ok();) block += 16;
+  }
+};
+
+TEST_F(TransientFaultTest, OneBadReadDamagesNeitherBlockNorMapPage) {
+  write_isolated_block();
+  for (const uint64_t offset_bytes : {find_first_map_page(), find_first_block()}) {
+    misread(offset_bytes, 1);
+    EXPECT_TRUE(has_block(0, 10));
+    EXPECT_EQ(disk->faults.misread_count, 0U);
+  }
+}
+
+TEST_F(TransientFaultTest, MarkedBlockReturnsWhenItIsIntactAgain) {
+  write_isolated_block();
+  misread(find_first_block(), UINT32_MAX);
+  EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
+  write({0, 64, 13, kRunZero}, kOtherSegment);
+  simulation.run_for(5s);
+  restart();
+  EXPECT_EQ(read(0, 1, ReadMode::kMetadata).runs.at(0).flags, kRunDamaged);
+  EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
+  EXPECT_TRUE(store->get_records().empty());
+
+  misread(0, 0);
+  evacuate_zones();
+  simulation.run_for(1s);
+  EXPECT_TRUE(has_block(0, 10));
+  EXPECT_EQ(read(0, 1, ReadMode::kMetadata).runs.at(0).flags, 0U);
+}
+
+TEST_F(TransientFaultTest, EvacuationDoesNotCopyABadRead) {
+  write_isolated_block();
+  misread(find_first_block(), 1);
+  evacuate_zones();
+  ASSERT_EQ(disk->faults.misread_count, 0U);
+  EXPECT_TRUE(has_block(0, 10));
+}
+
+TEST_F(TransientFaultTest, OneBadReadOfAMapPageInACheckpointLosesNothing) {
+  write_isolated_block();
+  misread(find_first_map_page(), 1);
+  evacuate_zones();
+  ASSERT_EQ(disk->faults.misread_count, 0U);
+  restart();
+  EXPECT_TRUE(has_block(0, 10));
+}
+
+TEST_F(TransientFaultTest, CheckpointKeepsNoMapPageWhoseZonesItFrees) {
+  write_isolated_block();
+  misread(find_first_map_page(), UINT32_MAX);
+  std::optional<uint64_t> damaged_generation;
+  store->set_damage_callback(
+      [&](GroupId /*group_id*/) { damaged_generation = read_superblock().generation; });
+  std::shared_ptr<sim::Disk> image;
+  disk->write_observer = [&] {
+    if (image == nullptr && damaged_generation && read_superblock().generation > *damaged_generation)
+      image = disk->clone();
+  };
+  evacuate_zones();
+  ASSERT_NE(image, nullptr);
+  stop();
+  disk = image;
+  ASSERT_TRUE(open().is_ok());
+  EXPECT_EQ(read(0, 1, ReadMode::kMetadata).runs.at(0).flags, kRunSuspect);
+}
+
+}  // namespace
+}  // namespace twinblock
