@@ -115,8 +115,10 @@ class QueueSink final : public spdlog::sinks::sink {
 
 }  // namespace
 
+spdlog::sink_ptr create_log_sink() { return std::make_shared<QueueSink>(); }
+
 void install_default_logger() {
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("twinblock", std::make_shared<QueueSink>()));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("twinblock", create_log_sink()));
 }
 
 void set_log_handler(LogHandler handler) {

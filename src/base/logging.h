@@ -13,6 +13,8 @@ namespace twinblock {
 // repeated messages at the levels info to error (LogRateLimiter). A critical message is treated as a fatal
 // one.
 void install_default_logger();
+// The sink of such a logger.
+spdlog::sink_ptr create_log_sink();
 // Waits up to 1 s for the queued messages. exit() calls it; _exit() and exec do not.
 void flush_log();
 // Writes `line` after the queued messages, even if the queue is full, and calls flush_log().

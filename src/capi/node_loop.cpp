@@ -14,7 +14,7 @@ namespace {
 
 // Longer than a typical IO. Waking a sleeping thread would take about as long as the IO itself.
 constexpr Duration kSpinTime = 200us;
-// Only a callback that blocks delays a halt. It may be waiting for the thread that exits.
+// Only a callback that blocks delays a pause or a halt. It may be waiting for the thread that forks or exits.
 constexpr Duration kHaltTimeout = 5s;
 constexpr Duration kHaltCheckInterval = 100ms;
 
@@ -67,13 +67,15 @@ Result<std::unique_ptr<NodeLoop>> NodeLoop::create(const NodeConfig& config, boo
     return make_system_error(error.code().value(), "create the thread of the event loop");
   }
   TWINBLOCK_RETURN_IF_ERROR(startup.wait(loop->is_halted_));
-  loop->exit_hook_.emplace(std::bind_front(&NodeLoop::halt_thread, loop.get()));
+  loop->process_hook_.emplace(ProcessHook::Functions{std::bind_front(&NodeLoop::pause_thread, loop.get()),
+                                                     std::bind_front(&NodeLoop::resume_thread, loop.get()),
+                                                     std::bind_front(&NodeLoop::halt_thread, loop.get())});
   return loop;
 }
 
 NodeLoop::~NodeLoop() {
   if (!thread_.joinable()) return;
-  exit_hook_.reset();
+  process_hook_.reset();
   if (is_halted_) {
     std::ignore = state_.release();  // Only its thread may destroy it.
     thread_.detach();
@@ -83,8 +85,14 @@ NodeLoop::~NodeLoop() {
   thread_.join();
 }
 
+uint64_t NodeLoop::get_unique_thread_id() {
+  static std::atomic<uint64_t> last_id = 0;
+  thread_local const uint64_t kId = ++last_id;
+  return kId;
+}
+
 Status NodeLoop::create_state(const NodeConfig& config) {
-  loop_thread_id_ = std::this_thread::get_id();
+  loop_thread_id_ = get_unique_thread_id();
   auto runtime = create_cluster_runtime(config.cluster);
   if (!runtime.is_ok()) return runtime.get_status();
   state_ = std::make_unique<State>(State{std::move(runtime->environment), std::move(runtime->transport)});
@@ -102,12 +110,30 @@ void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
   const Status status = create_state(config);
   startup.complete(status);
   if (!status.is_ok()) return;
+  const std::lock_guard activity_lock(activity_mutex_);
   while (!is_stopping_) state_->environment->run_once(kNoDeadline);
   const std::lock_guard lock(stop_mutex_);
   state_.reset();
 }
 
-// Stops the thread for good, before exit() destroys the state of the libraries that it uses.
+void NodeLoop::pause_thread() {
+  if (is_halted_ || is_loop_thread()) return;
+  is_pause_requested_ = true;
+  post([this] {
+    activity_mutex_.unlock();
+    is_pause_requested_.wait(true);
+    activity_mutex_.lock();
+  });
+  // ThreadSanitizer does not know the function that a deadline on the steady clock uses.
+  pause_lock_ = std::unique_lock(activity_mutex_, std::chrono::system_clock::now() + kHaltTimeout);
+}
+
+void NodeLoop::resume_thread() {
+  pause_lock_ = {};
+  is_pause_requested_ = false;
+  is_pause_requested_.notify_one();
+}
+
 void NodeLoop::halt_thread() {
   if (is_loop_thread()) {
     is_halted_ = true;

@@ -25,7 +25,7 @@ class NodeLoop {
   Status check_caller(bool is_blocking) const;
   // In a forked child. The ring and the sockets are the parent's, so even the destructor must not run.
   bool is_inherited() const { return fork_generation_ != get_fork_generation(); }
-  bool is_loop_thread() const { return std::this_thread::get_id() == loop_thread_id_; }
+  bool is_loop_thread() const { return get_unique_thread_id() == loop_thread_id_; }
 
   // From another thread.
   void post(std::function<void()> function) { state_->environment->post(std::move(function)); }
@@ -34,6 +34,8 @@ class NodeLoop {
   void start_task(Function create_task) {
     if (!is_loop_thread())
       return post([this, create_task = std::move(create_task)]() mutable { spawn(create_task()); });
+    std::unique_lock lock(activity_mutex_, std::defer_lock);
+    if (has_own_thread_ && is_in_callback_) lock.lock();
     spawn(create_task());
     if (!is_in_callback_) state_->environment->signal_wait_descriptor();
   }
@@ -50,8 +52,10 @@ class NodeLoop {
   template <typename Function>
   void run_application_callback(Function callback) {
     is_in_callback_ = true;
+    if (has_own_thread_) activity_mutex_.unlock();
     callback();
     TWINBLOCK_CHECK(!is_inherited() && "a child that was forked inside a callback must not return from it");
+    if (has_own_thread_) activity_mutex_.lock();
     is_in_callback_ = false;
     ++callback_count_;
   }
@@ -66,21 +70,29 @@ class NodeLoop {
   };
   class Completion;
 
+  // Unlike std::thread::id, it is not reused after the thread has ended.
+  static uint64_t get_unique_thread_id();
   Status create_state(const NodeConfig& config);
   void run_thread(const NodeConfig& config, Completion& startup);
+  void pause_thread();
+  void resume_thread();
   void halt_thread();
   static Task<> complete_task(Task<Status> task, Completion& completion);
 
   std::unique_ptr<State> state_;
   uint64_t fork_generation_ = get_fork_generation();
-  std::thread::id loop_thread_id_;
+  uint64_t loop_thread_id_ = 0;
   bool has_own_thread_ = false;
   std::mutex stop_mutex_;  // Keeps the loop alive until the call that posts the stop has returned.
   bool is_stopping_ = false;
   bool is_in_callback_ = false;
   size_t callback_count_ = 0;
   std::atomic<bool> is_halted_ = false;
-  std::optional<ExitHook> exit_hook_;
+  // The library's thread holds it except in the application's callbacks and while it is paused.
+  std::timed_mutex activity_mutex_;
+  std::unique_lock<std::timed_mutex> pause_lock_;
+  std::atomic<bool> is_pause_requested_ = false;
+  std::optional<ProcessHook> process_hook_;
   std::thread thread_;
 };
 

@@ -1,18 +1,8 @@
-#include <spdlog/spdlog.h>
-
-#include <mutex>
-
-#include "base/logging.h"
 #include "capi/handles.h"
 #include "protocol/names.h"
 
 namespace twinblock {
 namespace {
-
-// spdlog's built-in logger would write to the application's standard output.
-void redirect_default_logger() {
-  if (spdlog::default_logger()->name().empty()) install_default_logger();
-}
 
 Result<std::unique_ptr<NodeLoop>> create_loop(const twinblock_node_options& options) {
   const int threading = load_enumerator(options.threading);
@@ -20,8 +10,6 @@ Result<std::unique_ptr<NodeLoop>> create_loop(const twinblock_node_options& opti
     return make_error(ErrorCode::kInvalidArgument, "unknown threading {}", threading);
   }
   if (options.node_name != nullptr) TWINBLOCK_RETURN_IF_ERROR(validate_name("node", options.node_name));
-  static std::once_flag logger_flag;
-  std::call_once(logger_flag, redirect_default_logger);
   const auto config = load_node_config(options.cluster_path != nullptr ? options.cluster_path : "",
                                        options.node_name != nullptr ? options.node_name : "");
   if (!config.is_ok()) return config.get_status();

@@ -2,19 +2,19 @@
 
 #include <openssl/crypto.h>
 #include <pthread.h>
-#include <spdlog/spdlog.h>
 
 #include <cstdlib>
 #include <mutex>
 
 #include "base/status.h"
+#include "capi/library_log.h"
 
 namespace twinblock {
 namespace {
 
 struct ProcessState {
   std::mutex mutex;
-  std::list<std::function<void()>> exit_functions;
+  std::list<ProcessHook::Functions> hooks;
   uint64_t fork_generation = 0;  // Changes only while the process has one thread.
 };
 
@@ -23,38 +23,55 @@ ProcessState* process_state = nullptr;
 
 void reset_after_fork() {
   ++process_state->fork_generation;
-  process_state->exit_functions.clear();
+  process_state->hooks.clear();
   process_state->mutex.unlock();
 }
 
-void run_exit_functions() {
+void pause_loops() {
+  process_state->mutex.lock();
+  for (const auto& hook : process_state->hooks) hook.pause();
+}
+
+void resume_loops() {
+  for (const auto& hook : process_state->hooks) hook.resume();
+  process_state->mutex.unlock();
+}
+
+void disconnect_logger_at_exit() {
+  pause_loops();
+  disconnect_program_logger();
+  resume_loops();
+}
+
+// As a destructor of the library, it also follows the exit handlers that were registered before a dlopen().
+[[gnu::destructor]] void halt_loops() {
   const std::lock_guard lock(process_state->mutex);
-  for (const auto& function : process_state->exit_functions) function();
+  for (const auto& hook : process_state->hooks) hook.halt();
 }
 
 // Exit handlers run in the reverse order of their registration, so this happens when the library is loaded.
 [[gnu::constructor]] void register_process_handlers() {
   process_state = new ProcessState;
-  // OpenSSL would register its handler at its first use. If that was earlier, the order is already right.
+  // OpenSSL would register its handler at its first use. If that was earlier, the handler halts the loops.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  spdlog::default_logger_raw();  // Constructs spdlog's registry, which registers its destructor.
-  TWINBLOCK_CHECK(std::atexit(run_exit_functions) == 0);
-  TWINBLOCK_CHECK(pthread_atfork([] { process_state->mutex.lock(); }, [] { process_state->mutex.unlock(); },
-                                 reset_after_fork) == 0);
+  TWINBLOCK_CHECK(OPENSSL_atexit(halt_loops) == 1);
+  create_library_logger();
+  TWINBLOCK_CHECK(std::atexit(disconnect_logger_at_exit) == 0);
+  TWINBLOCK_CHECK(pthread_atfork(pause_loops, resume_loops, reset_after_fork) == 0);
 }
 
 }  // namespace
 
 uint64_t get_fork_generation() { return process_state->fork_generation; }
 
-ExitHook::ExitHook(std::function<void()> function) {
+ProcessHook::ProcessHook(Functions functions) {
   const std::lock_guard lock(process_state->mutex);
-  entry_ = process_state->exit_functions.insert(process_state->exit_functions.end(), std::move(function));
+  entry_ = process_state->hooks.insert(process_state->hooks.end(), std::move(functions));
 }
 
-ExitHook::~ExitHook() {
+ProcessHook::~ProcessHook() {
   const std::lock_guard lock(process_state->mutex);
-  process_state->exit_functions.erase(entry_);
+  process_state->hooks.erase(entry_);
 }
 
 }  // namespace twinblock

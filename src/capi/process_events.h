@@ -10,17 +10,25 @@ namespace twinblock {
 // Differs between a process and each child that it forks.
 uint64_t get_fork_generation();
 
-// While it exists, exit() calls `function` after the application's exit handlers, and before those of OpenSSL
-// and spdlog. A forked child does not call the functions of its parent, and must not destroy their hooks.
-class ExitHook {
+// Connects the thread of an event loop to fork() and exit(). A forked child does not call the functions of
+// its parent, and must not destroy their hooks.
+class ProcessHook {
  public:
-  explicit ExitHook(std::function<void()> function);
-  ExitHook(const ExitHook&) = delete;
-  ExitHook& operator=(const ExitHook&) = delete;
-  ~ExitHook();
+  struct Functions {
+    // Returns once the thread holds no lock of any library, which a child would inherit.
+    std::function<void()> pause;
+    std::function<void()> resume;
+    // Stops the thread for good: after the last exit handler, or before OpenSSL's.
+    std::function<void()> halt;
+  };
+
+  explicit ProcessHook(Functions functions);
+  ProcessHook(const ProcessHook&) = delete;
+  ProcessHook& operator=(const ProcessHook&) = delete;
+  ~ProcessHook();
 
  private:
-  std::list<std::function<void()>>::iterator entry_;
+  std::list<Functions>::iterator entry_;
 };
 
 }  // namespace twinblock

@@ -10,23 +10,28 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kPreemptionLifetime = 5s;
+// Above the time after which a leader that cannot commit loses its term. The sum is below the default
+// timeout.
+constexpr Duration kMaxCommitTime = 20s;
 
-// Returns false if the leader refuses it because its metadata may be stale. Such a leader has executed no
-// request.
+// Returns false at `deadline`, or if the leader refuses it because its metadata may be stale. Such a leader
+// has executed no request.
 Task<bool> deliver_cancellation(Environment& environment, ManagerConnection& manager,
-                                pb::ControlMessage message) {
-  for (;;) {
-    const auto reply = co_await manager.call(message, kNoDeadline);
+                                pb::ControlMessage message, TimePoint deadline) {
+  while (environment.get_time() < deadline) {
+    const auto reply = co_await manager.call(message, deadline);
     const ErrorCode code = reply.get_code();
     if (!reply.is_ok()) spdlog::warn("cannot cancel an attach request: {}", reply.get_status());
     if (code != ErrorCode::kTimeout && code != ErrorCode::kBusy) co_return code != ErrorCode::kUnavailable;
-    co_await sleep_for(environment, kRetryDelay);
+    co_await sleep_until(environment, std::min(deadline, environment.get_time() + kRetryDelay));
   }
+  co_return false;
 }
 
 // After a refusal, an earlier leader's attachment may still exist, or a metadata recovery may restore it.
 Task<> repeat_cancellation(Environment& environment, ManagerConnection& manager, pb::ControlMessage message) {
-  while (!co_await deliver_cancellation(environment, manager, message))
+  while (!co_await deliver_cancellation(environment, manager, message, kNoDeadline))
     co_await sleep_for(environment, kRetryDelay);
 }
 
@@ -55,6 +60,17 @@ Task<Result<pb::ControlMessage>> AttachCall::send_request(TimePoint deadline) {
   return manager_.call(std::move(message), deadline);
 }
 
+void AttachCall::confirm_preemption(const pb::AttachReply& reply) {
+  mark_coverage("client_confirmed_preemption");
+  request_.set_last_preemptible_attachment_id(reply.last_preemptible_attachment_id());
+  request_.clear_preemption_deadline();
+  preemption_end_time_ = kNoDeadline;
+  if (!reply.has_leader_time()) return;
+  pb::LeaderTime& deadline = *request_.mutable_preemption_deadline() = reply.leader_time();
+  deadline.set_time_ns(deadline.time_ns() + kPreemptionLifetime / 1ns);
+  preemption_end_time_ = environment_.get_time() + kPreemptionLifetime + kMaxCommitTime;
+}
+
 Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest request, Duration timeout) {
   const TimePoint deadline = environment_.get_time() + timeout;
   request_ = std::move(request);
@@ -73,23 +89,29 @@ Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest r
     co_await sleep_for(environment_, kRetryDelay);
     reply = co_await send_request(deadline);
   }
-  while (reply.is_ok() && reply->attach_reply().last_preemptible_attachment_id() != 0) {
+  while (reply.is_ok() && (reply->attach_reply().last_preemptible_attachment_id() != 0 ||
+                           reply->attach_reply().has_preempted())) {
+    const bool has_preempted = reply->attach_reply().has_preempted();
+    if (has_preempted) {
+      request_.set_preempt(false);
+      preemption_end_time_ = TimePoint::min();
+    }
     if (environment_.get_time() >= deadline) {
       reply = Status(ErrorCode::kTimeout, "the manager did not complete the request in time");
       break;
     }
-    mark_coverage("client_confirmed_preemption");
-    request_.set_last_preemptible_attachment_id(reply->attach_reply().last_preemptible_attachment_id());
+    if (!has_preempted) confirm_preemption(reply->attach_reply());
     reply = co_await send_request(deadline);
   }
   if (reply.is_ok() && reply->has_attach_reply()) {
     needs_cancellation_ = false;
     co_return std::move(*reply->mutable_attach_reply());
   }
-  if (needs_cancellation_ && request_.last_preemptible_attachment_id() != 0) {
+  if (needs_cancellation_ && environment_.get_time() < preemption_end_time_) {
     spdlog::warn("the preemption of volume {} has failed; waiting until a manager has cancelled it",
                  request_.volume_name());
-    needs_cancellation_ = !co_await deliver_cancellation(environment_, manager_, create_cancellation());
+    needs_cancellation_ =
+        !co_await deliver_cancellation(environment_, manager_, create_cancellation(), preemption_end_time_);
   }
   co_return reply.is_ok() ? Status(ErrorCode::kIoError, "the manager's reply has no attachment")
                           : reply.get_status();

@@ -5,8 +5,8 @@
 //   meanwhile. A leader executes a node's requests in order, and ignores those of older connections and
 //   terms, so the cancellation follows every copy of the request and precedes the node's next attach.
 // - A preemption cannot be undone, so it takes two requests. The first changes nothing, and learns the
-//   attachments to fence. The second names them. From then on the call fails only when a leader has answered
-//   the cancellation, even if that takes longer than the timeout.
+//   attachments to fence. The second names them, and expires on the leader's clock. If it is not answered,
+//   the call fails only when a leader has answered the cancellation, or long after that expiry.
 #pragma once
 
 #include "io/task_scope.h"
@@ -28,6 +28,7 @@ class AttachCall {
 
  private:
   Task<Result<pb::ControlMessage>> send_request(TimePoint deadline);
+  void confirm_preemption(const pb::AttachReply& reply);
   pb::ControlMessage create_cancellation();
 
   Environment& environment_;
@@ -37,6 +38,7 @@ class AttachCall {
   pb::AttachRequest request_;
   uint64_t first_transmission_count_ = manager_.get_transmission_count();
   bool needs_cancellation_ = false;
+  TimePoint preemption_end_time_ = TimePoint::min();  // Until then, a request may still start a fence.
 };
 
 }  // namespace twinblock

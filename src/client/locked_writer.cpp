@@ -19,6 +19,9 @@ constexpr Duration kMinimumBackoff = 50us;
 constexpr Duration kMaximumBackoff = 20ms;
 constexpr Duration kHolderQueryWindow = 500ms;  // Before the deadline.
 constexpr Duration kHolderQueryInterval = 200ms;
+// Unlocks have no deadline, so new attempts wait from this count on. Otherwise an outage would accumulate
+// them.
+constexpr size_t kMaxPendingUnlockCount = 256;
 
 }  // namespace
 
@@ -46,6 +49,7 @@ struct LockedWriter::LockedRead {
 };
 
 Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id) {
+  ++pending_unlock_count_;
   for (Status status = ErrorCode::kStaleEpoch; status.get_code() == ErrorCode::kStaleEpoch;) {
     const IoContext io(io_state_.requester, io_state_.clock, kNoDeadline);
     const EpochContext context(io, group_);
@@ -58,6 +62,7 @@ Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id) {
     }
     status = co_await fan_out;
   }
+  if (--pending_unlock_count_ < kMaxPendingUnlockCount) unlock_completions_.notify_all();
 }
 
 // Fails with kLockBusy if a try-lock failed.
@@ -150,6 +155,10 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
   for (Duration backoff{};;) {
     if (backoff > kMinimumBackoff)
       co_await sleep_for(environment, environment.get_random().add_jitter(backoff));
+    while (pending_unlock_count_ >= kMaxPendingUnlockCount) {
+      if (io.has_expired()) co_return group_.make_timeout_error("earlier block locks are not yet released");
+      co_await unlock_completions_.wait(io.get_deadline());
+    }
     if (!rollback_guard_.admits_io())
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     const EpochContext context(io, group_);

@@ -28,6 +28,8 @@ class LockedWriter {
   MirrorGroup& group_;
   RollbackGuard& rollback_guard_;
   uint64_t last_lock_id_ = 0;  // Consecutive, so that a replica can keep the released ids as intervals.
+  size_t pending_unlock_count_ = 0;
+  WaitQueue unlock_completions_{io_state_.clock.get_environment()};
   TimePoint contended_until_;  // Until then, locks are taken on the owner first.
 };
 

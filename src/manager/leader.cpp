@@ -204,7 +204,7 @@ class Leader final : public TermHandler {
       quorum_.handle_update_result(shard, message.target_update_result());
       groups_.handle_update_result(shard, message.target_update_result());
       volumes_.handle_update_result(shard, message.target_update_result());
-      attachments_.handle_update_result(message.target_update_result());
+      attachments_.handle_update_result(shard, message.target_update_result());
     }
   }
 

@@ -174,7 +174,9 @@ void Outbox::update_limit_shares(const Volume& volume) {
 
 // An idle attachment gets the share that it would have if all were active, to start with.
 void Outbox::send_limit_shares(const Volume& volume) {
-  const size_t active_count = std::ranges::count(volume.attachments, false, &Attachment::is_idle);
+  const size_t active_count = std::ranges::count_if(volume.attachments, [](const Attachment* attachment) {
+    return !attachment->is_idle && !attachment->is_abandoned;
+  });
   for (Attachment* attachment : volume.attachments) {
     Node* node = attachment->node;
     if (node == nullptr || node->protocol_version < kDeltaProtocolVersion) continue;
@@ -257,6 +259,7 @@ pb::ControlMessage& Outbox::add_update_to_batch(Shard& shard, pb::TargetUpdate& 
 }
 
 MessageBatch Outbox::take_batch() {
+  sent_batch_time_ = std::exchange(last_batch_time_, state_.get_time());
   std::erase_if(held_deletions_, [&](HeldDeletions& held) {
     const auto entry = state_.shards.find(held.shard_id);
     if (entry == state_.shards.end()) return true;

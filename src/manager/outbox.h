@@ -57,6 +57,8 @@ class Outbox {
   auto take_replies() { return std::exchange(batch_.replies, {}); }
   // Call after take_mutations(), which sets the revision that the batch carries.
   MessageBatch take_batch();
+  // Every update that was queued up to this time has been sent.
+  TimePoint get_sent_batch_time() const { return sent_batch_time_; }
 
  private:
   struct HeldDeletions {
@@ -78,6 +80,8 @@ class Outbox {
   TimePoint deferral_deadline_;
   std::set<VolumeId> volumes_with_changed_shares_;
   MessageBatch batch_;
+  TimePoint last_batch_time_;
+  TimePoint sent_batch_time_;
 };
 
 }  // namespace twinblock::manager

@@ -1,7 +1,11 @@
 # These need a running cluster, so tests/cluster/test_library.py runs them and ctest does not.
-add_executable(library_scenarios control_scenarios.cpp event_loop_scenarios.cpp library_scenarios.cpp
-               lifetime_scenarios.cpp)
-target_link_libraries(library_scenarios PRIVATE twinblock_shared GTest::gmock GTest::gtest_main PkgConfig::liburing)
+add_executable(library_scenarios control_scenarios.cpp event_loop_scenarios.cpp host_process_scenarios.cpp
+               library_scenarios.cpp lifetime_scenarios.cpp)
+target_link_libraries(library_scenarios PRIVATE twinblock_shared GTest::gmock GTest::gtest_main PkgConfig::liburing
+                      spdlog::spdlog)
+add_executable(plugin_host plugin_host.cpp)
+target_include_directories(plugin_host PRIVATE ${PROJECT_SOURCE_DIR}/include)
+add_dependencies(library_scenarios plugin_host)
 add_executable(library_benchmark library_benchmark.cpp)
 target_link_libraries(library_benchmark PRIVATE twinblock_shared fmt::fmt)
 

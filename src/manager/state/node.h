@@ -30,8 +30,10 @@ struct Attachment {
   TimePoint last_outage_time;
   TimePoint last_target_contact_time;
   TimePoint last_query_time;
-  uint32_t query_count = 0;        // Since its node became silent.
-  bool is_idle = false;            // See AttachmentActivity. False unless its node has said so.
+  std::optional<TimePoint> pending_query_time;  // Of the oldest query that a running shard has not answered.
+  TimePoint answered_query_time;
+  bool is_abandoned = false;  // No manager or target hears from its node, so it takes no share of the limits.
+  bool is_idle = false;       // See AttachmentActivity. False unless its node has said so.
   uint32_t limit_share_count = 0;  // The last that was queued for its node's session.
   // F7. The state version of the last change of its access, until its node confirms it. Otherwise 0.
   uint64_t unconfirmed_access_version = 0;

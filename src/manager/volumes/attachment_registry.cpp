@@ -24,7 +24,6 @@ constexpr Duration kConflictQueryInterval = 150ms;
 // For a node that asks again for a volume after its previous connection closed: its process has restarted.
 constexpr Duration kRestartSilenceLimit = 600ms;
 constexpr Duration kEvictionRequestLifetime = 1s;
-constexpr uint32_t kMinQueryCount = 3;
 // Fewer silent nodes than this say nothing about the manager.
 constexpr size_t kMinMassSilenceCount = 3;
 // Above the number of attachments that a volume can have.
@@ -34,6 +33,26 @@ bool has_overloaded_replica(const Group* group) {
   return std::ranges::any_of(group->assignments, [](const ReplicaAssignment& assignment) {
     return assignment.is_running() && assignment.drive->shard->heartbeat.is_overloaded();
   });
+}
+
+boost::container::flat_set<SessionId> list_running_shards(const Volume& volume) {
+  boost::container::flat_set<SessionId> ids;
+  for (const Group* group : volume.groups) {
+    for (const ReplicaAssignment& assignment : group->assignments) {
+      if (assignment.is_running()) ids.insert(assignment.drive->shard->id);
+    }
+  }
+  return ids;
+}
+
+// Restored metadata can lack the node's attachment, and even all volumes of the group.
+bool may_use_group(const Node& node, const Group& group) {
+  return group.volumes.empty() || std::ranges::any_of(group.volumes, [&](const auto& entry) {
+           const Volume& volume = *entry.second;
+           return is_node_allowed(volume, node) ||
+                  std::ranges::any_of(volume.attachments,
+                                      [&](const Attachment* held) { return is_owner(node, *held); });
+         });
 }
 
 TimePoint get_last_session_contact(const Attachment& attachment) {
@@ -54,6 +73,11 @@ void remember_former_node(pb::StoredVolume& volume, const std::string& node_name
 }
 
 }  // namespace
+
+bool is_node_allowed(const Volume& volume, const Node& node) {
+  const auto& allowed_nodes = volume.get_record().allowed_nodes();
+  return allowed_nodes.empty() || std::ranges::count(allowed_nodes, node.name) > 0;
+}
 
 bool is_former_node(const Volume& volume, const std::string& node_name) {
   return std::ranges::count(volume.stored->former_node_checksums(), compute_crc32c(to_bytes(node_name))) > 0;
@@ -97,7 +121,8 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
     // The metadata may be a backup. A node's claim proves nothing, so it only makes the group await its
     // replicas.
     Group* group = state_.find_group(entry.group_id());
-    if (group == nullptr || entry.epoch() <= group->get_active().epoch()) continue;
+    if (group == nullptr || entry.epoch() <= group->get_active().epoch() || !may_use_group(node, *group))
+      continue;
     group->is_epoch_disputed = true;
     group->disputed_epoch = std::max(group->disputed_epoch, entry.epoch());
     state_.wake_group(*group);
@@ -163,6 +188,8 @@ void AttachmentRegistry::unregister_node(Node& node, bool is_closed_by_peer) {
 void AttachmentRegistry::bind_attachment(Attachment& attachment, Node& node) {
   if (attachment.node != nullptr) attachment.node->attachments.erase(attachment.id);
   unbound_attachments_.erase(attachment.id);
+  unclaimed_attachments_.erase(attachment.id);
+  attachment.is_abandoned = false;
   attachment.node = &node;
   attachment.was_disconnected = false;
   node.attachments.insert(attachment.id);
@@ -173,6 +200,12 @@ void AttachmentRegistry::bind_attachment(Attachment& attachment, Node& node) {
 void AttachmentRegistry::unbind_attachment(Attachment& attachment) {
   if (Node* node = std::exchange(attachment.node, nullptr)) node->attachments.erase(attachment.id);
   if (attachment.mode != pb::ATTACHMENT_MODE_EXCLUSIVE) unbound_attachments_.insert(attachment.id);
+  unheard_attachments_.insert(attachment.id);
+}
+
+void AttachmentRegistry::mark_unclaimed(const Attachment& attachment) {
+  unbound_attachments_.insert(attachment.id);
+  unclaimed_attachments_.insert(attachment.id);
 }
 
 Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const pb::AttachRequest& request) {
@@ -223,6 +256,8 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment, FenceKind kin
   volume.attachments.erase(volume.attachments.begin() + index);
   unbind_attachment(attachment);
   unbound_attachments_.erase(id);
+  unclaimed_attachments_.erase(id);
+  unheard_attachments_.erase(id);
   state_.attachments.erase(id);
   reconciler_.start_fence(volume, is_reader ? FenceKind::kReader : kind);
   outbox_.notify_attachment_count(volume);
@@ -242,32 +277,41 @@ void AttachmentRegistry::handle_activity_report(Node& node, const pb::ActivityRe
   }
 }
 
-bool AttachmentRegistry::query_targets(Attachment& attachment) {
-  boost::container::flat_set<SessionId> queried_shards;
-  bool has_live_shard = false;
-  for (const Group* group : attachment.volume->groups) {
-    for (const ReplicaAssignment& assignment : group->assignments) {
-      if (!assignment.is_running() || !queried_shards.insert(assignment.drive->shard->id).second) continue;
-      Shard& shard = *assignment.drive->shard;
-      outbox_.get_update(shard).add_queried_attachment_ids(to_integer(attachment.id));
-      has_live_shard |= shard.last_contact_time > attachment.last_query_time;
-    }
-  }
+void AttachmentRegistry::query_targets(Attachment& attachment) {
   attachment.last_query_time = state_.get_time();
-  return has_live_shard;
+  if (!attachment.pending_query_time) attachment.pending_query_time = attachment.last_query_time;
+  for (const SessionId id : list_running_shards(*attachment.volume)) {
+    pb::TargetUpdate& update = outbox_.get_update(state_.shards.at(id));
+    update.add_queried_attachment_ids(to_integer(attachment.id));
+    update.set_query_time_ns(attachment.last_query_time.time_since_epoch() / 1ns);
+  }
 }
 
+bool AttachmentRegistry::have_targets_answered(const Volume& volume, TimePoint query_time) {
+  const auto shard_ids = list_running_shards(volume);
+  return !shard_ids.empty() && std::ranges::all_of(shard_ids, [&](SessionId id) {
+    return answered_query_times_[id] >= query_time;
+  });
+}
+
+// Silence is known only up to the last query that was answered. A slow commit delays queries for any time.
 bool AttachmentRegistry::poll_silence(Attachment& attachment, Duration limit, Duration query_interval) {
   const TimePoint now = state_.get_time();
-  const Duration silence =
-      now - std::max(attachment.last_target_contact_time, get_last_session_contact(attachment));
-  if (silence < limit - kQueryLeadTime) return false;
-  // With answers as old as `limit`, an attachment that is in use would seem silent.
-  if (now - attachment.last_query_time > std::min(kQueryLeadTime, limit * 2 / 3)) attachment.query_count = 0;
-  if (now - attachment.last_query_time >= query_interval) {
-    attachment.query_count = query_targets(attachment) ? attachment.query_count + 1 : 0;
+  const TimePoint contact_time =
+      std::max(attachment.last_target_contact_time, get_last_session_contact(attachment));
+  if (now - contact_time < limit - kQueryLeadTime) return false;
+  std::optional<TimePoint>& pending_time = attachment.pending_query_time;
+  // The node may have returned since answers of this age.
+  if (now - attachment.last_query_time > std::min(kQueryLeadTime, limit * 2 / 3)) {
+    pending_time.reset();
+    attachment.answered_query_time = {};
   }
-  return silence >= limit && attachment.query_count >= kMinQueryCount && !state_.is_suspicious();
+  if (pending_time && have_targets_answered(*attachment.volume, *pending_time)) {
+    attachment.answered_query_time = *pending_time;
+    pending_time.reset();
+  }
+  if (now - attachment.last_query_time >= query_interval) query_targets(attachment);
+  return attachment.answered_query_time - contact_time >= limit && !state_.is_suspicious();
 }
 
 // The holder's other volumes will probably be requested next, so their queries run at the same time.
@@ -289,7 +333,15 @@ void AttachmentRegistry::request_reader_eviction(const Volume& volume) {
   eviction_request_times_[volume.get_id()] = state_.get_time();
 }
 
-void AttachmentRegistry::handle_update_result(const pb::TargetUpdateResult& result) {
+void AttachmentRegistry::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
+  if (result.has_answered_query_time_ns()) {
+    // A result can be meant for an earlier leader, which had another clock.
+    answered_query_times_[shard.id] =
+        std::min(TimePoint(result.answered_query_time_ns() * 1ns), state_.get_time());
+  } else if (!result.attachment_silences().empty() || result.ByteSizeLong() == 0) {
+    // An earlier release does not identify the query that it answers.
+    answered_query_times_[shard.id] = outbox_.get_sent_batch_time();
+  }
   for (const pb::AttachmentAge& silence : result.attachment_silences()) {
     if (Attachment* attachment = state_.find_attachment(silence.attachment_id())) {
       attachment->last_target_contact_time =
@@ -341,6 +393,21 @@ void AttachmentRegistry::reject_unknown_attachments(Node& node) {
   });
 }
 
+// A node that only the targets hear from keeps using its share.
+void AttachmentRegistry::update_abandoned_attachments() {
+  std::erase_if(unheard_attachments_, [&](AttachmentId id) {
+    Attachment& attachment = state_.attachments.at(id);
+    const bool is_heard = attachment.node != nullptr && !attachment.node->is_silent;
+    const bool takes_share = attachment.volume->has_limits() && !attachment.is_idle;
+    const bool is_abandoned =
+        !is_heard && (attachment.is_abandoned ||
+                      (takes_share && poll_silence(attachment, kNodeSilenceThreshold, kQueryInterval)));
+    if (std::exchange(attachment.is_abandoned, is_abandoned) != is_abandoned)
+      outbox_.update_limit_shares(*attachment.volume);
+    return is_heard;
+  });
+}
+
 void AttachmentRegistry::fence_silent_attachments() {
   std::vector<AttachmentId> candidates(unbound_attachments_.begin(), unbound_attachments_.end());
   size_t silent_count = 0;
@@ -350,7 +417,9 @@ void AttachmentRegistry::fence_silent_attachments() {
     if (!node.is_silent) continue;
     ++silent_count;
     candidates.insert(candidates.end(), node.attachments.begin(), node.attachments.end());
+    unheard_attachments_.insert(node.attachments.begin(), node.attachments.end());
   }
+  update_abandoned_attachments();
   const bool are_most_silent = silent_count >= kMinMassSilenceCount && 2 * silent_count > state_.nodes.size();
   if (!std::exchange(are_most_nodes_silent_, are_most_silent) && are_most_silent) {
     detector_.suspect_self("most nodes are silent");
@@ -360,8 +429,9 @@ void AttachmentRegistry::fence_silent_attachments() {
   });
   for (const AttachmentId id : candidates) {
     Attachment& attachment = state_.attachments.at(id);
-    if (attachment.mode == pb::ATTACHMENT_MODE_EXCLUSIVE) continue;
-    const bool blocks_others = attachment.mode == pb::ATTACHMENT_MODE_SHARED ||
+    const bool is_unclaimed = unclaimed_attachments_.contains(id);
+    if (attachment.mode == pb::ATTACHMENT_MODE_EXCLUSIVE && !is_unclaimed) continue;
+    const bool blocks_others = is_unclaimed || attachment.mode == pb::ATTACHMENT_MODE_SHARED ||
                                eviction_request_times_.contains(attachment.volume->get_id());
     if (!poll_silence(attachment, blocks_others ? kAttachmentSilenceLimit : kReadOnlySilenceLimit,
                       kQueryInterval))

@@ -24,6 +24,8 @@ class AttachmentRegistry {
 
   Attachment& add_attachment(Volume& volume, Node& node, const pb::AttachRequest& request);
   void bind_attachment(Attachment& attachment, Node& node);
+  // For an unbound attachment whose node has not learned its id. Silence then fences it in any mode.
+  void mark_unclaimed(const Attachment& attachment);
   // Removes the attachment and starts its fence.
   void remove_attachment(Attachment& attachment, FenceKind kind = FenceKind::kDetach);
   // Removes it against the will of its node, and tells the node.
@@ -35,7 +37,7 @@ class AttachmentRegistry {
   // For the next second, the volume's readers are fenced after kAttachmentSilenceLimit.
   void request_reader_eviction(const Volume& volume);
   void handle_activity_report(Node& node, const pb::ActivityReport& report);
-  void handle_update_result(const pb::TargetUpdateResult& result);
+  void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
   void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
   // Call about twice a second.
   void fence_silent_attachments();
@@ -52,14 +54,19 @@ class AttachmentRegistry {
   bool confirm_access(Attachment& attachment, const pb::HeldAttachment& held);
   void reject_unknown_attachments(Node& node);
   void unbind_attachment(Attachment& attachment);
-  // Returns whether any of the queried shards has been heard from since the previous query.
-  bool query_targets(Attachment& attachment);
+  void query_targets(Attachment& attachment);
+  bool have_targets_answered(const Volume& volume, TimePoint query_time);
+  void update_abandoned_attachments();
 
   ClusterState& state_;
   FailureDetector& detector_;
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
   std::set<AttachmentId> unbound_attachments_;  // Those that silence can fence.
+  std::set<AttachmentId> unclaimed_attachments_;
+  // Unbound or silent since update_abandoned_attachments() last found their nodes alive.
+  std::set<AttachmentId> unheard_attachments_;
+  std::map<SessionId, TimePoint> answered_query_times_;  // By shard.
   std::map<std::string, NodeAttachments> attachments_by_node_name_;
   std::map<VolumeId, TimePoint> eviction_request_times_;
   // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas
@@ -71,6 +78,7 @@ class AttachmentRegistry {
 
 // Whether the node has the name and the credential under which the attachment was made.
 bool is_owner(const Node& node, const Attachment& attachment);
+bool is_node_allowed(const Volume& volume, const Node& node);
 // Whether the node is among the last to have lost an attachment of the volume.
 bool is_former_node(const Volume& volume, const std::string& node_name);
 

@@ -20,8 +20,7 @@ bool are_in_conflict(pb::AttachmentMode first, pb::AttachmentMode second) {
 }
 
 Status check_node_allowed(const Volume& volume, const Node& node) {
-  const auto& allowed_nodes = volume.get_record().allowed_nodes();
-  if (allowed_nodes.empty() || std::ranges::count(allowed_nodes, node.name) > 0) return {};
+  if (is_node_allowed(volume, node)) return {};
   return make_error(ErrorCode::kPermissionDenied, "node {} is not allowed to attach volume {}", node.name,
                     volume.get_name());
 }
@@ -104,6 +103,21 @@ Result<Attachment*> NodeService::find_own_attachment(SessionId session_id, uint6
                     (*node)->name, (*node)->principal);
 }
 
+pb::LeaderTime NodeService::get_leader_time() {
+  if (clock_id_ == 0) clock_id_ = state_.environment.get_random()();
+  pb::LeaderTime time;
+  time.set_term_id(clock_id_);
+  time.set_time_ns(state_.environment.get_time().time_since_epoch() / 1ns);
+  return time;
+}
+
+bool NodeService::has_preemption_expired(const pb::AttachRequest& request) {
+  if (!request.has_preemption_deadline()) return false;
+  const pb::LeaderTime now = get_leader_time();
+  return request.preemption_deadline().term_id() != now.term_id() ||
+         request.preemption_deadline().time_ns() <= now.time_ns();
+}
+
 Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
                                                            const pb::AttachRequest& request,
                                                            bool is_last_attempt) {
@@ -126,7 +140,8 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
   TWINBLOCK_RETURN_IF_ERROR(check_expected_attachment(volume, request));
   const AttachmentId preempted_id = find_last_preempted_id(volume, request);
   if (request.has_last_preemptible_attachment_id() &&
-      preempted_id > AttachmentId{request.last_preemptible_attachment_id()})
+      preempted_id >
+          AttachmentId{has_preemption_expired(request) ? 0 : request.last_preemptible_attachment_id()})
     return AttachAttempt{.unconfirmed_id = preempted_id};
 
   std::vector<std::pair<Attachment*, std::string_view>> revocations;
@@ -183,7 +198,7 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
   volume_state.mutable_attachments()->rbegin()->MergeFrom(resumed_fields);
   if (request.resume_kind() == pb::RESUME_KIND_NONE)
     volume_state.set_attach_count(volume_state.attach_count() + 1);
-  return AttachAttempt{&attachment};
+  return AttachAttempt{.attachment = &attachment, .has_preempted = preempted_id != AttachmentId{}};
 }
 
 Task<Result<NodeService::AttachAttempt>> NodeService::decide_attach(SessionId session_id,
@@ -237,6 +252,12 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
   if (result->attachment == nullptr) {
     pb::ControlMessage reply;
     reply.mutable_attach_reply()->set_last_preemptible_attachment_id(to_integer(result->unconfirmed_id));
+    *reply.mutable_attach_reply()->mutable_leader_time() = get_leader_time();
+    co_return reply;
+  }
+  if (result->has_preempted && request.has_preemption_deadline()) {
+    pb::ControlMessage reply;
+    reply.mutable_attach_reply()->set_has_preempted(true);
     co_return reply;
   }
   const uint64_t attachment_id = to_integer(result->attachment->id);
@@ -256,6 +277,9 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
     }
     co_return status;
   }
+  // The reply is lost. A node that still runs repeats or cancels the request.
+  if (attachment->node == nullptr && request.resume_kind() == pb::RESUME_KIND_NONE)
+    registry_.mark_unclaimed(*attachment);
   attachment->unconfirmed_access_version = 0;
   co_return make_attach_reply(*attachment);
 }

@@ -29,10 +29,11 @@ class NodeService {
     uint64_t idempotency_key;
     bool is_cancelled = false;
   };
-  // At most one is set.
+  // At most one of the first two is set.
   struct AttachAttempt {
     Attachment* attachment = nullptr;
     AttachmentId unconfirmed_id{};  // The highest that the request would preempt without having named it.
+    bool has_preempted = false;
 
     bool is_decided() const { return attachment != nullptr || unconfirmed_id != AttachmentId{}; }
   };
@@ -41,6 +42,8 @@ class NodeService {
   Result<Node*> find_node(SessionId session_id);
   // Yields null if the attachment has been fenced.
   Result<Attachment*> find_own_attachment(SessionId session_id, uint64_t attachment_id);
+  pb::LeaderTime get_leader_time();
+  bool has_preemption_expired(const pb::AttachRequest& request);
   // Undecided while a conflicting attachment may be silent, unless `is_last_attempt`.
   Result<AttachAttempt> try_attach(SessionId session_id, const pb::AttachRequest& request,
                                    bool is_last_attempt);
@@ -55,6 +58,7 @@ class NodeService {
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
   IntrusiveList<PendingAttach> pending_attaches_;
+  uint64_t clock_id_ = 0;  // ClusterState::term_id is 0 at feature level 1.
 };
 
 }  // namespace twinblock::manager

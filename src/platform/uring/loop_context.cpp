@@ -1,5 +1,6 @@
 #include "platform/uring/loop_context.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <thread>
@@ -7,6 +8,20 @@
 #include "io/synchronization.h"
 
 namespace twinblock {
+namespace {
+
+constexpr Duration kThreadRetryDelay = 100ms;
+
+bool try_start_thread(std::jthread& thread, const std::function<void()>& function) {
+  try {
+    thread = std::jthread(function);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot create a thread: {}", error.what());
+  }
+  return thread.joinable();
+}
+
+}  // namespace
 
 void PostQueue::post(std::function<void()> function) {
   const std::lock_guard lock(mutex_);
@@ -38,13 +53,19 @@ Task<bool> wait_for_events(LoopContext& context, int file_descriptor, unsigned e
 Task<bool> run_on_thread(LoopContext& context, std::function<void()> function, OnCancel on_cancel,
                          TimePoint deadline) {
   const auto waiters = std::make_shared<WaitQueue>(context.environment);
-  std::jthread thread([function = std::move(function), post_queue = context.post_queue,
-                       weak_waiters = std::weak_ptr(waiters)] {
+  const auto run_function = [function = std::move(function), post_queue = context.post_queue,
+                             weak_waiters = std::weak_ptr(waiters)] {
     function();
     post_queue->post([weak_waiters] {
       if (const auto live_waiters = weak_waiters.lock()) live_waiters->notify_all();
     });
-  });
+  };
+  std::jthread thread;
+  while (!try_start_thread(thread, run_function)) {
+    const TimePoint now = context.environment.get_time();
+    if (now >= deadline) co_return false;
+    co_await sleep_until(context.environment, std::min(deadline, now + kThreadRetryDelay));
+  }
   if (on_cancel == OnCancel::kDetach) thread.detach();
   co_return co_await waiters->wait(deadline);
 }

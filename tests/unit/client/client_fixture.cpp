@@ -154,6 +154,12 @@ const ClientTest::PendingStatus& ClientTest::start_io(Task<Status> operation) {
   return statuses_.back();
 }
 
+const ClientTest::PendingStatus& ClientTest::start_attach(Client& client, AttachOptions options) {
+  return start_io([](ClientNode& node, AttachOptions request) -> Task<Status> {
+    co_return (co_await node.attach(request)).get_status();
+  }(*client.node, std::move(options)));
+}
+
 ErrorCode ClientTest::wait_for(const PendingStatus& status) {
   TWINBLOCK_CHECK(simulation_.run_until([&status] { return status.has_value(); }));
   return status->get_code();

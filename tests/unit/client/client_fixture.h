@@ -57,6 +57,8 @@ class ClientTest : public testing::Test {
   Client& attach(pb::AttachmentMode mode, Duration io_timeout = 10s, const std::string& volume_name = "data");
   // Runs `operation` in the background.
   const PendingStatus& start_io(Task<Status> operation);
+  // Discards the attachment without detaching it.
+  const PendingStatus& start_attach(Client& client, AttachOptions options);
   ErrorCode wait_for(const PendingStatus& status);
   ErrorCode write_bytes(Client& client, uint64_t offset_bytes, const Bytes& data);
   // Returns no bytes if the read fails.

@@ -29,11 +29,6 @@ TEST_F(ClientTest, ReservationCommandsAndDetachUseTheAttachTimeout) {
 
 class UnverifiedLeaderTest : public ClientTest {
  protected:
-  const PendingStatus& start_attach(Client& client, AttachOptions options) {
-    return start_io([](ClientNode& node, AttachOptions request) -> Task<Status> {
-      co_return (co_await node.attach(request)).get_status();
-    }(*client.node, std::move(options)));
-  }
   void stop_targets() {
     for (Target& target : targets_) target.shard.reset();
   }

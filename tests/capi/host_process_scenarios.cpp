@@ -1,0 +1,65 @@
+// The library in a program that shares threads, locks and spdlog with it. The setup is that of
+// library_scenarios.cpp.
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "scenario_support.h"
+
+namespace twinblock {
+namespace {
+
+// The parent's event loop is in its first handshake during these forks.
+[[noreturn]] void fork_workers_after_opening_a_node() {
+  const Node node({.node_name = "parent"});
+  for (int count = 0; count < 6; ++count) {
+    if (fork() != 0) continue;
+    alarm(30);
+    Node worker({.node_name = "worker", .threading = TWINBLOCK_THREADING_CALLER});
+    _exit(Volume(worker, "data", kShared).flush());
+  }
+  int failure_count = 0;
+  for (int wait_status = 0; wait(&wait_status) > 0;) failure_count += wait_status != 0 ? 1 : 0;
+  _exit(failure_count);
+}
+
+TEST(Library, ChildrenForkedDuringAHandshakeOpenNodes) {
+  for (int count = 0; count < 15; ++count)
+    ASSERT_EXIT(fork_workers_after_opening_a_node(), testing::ExitedWithCode(0), "");
+}
+
+void cause_log_message(Node& node) {
+  Volume fenced(node, "data");
+  const Volume successor(node, "data", {.preempt = true});
+  EXPECT_EQ(fenced.flush(), TWINBLOCK_FENCED);
+}
+
+TEST(Library, LogsAfterTheProgramDropsItsLogger) {
+  Node node({.node_name = "node-1"});
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("program", sink));
+  cause_log_message(node);
+  EXPECT_THAT(sink->last_formatted(), testing::Contains(testing::HasSubstr("was fenced")));
+  spdlog::shutdown();
+  cause_log_message(node);
+}
+
+[[noreturn]] void close_node_of_ended_thread() {
+  twinblock_node* node = nullptr;
+  const twinblock_node_options options{.threading = TWINBLOCK_THREADING_CALLER};
+  std::thread([&] { throw_if_error(twinblock_open_node(&options, &node)); }).join();
+  twinblock_status status = TWINBLOCK_OK;
+  std::thread([&] { status = twinblock_close_node(node); }).join();
+  _exit(status);
+}
+
+TEST(Library, RefusesAThreadWithAReusedId) {
+  EXPECT_EXIT(close_node_of_ended_thread(), testing::ExitedWithCode(TWINBLOCK_INVALID_ARGUMENT), "");
+}
+
+}  // namespace
+}  // namespace twinblock
