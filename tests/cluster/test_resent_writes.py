@@ -141,8 +141,7 @@ def test_resend_is_recognized_after_a_detach_and_an_attach(cluster, daemon):
     del handle
     daemon.run("detach", "volume")
     overwrite_from_other_node(cluster)
-    daemon.attach("volume")
-    handle = connect_nbd(daemon.get_uri("volume"))
+    handle = connect_nbd(daemon.get_uri(daemon.attach("volume")["nbd_export"]))
     with pytest.raises(nbd.Error, match="EIO"):
         handle.pwrite(OLD_BLOCK, 0)
     assert handle.pread(4096, 0) == NEW_BLOCK
@@ -160,8 +159,7 @@ def test_reader_beside_an_exclusive_export_is_no_writer_for_the_next_export(clus
     cluster.resume(*target_ids)
     assert read_from_other_node(cluster) == bytes(4096)
     daemon.run("detach", "volume")
-    daemon.attach("volume")
-    handle = connect_nbd(daemon.get_uri("volume"))
+    handle = connect_nbd(daemon.get_uri(daemon.attach("volume")["nbd_export"]))
     handle.pwrite(OLD_BLOCK[:512], 0)
     assert handle.pread(512, 0) == OLD_BLOCK[:512]
 

@@ -42,6 +42,10 @@ def test_exclusive_volume_resumes_after_a_crash(cluster, socket_path):
     assert handle.pread(len(BLOCK), 0) == BLOCK
     handle.shutdown()
     assert server.terminate() == 0
+    socket_path.unlink()  # It remained because of the crash.
+    server, (uri,) = start_server(cluster, socket_path)
+    connect_nbd(uri).shutdown()
+    assert server.terminate() == 0
     assert list(socket_path.parent.iterdir()) == []
 
 
@@ -58,8 +62,8 @@ def test_empty_name_selects_no_other_volume_after_a_crash_and_a_stop(cluster, so
     with pytest.raises(nbd.Error):
         connect_nbd(default_uri)
     assert server.terminate() == 0
-    start_server(cluster, socket_path)
-    connect_nbd(default_uri).pwrite(BLOCK, 0)
+    start_server(cluster, socket_path, "--mode", "read-only")
+    connect_nbd(default_uri).pread(len(BLOCK), 0)
 
 
 @pytest.mark.parametrize("sends_disconnect", [False, True])
@@ -100,7 +104,7 @@ def test_empty_name_is_refused_until_its_selection_is_saved(cluster, socket_path
 def test_client_that_outlives_a_stop_does_not_reach_a_new_volume_of_the_same_name(cluster, socket_path):
     cluster.create_volume("volume")
     for _ in range(2):
-        server, (uri,) = start_server(cluster, socket_path)
+        server, (uri,) = start_server(cluster, socket_path, "--mode", "read-only")
         assert uri.startswith("nbd+unix:///volume?")
         handle = connect_nbd(uri)
         assert server.terminate() == 0 and not socket_path.exists()

@@ -79,13 +79,16 @@ class ResendScenario(RecordedCluster):
             self.client_names[volume_name].append(node_name)
         self.wait_for_progress()
 
-    def replace_export(self, volume_name):
-        """The clients of the fenced export keep reconnecting, and none of their writes may take effect."""
-        start = time.time()
-        self.fence_node(volume_name, "daemon")
+    def record_export_end(self, volume_name, start):
+        """The clients of the export keep reconnecting, and none of their writes may take effect."""
         for node_name in self.client_names.pop(volume_name):
             self.record.append_event("fence", start, volume=volume_name, node=node_name)
             self.failed_export_recorders[node_name] = self.recorders.pop(node_name)
+
+    def replace_export(self, volume_name):
+        start = time.time()
+        self.fence_node(volume_name, "daemon")
+        self.record_export_end(volume_name, start)
 
         def has_export_failed():
             exports = json.loads(self.run_daemon_command("daemon", "status").stdout)["exports"]
@@ -161,13 +164,13 @@ class ResendScenario(RecordedCluster):
             self.run_daemon_command("daemon", "restart")
         for index in range(3):
             with self.record_fault("detach, write from another node, and attach again"):
-                clients = {name: self.recorders.pop(name) for name in self.client_names["detached"]}
+                start = time.time()
                 self.run_daemon_command("detach", "detached")
+                self.record_export_end("detached", start)
                 self.start_recorder("detached", f"interim-{index}", "library", "shared")
                 self.wait_for_progress()
                 self.stop_recorders([f"interim-{index}"])
-                self.run_daemon_command("attach", "detached")
-                self.recorders.update(clients)
+                self.start_clients("detached")
         with self.record_fault("fence an export and replace it"):
             self.replace_export("exclusive")
         with self.record_fault("kill the daemon, and replace its shared export"):

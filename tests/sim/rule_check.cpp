@@ -104,6 +104,7 @@ std::vector<Rule> list_rules() {
       {ProtocolRule::kF1Repair, "F1: repair before the report"},
       {ProtocolRule::kF1WaitBeforeAttach, "F1: fence before a conflicting attach", {"minority"}},
       {ProtocolRule::kF3ExportName, "F3: a failed export keeps its NBD name", {"export_fence"}},
+      {ProtocolRule::kF3InterruptedClient, "F3: a detach ends a client's writes", {"export_detach"}},
       {ProtocolRule::kF3SavedMode, "F3: saved state widens no mode", {"socket_reuse"}},
       {ProtocolRule::kF3SocketOwner, "F3: a socket keeps its daemon", {"socket_reuse"}},
       {ProtocolRule::kF4AbortOnFailure, "F4: an ended export stops its IO", {"export_detach"}},

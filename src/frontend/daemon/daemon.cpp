@@ -76,7 +76,13 @@ Task<Status> Daemon::start(pb::DaemonState previous_state) {
   }
   co_await attachments.wait_for_all();
   TWINBLOCK_CO_RETURN_IF_ERROR(first_error);
+  const Status status = co_await open_initial_listeners();
+  // The listener's destructor would remove the socket file.
+  if (!status.is_ok() && !previous_state.exports().empty()) close_nbd_listener(true);
+  co_return status;
+}
 
+Task<Status> Daemon::open_initial_listeners() {
   std::vector<int> frontends;
   if (!options_.nbd_socket_path.empty()) frontends.push_back(pb::FRONTEND_NBD);
   if (!options_.nvme_address.empty()) frontends.push_back(pb::FRONTEND_NVME_TCP);
@@ -96,13 +102,16 @@ Task<Status> Daemon::start(pb::DaemonState previous_state) {
 // F3: saved state never gives more than the command line asks for. Returns the volumes to attach anew.
 std::set<std::string> Daemon::limit_to_options(pb::DaemonState& state) const {
   std::set<std::string> replaced_names;
-  if (state.is_drained() || !is_rule_enabled(ProtocolRule::kF3SavedMode)) return replaced_names;
+  if (!is_rule_enabled(ProtocolRule::kF3SavedMode)) return replaced_names;
   for (pb::ExportRecord& record : *state.mutable_exports()) {
-    if (is_no_longer_requested(options_, record))
+    if (!state.is_drained() && is_no_longer_requested(options_, record))
       record.set_failure("the command line no longer names the volume");
     const auto found = std::ranges::find(options_.initial_exports, record.volume_name(),
                                          &pb::DaemonAttachRequest::volume_name);
     if (found == options_.initial_exports.end()) continue;
+    if (!state.tracks_lost_clients())
+      record.set_is_from_command_line(true);  // Unknown if from release 1.0.0.
+    if (state.is_drained()) continue;
     pb::DaemonAttachRequest request = *found;
     apply_default_frontends(request);
     if (request.mode() == record.mode() && has_same_device(request.frontends(), record.frontends())) {
@@ -165,6 +174,7 @@ Task<pb::DaemonState> Daemon::suspend() {
 pb::DaemonState Daemon::get_state() const {
   pb::DaemonState state;
   state.set_format_version(kDaemonStateVersion);
+  state.set_tracks_lost_clients(true);
   state.set_node_name(options_.node_name);
   state.set_nbd_socket_path(owned_socket_path_);
   state.set_nbd_socket_id(owned_socket_id_);
@@ -240,19 +250,23 @@ Task<> Daemon::close_listeners() {
 
 // A missing socket file is the operator's statement that its clients have stopped, so the daemon leaves the
 // file for as long as that matters.
-void Daemon::close_nbd_listener(bool is_planned_restart) {
-  const std::string path = get_nbd_socket_path(options_);
-  if (!owned_socket_path_.empty() && !platform_.has_socket_file(path))
+void Daemon::close_nbd_listener(bool keeps_exports) {
+  if (owned_socket_path_.empty()) return;
+  if (owned_socket_id_ != 0 && !platform_.has_socket_file(owned_socket_path_))
     registry_.get_nbd_names().clear_restrictions();
   if (nbd_listener_ != nullptr) {
+    owned_socket_id_ = 0;
+    std::ignore = save_state();  // A crash while the file is absent must not count as its removal.
     nbd_listener_.reset();
-    if (is_planned_restart || registry_.get_nbd_names().requires_socket_file()) {
-      platform_.create_socket_file(path);
-      owned_socket_id_ = platform_.get_socket_file_id(path);
-      std::ignore = save_state();  // Without it, a start after a crash refuses the socket.
+    if (keeps_exports || registry_.get_nbd_names().requires_socket_file()) {
+      platform_.create_socket_file(owned_socket_path_);
+      owned_socket_id_ = platform_.get_socket_file_id(owned_socket_path_);
+      std::ignore = save_state();
     }
   }
-  if (!platform_.has_socket_file(path)) owned_socket_path_.clear();
+  if (platform_.has_socket_file(owned_socket_path_)) return;
+  owned_socket_path_.clear();
+  owned_socket_id_ = 0;
 }
 
 Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply) {

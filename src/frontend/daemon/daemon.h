@@ -53,11 +53,12 @@ class Daemon {
   Status check_resumed_exports(const std::set<std::string>& replaced_names) const;
   Task<> attach_initial_export(pb::DaemonAttachRequest request, Status& first_error);
   void apply_default_frontends(pb::DaemonAttachRequest& request) const;
+  Task<Status> open_initial_listeners();
   Task<Status> open_listeners(std::vector<int> frontends);
   Task<Status> open_listener(std::unique_ptr<Listener>& listener, std::string address,
                              Network::AcceptCallback callback);
   Task<> close_listeners();
-  void close_nbd_listener(bool is_planned_restart);
+  void close_nbd_listener(bool keeps_exports);
 
   Task<Status> handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply);
   Task<Status> handle_attach(pb::DaemonAttachRequest request);

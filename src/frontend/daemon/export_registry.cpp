@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/simulation_hooks.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/nvme_tcp/identify.h"
 
@@ -42,7 +43,18 @@ ExportRegistry::ExportRegistry(Environment& environment, DaemonPlatform& platfor
       save_state_(std::move(save_state)),
       nbd_connections_(environment),
       nvme_server_(environment, nvme_exports_, std::move(allowed_host_nqn)),
-      resizes_(environment) {}
+      resizes_(environment) {
+  nbd_connections_.set_loss_callback([this](const Export& exported, bool was_closed_while_idle) {
+    record_nbd_client_loss(exported.get_name(), was_closed_while_idle ? pb::NBD_CLIENT_LOSS_CLOSED_WHILE_IDLE
+                                                                      : pb::NBD_CLIENT_LOSS_INTERRUPTED);
+  });
+}
+
+// It needs no save, because a crash counts as an interruption of every export's clients.
+void ExportRegistry::record_nbd_client_loss(const std::string& volume_name, pb::NbdClientLoss loss) {
+  pb::ExportRecord& record = entries_.at(volume_name).record;
+  record.set_nbd_client_loss(std::max(record.nbd_client_loss(), loss));
+}
 
 std::vector<pb::ExportRecord> ExportRegistry::get_records() const {
   std::vector<pb::ExportRecord> records;
@@ -127,11 +139,7 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
   entry.exported = std::make_shared<Export>(environment_, std::move(*attachment), entry.record.instance_id(),
                                             std::move(*storage));
   if (entry.record.was_selected_as_default()) std::ignore = entry.exported->mark_selected_as_default();
-  // The restriction needs no save: after a crash, resume_export() derives it from the saved selection.
-  const auto restrict_name = [this, record = entry.record] {
-    nbd_names_.restrict_name(NbdNames::kDefaultName, record, NbdNames::Successor::kSameVolume);
-  };
-  entry.exported->set_default_name_callbacks({save_state_, restrict_name});
+  entry.exported->set_default_name_callbacks({save_state_});
   if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
       contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {
     entry.record.set_nbd_export_name(nbd_names_.select_name(entry.record));
@@ -177,16 +185,19 @@ void ExportRegistry::publish_export(Entry& entry) {
   entry.exported->set_resize_callback([this, &entry] { handle_resize(entry); });
 }
 
+// Exports that are being closed count too, because their restrictions are not yet known.
+bool ExportRegistry::may_have_default_name(const pb::ExportRecord& record) const {
+  const auto has_name = [](const auto& entry) { return !entry.second.record.nbd_export_name().empty(); };
+  return std::ranges::count_if(entries_, has_name) == 1 &&
+         nbd_names_.is_allowed(NbdNames::kDefaultName, record);
+}
+
 void ExportRegistry::update_default_export() {
   nbd_exports_.erase(NbdNames::kDefaultName);
-  std::vector<const pb::ExportRecord*> records;  // Also of exports that are being closed.
-  for (const auto& [name, entry] : entries_) {
-    if (!entry.record.nbd_export_name().empty()) records.push_back(&entry.record);
-  }
-  if (records.size() == 1 && nbd_exports_.size() == 1 &&
-      nbd_names_.is_allowed(NbdNames::kDefaultName, *records[0])) {
-    nbd_exports_.emplace(NbdNames::kDefaultName, nbd_exports_.begin()->second);
-  }
+  if (nbd_exports_.size() != 1) return;
+  const std::shared_ptr<Export>& exported = nbd_exports_.begin()->second;
+  if (may_have_default_name(entries_.at(exported->get_name()).record))
+    nbd_exports_.emplace(NbdNames::kDefaultName, exported);
 }
 
 void ExportRegistry::handle_resize(Entry& entry) {
@@ -232,10 +243,7 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   const pb::ExportRecord& record = entry.record;
   if (record.nbd_export_name().empty()) co_return;
   Export* exported = entry.exported.get();  // Null if this process never resumed it.
-  bool has_clients = exported != nullptr && nbd_connections_.has_open_connection(*exported);
   if (exported == nullptr || !co_await nbd_connections_.answer_last_requests(*exported)) has_failed = true;
-  const bool has_abandoned_writes = !has_failed && exported->get_write_table().has_abandoned_entries();
-  has_clients |= has_abandoned_writes;
   if (!has_failed) {
     // Asked last, so that it covers every fence of the time in which a client was connected.
     nbd_connections_.close_connections(*exported);
@@ -243,19 +251,18 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
     if (!has_failed) exported->record_other_attachments();
   }
 
-  const bool has_volume_name = record.nbd_export_name() == record.volume_name();
-  if (has_failed) {
-    constexpr auto kSuccessor = NbdNames::Successor::kSameVolumeReadOnly;
-    if (has_volume_name) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
-    nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
-  } else if (has_clients) {
-    constexpr auto kSuccessor = NbdNames::Successor::kSameVolume;
-    if (has_volume_name) nbd_names_.restrict_name(record.volume_name(), record, kSuccessor);
-    // Release 1.0.0 did not save the first of these facts. This restriction makes a stopping daemon leave its
-    // socket file.
-    if (exported->was_selected_as_default() || (has_abandoned_writes && !is_stopping_)) {
-      nbd_names_.restrict_name(NbdNames::kDefaultName, record, kSuccessor);
-    }
+  if (exported != nullptr) entry.record.set_was_selected_as_default(exported->was_selected_as_default());
+  using Successor = NbdNames::Successor;
+  // F5 cannot recognize the writes that an interrupted client holds, because they may never have arrived.
+  const bool may_hold_writes = record.nbd_client_loss() == pb::NBD_CLIENT_LOSS_INTERRUPTED &&
+                               record.mode() != pb::ATTACHMENT_MODE_READ_ONLY &&
+                               is_rule_enabled(ProtocolRule::kF3InterruptedClient);
+  if (has_failed && may_have_default_name(record))
+    nbd_names_.restrict_name(NbdNames::kDefaultName, record, Successor::kSameVolumeReadOnly);
+  if (has_failed || may_hold_writes) {
+    nbd_names_.restrict_selected_names(record, Successor::kSameVolumeReadOnly);
+  } else if (record.nbd_client_loss() != pb::NBD_CLIENT_LOSS_NONE) {
+    nbd_names_.restrict_selected_names(record, Successor::kSameVolume);
   }
 }
 
@@ -359,7 +366,13 @@ void ExportRegistry::hold_connections(const pb::DaemonState& state) {
 }
 
 void ExportRegistry::resume_connections(const std::string& volume_name) {
-  for (const pb::ConnectionState& connection : held_connections_[volume_name]) resume_connection(connection);
+  const auto found = entries_.find(volume_name);
+  const bool is_shared = found != entries_.end() && found->second.record.mode() == pb::ATTACHMENT_MODE_SHARED;
+  for (pb::ConnectionState& connection : held_connections_[volume_name]) {
+    // F4: release 1.0.0 saved no session, so any abort by another node may be newer than the unread input.
+    if (is_shared && !connection.has_session()) connection.mutable_session()->set_access_generation(0);
+    resume_connection(connection);
+  }
   held_connections_.erase(volume_name);
 }
 
@@ -368,10 +381,6 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
       entry.record.failure().empty()) {
     entry.record.set_failure("the daemon crashed, and a shared volume does not resume");
   }
-  // A client of the crashed process may reconnect only after this export has ended.
-  if (!is_planned_restart && entry.record.was_selected_as_default() &&
-      !entry.record.nbd_export_name().empty())
-    nbd_names_.restrict_name(NbdNames::kDefaultName, entry.record, NbdNames::Successor::kSameVolume);
   // The attachment of a failed export is resumed too, because only its holder can detach it.
   const Status status = co_await recover_export(entry, is_planned_restart);
   if (status.is_ok()) {
@@ -443,7 +452,11 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
     for (SuspendedConnection& connection : connections->suspend_connections()) {
       const Status status =
           co_await platform_.release_socket(std::move(connection.stream), deadline, connection.state);
-      if (status.is_ok()) *state.add_connections() = std::move(connection.state);
+      if (status.is_ok()) {
+        *state.add_connections() = std::move(connection.state);
+      } else if (connection.state.has_nbd()) {
+        record_nbd_client_loss(connection.state.nbd().volume_name(), pb::NBD_CLIENT_LOSS_INTERRUPTED);
+      }
     }
   }
   for (auto& [name, entry] : entries_) {

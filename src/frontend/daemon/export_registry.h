@@ -67,6 +67,8 @@ class ExportRegistry {
   Task<Status> close_export(Entry& entry);
   Task<> detach_and_record_error(std::string volume_name, Status& first_error);
   Task<> release_nbd_name(Entry& entry, bool has_failed);
+  void record_nbd_client_loss(const std::string& volume_name, pb::NbdClientLoss loss);
+  bool may_have_default_name(const pb::ExportRecord& record) const;
   void remove_unreachable_writes(const pb::ExportRecord& record, Export& exported) const;
   void update_default_export();
   void publish_export(Entry& entry);

@@ -29,12 +29,22 @@ std::string NbdNames::select_name(const pb::ExportRecord& record) {
 }
 
 void NbdNames::restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor) {
-  if (!is_allowed(name, record) || !is_rule_enabled(ProtocolRule::kF3ExportName)) return;
-  pb::NbdNameRestriction& restriction = restrictions_[name];
+  if (!is_rule_enabled(ProtocolRule::kF3ExportName)) return;
+  if (restrictions_.size() >= kMaxRestrictionCount && !restrictions_.contains(name)) return;
+  const auto [position, is_new] = restrictions_.try_emplace(name);
+  pb::NbdNameRestriction& restriction = position->second;
   // The mode of `record` is irrelevant: a client of an earlier export may have reconnected with its writes.
-  const bool allowed_writes = restriction.volume_uuid().empty() || restriction.allows_writes();
-  restriction.set_allows_writes(allowed_writes && successor == Successor::kSameVolume);
-  restriction.set_volume_uuid(record.volume_uuid());
+  restriction.set_allows_writes((is_new || restriction.allows_writes()) &&
+                                successor == Successor::kSameVolume);
+  const bool is_only_volume = is_new || restriction.volume_uuid() == record.volume_uuid();
+  restriction.set_volume_uuid(is_only_volume ? record.volume_uuid() : "");
+}
+
+void NbdNames::restrict_selected_names(const pb::ExportRecord& record, Successor successor) {
+  if (record.nbd_export_name().empty()) return;
+  if (record.nbd_export_name() == record.volume_name())
+    restrict_name(record.volume_name(), record, successor);
+  if (record.was_selected_as_default()) restrict_name(kDefaultName, record, successor);
 }
 
 void NbdNames::save_state(pb::DaemonState& state) const {

@@ -24,8 +24,11 @@ class NbdNames {
   bool is_allowed(const std::string& name, const pb::ExportRecord& record) const;
   // Returns the volume's name if it is allowed, else one with the instance id.
   std::string select_name(const pb::ExportRecord& record);
-  // Limits who gets `name` after the export of `record`. Does nothing if that export could not have it.
+  // Limits who gets `name` after the export of `record`. A name that two volumes have claimed selects
+  // neither.
   void restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor);
+  // The same for each name by which a client may have selected that export, and could select a later one.
+  void restrict_selected_names(const pb::ExportRecord& record, Successor successor);
   void clear_restrictions() { restrictions_.clear(); }
 
   void save_state(pb::DaemonState& state) const;

@@ -30,6 +30,71 @@ std::optional<std::string> find_socket_conflict(const DaemonOptions& options, co
   return std::nullopt;
 }
 
+Status make_socket_error(const std::string& socket_path, std::string_view conflict) {
+  return make_error(
+      ErrorCode::kBusy,
+      "the socket {0} belongs to a process that {1}. If that process has ended, its NBD clients "
+      "may reconnect: stop them, remove {0}, and start again",
+      socket_path, conflict);
+}
+
+Status check_socket_owner(const DaemonOptions& options, const DaemonPlatform& platform,
+                          const pb::DaemonState& state) {
+  const std::string socket_path = get_nbd_socket_path(options);
+  const uint64_t socket_id = platform.get_socket_file_id(socket_path);
+  if (const auto conflict = socket_id == 0 ? std::nullopt : find_socket_conflict(options, state, socket_id))
+    return make_socket_error(socket_path, *conflict);
+  // The state has one socket path, so the removal of a second socket would lift the limits of the first.
+  const bool has_names =
+      !state.nbd_name_restrictions().empty() ||
+      !std::ranges::all_of(state.exports(), &std::string::empty, &pb::ExportRecord::nbd_export_name);
+  const uint64_t saved_socket_id = platform.get_socket_file_id(state.nbd_socket_path());
+  if (!has_names || saved_socket_id == 0 || saved_socket_id == socket_id) return {};
+  return make_socket_error(state.nbd_socket_path(), fmt::format("kept its state in {}, with another --nbd",
+                                                                options.state_directory.string()));
+}
+
+// Only the absence of a socket file that a daemon is known to have left is the operator's statement.
+bool was_socket_removed(const DaemonOptions& options, const DaemonPlatform& platform,
+                        const pb::DaemonState& state) {
+  if (state.format_version() == 1)  // It has no path, but SOCKET.state implies one.
+    return !options.has_control_socket && !platform.has_socket_file(get_nbd_socket_path(options));
+  return !state.nbd_socket_path().empty() && state.nbd_socket_id() != 0 &&
+         !platform.has_socket_file(state.nbd_socket_path());
+}
+
+void remove_nbd_clients(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state) {
+  state.clear_nbd_name_restrictions();
+  state.clear_nbd_socket_path();
+  state.clear_nbd_socket_id();
+  for (pb::ExportRecord& record : *state.mutable_exports()) {
+    record.clear_nbd_export_name();
+    record.clear_nbd_client_loss();
+    record.clear_was_selected_as_default();
+    if (!options.has_control_socket) platform.remove_write_records(record);
+  }
+}
+
+// Connections are not saved, so a crash may have interrupted a client of any export.
+void mark_nbd_clients_interrupted(pb::DaemonState& state) {
+  if (state.nbd_socket_path().empty() && state.format_version() != 1) return;
+  for (pb::ExportRecord& record : *state.mutable_exports()) {
+    if (!record.nbd_export_name().empty()) record.set_nbd_client_loss(pb::NBD_CLIENT_LOSS_INTERRUPTED);
+  }
+}
+
+// Leaves only the name restrictions.
+void remove_exports(pb::DaemonState& state) {
+  NbdNames names;
+  names.restore_state(state);
+  for (const pb::ExportRecord& record : state.exports()) {
+    if (record.nbd_client_loss() != pb::NBD_CLIENT_LOSS_NONE)
+      names.restrict_selected_names(record, NbdNames::Successor::kSameVolumeReadOnly);
+  }
+  state.Clear();
+  names.save_state(state);
+}
+
 }  // namespace
 
 Result<std::filesystem::path> create_socket_state_directory(const std::string& socket_path) {
@@ -46,27 +111,13 @@ Result<std::filesystem::path> create_socket_state_directory(const std::string& s
 }
 
 Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state) {
-  const std::string socket_path = get_nbd_socket_path(options);
-  if (!state.is_drained() && !platform.has_socket_file(socket_path)) {
-    // The path is empty if the last daemon removed the file itself, which lifts no restriction.
-    if (!state.nbd_socket_path().empty()) state.clear_nbd_name_restrictions();
-    state.clear_nbd_socket_path();
-    for (pb::ExportRecord& record : *state.mutable_exports()) record.clear_nbd_export_name();
-    if (!options.has_control_socket) {
-      for (const pb::ExportRecord& record : state.exports()) platform.remove_write_records(record);
-      const auto restrictions = state.nbd_name_restrictions();
-      state.Clear();
-      *state.mutable_nbd_name_restrictions() = restrictions;
-    }
-  } else if (!state.is_drained() && is_rule_enabled(ProtocolRule::kF3SocketOwner)) {
-    if (const std::optional<std::string> conflict =
-            find_socket_conflict(options, state, platform.get_socket_file_id(socket_path))) {
-      return make_error(
-          ErrorCode::kBusy,
-          "the socket {0} belongs to a process that {1}. If that process has ended, its NBD clients "
-          "may reconnect: stop them, remove {0}, and start again",
-          socket_path, *conflict);
-    }
+  if (!state.is_drained()) {
+    if (is_rule_enabled(ProtocolRule::kF3SocketOwner))
+      TWINBLOCK_RETURN_IF_ERROR(check_socket_owner(options, platform, state));
+    if (was_socket_removed(options, platform, state)) remove_nbd_clients(options, platform, state);
+    mark_nbd_clients_interrupted(state);
+    if (!options.has_control_socket && !platform.has_socket_file(get_nbd_socket_path(options)))
+      remove_exports(state);
   }
   if (state.exports().empty() || state.node_name() == options.node_name) return {};
   return make_error(ErrorCode::kInvalidArgument, "the state directory {} has exports of node {}, not of {}",

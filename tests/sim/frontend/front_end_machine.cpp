@@ -2,7 +2,6 @@
 
 #include "frontend/daemon/control_socket.h"
 #include "frontend/daemon/saved_state.h"
-#include "tools/history/checker.h"
 
 namespace twinblock::sim {
 namespace {
@@ -188,51 +187,6 @@ bool FrontEndMachine::is_draining() const {
   return daemon_.get_state() == State::kRestarting && !sockets_.has_socket_file(kNvmeAddress);
 }
 
-void FrontEndMachine::stop_daemon() {
-  if (daemon_.get_state() != State::kReady) return;
-  for (const pb::ExportRecord& record : daemon_.get_saved_state().exports())
-    tasks_.spawn(observe_planned_end(identify_export(record)));
-  daemon_.stop();
-}
-
-// Asks the history checker, which does not depend on what the daemon knows, whether a write could land now.
-bool FrontEndMachine::was_fenced(AttachmentId attachment_id) const {
-  history::History history = context_.copy_history();
-  history.operations = {{.attachment_id = to_integer(attachment_id),
-                         .invoke_ns = context_.get_time_ns(),
-                         .response_ns = context_.get_time_ns(),
-                         .write_id = kFirstWriteId,
-                         .kind = history::OperationKind::kWrite,
-                         .outcome = history::Outcome::kOk}};
-  return history::check_history(history).verdict != history::Verdict::kOk;
-}
-
-// The daemon detaches after it has closed the connections, so a fence that is reported earlier has hit the
-// attachment.
-Task<> FrontEndMachine::observe_planned_end(ExportIdentity identity) {
-  if (!is_export_working(identity.instance_id)) co_return;
-  detached_instance_ids_.insert(identity.instance_id);
-  const auto session = std::ranges::find(sessions_, identity.instance_id, &HostSession::get_instance_id);
-  std::vector<std::shared_ptr<HostConnection>> connections;
-  if (session != sessions_.end()) connections = (*session)->get_host().list_connections();
-  const auto is_open = [](const auto& connection) {
-    return connection->is_open(HostConnection::Side::kDaemon);
-  };
-  while (!was_fenced(identity.attachment_id)) {
-    co_await sleep_for(host_process_, 50ms);
-    if (!detached_instance_ids_.contains(identity.instance_id) || std::ranges::none_of(connections, is_open))
-      co_return;
-  }
-  detached_instance_ids_.erase(identity.instance_id);
-}
-
-// An NBD name stays valid until its export fails. After a detach and a new attach, it selects the new export.
-ExportIdentity FrontEndMachine::find_successor(const std::string& volume_name, ExportIdentity previous) {
-  const pb::ExportRecord* record = find_record(volume_name);
-  return record != nullptr && detached_instance_ids_.contains(previous.instance_id) ? identify_export(*record)
-                                                                                    : previous;
-}
-
 ExportIdentity FrontEndMachine::identify_export(const pb::ExportRecord& record) {
   const ExportIdentity identity{record.instance_id(), record.mode(), AttachmentId{record.attachment_id()}};
   return identities_.emplace(record.instance_id(), identity).first->second;
@@ -242,7 +196,6 @@ Task<> FrontEndMachine::run_detach(std::string volume_name) {
   const pb::ExportRecord* record = find_record(volume_name);
   if (record == nullptr) co_return;
   const ExportIdentity identity = identify_export(*record);
-  tasks_.spawn(observe_planned_end(identity));
   history::FenceEvent fence{.volume_id = cluster_.volumes.at(volume_name).volume_id(),
                             .attachment_id = to_integer(identity.attachment_id),
                             .invoke_ns = context_.get_time_ns()};
@@ -250,9 +203,6 @@ Task<> FrontEndMachine::run_detach(std::string volume_name) {
   request.mutable_detach()->set_volume_name(volume_name);
   request.mutable_detach()->set_force(true);
   const Status status = co_await call_daemon(request);
-  // The detach had no effect, but an earlier SIGTERM may still end the export.
-  if (is_export_working(identity.instance_id) && daemon_.get_state() != State::kStopping)
-    detached_instance_ids_.erase(identity.instance_id);
   if (!status.is_ok()) co_return;
   fence.response_ns = context_.get_time_ns();
   context_.add_fence(fence);
@@ -325,9 +275,6 @@ void FrontEndMachine::handle_daemon_start(int64_t start_ns) {
         resumptions_.spawn(observe_resumption(record.volume_name(), identify_export(record).attachment_id));
     }
   }
-  // A crash can interrupt a detach, and the export then resumes.
-  std::erase_if(detached_instance_ids_,
-                [this](uint64_t instance_id) { return is_export_working(instance_id); });
   connect_new_exports(start_ns);
 }
 
@@ -374,8 +321,6 @@ void FrontEndMachine::connect_export(const pb::ExportDescription& description, i
   const auto create_host = uses_nbd ? create_nbd_host : create_nvme_host;
   sessions_.push_back(std::make_shared<HostSession>(
       context_, host_process_, create_host(context_, host_process_, sockets_, std::move(target))));
-  // A stopping daemon still completes an attach that it has begun.
-  if (daemon_.get_state() == State::kStopping) tasks_.spawn(observe_planned_end(identify_export(record)));
 }
 
 }  // namespace twinblock::sim

@@ -22,7 +22,6 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   bool is_idle() const override;
   bool is_export_working(uint64_t instance_id) const override;
   bool must_serve_nvme(uint64_t instance_id) const override;
-  ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) override;
   void exclude_time_since(Duration start_time) override {
     client_.add_excluded_time(start_time, context_.get_elapsed_time());
   }
@@ -42,7 +41,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   std::shared_ptr<HostSession> choose_session();
   // `twinblock detach --force`, or SIGTERM for a daemon without a control socket.
   void detach_volume(const std::string& volume_name);
-  void stop_daemon();
+  void stop_daemon() { daemon_.stop(); }
   void restart_daemon();
   // The next start of the daemon names another volume, mode or state directory.
   void draw_command_line();
@@ -57,8 +56,6 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   Task<Status> call_daemon(pb::DaemonRequest request);
   const pb::ExportRecord* find_record(const std::string& volume_name) const;
   ExportIdentity identify_export(const pb::ExportRecord& record);
-  bool was_fenced(AttachmentId attachment_id) const;
-  Task<> observe_planned_end(ExportIdentity identity);
   bool is_export_resuming(const std::string& volume_name) const;
   Task<> observe_resumption(std::string volume_name, AttachmentId attachment_id);
   void handle_daemon_start(int64_t start_ns);
@@ -79,8 +76,6 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   std::optional<Duration> restart_time_;
   std::map<uint64_t, ExportIdentity> identities_;  // By instance id.
   std::set<uint64_t> connected_instance_ids_;
-  // The operator ended these exports before they had failed or were fenced.
-  std::set<uint64_t> detached_instance_ids_;
   std::set<std::string> volumes_started_without_nvme_;  // By any command line of this machine.
   std::map<std::string, std::vector<RequestPointer>> writes_;
   AmbiguousWrites ambiguous_writes_{context_, client_.get_process()};

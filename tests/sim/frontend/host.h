@@ -56,8 +56,6 @@ class ExportObserver {
   virtual bool is_export_working(uint64_t instance_id) const = 0;
   // After a crash, the command line can take this front end from an export that keeps working.
   virtual bool must_serve_nvme(uint64_t instance_id) const = 0;
-  // Returns the current export of the volume if a client of `previous` is allowed to use it, else `previous`.
-  virtual ExportIdentity find_successor(const std::string& volume_name, ExportIdentity previous) = 0;
   // G5 does not count the time from `start_time` until now.
   virtual void exclude_time_since(Duration start_time) = 0;
   // Whether a planned restart defers NVMe commands to the next process.

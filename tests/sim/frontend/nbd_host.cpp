@@ -102,9 +102,7 @@ class NbdHost final : public Host {
     link = {socket->connection, std::make_shared<NbdInitiator>(process_, std::move(socket->stream))};
     if (target_.is_kernel_device) {
       link.initiator->skip_handshake();
-    } else if (co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo)) {
-      target_.identity = target_.observer.find_successor(target_.volume.name(), target_.identity);
-    } else {
+    } else if (!co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo)) {
       link.initiator->close();
       co_return false;
     }

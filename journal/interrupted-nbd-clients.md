@@ -1,0 +1,26 @@
+# A write from before a detach landed in the next export
+
+**Found by** a tester (a model), from a limit in the manual. QEMU held a write through a daemon crash, a detach and a reported fence.
+Another node then wrote the block. When the first node attached again, QEMU reconnected by the same name and replaced that block.
+
+**Cause.** After an ordinary detach, the name stayed with the volume and was writable. The write records cannot help, because the
+old export never read the write.
+
+**Fix.** Each export keeps the worst way in which one of its NBD connections ended. If a client was interrupted, only a read-only
+export of the same volume gets the name again. The simulator no longer credits a reconnecting client to the next export, and fails
+with `--disable-rule f3_interrupted_client`.
+
+| Option | Result |
+|---|---|
+| Rename after every connection without `NBD_CMD_DISC` | Rejected: fio never sends it, so its URI would change at each attach. |
+| Rename only if the volume had another attachment in between | Rejected: the old write would still replace that of a new client on the same node. |
+| Save each connection, so that a crash without clients renames nothing | Not built: two syncs on the event loop per connection, and a full state directory would refuse clients. |
+
+**Test.** `test_interrupted_client_reaches_no_later_writable_export`. Its first run showed that the fix read an outdated copy of the
+flag for the empty name.
+
+**Cost.** After a crash, or a detach or SIGTERM with a client connected, later writable exports are named `VOLUME~ID` until the socket
+file is removed. One optional field of the saved state.
+
+**Not fixed.** A proxy that ends while its connection is idle sends the same bytes as fio, and its client's reconnect the same as
+the next fio run. Only the first option would stop that client. `test_client_behind_an_ended_proxy_reaches_no_later_writable_export` shows it.

@@ -1,0 +1,84 @@
+"""A node daemon that replaces an earlier release, whose saved state lacks facts that later rules need."""
+
+import json
+import os
+import signal
+import struct
+
+import nbd
+import pytest
+
+from frontend_support import Daemon, connect_nbd
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import all_releases
+from operations_support import assert_refused
+from test_resent_writes import HOST_NQN, NvmeQueue, start_write, wait_for_reply
+from test_upgrade import install_binary, is_upgraded
+
+pytestmark = all_releases
+
+OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
+NODE_HOST = "127.4.0.1"
+
+
+@pytest.fixture(autouse=True)
+def previous_release(cluster, release_directory):
+    for name in ("first", "second"):
+        cluster.create_volume(name)
+    install_binary(cluster, release_directory / "twinblock")
+
+
+def upgrade_daemon(daemon, restart_kind):
+    install_binary(daemon.cluster, TWINBLOCK)
+    if restart_kind == "planned":
+        daemon.run("daemon", "restart")
+    else:
+        daemon.process.kill()
+        daemon.start()
+
+
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+def test_client_of_the_empty_name_reaches_no_other_volume(cluster, restart_kind):
+    daemon = Daemon(cluster)
+    daemon.attach("first")
+    handle = connect_nbd(daemon.get_uri(""))
+    upgrade_daemon(daemon, restart_kind)
+    daemon.run("detach", "first", force=True)
+    del handle
+    daemon.attach("second")
+    with pytest.raises(nbd.Error):
+        connect_nbd(daemon.get_uri(""))
+
+
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+def test_volume_that_the_command_line_omits_does_not_resume(cluster, restart_kind):
+    daemon = Daemon(cluster, extra_arguments=["first"])
+    upgrade_daemon(daemon, restart_kind)
+    daemon.process.kill()
+    options = {"node": daemon.node, "nbd": daemon.socket_path, "check": False, "timeout_seconds": 30}
+    assert_refused(daemon.run("serve", "second", **options), "served volume first")
+
+
+def test_queued_write_does_not_outlast_a_reservation_during_the_reload(cluster):
+    server = cluster.serve("first", node="upgraded", mode="shared", source_host=NODE_HOST)
+    handle = connect_nbd(server.get_uri())
+    install_binary(cluster, TWINBLOCK)
+    other = cluster.serve("first", node="other", mode="shared", nvme_tcp=0, nvme_host_nqn=HOST_NQN, json=True)
+    export = json.loads(wait_until(other.stdout_path.read_text, "the endpoints"))
+    address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
+    admin_queue = NvmeQueue(*address, 0, 0xFFFF)
+    queue = NvmeQueue(*address, 1, admin_queue.controller_id)
+    register, acquire, release, write_exclusive = 0x0D, 0x11, 0x15, (1 << 8, 0, 0)
+    assert queue.execute_command(register, (0, 0, 0), struct.pack("<QQ", 0, 1))[0] == "ok"
+
+    cluster.network.cut([NODE_HOST], ["127.1.0.0/16"])
+    os.kill(server.pid, signal.SIGUSR1)
+    wait_until(lambda: is_upgraded(server.pid), "the new program")
+    cookie = start_write(handle, OLD_BLOCK)
+    assert queue.execute_command(acquire, write_exclusive, struct.pack("<QQ", 1, 0))[0] == "ok"
+    assert queue.write(0, NEW_BLOCK)[0] == "ok"
+    assert queue.execute_command(release, write_exclusive, struct.pack("<Q", 1))[0] == "ok"
+    cluster.network.heal()
+    with pytest.raises(nbd.Error):
+        wait_for_reply(handle, cookie)
+    assert queue.read(0, 4096) == ("ok", NEW_BLOCK)

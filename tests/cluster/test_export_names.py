@@ -1,0 +1,142 @@
+"""Which later export an NBD client reaches when it reconnects by its old export name (rule F3)."""
+
+import contextlib
+
+import nbd
+import pytest
+
+from frontend_support import Daemon, connect_nbd, make_fio_command, run_program
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import TWINBLOCK, wait_until
+from operations_support import assert_refused
+
+BLOCK = b"x" * 4096
+
+
+@pytest.fixture
+def daemon(cluster):
+    cluster.create_volume("volume")
+    return Daemon(cluster)
+
+
+def assert_name_is_refused(daemon, export_name):
+    with pytest.raises(nbd.Error):
+        connect_nbd(daemon.get_uri(export_name))
+
+
+@pytest.mark.parametrize("export_name", ["volume", ""])
+@pytest.mark.parametrize("interruption", ["detach", "SIGTERM", "crash"])
+def test_interrupted_client_reaches_no_later_writable_export(daemon, interruption, export_name):
+    daemon.attach("volume")
+    handle = connect_nbd(daemon.get_uri(export_name))
+    handle.pwrite(BLOCK, 0)
+    if interruption == "crash":
+        daemon.process.kill()
+        daemon.start()
+        daemon.run("daemon", "restart")
+    if interruption == "SIGTERM":
+        assert daemon.process.terminate() == 0
+        daemon.start()
+    else:
+        daemon.run("detach", "volume")
+
+    assert daemon.attach("volume", mode="read-only")["nbd_export"] == "volume"
+    daemon.run("detach", "volume")
+    new_name = daemon.attach("volume")["nbd_export"]
+    assert_name_is_refused(daemon, export_name)
+    assert connect_nbd(daemon.get_uri(new_name)).pread(len(BLOCK), 0) == BLOCK
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+def test_export_keeps_its_name_after_fio_and_qemu_have_exited(cluster, daemon, mode):
+    for _ in range(2):
+        assert daemon.attach("volume", mode=mode)["nbd_export"] == "volume"
+        run_program("qemu-io", "-f", "raw", "-c", "write 0 4k", daemon.get_uri("volume"))
+        daemon.run("daemon", "restart")
+        run_program(*make_fio_command(daemon.get_uri("volume"), "--size=256K"))
+        assert daemon.process.terminate() == 0 and not daemon.socket_path.exists()
+        assert cluster.serve("volume", node="other").terminate() == 0
+        daemon.start()
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "read-only"])
+def test_client_of_a_crashed_daemon_does_not_reach_a_new_volume_of_the_same_name(cluster, daemon, mode):
+    daemon.attach("volume", mode=mode)
+    handle = connect_nbd(daemon.get_uri("volume"))
+    daemon.process.kill()
+    del handle
+    daemon.start()
+    daemon.run("detach", "volume")
+    cluster.run("volume", "delete", "volume")
+    daemon.attach(cluster.create_volume("volume"), mode=mode)
+    assert_name_is_refused(daemon, "volume")
+
+
+@pytest.mark.parametrize("ending", ["lost connection", "fence"])
+def test_end_of_another_export_does_not_take_the_empty_name(cluster, daemon, ending):
+    daemon.attach("volume")
+    handle = connect_nbd(daemon.get_uri(""))
+    daemon.attach(cluster.create_volume("other"), mode="shared")
+    connect_nbd(daemon.get_uri("other")).pwrite(BLOCK, 0)
+    if ending == "fence":
+        cluster.run("volume", "fence", "other", node=daemon.node)
+    daemon.run("detach", "other")
+    daemon.run("detach", "volume")
+    del handle
+    daemon.attach("other", mode="read-only")
+    assert_name_is_refused(daemon, "")
+
+
+def test_start_with_another_socket_path_lifts_no_restriction(cluster, daemon):
+    daemon.attach("volume")
+    cluster.run("volume", "fence", "volume", node=daemon.node)
+    assert daemon.process.terminate() == 0
+    result = daemon.run("serve", node=daemon.node, nbd=cluster.work_directory / "missing/x.sock", check=False)
+    daemon.start()
+    daemon.attach("volume")
+    assert_name_is_refused(daemon, "volume")
+    assert_refused(result, f"remove {daemon.socket_path}")
+
+
+def test_start_that_is_killed_before_it_listens_deletes_no_write_record(cluster):
+    for name in ("volume", "held"):
+        cluster.create_volume(name)
+    server = cluster.serve("volume", node="first", mode="shared")
+    # Without NBD_CMD_DISC, a shared export keeps the record: a proxy may have dropped the reply.
+    connect_nbd(server.get_uri()).pwrite(BLOCK, 0)
+    assert server.terminate() == 0
+    other = connect_nbd(cluster.serve("volume", node="second", mode="shared").get_uri())
+    other.pwrite(bytes(len(BLOCK)), 0)
+
+    # The manager grants `held` only after its holder has been silent for 8 s.
+    cluster.serve("held", node="holder").kill()
+    options = ["--nbd", server.socket_path, "--node", "first", "--mode", "shared"]
+    state_path = server.socket_path.with_suffix(".sock.state") / "exports.state"
+    old_state = state_path.read_bytes()
+    process = cluster.spawn("serve", [TWINBLOCK, "serve", "volume", "held", *options])
+    wait_until(lambda: state_path.read_bytes() != old_state, "the attachment of the first volume")
+    process.assert_running()
+    process.kill()
+    assert not server.socket_path.exists()
+
+    process = cluster.spawn("serve", [TWINBLOCK, "serve", "volume", *options])
+    wait_until(lambda: process.assert_running() or process.stdout_path.read_text(), "the endpoints")
+    with pytest.raises(nbd.Error, match="EIO"):
+        connect_nbd(server.get_uri()).pwrite(BLOCK, 0)
+    assert other.pread(len(BLOCK), 0) == bytes(len(BLOCK))
+
+
+@known_issue("a proxy that ends while its connection is idle cannot be told from a client that has exited")
+def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, daemon):
+    daemon.attach("volume")
+    connect_nbd(daemon.get_uri("volume")).flush()  # The proxy then ends with the client's write unread.
+    daemon.run("detach", "volume")
+    other = cluster.serve("volume", node="other")
+    connect_nbd(other.get_uri()).pwrite(BLOCK, 0)
+    assert other.terminate() == 0
+    new_name = daemon.attach("volume")["nbd_export"]
+    with contextlib.suppress(nbd.Error):
+        connect_nbd(daemon.get_uri("volume")).pwrite(bytes(len(BLOCK)), 0)
+    data = connect_nbd(daemon.get_uri(new_name)).pread(len(BLOCK), 0)
+    with expect_defect():
+        assert data == BLOCK
