@@ -21,6 +21,18 @@ pb::AdminReply make_reply(const std::string& message) {
   return reply;
 }
 
+// C1: IO needs every replica of the epoch, so one that is sealed or known to have stopped ends it.
+bool may_serve_io(const Group& group) {
+  return group.has_data() && std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
+           const Drive& drive = *assignment.drive;
+           return assignment.replica == nullptr ||
+                  (assignment.replica->incarnation() == drive.stored->incarnation() &&
+                   !has_final_witness(drive, drive.stored->incarnation()) && !drive.target->is_known_dead &&
+                   drive.report.health() != pb::DRIVE_HEALTH_FAILED &&
+                   (drive.shard == nullptr || drive.shard->protocol_version >= kFirstSealingProtocolVersion));
+         });
+}
+
 }  // namespace
 
 Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
@@ -56,6 +68,13 @@ Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
     }
   }
   std::string message = fmt::format("{} of {} drives are sealed", sealed_count, state_.drives.size());
+  if (std::ranges::any_of(state_.groups, [](const auto& entry) { return may_serve_io(entry.second); })) {
+    co_return make_error(
+        ErrorCode::kBusy,
+        "only {}, and {} may still serve IO; repeat the command when the manager reaches them, "
+        "or stop their processes",
+        message, fmt::join(unsealed_targets, ", "));
+  }
   if (!unsealed_targets.empty()) {
     message += fmt::format(" (after a reboot, the others on {} need their mirrors)",
                            fmt::join(unsealed_targets, ", "));

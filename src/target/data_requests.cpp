@@ -59,7 +59,7 @@ Status check_probed_lock(const RequestHeader& header, const LockTable& locks, Vo
 
 void DataConnection::handle_request(DataRequest& request) {
   const RequestHeader& header = request.header;
-  Replica* replica = shard_.find_replica(header.range.segment.group_id);
+  Replica* replica = shard_.find_replica(header);
   Status status = validate_request(request);
   if (status.is_ok()) status = admit_request(shard_, peer_, header, replica);
   if (!status.is_ok()) return send_error(header, replica, status);
@@ -83,7 +83,7 @@ Task<> DataConnection::run_queued_request(DataRequest request, Replica& replica)
   const MemoryReservation reservation(*this, replica, size_bytes + request.runs.size() * sizeof(BlockRun));
   FairQueue::Entry entry(get_queue(replica), header.range.segment.volume_id, size_bytes);
   co_await entry.wait_for_turn();
-  Replica* current_replica = shard_.find_replica(header.range.segment.group_id);
+  Replica* current_replica = shard_.find_replica(header);
   if (const Status status = admit_request(shard_, peer_, header, current_replica); !status.is_ok())
     co_return send_error(header, current_replica, status);
   execution_time_ = shard_.environment.get_time();
@@ -284,7 +284,7 @@ Task<> DataConnection::run_lock(RequestHeader header, Replica& replica) {
     ++deferred_lock_count_;
     co_await locks.get_retried_writes().wait_for_removal(*deferral_end);
     --deferred_lock_count_;
-    Replica* current_replica = shard_.find_replica(header.range.segment.group_id);
+    Replica* current_replica = shard_.find_replica(header);
     const Status status = admit_request(shard_, peer_, header, current_replica);
     if (!status.is_ok()) co_return send_error(header, current_replica, status);
   }

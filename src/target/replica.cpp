@@ -6,6 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
+#include "protocol/shared_target.h"
 #include "target/recovery/damaged_blocks.h"
 #include "target/recovery/handover.h"
 #include "target/recovery/salvage.h"
@@ -33,11 +34,6 @@ bool does_merge_rely_on_own_map(const ReplicaContext& context) {
 ServiceState get_serving_state(const pb::GroupRecord& record) {
   if (record.phase() != pb::GROUP_PHASE_SERVING) return ServiceState::kServingAgents;
   return is_writable(record) ? ServiceState::kServingWrites : ServiceState::kServingReads;
-}
-
-void set_group_epoch(pb::GroupEpoch& confirmation, GroupId group_id, Epoch epoch) {
-  confirmation.set_group_id(to_integer(group_id));
-  confirmation.set_epoch(to_integer(epoch));
 }
 
 }  // namespace
@@ -103,6 +99,16 @@ Task<bool> Replica::store_record() {
   });
 }
 
+std::string Replica::get_reported_drive_uuid() const {
+  return has_shared_target_ ? drive_.get_store().get_identity().drive_uuid : "";
+}
+
+void Replica::set_group_epoch(pb::GroupEpoch& confirmation, Epoch epoch) const {
+  confirmation.set_group_id(to_integer(group_id_));
+  confirmation.set_epoch(to_integer(epoch));
+  confirmation.set_drive_uuid(get_reported_drive_uuid());
+}
+
 void Replica::end_service() {
   if (is_serving()) transition_to(ServiceState::kInstalled);
   service_cleanup_.unlink();
@@ -127,6 +133,7 @@ void Replica::install(const pb::GroupRecord& record) {
   if (epoch > installed_epoch_) {
     begin_epoch(epoch);
     installed_epoch_ = epoch;
+    has_shared_target_ = has_shared_target(record);
     installed_drive_uuids_.clear();
     for (const pb::Replica& member : record.replicas()) installed_drive_uuids_.push_back(member.drive_uuid());
     transition_to(ServiceState::kInstalled);
@@ -144,7 +151,7 @@ Task<> Replica::complete_install(Epoch epoch, bool will_serve_alone) {
     writes.set_epoch(to_integer(epoch));
     *shard_.reporter->get_pending_result().add_unmirrored_writes() = std::move(writes);
   }
-  set_group_epoch(*shard_.reporter->get_pending_result().add_installs(), group_id_, epoch);
+  set_group_epoch(*shard_.reporter->get_pending_result().add_installs(), epoch);
 }
 
 void Replica::note_active_record(const pb::GroupRecord& record) {
@@ -178,7 +185,7 @@ Task<> Replica::complete_activation(pb::GroupRecord record) {
       start_service(std::move(context));
     }
   }
-  set_group_epoch(*shard_.reporter->get_pending_result().add_activations(), group_id_, epoch);
+  set_group_epoch(*shard_.reporter->get_pending_result().add_activations(), epoch);
 }
 
 Task<bool> Replica::prepare_service(ReplicaContext& context) {
@@ -494,6 +501,7 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
     pb::EpochRequest& request = *heartbeat.add_epoch_requests();
     request.set_group_id(to_integer(group_id_));
     request.set_epoch(to_integer(installed_epoch_));
+    request.set_drive_uuid(get_reported_drive_uuid());
     request.set_is_damaged(is_damaged);
     request.set_is_rejoin_requested(is_rejoin_requested);
   }

@@ -109,6 +109,9 @@ class Replica : public AutoUnlinkHook {
   bool has_damage() const { return damage_state_ != DamageState::kIntact; }
   void begin_epoch(Epoch epoch);
   void end_service();
+  // Empty unless the manager needs it to tell this replica from another on its shard.
+  std::string get_reported_drive_uuid() const;
+  void set_group_epoch(pb::GroupEpoch& confirmation, Epoch epoch) const;
   bool is_current(Epoch epoch) const { return is_member() && epoch == installed_epoch_; }
   Task<bool> store_record();
   Task<> record_damage();
@@ -142,6 +145,7 @@ class Replica : public AutoUnlinkHook {
   GroupId group_id_;
   pb::GroupRecord active_record_;
   std::vector<std::string> installed_drive_uuids_;
+  bool has_shared_target_ = false;  // In the installed epoch.
   uint32_t applied_join_epoch_ = 0;
   bool has_served_in_sync_ = false;  // In the last epoch that this incarnation began to activate.
 

@@ -33,12 +33,22 @@ struct ShardContext {
   MetadataRevision metadata_revision;
   // For each group, the replica with the highest installed epoch. Other drives may hold former ones.
   boost::unordered_flat_map<GroupId, Replica*> replicas;
+  // R5: for each epoch that names several drives of one target, the replicas of this shard by their index.
+  boost::unordered_flat_map<GroupId, std::vector<Replica*>> salvage_sources;
   // The replicas that may have something to put in a heartbeat, which therefore does not visit the others.
   IntrusiveList<AutoUnlinkHook> reporting_replicas;
 
   Replica* find_replica(GroupId group_id) const {
     const auto entry = replicas.find(group_id);
     return entry == replicas.end() ? nullptr : entry->second;
+  }
+  // For such an epoch, `digest_block_count` of a kRead is the index of its replica plus 1.
+  Replica* find_replica(const RequestHeader& header) const {
+    const GroupId group_id = header.range.segment.group_id;
+    if (header.digest_block_count == 0 || header.opcode != Opcode::kRead) return find_replica(group_id);
+    const uint32_t index = header.digest_block_count - 1;
+    const auto entry = salvage_sources.find(group_id);
+    return entry == salvage_sources.end() || index >= entry->second.size() ? nullptr : entry->second[index];
   }
 };
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "protocol/shared_target.h"
 #include "target/manager_session.h"
 #include "target/replica.h"
 
@@ -144,35 +145,42 @@ TargetDrive* ManagerSession::find_drive(const std::string& drive_uuid) const {
 void ManagerSession::apply_record(const pb::GroupRecord& record, bool is_active) {
   if (is_sealed()) return;
   const GroupId group_id{record.group_id()};
-  TargetDrive* drive = nullptr;
-  for (const pb::Replica& member : record.replicas()) {
-    if (drive == nullptr && member.incarnation() == shard_.options.incarnation &&
-        member.target_name() == shard_.options.target_name) {
-      drive = find_drive(member.drive_uuid());
-    }
+  std::map<int, TargetDrive*> member_drives;  // By replica index.
+  for (int index = 0; index < record.replicas_size(); ++index) {
+    const pb::Replica& member = record.replicas(index);
+    if (member.incarnation() != shard_.options.incarnation ||
+        member.target_name() != shard_.options.target_name)
+      continue;
+    if (TargetDrive* drive = find_drive(member.drive_uuid())) member_drives[index] = drive;
   }
   Replica* previous = shard_.find_replica(group_id);
   if (previous != nullptr && is_active) previous->note_active_record(record);
   if (previous != nullptr && Epoch{record.epoch()} < previous->get_installed_epoch()) return;
-  if (drive == nullptr) {
-    if (!is_active) return;
-    if (previous != nullptr) previous->retire();
+  if (member_drives.empty() && !is_active) return;
+  std::vector<Replica*> members(record.replicas_size());
+  for (const auto& [index, drive] : member_drives) members[index] = &drive->find_or_add_replica(group_id);
+  for (const auto& drive : drives_) {
+    Replica* replica = drive->find_replica(group_id);
+    if (replica != nullptr && std::ranges::count(members, replica) == 0) replica->retire();
+  }
+  shard_.salvage_sources.erase(group_id);
+  if (has_shared_target(record)) shard_.salvage_sources[group_id] = members;
+  if (member_drives.empty()) {
     forget_group_if_retired(group_id);
     pb::GroupEpoch& confirmation = *get_pending_result().add_activations();
     confirmation.set_group_id(record.group_id());
     confirmation.set_epoch(record.epoch());
     return;
   }
-  Replica& replica = drive->find_or_add_replica(group_id);
-  if (previous != nullptr && previous != &replica) {
-    previous->retire();
-    replica.note_active_record(previous->get_active_record());
-  }
-  shard_.replicas[group_id] = &replica;
-  if (is_active) {
-    replica.activate(record);
-  } else {
-    replica.install(record);
+  std::erase(members, nullptr);
+  shard_.replicas[group_id] = members.front();
+  for (Replica* replica : members) {
+    if (previous != nullptr) replica->note_active_record(previous->get_active_record());
+    if (is_active) {
+      replica->activate(record);
+    } else {
+      replica->install(record);
+    }
   }
 }
 

@@ -19,7 +19,7 @@ from maintenance_support import (
     wait_for_target_state,
 )
 from operations_support import assert_refused
-from recovery_support import check_volume, corrupt_pattern, make_block
+from recovery_support import check_volume, corrupt_pattern, erase_metadata, make_block
 
 
 def list_configured_drives(cluster, target_id):
@@ -123,3 +123,17 @@ def test_concurrent_additions_list_every_drive(start_cluster):
     ]
     assert [addition.wait() for addition in additions] == [0] * len(additions)
     assert sorted(list_configured_drives(cluster, "target-1")) == [path.name for path in paths]
+
+
+def test_manager_without_metadata_confirms_no_drain_and_no_format(start_cluster):
+    cluster, (drained_id, mirror_id) = start_with_one_group(start_cluster)
+    for target_id in (drained_id, mirror_id):
+        block_copies(cluster, target_id)
+    drain = cluster.spawn("drain", [TWINBLOCK, "target", "drain", drained_id, "--timeout", "6"])
+    wait_until(lambda: list_replicas(cluster, "syncing"), "the move")
+    cluster.kill("manager-1", mirror_id)
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    wait_for_problem(cluster, cause="metadata_unusable")
+    assert_refused(format_drive(cluster, mirror_id), "the cluster is unavailable")
+    assert drain.wait() == 1

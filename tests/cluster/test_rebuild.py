@@ -1,6 +1,5 @@
 """Rebuild, rejoin and salvage on real processes."""
 
-import json
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -216,7 +215,8 @@ def test_salvage_keeps_every_write_acknowledged_while_degraded(start_cluster, ha
         continue_without_majority(cluster)
     wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the loss of the last complete copy")
 
-    lost_ranges = json.loads(cluster.run("volume", "salvage", "volume", json=True).stdout)["lost_ranges"]
+    lost_id = None if has_former_copy else "target-1"
+    lost_ranges = cluster.run_json("volume", "salvage", "volume", assume_lost=lost_id)["lost_ranges"]
     check_pattern(handle, "degraded", 4 * MIB, 4 * MIB)
     assert handle.pread(MIB, 8 * MIB) == bytes(MIB)
     if has_former_copy:

@@ -116,9 +116,17 @@ class RestartScenario(RecordedCluster):
                 self.cluster.wait_until_healthy()
             if drive["state"] == "failed":
                 Path(drive["path"]).unlink()
-                self.cluster.run("drive", "replace", target_id, drive["path"], drive["path"], size=DRIVE_SIZE)
+                self.cluster.run(
+                    "drive",
+                    "replace",
+                    target_id,
+                    drive["path"],
+                    drive["path"],
+                    "--assume-lost",
+                    size=DRIVE_SIZE,
+                )
             elif drive["state"] == "down":  # `cluster up` has formatted it.
-                self.cluster.run("drive", "remove", target_id, drive["uuid"])
+                self.cluster.run("drive", "remove", target_id, drive["uuid"], "--assume-lost")
 
     def overwrite_unreadable_blocks(self):
         self.cluster.wait_until_healthy()
@@ -257,7 +265,9 @@ class OutageScenario(RestartScenario):
                 if "`twinblock cluster confirm-drives`" in problem["action"]:
                     self.cluster.run("cluster", "confirm-drives")
                 elif "`twinblock volume salvage`" in problem["action"]:
-                    self.cluster.run("volume", "salvage", problem["volumes"][0], check=False)
+                    self.cluster.run(
+                        "volume", "salvage", problem["volumes"][0], "--assume-lost", restored_id, check=False
+                    )
             return status.get("health") == "ok"
 
         wait_until(run_advised_commands, "the end of the salvage", 120, 0.5)

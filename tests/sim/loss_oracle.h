@@ -66,8 +66,8 @@ class LossOracle {
  private:
   struct SalvageSources {
     std::vector<std::pair<const Disk*, uint32_t>> syncing_disks;  // Each with its join epoch.
-    // Each has all acknowledged writes that the syncing replicas have not received.
-    std::vector<const Disk*> former_disks;
+    // Each, with the earlier syncing replicas beside it, has all acknowledged writes that those above lack.
+    std::vector<std::pair<const Disk*, std::set<const Disk*>>> former_disks;
   };
 
   SalvageSources find_salvage_sources(GroupId group_id);

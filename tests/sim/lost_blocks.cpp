@@ -28,16 +28,7 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
   }
   // Only the metadata records until when a former replica was complete.
   if (damage_.is_metadata_replaced()) return sources;
-  std::vector<pb::Replica> past_replicas = list_past_replicas(group_id);
-  // The last epoch may have reached no replica.
-  past_replicas.insert(past_replicas.end(), last_record.replicas().begin(), last_record.replicas().end());
-  // A salvage reads one drive of each target.
-  const auto shares_target = [&](const pb::Replica& replica) {
-    return std::ranges::any_of(past_replicas, [&](const pb::Replica& other) {
-      return other.target_name() == replica.target_name() && other.drive_uuid() != replica.drive_uuid() &&
-             find_disk(other) != nullptr;
-    });
-  };
+  std::set<const Disk*> earlier_syncing_disks;
   uint32_t next_epoch = first_covered_epoch;
   for (const auto& [epoch, record] : damage_.get_active_records().at(group_id) | std::views::reverse) {
     // The manager cannot know that an epoch which it has activated reached no replica.
@@ -45,9 +36,16 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
     if (record.phase() == pb::GROUP_PHASE_SALVAGING || precedes_unsent_epoch) break;
     next_epoch = std::min(next_epoch, record.epoch());
     for (const pb::Replica& replica : record.replicas()) {
-      if (is_in_sync(replica) && !damage_.has_damage(replica.drive_uuid()) && can_merge(group_id, replica) &&
-          !shares_target(replica))
-        sources.former_disks.push_back(find_disk(replica));
+      if (is_in_sync(replica) && !damage_.has_damage(replica.drive_uuid()) && can_merge(group_id, replica))
+        sources.former_disks.emplace_back(find_disk(replica), earlier_syncing_disks);
+    }
+    for (const pb::Replica& replica : record.replicas()) {
+      if (record.epoch() >= first_covered_epoch || is_in_sync(replica) ||
+          damage_.has_damage(replica.drive_uuid()) || !can_merge(group_id, replica) ||
+          last_record.replicas_size() + std::ssize(earlier_syncing_disks) >= kMaxReplicaCount)
+        continue;
+      earlier_syncing_disks.insert(find_disk(replica));
+      first_covered_epoch = replica.join_epoch();
     }
     const bool has_uncovered_writes = record.epoch() < first_covered_epoch && record.replicas_size() > 1;
     if (has_uncovered_writes || std::ranges::count_if(record.replicas(), is_in_sync) >= record.copy_count())
@@ -68,9 +66,14 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
   for (const auto& [disk, join_epoch] : sources.syncing_disks) {
     if (!damage_.get_image(*disk).find_version(block)) return false;
   }
-  return std::ranges::any_of(sources.former_disks, [&](const Disk* disk) {
+  const auto shows_received_writes = [&](const Disk* disk) {
     const DriveImage& image = damage_.get_image(*disk);
-    return is_intact_and_settled(image, block) && image.find_version(block) == highest_version;
+    return image.find_version(block) && !image.runs.at(block).has_flag(kRunUnsettled);
+  };
+  return std::ranges::any_of(sources.former_disks, [&](const auto& entry) {
+    const DriveImage& image = damage_.get_image(*entry.first);
+    return is_intact_and_settled(image, block) && image.find_version(block) == highest_version &&
+           std::ranges::all_of(entry.second, shows_received_writes);
   });
 }
 
@@ -80,7 +83,10 @@ void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sourc
   std::set<std::string>& drive_uuids = source_drive_uuids_[group_id];
   for (const auto& [disk, join_epoch] : sources.syncing_disks)
     drive_uuids.insert(damage_.get_drive_uuid(*disk));
-  for (const Disk* disk : sources.former_disks) drive_uuids.insert(damage_.get_drive_uuid(*disk));
+  for (const auto& [former_disk, syncing_disks] : sources.former_disks) {
+    drive_uuids.insert(damage_.get_drive_uuid(*former_disk));
+    for (const Disk* disk : syncing_disks) drive_uuids.insert(damage_.get_drive_uuid(*disk));
+  }
   if (sources.former_disks.empty()) groups_without_history_.insert(group_id);
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
     bool& may_be_lost = salvaged_blocks_[block];

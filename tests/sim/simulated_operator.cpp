@@ -240,6 +240,20 @@ bool SimulatedOperator::accept_unproven_groups(const pb::Problem& problem) {
   return true;
 }
 
+std::set<std::string> SimulatedOperator::list_destroyed_drives(const pb::ClusterStatus& status) {
+  std::set<std::string> drive_uuids;
+  for (const pb::TargetStatus& target : status.targets()) {
+    for (const pb::DriveStatus& drive : target.drives()) drive_uuids.insert(drive.uuid());
+  }
+  drive_uuids.erase("");
+  for (const TargetNode& target : cluster_.targets) {
+    for (const std::shared_ptr<Disk>& disk : target.disks) {
+      if (!target.is_destroyed) drive_uuids.erase(damage_.get_drive_uuid(*disk));
+    }
+  }
+  return drive_uuids;
+}
+
 bool SimulatedOperator::salvage_volumes(const pb::ClusterStatus& status, const pb::Problem& problem) {
   // The command covers the groups of both causes.
   std::vector<uint32_t> group_ids;
@@ -257,6 +271,8 @@ bool SimulatedOperator::salvage_volumes(const pb::ClusterStatus& status, const p
   for (const std::string& name : problem.volumes()) {
     pb::AdminRequest request;
     request.mutable_salvage_volume()->set_name(name);
+    for (const std::string& uuid : list_destroyed_drives(status))
+      request.mutable_salvage_volume()->add_assumed_lost(uuid);
     run_command("salvage", request);
   }
   return true;

@@ -32,6 +32,7 @@ class SimulatedOperator {
   bool accept_torn_blocks(const pb::ClusterStatus& status);
   bool accept_unproven_groups(const pb::Problem& problem);
   bool add_target();
+  std::set<std::string> list_destroyed_drives(const pb::ClusterStatus& status);
   bool salvage_volumes(const pb::ClusterStatus& status, const pb::Problem& problem);
 
   bool is_any_group_recovering() const;

@@ -135,6 +135,10 @@ void ScriptedCluster::plan_epoch(const std::vector<Member>& members, pb::GroupPh
     replica.set_complete_through_epoch(member.complete_through_epoch);
     replica.mutable_salvage_source()->set_complete_through_epoch(member.complete_through_epoch);
     replica.mutable_salvage_source()->set_continuous_since_epoch(member.continuous_since_epoch);
+    if (member.received_epoch == 0) continue;
+    pb::EpochInterval& interval = *replica.mutable_salvage_source()->add_received_intervals();
+    interval.set_first_epoch(member.received_epoch);
+    interval.set_last_epoch(member.received_epoch);
   }
 }
 

@@ -44,6 +44,7 @@ struct Member {
   bool has_unknown_tail = false;
   bool has_damaged_map = false;
   bool is_unproven = false;
+  uint32_t received_epoch = 0;  // An earlier one in which it received every write.
 };
 
 class ScriptedCluster {

@@ -1,6 +1,6 @@
 #include "manager/groups/disconnected_mirrors.h"
 
-#include "manager/groups/group_reconciler.h"
+#include "manager/groups/deferred_copies.h"
 
 namespace twinblock::manager {
 

@@ -1,14 +1,18 @@
 #include "manager/groups/epoch_planner.h"
 
+#include <ranges>
+
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
 #include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/salvage_sources.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/drive_witnesses.h"
 #include "manager/metadata/target_list.h"
 #include "protocol/block_run.h"
 #include "protocol/group_record.h"
+#include "protocol/shared_target.h"
 
 namespace twinblock::manager {
 namespace {
@@ -63,6 +67,10 @@ class EpochPlanner {
       if (members_.empty() && can_continue_salvage()) plan_salvage();
     }
     if (members_.empty()) return std::nullopt;
+    // An older target would take one drive of a target for another.
+    if (has_shared_target(record_) &&
+        !std::ranges::all_of(members_, &Shard::supports_extended_salvage, &Drive::shard))
+      return std::nullopt;
     mark_damaged_sources(group_, record_);
     return std::move(record_);
   }
@@ -77,6 +85,9 @@ class EpochPlanner {
   bool is_short() const { return std::ssize(members_) < group_.get_copy_count(); }
 
   bool is_target_used(const Drive& drive) const {
+    // R5: an operator's salvage reads every drive of a target.
+    if (record_.phase() == pb::GROUP_PHASE_SALVAGING && !record_.is_automatic_salvage())
+      return std::ranges::count(members_, &drive) > 0;
     return std::ranges::any_of(members_, [&](const Drive* member) { return member->target == drive.target; });
   }
 
@@ -261,12 +272,18 @@ class EpochPlanner {
                std::ranges::count_if(group_.assignments, std::bind_front(&Group::is_eligible, &group_));
   }
 
+  // Of equally dispensable replicas, the last one leaves.
   void remove_surplus(std::vector<const ReplicaAssignment*>& assignments) const {
-    while (std::ssize(assignments) > group_.get_copy_count()) {
-      const auto leaving =
-          std::ranges::find(assignments, group_.stored->move_source, &ReplicaAssignment::drive);
-      assignments.erase(leaving != assignments.end() ? leaving : std::prev(assignments.end()));
-    }
+    const auto get_removal_priority = [&](const ReplicaAssignment* assignment) {
+      const Drive& drive = *assignment->drive;
+      const bool shares_rack = std::ranges::any_of(assignments, [&](const ReplicaAssignment* other) {
+        return other != assignment && share_rack(*other->drive, drive);
+      });
+      return std::tuple(&drive == group_.stored->move_source,
+                        drive.stored->is_draining() || drive.stored->is_slow(), shares_rack);
+    };
+    while (std::ssize(assignments) > group_.get_copy_count())
+      std::erase(assignments, std::ranges::max(std::views::reverse(assignments), {}, get_removal_priority));
   }
 
   // R8 would add a removed replica again while the group has unreadable blocks.
@@ -444,7 +461,8 @@ class EpochPlanner {
                                              group_.stored->unmirrored_writes.end());
     for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);
     if (group_.is_salvage_requested && may_salvage(group_)) {
-      for (const ReplicaAssignment* assignment : ranked_assignments_) add_salvage_source(*assignment);
+      for (const ReplicaAssignment* assignment : rank_salvage_sources(group_))
+        add_salvage_source(*assignment);
     }
     // The first replica stores the result. If nothing is left, a blank one marks every block as lost, which
     // makes the volume writable again.
@@ -483,29 +501,8 @@ class EpochPlanner {
   void add_salvage_source(const ReplicaAssignment& assignment) {
     if (!assignment.drive->is_reachable()) return;
     pb::Replica* replica = add_replica(*assignment.drive, pb::REPLICA_STATE_IN_SYNC);
-    if (replica == nullptr) return;
-    pb::SalvageSource& source = *replica->mutable_salvage_source();
-    source.set_complete_through_epoch(get_trust(group_, assignment) == Trust::kComplete ||
-                                              is_complete_former_replica(group_, assignment)
-                                          ? record_.epoch() - 1
-                                          : assignment.stored->complete_through_epoch());
-    if (assignment.has_lost_commits() || assignment.stored->is_damaged()) return;
-    if (assignment.replica == nullptr) {
-      // An epoch with one replica has no write to receive. It may drop an unsettled version, so it does not
-      // count towards `complete_through_epoch`.
-      const uint32_t active_epoch = group_.get_active().epoch();
-      if (group_.is_served_alone() && source.complete_through_epoch() + 1 == active_epoch)
-        source.set_continuous_since_epoch(active_epoch);
-      return;
-    }
-    // After a metadata recovery, only the record of the interrupted salvage has it.
-    uint32_t recorded_epoch = assignment.replica->salvage_source().complete_through_epoch();
-    if (group_.get_active().is_automatic_salvage() && recorded_epoch + 1 == group_.get_active().epoch())
-      recorded_epoch = record_.epoch() - 1;
-    source.set_complete_through_epoch(std::max(source.complete_through_epoch(), recorded_epoch));
-    source.set_continuous_since_epoch(group_.get_active().phase() == pb::GROUP_PHASE_SALVAGING
-                                          ? assignment.replica->salvage_source().continuous_since_epoch()
-                                          : assignment.replica->join_epoch());
+    if (replica != nullptr)
+      *replica->mutable_salvage_source() = describe_salvage_source(group_, assignment, record_.epoch());
   }
 
   const Group& group_;

@@ -5,10 +5,13 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/copy_count.h"
 #include "manager/groups/damaged_sources.h"
+#include "manager/groups/deferred_copies.h"
 #include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/epoch_planner.h"
 #include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/salvage_request.h"
+#include "manager/groups/salvage_sources.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "protocol/group_record.h"
@@ -60,6 +63,11 @@ bool names_damaged_replica(const Group& group, const pb::GroupRecord& record) {
   return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
     return assignment.stored->is_damaged() && find_replica(record, assignment.drive->get_uuid()) != nullptr;
   });
+}
+
+// A message without a UUID concerns all drives of its shard.
+bool concerns_drive(const std::string& drive_uuid, const ReplicaAssignment& assignment) {
+  return drive_uuid.empty() || drive_uuid == assignment.drive->get_uuid();
 }
 
 bool has_lost_replica(const Group& group) {
@@ -114,6 +122,14 @@ void record_lost_ranges(ClusterState& state, Group& group, const pb::CopyComplet
   for (const pb::LostRange& range : group.lost_ranges) volume_ids.insert(range.volume_id());
 }
 
+// See StoredAssignment. Precondition: the drive is registered.
+std::string find_first_shard_address(const Drive& drive) {
+  const Shard* first_shard = drive.target->shards.begin()->second;
+  return first_shard != drive.shard && first_shard->incarnation == drive.shard->incarnation
+             ? first_shard->address
+             : "";
+}
+
 // Updates what salvage may assume about an assignment when `next` replaces the active record.
 void update_history(const Group& group, const pb::GroupRecord& next, const ReplicaAssignment& assignment,
                     pb::StoredAssignment& stored) {
@@ -123,6 +139,8 @@ void update_history(const Group& group, const pb::GroupRecord& next, const Repli
       group.get_active().phase() == pb::GROUP_PHASE_SALVAGING && next.phase() == pb::GROUP_PHASE_SALVAGING;
   const uint64_t serving_incarnation =
       assignment.replica == nullptr ? 0 : get_serving_incarnation(group, assignment);
+  update_received_intervals(group, next, assignment, stored);
+  stored.set_first_shard_address(next_replica == nullptr ? "" : find_first_shard_address(*assignment.drive));
   if (group.is_eligible(assignment) && !is_salvage_repeated) {
     stored.set_was_in_sync(true);
     stored.set_complete_through_epoch(next.epoch() - 1);
@@ -167,20 +185,6 @@ std::string describe_record(const pb::GroupRecord& record) {
 
 }  // namespace
 
-bool is_expected_back(const Drive& drive) {
-  if (drive.stored->is_draining() || drive.report.health() == pb::DRIVE_HEALTH_FAILED) return false;
-  return drive.stored->is_stopping() && std::ranges::all_of(drive.target->shards, [&](const auto& entry) {
-           return entry.second->incarnation == drive.stored->incarnation();
-         });
-}
-
-bool awaits_stopped_original(const Group& group) {
-  return std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
-    return assignment.replica == nullptr && assignment.stored->was_in_sync() &&
-           is_expected_back(*assignment.drive);
-  });
-}
-
 void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
                                         const std::function<void(Group&, ReplicaAssignment&)>& visit) {
   Group* group = state_.find_group(group_id);
@@ -193,6 +197,7 @@ void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
 void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
   const auto confirm_epoch = [&](const pb::GroupEpoch& entry, Epoch AssignmentProgress::* field) {
     visit_assignments(shard, entry.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
+      if (!concerns_drive(entry.drive_uuid(), assignment)) return;
       assignment.progress.*field = std::max(assignment.progress.*field, Epoch{entry.epoch()});
       assignment.drive->last_confirmation_time = state_.get_time();
       state_.wake_group(group);
@@ -237,7 +242,9 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
   }
   for (const pb::EpochRequest& request : heartbeat.epoch_requests()) {
     visit_assignments(shard, request.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
-      if (request.epoch() < group.get_active().epoch() || assignment.replica == nullptr) return;
+      if (request.epoch() < group.get_active().epoch() || assignment.replica == nullptr ||
+          !concerns_drive(request.drive_uuid(), assignment))
+        return;
       if (request.is_damaged() && is_resynchronization_in_flight(group, assignment)) return;
       if (request.is_damaged() ? assignment.stored->is_damaged() : group.needs_epoch()) return;
       if (request.is_damaged()) {
@@ -286,6 +293,7 @@ void GroupReconciler::reconcile(Group& group) {
                               return assignment.replica != nullptr && !assignment.drive->has_been_reachable;
                             });
   group.may_serve_elsewhere = may_originals_serve(state_, group);
+  cancel_outdated_salvage(group);
   rule_out_unrecorded_epochs(state_, group);
   check_confirmation_timeouts(group);
   if (is_pending_epoch_valid(group) && install_pending_epoch(group) && state_.poll_majority(group))
@@ -506,9 +514,11 @@ void GroupReconciler::permit_copies(Group& group) {
   });
   const size_t missing_count = std::max(group.get_copy_count() - copy_count, 1);
   if (syncing_assignments.size() > missing_count) syncing_assignments.resize(missing_count);
+  int undeferred_count = static_cast<int>(missing_count) - count_deferred_copies(group);
   for (ReplicaAssignment* assignment : syncing_assignments) {
+    const bool is_deferred = --undeferred_count < 0;
     if (!assignment->stored->was_in_sync() && group.stored->move_source == nullptr) {
-      if (awaits_stopped_original(group)) {
+      if (is_deferred) {
         // No event of this group shows that the target has returned without the drive.
         state_.wake_group_at(group, std::chrono::floor<std::chrono::seconds>(state_.get_time()) + 1s);
         continue;
@@ -550,8 +560,8 @@ void GroupReconciler::delete_former_replicas(Group& group) {
 }
 
 void GroupReconciler::update_health(Group& group) {
-  if (group.volumes.empty() ||
-      (group.count_running_copies() >= group.get_copy_count() && !group.stored->is_unproven)) {
+  const int copy_count = std::max(group.get_copy_count(), static_cast<int>(get_requested_copy_count(group)));
+  if (group.volumes.empty() || (group.count_running_copies() >= copy_count && !group.stored->is_unproven)) {
     group.health = Health::kOk;
   } else if (get_wait_cause(group) == pb::WAIT_CAUSE_NONE) {
     group.health = Health::kDegraded;

@@ -13,12 +13,6 @@
 
 namespace twinblock::manager {
 
-// R6: it is in a planned stop, has not failed, is not being drained, and its target has not restarted without
-// it.
-bool is_expected_back(const Drive& drive);
-// Whether a former in_sync replica is on such a drive, so that no new replica copies.
-bool awaits_stopped_original(const Group& group);
-
 class GroupReconciler {
  public:
   GroupReconciler(ClusterState& state, Placement& placement, FailureDetector& detector, Outbox& outbox)

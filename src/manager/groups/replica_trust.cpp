@@ -153,10 +153,15 @@ bool may_originals_serve(const ClusterState& state, const Group& group) {
     return drive.stored->incarnation() == incarnation || drive.shard->address == member.replica->address() ||
            has_final_witness(drive, incarnation) || is_confirmed(drive, incarnation);
   };
-  // Clients reach a replica only at the address in its record.
+  // Clients reach a replica only at the address in its record. A process holds the addresses of all its
+  // shards until it exits, and its successor may have fewer shards.
   const auto has_lost_address = [&](const pb::Replica& replica) {
+    const std::string& first_address =
+        group.find_assignment(replica.drive_uuid())->stored->first_shard_address();
     return std::ranges::any_of(state.shards, [&](const auto& entry) {
-      return entry.second.address == replica.address() && entry.second.incarnation != replica.incarnation();
+      const Shard& shard = entry.second;
+      return (shard.address == replica.address() || shard.address == first_address) &&
+             shard.incarnation != replica.incarnation();
     });
   };
   return group.get_active().phase() == pb::GROUP_PHASE_SERVING &&
@@ -184,9 +189,46 @@ pb::WaitCause get_missing_proof(const Group& group, const ReplicaAssignment& ass
   if (!assignment.drive->is_reachable() || is_salvage_source) return pb::WAIT_CAUSE_NONE;
   if (assignment.is_merge_source() && !is_proven(group, assignment))
     return get_missing_member_proof(group, assignment);
-  if (group.is_eligible(assignment) || assignment.stored->complete_through_epoch() == 0)
-    return pb::WAIT_CAUSE_NONE;
-  return get_missing_proof(assignment, assignment.stored->complete_incarnation());
+  if (group.is_eligible(assignment)) return pb::WAIT_CAUSE_NONE;
+  for (const pb::ReceivedInterval* interval : list_bridging_intervals(group, assignment)) {
+    const pb::WaitCause cause = get_missing_proof(assignment, interval->incarnation());
+    if (cause != pb::WAIT_CAUSE_NONE) return cause;
+  }
+  return assignment.stored->complete_through_epoch() == 0
+             ? pb::WAIT_CAUSE_NONE
+             : get_missing_proof(assignment, assignment.stored->complete_incarnation());
+}
+
+uint32_t get_continuous_since_epoch(const pb::GroupRecord& record, const pb::Replica& member) {
+  return record.phase() == pb::GROUP_PHASE_SALVAGING ? member.salvage_source().continuous_since_epoch()
+                                                     : member.join_epoch();
+}
+
+std::vector<const pb::ReceivedInterval*> list_bridging_intervals(const Group& group,
+                                                                 const ReplicaAssignment& assignment) {
+  if (assignment.stored->received_intervals().empty()) return {};
+  uint32_t complete_through_epoch = 0;
+  uint32_t continuous_since_epoch = UINT32_MAX;
+  for (const ReplicaAssignment& source : group.assignments) {
+    if (!source.drive->is_reachable()) continue;
+    if (group.is_eligible(source)) return {};
+    complete_through_epoch = std::max(complete_through_epoch, source.stored->complete_through_epoch());
+    const uint32_t since_epoch =
+        source.is_merge_source() ? get_continuous_since_epoch(group.get_active(), *source.replica) : 0;
+    if (since_epoch != 0) continuous_since_epoch = std::min(continuous_since_epoch, since_epoch);
+  }
+  if (complete_through_epoch == 0 || complete_through_epoch + 1 >= continuous_since_epoch) return {};
+  std::vector<const pb::ReceivedInterval*> intervals;
+  for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
+    if (interval.epochs().last_epoch() > complete_through_epoch &&
+        interval.epochs().first_epoch() < continuous_since_epoch)
+      intervals.push_back(&interval);
+  }
+  return intervals;
+}
+
+bool is_interval_proven(const ReplicaAssignment& assignment, const pb::ReceivedInterval& interval) {
+  return get_missing_proof(assignment, interval.incarnation()) == pb::WAIT_CAUSE_NONE;
 }
 
 pb::WaitCause get_wait_cause(const Group& group) {

@@ -37,7 +37,15 @@ uint64_t get_serving_incarnation(const Group& group, const ReplicaAssignment& as
 // Whether an operator's confirmation would make a reachable drive usable for serving or for a salvage.
 pb::WaitCause get_missing_proof(const Group& group, const ReplicaAssignment& assignment);
 
-// The same for the whole group, whether it waits or not.
+// The epoch from which a member of `record` has received every write, or 0.
+uint32_t get_continuous_since_epoch(const pb::GroupRecord& record, const pb::Replica& member);
+// R5: its intervals with epochs that neither a reachable complete replica nor a reachable member covers.
+std::vector<const pb::ReceivedInterval*> list_bridging_intervals(const Group& group,
+                                                                 const ReplicaAssignment& assignment);
+// The drive has lost no commit of the interval.
+bool is_interval_proven(const ReplicaAssignment& assignment, const pb::ReceivedInterval& interval);
+
+// get_missing_proof() for the whole group, whether it waits or not.
 pb::WaitCause get_missing_confirmation(const Group& group);
 
 // WAIT_CAUSE_NONE if the group serves, or is about to.

@@ -85,6 +85,8 @@ std::set<uint64_t> list_referenced_incarnations(const Drive& drive) {
     const ReplicaAssignment& assignment = *group->find_assignment(drive.get_uuid());
     incarnations.insert(
         {assignment.stored->complete_incarnation(), assignment.stored->serving_incarnation()});
+    for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals())
+      incarnations.insert(interval.incarnation());
     if (assignment.replica != nullptr) incarnations.insert(assignment.replica->incarnation());
   }
   return incarnations;
@@ -317,6 +319,13 @@ void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& in
     if (is_rolled_back || report == reports.end() ||
         (incarnation == 0 ? is_drive_behind : has_reverted_commits(*group, assignment, incarnation))) {
       state_.edit_assignment(*group, assignment).set_complete_through_epoch(0);
+    }
+    if (std::ranges::any_of(assignment.stored->received_intervals(),
+                            [&](const pb::ReceivedInterval& interval) {
+                              return is_rolled_back || report == reports.end() ||
+                                     has_reverted_commits(*group, assignment, interval.incarnation());
+                            })) {
+      state_.edit_assignment(*group, assignment).clear_received_intervals();
     }
   }
   if (rolled_back_count == 0) return;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/salvage_request.h"
 #include "manager/groups/unrecorded_epochs.h"
 
 namespace twinblock::manager {
@@ -67,6 +68,14 @@ std::set<std::string> list_awaited_targets(pb::WaitCause cause, const Group& gro
   return names;
 }
 
+// The operator restores a drive of a running target, and otherwise the whole target.
+std::string describe_source(const Drive& drive) {
+  const bool is_target_usable = std::ranges::any_of(
+      drive.target->drives, [](const auto& entry) { return entry.second->is_reachable(); });
+  return is_target_usable ? fmt::format("drive {} of {}", drive.get_uuid(), drive.target->get_name())
+                          : drive.target->get_name();
+}
+
 }  // namespace
 
 pb::Problem describe_wait(pb::WaitCause cause, std::span<const Group* const> groups) {
@@ -74,35 +83,59 @@ pb::Problem describe_wait(pb::WaitCause cause, std::span<const Group* const> gro
   problem.set_cause(pb::PROBLEM_CAUSE_GROUPS_UNAVAILABLE);
   problem.set_wait_cause(cause);
   std::set<std::string> target_names;
+  std::set<std::string> source_target_names;
+  std::set<std::string> sources;
   for (const Group* group : groups) {
     target_names.merge(list_awaited_targets(cause, *group));
+    if (cause == pb::WAIT_CAUSE_NO_CURRENT_COPY) {
+      for (const Drive* drive : list_absent_sources(*group)) {
+        if (group->is_eligible(*group->find_assignment(drive->get_uuid()))) continue;
+        source_target_names.insert(drive->target->get_name());
+        sources.insert(describe_source(*drive));
+      }
+    }
     if (problem.group_ids_size() < kMaxListedGroupCount) problem.add_group_ids(to_integer(group->get_id()));
   }
-  problem.mutable_targets()->Add(target_names.begin(), target_names.end());
+  source_target_names.insert(target_names.begin(), target_names.end());
+  problem.mutable_targets()->Add(source_target_names.begin(), source_target_names.end());
   const WaitText text = get_wait_text(cause);
   problem.set_description(fmt::format("{} groups {}", groups.size(), text.description));
   if (cause == pb::WAIT_CAUSE_NO_CURRENT_COPY && std::ranges::any_of(groups, &Group::is_epoch_disputed))
     *problem.mutable_description() += " that is known to be current: a node has seen a later epoch";
   if (cause == pb::WAIT_CAUSE_INCOMPLETE_RECOVERY && std::ranges::any_of(groups, &Group::is_epoch_disputed))
     *problem.mutable_description() += "; a node has seen a later epoch";
-  problem.set_action(target_names.empty()
-                         ? std::string(text.command)
-                         : fmt::format("bring back {}; {}, {}", fmt::join(target_names, ", "), text.condition,
-                                       text.command));
+  const std::string command =
+      sources.empty() ? std::string(text.command)
+                      : fmt::format("first bring back {}, whose replicas a salvage needs, and then {}",
+                                    fmt::join(sources, ", "), text.command);
+  problem.set_action(
+      target_names.empty()
+          ? command
+          : fmt::format("bring back {}; {}, {}", fmt::join(target_names, ", "), text.condition, command));
   return problem;
 }
 
-Status check_salvage(std::span<Group* const> groups) {
+Status check_salvage(std::span<Group* const> groups, const std::set<std::string>& assumed_lost) {
+  std::set<std::string> sources;
   for (const Group* group : groups) {
     const bool is_merge_waiting = group->get_active().phase() == pb::GROUP_PHASE_MERGING &&
                                   get_wait_cause(*group) == pb::WAIT_CAUSE_NO_SPACE;
+    for (const Drive* drive : list_absent_sources(*group)) {
+      if (!assumed_lost.contains(drive->get_uuid()) && !assumed_lost.contains(drive->target->get_name()))
+        sources.insert(describe_source(*drive));
+    }
     if (may_salvage(*group) && !is_merge_waiting) continue;
     const pb::Problem problem = describe_wait(
         is_merge_waiting ? pb::WAIT_CAUSE_NO_SPACE : get_missing_confirmation(*group), {&group, 1});
     return make_error(ErrorCode::kBusy, "a salvage of group {} would discard data that may be current; {}",
                       to_integer(group->get_id()), problem.action());
   }
-  return {};
+  if (sources.empty()) return {};
+  return make_error(
+      ErrorCode::kBusy,
+      "a salvage would lose the blocks on {} for good; first bring them back, or pass each target "
+      "or drive UUID that is lost for good to --assume-lost",
+      fmt::join(sources, ", "));
 }
 
 }  // namespace twinblock::manager

@@ -238,6 +238,7 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   if (!target.replaced_incarnation)
     target.replaced_incarnation = find_replaced_incarnation(target, registration);
   shard.address = registration.address();
+  shard.supports_extended_salvage = registration.supports_extended_salvage();
   target.shards[shard.index] = &shard;
   spdlog::info("target {} shard {} registered at {} with {} drives", target.get_name(), shard.index,
                quote_text(shard.address), registration.drives_size());

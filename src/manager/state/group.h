@@ -37,6 +37,8 @@ struct ReplicaAssignment {
   bool is_superfluous = false;
   bool has_displaced_member = false;  // It joined in place of another drive of its target.
   bool lacks_install_record = false;  // Of the epoch that was active at its last registration.
+  // R5: the reachable incarnation, or 0, when a salvage was last requested. Empty if it was added later.
+  std::optional<uint64_t> checked_incarnation;
 
   // It is reachable and has stayed up since the active epoch named it.
   bool is_running() const {
@@ -105,6 +107,7 @@ struct Group {
   uint64_t proposal_revision = 0;   // The first that includes the pending epoch.
   bool is_epoch_requested = false;  // The pending epoch, if any, is obsolete too.
   bool is_salvage_requested = false;
+  uint32_t cancelled_salvage_count = 0;
   bool is_woken = false;
   std::optional<TimePoint> change_start_time;  // Set while the group is not serving.
   std::optional<ReplicaWait> replica_wait;

@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "manager/groups/group_reconciler.h"
+#include "manager/groups/deferred_copies.h"
+#include "manager/groups/destination_filter.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/group_waits.h"
@@ -90,7 +91,9 @@ pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress
   const bool is_short =
       record.phase() == pb::GROUP_PHASE_SERVING && record.replicas_size() < group.get_copy_count();
   if (is_short && !is_writable(record)) return pb::PROBLEM_CAUSE_GROUPS_UNWRITABLE;
-  if (awaits_stopped_original(group) && !has_permitted_copy(group)) return pb::PROBLEM_CAUSE_REBUILD_DEFERRED;
+  const int missing_count = std::max(group.get_copy_count() - group.count_running_copies(), 1);
+  if (count_deferred_copies(group) >= missing_count && !has_permitted_copy(group))
+    return pb::PROBLEM_CAUSE_REBUILD_DEFERRED;
   if (is_short) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET;
   if (is_rebuild_blocked(group)) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE;
   if (state.is_suspicious() && !has_permitted_copy(group)) return pb::PROBLEM_CAUSE_MANAGER_ISOLATED;

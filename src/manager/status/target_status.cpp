@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/quoted_text.h"
-#include "manager/groups/group_reconciler.h"
+#include "manager/groups/deferred_copies.h"
+#include "manager/groups/destination_filter.h"
 #include "manager/groups/needed_drives.h"
+#include "manager/health/failure_detector.h"
 #include "protocol/status_states.h"
 
 namespace twinblock::manager {

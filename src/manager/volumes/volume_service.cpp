@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/groups/copy_count.h"
-#include "manager/health/group_waits.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
+#include "manager/volumes/volume_salvage.h"
 #include "protocol/labels.h"
 #include "protocol/names.h"
 #include "protocol/uuid.h"
@@ -109,16 +109,6 @@ Status check_mistyped_node(const Volume& volume, const std::string& node_name) {
   return make_error(ErrorCode::kNotFound,
                     "nothing was fenced: volume {} has no record of node {}; it is attached by {}",
                     volume.get_name(), node_name, fmt::join(holders, ", "));
-}
-
-bool is_being_salvaged(const Group* group) {
-  return group->is_salvage_requested || group->get_active().phase() == pb::GROUP_PHASE_SALVAGING;
-}
-
-bool is_salvageable(const Group& group) {
-  // M5: a group without a recorded epoch may have had one, and waits too.
-  return (group.has_data() || group.stored->is_unproven) &&
-         (group.health == Health::kUnavailable || is_being_salvaged(&group));
 }
 
 }  // namespace
@@ -391,45 +381,12 @@ Task<Result<pb::AdminReply>> VolumeService::fence_whole_node(std::string node_na
   co_return reply;
 }
 
-// A command applies to the epochs in which it found the groups, and not to a later outage.
-Result<std::vector<Group*>> VolumeService::start_salvage(const Volume& volume, CommandExecution execution) {
-  for (const Group* group : volume.groups) {
-    if (execution.is_resumed || !is_salvageable(*group)) continue;
-    pb::GroupEpoch& entry = *execution.record.add_salvaged_groups();
-    entry.set_group_id(group->get_active().group_id());
-    entry.set_epoch(group->get_active().epoch());
-  }
-  std::vector<Group*> groups;
-  std::vector<Group*> requested_groups;
-  for (const pb::GroupEpoch& entry : execution.record.salvaged_groups()) {
-    Group* group = groups.emplace_back(&state_.groups.at(GroupId{entry.group_id()}));
-    if (!is_salvageable(*group)) continue;
-    if (group->get_active().epoch() <= entry.epoch()) {
-      requested_groups.push_back(group);
-    } else if (!is_being_salvaged(group)) {
-      return make_unknown_outcome_error(
-          fmt::format("group {} has become unavailable again", entry.group_id()));
-    }
-  }
-  if (requested_groups.empty()) return groups;
-  if (state_.placeable_drives.empty())
-    return Status(ErrorCode::kUnavailable, "salvage needs a target that is up");
-  TWINBLOCK_RETURN_IF_ERROR(check_salvage(requested_groups));
-  spdlog::warn("salvaging {} groups of volume {}", requested_groups.size(), volume.get_name());
-  for (Group* group : requested_groups) {
-    if (!is_being_salvaged(group)) group->lost_ranges.clear();
-    group->is_salvage_requested = true;
-    state_.wake_group(*group);
-  }
-  return groups;
-}
-
 Task<Result<pb::AdminReply>> VolumeService::salvage_volume(pb::SalvageVolume request,
                                                            CommandExecution execution) {
   const auto found_volume = find_volume(request.name(), request.volume_id());
   if (!found_volume.is_ok()) co_return found_volume.get_status();
   const std::shared_ptr<Volume>& volume = *found_volume;
-  const auto salvaged_groups = start_salvage(*volume, execution);
+  const auto salvaged_groups = co_await salvage_groups(state_, volume->groups, request, execution);
   if (!salvaged_groups.is_ok()) co_return salvaged_groups.get_status();
   const std::vector<Group*>& groups = *salvaged_groups;
   if (groups.empty()) {
@@ -437,24 +394,6 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(pb::SalvageVolume req
         make_reply(*volume, fmt::format("volume {} has no unavailable group", request.name()));
     add_unlisted_volumes(*volume, groups, reply);
     co_return reply;
-  }
-  while (std::ranges::any_of(groups, is_being_salvaged)) {
-    co_await state_.group_changes.wait();
-    for (const Group* group : groups) {
-      if (!is_being_salvaged(group) || group->needs_epoch() ||
-          std::ranges::all_of(group->assignments,
-                              [](const ReplicaAssignment& assignment) {
-                                return assignment.replica == nullptr || assignment.drive->is_reachable();
-                              }) ||
-          group->is_salvage_requested) {
-        continue;
-      }
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "a source of the salvage of group {} is down; restart it, or repeat the command to "
-          "continue without it",
-          group->get_active().group_id());
-    }
   }
   pb::AdminReply reply = make_reply(*volume);
   uint64_t lost_bytes = 0;

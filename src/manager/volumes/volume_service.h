@@ -29,8 +29,6 @@ class VolumeService {
   // An `expected_id` of 0 matches any volume.
   Result<std::shared_ptr<Volume>> find_volume(const std::string& name, uint64_t expected_id) const;
   Status revoke_node(Volume& volume, const std::string& node_name, CommandExecution execution);
-  // Yields the groups that the command salvages.
-  Result<std::vector<Group*>> start_salvage(const Volume& volume, CommandExecution execution);
   Status add_volume(const pb::CreateVolume& request, uint64_t idempotency_key);
   Task<Status> apply_update(std::shared_ptr<Volume> volume, pb::UpdateVolume request,
                             uint64_t idempotency_key);

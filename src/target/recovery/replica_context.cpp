@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 #include "protocol/group_record.h"
+#include "protocol/shared_target.h"
 
 namespace twinblock {
 namespace {
@@ -91,6 +92,9 @@ Task<> ReplicaContext::wait_before_retry(const Status& error) {
 
 Task<Result<RunBuffer>> ReplicaContext::call_source(int source_index, RequestHeader header) {
   header.epoch = get_epoch();
+  // See ShardContext::find_replica.
+  if (header.opcode == Opcode::kRead && has_shared_target(group))
+    header.digest_block_count = source_index + 1;
   Task<Result<ReplicaReply>> call =
       is_throttled() ? call_throttled_source(agent, source_index, header)
                      : agent.copy_client->call_replica(source_index, header, get_deadline());

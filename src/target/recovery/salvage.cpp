@@ -45,26 +45,41 @@ bool is_salvaged(const pb::GroupRecord& group, RunSpan runs, int index) {
          runs[index].applied_epoch >= replica.join_epoch();
 }
 
-// Whether the replicas together received every acknowledged write.
-bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
-  uint32_t complete_through_epoch = 0;
-  uint32_t continuous_since_epoch = group.epoch();
+// A resent write may have replaced a suspect block that had a higher version, acknowledged up to
+// `last_epoch`.
+bool may_hide_version(const pb::GroupRecord& group, RunSpan runs, int index, uint32_t last_epoch) {
+  return !is_salvaged(group, runs, index) && runs[index].applied_epoch > last_epoch &&
+         may_be_superseded(runs[index], last_epoch + 1);
+}
+
+// Returns the last epoch up to which one replica has received every write from `first_epoch` on, or 0. Only a
+// replica that was complete covers the epoch 0.
+uint32_t find_last_covered_epoch(const pb::GroupRecord& group, RunSpan runs, uint32_t first_epoch) {
+  uint32_t last_epoch = 0;
   for (int index = 0; index < group.replicas_size(); ++index) {
-    // A damaged map page hides the writes that the replica has received.
+    // A damaged map page or a rejoin hides the writes that the replica has received.
     if (runs[index].has_flag(kRunSuspect)) continue;
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
-    // A resent write may have replaced a suspect block that had a higher, acknowledged version.
-    const bool may_hide_version = !is_salvaged(group, runs, index) &&
-                                  runs[index].applied_epoch > source.complete_through_epoch() &&
-                                  may_be_superseded(runs[index], source.complete_through_epoch() + 1);
-    if (!may_hide_version) {
-      complete_through_epoch = std::max(complete_through_epoch, source.complete_through_epoch());
-    }
-    if (source.continuous_since_epoch() != 0) {
-      continuous_since_epoch = std::min(continuous_since_epoch, source.continuous_since_epoch());
+    if (source.continuous_since_epoch() != 0 && source.continuous_since_epoch() <= first_epoch)
+      return group.epoch();
+    if (!may_hide_version(group, runs, index, source.complete_through_epoch()))
+      last_epoch = std::max(last_epoch, source.complete_through_epoch());
+    for (const pb::EpochInterval& interval : source.received_intervals()) {
+      if (interval.first_epoch() <= first_epoch &&
+          !may_hide_version(group, runs, index, interval.last_epoch()))
+        last_epoch = std::max(last_epoch, interval.last_epoch());
     }
   }
-  return complete_through_epoch != 0 && complete_through_epoch + 1 >= continuous_since_epoch;
+  return last_epoch >= first_epoch ? last_epoch : 0;
+}
+
+// Whether the replicas together received every acknowledged write.
+bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
+  for (uint32_t epoch = 0; epoch < group.epoch(); ++epoch) {
+    epoch = find_last_covered_epoch(group, runs, epoch);
+    if (epoch == 0) return false;
+  }
+  return true;
 }
 
 // An unsettled version on a former replica may have been acknowledged, but the group may as well have dropped

@@ -90,7 +90,7 @@ Status check_no_last_copy(const std::string& drive_uuid, const std::string& path
   const Result<pb::ClusterStatus> status = (*session)->fetch_status();
   if (!status.is_ok()) return status.get_status();
   // The metadata may then be outdated, and not even list the drive.
-  if (parse_health(status->health()) == Health::kUnavailable)
+  if (parse_health(status->health()) == Health::kUnavailable || status->targets().empty())
     return {ErrorCode::kBusy, "the cluster is unavailable"};
   for (const pb::TargetStatus& target : status->targets()) {
     for (const pb::DriveStatus& drive : target.drives()) {

@@ -127,6 +127,11 @@ Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& b
                          before.id() + " has not returned");
 }
 
+bool is_in_service(const pb::TargetStatus& target) {
+  const std::optional<TargetState> state = parse_target_state(target.state());
+  return state != TargetState::kDown && state != TargetState::kStopping;
+}
+
 // Standby managers go before the leader, so that the leadership changes once. Stopped targets stay stopped.
 Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const MaintenanceOptions& options) {
   const Result<pb::ClusterStatus> status = session.fetch_status();
@@ -149,33 +154,44 @@ Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const Ma
     plan.push_back({"manager", name, address});
   }
   for (const pb::TargetStatus& target : status->targets()) {
-    if (parse_target_state(target.state()) != TargetState::kDown &&
-        parse_target_state(target.state()) != TargetState::kStopping)
-      plan.push_back(describe_target(target));
+    if (is_in_service(target)) plan.push_back(describe_target(target));
   }
   for (const ServerProcess& process : plan)
     TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, process.id));
   return plan;
 }
 
-std::vector<const pb::DriveStatus*> list_needed_drives(const pb::ClusterStatus& status,
-                                                       const MaintenanceOptions& options) {
-  std::vector<const pb::DriveStatus*> drives;
-  const pb::TargetStatus* target = find_target_status(status, options.target_name);
-  if (target == nullptr) return drives;
+// Fails if the drain cannot end by itself.
+Result<bool> is_drain_complete(const pb::ClusterStatus& status, const MaintenanceOptions& options) {
+  const std::optional<Health> health = parse_health(status.health());
+  const Result<pb::TargetStatus> target = get_target_status(status, options.target_name);
+  // A manager without usable metadata lists only the connected drives, and all of them as up.
+  if (!target.is_ok() && health == Health::kUnavailable) return false;
+  if (!target.is_ok()) return target.get_status();
+  bool is_complete = true;
   for (const pb::DriveStatus& drive : target->drives()) {
-    if ((options.drive.empty() || options.drive == drive.path() || options.drive == drive.uuid()) &&
-        is_drive_needed(status, drive))
-      drives.push_back(&drive);
+    if (!options.drive.empty() && options.drive != drive.path() && options.drive != drive.uuid()) continue;
+    const std::optional<DriveState> state = parse_drive_state(drive.state());
+    if (state == DriveState::kUp && health != Health::kUnavailable) {
+      return make_error(
+          ErrorCode::kBusy,
+          "drive {} of {} is not draining, as after a resume or a metadata recovery; repeat the command",
+          drive.uuid(), options.target_name);
+    }
+    if (state != DriveState::kUp && !is_drive_needed(status, drive)) continue;
+    // R8: only an unreadable block makes a group with all its copies need an absent drive.
+    const bool is_awaited_for_repair = (state == DriveState::kDown || state == DriveState::kFailed) &&
+                                       health == Health::kOk && status.pending_move_count() == 0;
+    if (is_awaited_for_repair && !options.is_assumed_lost) {
+      return make_error(
+          ErrorCode::kBusy,
+          "{} may hold the last intact copy of an unreadable block; bring it back, or remove it "
+          "with --assume-lost",
+          describe_subject(options));
+    }
+    is_complete &= is_awaited_for_repair;
   }
-  return drives;
-}
-
-// R8: only an unreadable block makes a group with all its copies need an absent drive. No copy ends that.
-bool is_awaited_for_repair(const pb::ClusterStatus& status, const pb::DriveStatus* needed_drive) {
-  const std::optional<DriveState> state = parse_drive_state(needed_drive->state());
-  return (state == DriveState::kDown || state == DriveState::kFailed) &&
-         parse_health(status.health()) == Health::kOk;
+  return is_complete;
 }
 
 }  // namespace
@@ -267,23 +283,17 @@ Status drain_replicas(AdminSession& session, const MaintenanceOptions& options) 
 
 Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options) {
   if (options.skips_wait) return {};
-  bool is_blocked = false;
+  Status failure;
   TWINBLOCK_RETURN_IF_ERROR(
       wait_for_status(session, "draining", options.timeout, [&](const pb::ClusterStatus& status) {
-        const std::vector<const pb::DriveStatus*> drives = list_needed_drives(status, options);
-        is_blocked = std::ranges::any_of(drives, std::bind_front(is_awaited_for_repair, std::cref(status))) &&
-                     status.pending_move_count() == 0;
-        if (drives.empty() || is_blocked) return std::string();
+        const Result<bool> is_complete = is_drain_complete(status, options);
+        failure = is_complete.get_status();
+        if (!failure.is_ok() || *is_complete) return std::string();
         return status.pending_move_count() == 0
-                   ? describe_health(status)
+                   ? "the copies are incomplete: " + describe_health(status)
                    : fmt::format("{} replicas have still to move", status.pending_move_count());
       }));
-  if (!is_blocked || options.is_assumed_lost) return {};
-  return make_error(
-      ErrorCode::kBusy,
-      "{} may hold the last intact copy of an unreadable block; bring it back, or remove it with "
-      "--assume-lost",
-      describe_subject(options));
+  return failure;
 }
 
 Status check_restartable(AdminSession& session, const MaintenanceOptions& options, const std::string& id) {
@@ -331,7 +341,7 @@ Status reload_target(AdminSession& session, const pb::TargetStatus& target,
   return kill(local->pid, SIGHUP) == 0 ? Status() : make_system_error(errno, "cannot reload " + target.id());
 }
 
-Status restart_cluster(AdminSession& session, const MaintenanceOptions& options) {
+Result<std::vector<std::string>> restart_cluster(AdminSession& session, const MaintenanceOptions& options) {
   const Result<std::vector<ServerProcess>> plan = plan_restarts(session, options);
   if (!plan.is_ok()) return plan.get_status();
   const StepTimer timer(session, options);
@@ -349,7 +359,22 @@ Status restart_cluster(AdminSession& session, const MaintenanceOptions& options)
                                                         : restart_process(session, step, process));
     TWINBLOCK_RETURN_IF_ERROR(wait_until_healthy(session, timer.get_remaining_time()));
   }
-  return {};
+  // A target that was only silent at the start has returned with its old process.
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  std::vector<std::string> skipped_names;
+  for (const pb::TargetStatus& target : status->targets()) {
+    const auto is_target = [&](const ServerProcess& process) {
+      return process.role == "target" && process.id == target.id();
+    };
+    if (std::ranges::any_of(*plan, is_target)) continue;
+    if (is_in_service(target)) {
+      TWINBLOCK_RETURN_IF_ERROR(restart_target(session, timer.make_step(target.id())));
+    } else {
+      skipped_names.push_back(target.id());
+    }
+  }
+  return skipped_names;
 }
 
 }  // namespace twinblock

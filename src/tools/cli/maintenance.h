@@ -61,7 +61,8 @@ Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& option
 Status restart_target(AdminSession& session, const MaintenanceOptions& options);
 // Runs `shell_command`, or if that is empty, sends SIGHUP to the target of a local cluster.
 Status reload_target(AdminSession& session, const pb::TargetStatus& target, const std::string& shell_command);
-// Restarts every process in turn, and waits for full health between them.
-Status restart_cluster(AdminSession& session, const MaintenanceOptions& options);
+// Restarts every process in turn, and waits for full health between them. Returns the targets that it has
+// skipped, because they are down or in a planned stop.
+Result<std::vector<std::string>> restart_cluster(AdminSession& session, const MaintenanceOptions& options);
 
 }  // namespace twinblock

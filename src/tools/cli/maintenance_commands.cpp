@@ -139,13 +139,22 @@ Result<std::string> run_rebalance(AdminSession& session, const MaintenanceOption
   if (!initial_drives.is_ok()) return initial_drives.get_status();
   pb::AdminRequest request;
   request.mutable_rebalance();
-  TWINBLOCK_RETURN_IF_ERROR(session.send_request(request).get_status());
-  if (options.skips_wait) return "rebalancing has started";
-  TWINBLOCK_RETURN_IF_ERROR(
-      wait_for_status(session, "rebalancing", options.timeout, [](const pb::ClusterStatus& status) {
-        if (status.pending_move_count() == 0 && status.rebuild().group_count() == 0) return std::string();
-        return fmt::format("{} moves are pending", status.pending_move_count());
-      }));
+  const StepTimer timer(session, options);
+  // A metadata recovery ends a rebalance too, so only a request that starts no move shows the balance.
+  for (bool has_waited = true; std::exchange(has_waited, false);) {
+    TWINBLOCK_RETURN_IF_ERROR(session.send_request(request).get_status());
+    if (options.skips_wait) return "rebalancing has started";
+    TWINBLOCK_RETURN_IF_ERROR(wait_for_status(
+        session, "rebalancing", timer.get_remaining_time(), [&](const pb::ClusterStatus& status) {
+          if (status.pending_move_count() == 0 && status.rebuild().group_count() == 0 &&
+              parse_health(status.health()) != Health::kUnavailable)
+            return std::string();
+          has_waited = true;
+          return status.pending_move_count() == 0
+                     ? "the rebalance waits: " + describe_health(status)
+                     : fmt::format("{} moves are pending", status.pending_move_count());
+        }));
+  }
   const auto final_drives = fetch_usable_drives(session);
   if (!final_drives.is_ok()) return final_drives.get_status();
   for (const auto& [uuid, target_name] : *initial_drives) {
@@ -158,8 +167,12 @@ Result<std::string> run_rebalance(AdminSession& session, const MaintenanceOption
 }
 
 Result<std::string> run_rolling_restart(AdminSession& session, const MaintenanceOptions& options) {
-  TWINBLOCK_RETURN_IF_ERROR(restart_cluster(session, options));
-  return "every process has restarted";
+  const auto skipped_names = restart_cluster(session, options);
+  if (!skipped_names.is_ok()) return skipped_names.get_status();
+  if (skipped_names->empty()) return "every process has restarted";
+  return fmt::format(
+      "not restarted, because down or in a planned stop: {}; the other processes have restarted",
+      fmt::join(*skipped_names, ", "));
 }
 
 CLI::App& add_maintenance_command(CommandLine& command_line,

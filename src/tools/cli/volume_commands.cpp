@@ -32,6 +32,7 @@ struct VolumeOptions {
   bool is_size_relative = false;
   std::string target_name;
   uint32_t problem_id = 0;
+  std::vector<std::string> assumed_lost;
 };
 
 using RequestBuilder = std::function<void(const VolumeOptions&, const CLI::App&, pb::AdminRequest&)>;
@@ -289,8 +290,17 @@ class VolumeCommands {
     add_confirmation_flag(deletion, options_->is_confirmed);
     add_command("salvage", "Recover what remains of groups whose last complete copy is lost for good",
                 [](auto& options, auto&, auto& request) {
-                  request.mutable_salvage_volume()->set_name(options.name);
-                });
+                  pb::SalvageVolume& salvage = *request.mutable_salvage_volume();
+                  salvage.set_name(options.name);
+                  salvage.mutable_assumed_lost()->Add(options.assumed_lost.begin(),
+                                                      options.assumed_lost.end());
+                })
+        .add_option("--assume-lost", options_->assumed_lost,
+                    "State that these targets or drives are lost for good, and give up the blocks on them")
+        ->type_name("TARGET|UUID,...")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->check(make_nonempty_validator());
   }
 
   void add_update_commands() {

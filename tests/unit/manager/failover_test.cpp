@@ -479,7 +479,8 @@ TEST_F(FailoverTest, SalvageNamesTheVolumesWhoseLostRangesAnEarlierLeaderHad) {
   crash_target(*second);
   replacement.lost_ranges = {parse_message<pb::LostRange>(
       fmt::format("volume_id: {} size_bytes: 4096", show_volume("v").volume().volume().volume_id()))};
-  const auto salvage = start_task(call_admin("salvage_volume { name: 'v' }"));
+  const auto salvage =
+      start_task(call_admin("salvage_volume { name: 'v' assumed_lost: '" + first->name + "' }"));
   simulation.run_for(1s);
   replacement.completes_copies = true;
   ASSERT_TRUE(wait_for_success(salvage));

@@ -100,7 +100,8 @@ TEST_F(FormerReplicaTest, SalvageMergesOntoADriveWithFreeSpace) {
   third.drives[0].used_bytes = drive_bytes;
   second->crash();
   simulation.run_for(5s);
-  const auto salvage = start_task(call_admin("salvage_volume { name: 'v' }"));
+  const auto salvage =
+      start_task(call_admin("salvage_volume { name: 'v' assumed_lost: '" + first->name + "' }"));
   simulation.run_for(1s);
   ASSERT_EQ(get_group().phase(), pb::GROUP_PHASE_SALVAGING);
   EXPECT_THAT(describe_replicas(), ElementsAre(testing::_, third.name));

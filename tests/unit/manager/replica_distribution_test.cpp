@@ -34,6 +34,29 @@ TEST_F(ReplicaDistributionTest, UnreadableBlockDoesNotPostponeTheThirdCopy) {
   EXPECT_EQ(get_group().replicas_size(), 3);
 }
 
+TEST_F(ReplicaDistributionTest, GroupIsDegradedWhileAMovePostponesTheThirdCopy) {
+  start(5);
+  EXPECT_OK(change_target(first->name, "DRAIN").get_status());
+  simulation.run_for(1s);
+  EXPECT_OK(set_copy_count(3));
+  EXPECT_EQ(get_status().health(), "degraded");
+  ASSERT_TRUE(complete_copies());
+  EXPECT_EQ(get_group().copy_count(), 3);
+}
+
+TEST_F(ReplicaDistributionTest, ReductionKeepsTheCopyInTheOtherRack) {
+  start_with_one_group(3, 1, 3);
+  StubTarget& last = get_replica_target(2);
+  for (StubTarget& target : targets) {
+    target.rack = &target == &last ? "rack-2" : "rack-1";
+    target.register_again();
+  }
+  simulation.run_for(5s);
+  EXPECT_OK(set_copy_count(2));
+  simulation.run_for(5s);
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(testing::_, last.name));
+}
+
 TEST_F(ReplicaDistributionTest, RebalanceContinuesAfterARestartOfItsDestination) {
   start_cluster();
   for (int index = 0; index < 4; ++index) create_volume(fmt::format("v{}", index));

@@ -134,7 +134,8 @@ TEST_F(RestartTest, SalvageWithoutSpaceNamesTheCauseAndMovesToAnAddedTarget) {
   for (StubTarget& target : targets) target.drives[0].used_bytes = drive_bytes;
   second->crash();
   simulation.run_for(5s);
-  const auto salvage = start_task(call_admin("salvage_volume { name: 'v' }"));
+  const auto salvage =
+      start_task(call_admin("salvage_volume { name: 'v' assumed_lost: '" + first->name + "' }"));
   simulation.run_for(1s);
   report_out_of_space(replacement);
   EXPECT_EQ(get_status().problems(0).wait_cause(), pb::WAIT_CAUSE_NO_SPACE);

@@ -1,0 +1,111 @@
+#include "manager/groups/salvage_sources.h"
+
+#include <algorithm>
+
+#include "manager/groups/replica_trust.h"
+
+namespace twinblock::manager {
+namespace {
+
+// Beyond this many restarts, a drive's history no longer has the incarnation of the oldest interval.
+constexpr int kMaxIntervalCount = 16;
+
+// An epoch that acknowledges no write has none to receive, so the interval before it includes it.
+uint32_t get_last_epoch(const Group& group, const pb::ReceivedInterval& interval, uint32_t next_epoch) {
+  const uint32_t last_epoch = interval.epochs().last_epoch();
+  return !group.acknowledges_writes() && last_epoch + 1 == group.get_active().epoch() ? next_epoch - 1
+                                                                                      : last_epoch;
+}
+
+uint32_t find_continuous_since_epoch(const Group& group, const ReplicaAssignment& assignment,
+                                     uint32_t complete_through_epoch, uint32_t salvage_epoch) {
+  if (assignment.replica != nullptr)
+    return get_continuous_since_epoch(group.get_active(), *assignment.replica);
+  // A salvage neither acknowledges nor drops a write, so a source that it has omitted has missed nothing.
+  for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
+    if (interval.ends_at_salvage() && get_last_epoch(group, interval, salvage_epoch) + 1 == salvage_epoch &&
+        is_interval_proven(assignment, interval))
+      return interval.epochs().first_epoch();
+  }
+  // An epoch with one replica has no write to receive. It may drop an unsettled version, so it does not
+  // count towards `complete_through_epoch`.
+  const uint32_t active_epoch = group.get_active().epoch();
+  return group.is_served_alone() && complete_through_epoch + 1 == active_epoch ? active_epoch : 0;
+}
+
+}  // namespace
+
+void update_received_intervals(const Group& group, const pb::GroupRecord& next,
+                               const ReplicaAssignment& assignment, pb::StoredAssignment& stored) {
+  auto& intervals = *stored.mutable_received_intervals();
+  const bool is_salvaging = group.get_active().phase() == pb::GROUP_PHASE_SALVAGING;
+  const bool will_salvage = next.phase() == pb::GROUP_PHASE_SALVAGING;
+  if (assignment.has_lost_commits() || (is_salvaging ? !will_salvage : group.is_eligible(assignment)))
+    return intervals.Clear();
+  for (pb::ReceivedInterval& interval : intervals) {
+    interval.mutable_epochs()->set_last_epoch(get_last_epoch(group, interval, next.epoch()));
+    if (stored.is_damaged()) interval.set_ends_at_salvage(false);
+  }
+  if (is_salvaging || !assignment.is_merge_source()) return;
+  const pb::Replica* next_replica = find_replica(next, stored.drive_uuid());
+  if (!will_salvage && next_replica != nullptr &&
+      next_replica->join_epoch() == assignment.replica->join_epoch())
+    return;
+  if (intervals.size() >= kMaxIntervalCount) intervals.erase(intervals.begin());
+  pb::ReceivedInterval& interval = *intervals.Add();
+  interval.mutable_epochs()->set_first_epoch(assignment.replica->join_epoch());
+  interval.mutable_epochs()->set_last_epoch(next.epoch() - 1);
+  interval.set_incarnation(get_serving_incarnation(group, assignment));
+  interval.set_ends_at_salvage(will_salvage);
+}
+
+std::vector<const ReplicaAssignment*> rank_salvage_sources(const Group& group) {
+  std::vector<const ReplicaAssignment*> sources;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.drive->is_reachable()) sources.push_back(&assignment);
+  }
+  if (sources.empty()) return sources;
+  const auto get_completeness = [](const ReplicaAssignment* source) {
+    return std::pair(source->stored->complete_through_epoch(), source->stored->was_in_sync());
+  };
+  const ReplicaAssignment* most_complete = std::ranges::max(sources, {}, get_completeness);
+  std::ranges::sort(sources, std::greater(), [&](const ReplicaAssignment* source) {
+    return std::tuple(source == most_complete, !list_bridging_intervals(group, *source).empty(),
+                      get_completeness(source));
+  });
+  return sources;
+}
+
+pb::SalvageSource describe_salvage_source(const Group& group, const ReplicaAssignment& assignment,
+                                          uint32_t salvage_epoch) {
+  pb::SalvageSource source;
+  source.set_complete_through_epoch(get_trust(group, assignment) == Trust::kComplete ||
+                                            is_complete_former_replica(group, assignment)
+                                        ? salvage_epoch - 1
+                                        : assignment.stored->complete_through_epoch());
+  if (assignment.has_lost_commits()) return source;
+  for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
+    if (!is_interval_proven(assignment, interval)) continue;
+    (*source.add_received_intervals() = interval.epochs())
+        .set_last_epoch(get_last_epoch(group, interval, salvage_epoch));
+  }
+  if (assignment.stored->is_damaged()) return source;
+  source.set_continuous_since_epoch(
+      find_continuous_since_epoch(group, assignment, source.complete_through_epoch(), salvage_epoch));
+  if (assignment.replica == nullptr) return source;
+  // After a metadata recovery, only the record of the interrupted salvage has it.
+  uint32_t recorded_epoch = assignment.replica->salvage_source().complete_through_epoch();
+  if (group.get_active().is_automatic_salvage() && recorded_epoch + 1 == group.get_active().epoch())
+    recorded_epoch = salvage_epoch - 1;
+  source.set_complete_through_epoch(std::max(source.complete_through_epoch(), recorded_epoch));
+  return source;
+}
+
+bool needs_extended_salvage(const Group& group) {
+  std::set<const Target*> targets;
+  return std::ranges::any_of(rank_salvage_sources(group), [&](const ReplicaAssignment* source) {
+    return !targets.insert(source->drive->target).second || !list_bridging_intervals(group, *source).empty();
+  });
+}
+
+}  // namespace twinblock::manager

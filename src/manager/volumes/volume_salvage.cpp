@@ -1,0 +1,133 @@
+#include "manager/volumes/volume_salvage.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/quoted_text.h"
+#include "manager/groups/replica_trust.h"
+#include "manager/groups/salvage_request.h"
+#include "manager/groups/salvage_sources.h"
+#include "manager/health/group_waits.h"
+
+namespace twinblock::manager {
+namespace {
+
+bool is_being_salvaged(const Group* group) {
+  return group->is_salvage_requested || group->get_active().phase() == pb::GROUP_PHASE_SALVAGING;
+}
+
+// It has a complete copy, and serves when the wait ends.
+bool is_in_cold_start(const Group* group) { return get_wait_cause(*group) == pb::WAIT_CAUSE_COLD_START; }
+
+bool is_salvageable(const Group& group) {
+  // M5: a group without a recorded epoch may have had one, and waits too.
+  return (group.has_data() || group.stored->is_unproven) &&
+         ((group.health == Health::kUnavailable && !is_in_cold_start(&group)) || is_being_salvaged(&group));
+}
+
+bool awaits_registration(const Group* group) {
+  return std::ranges::any_of(group->assignments, [](const ReplicaAssignment& assignment) {
+    return assignment.drive->availability == Availability::kUnknown;
+  });
+}
+
+Status check_assumed_lost(const ClusterState& state, const pb::SalvageVolume& request) {
+  for (const std::string& name : request.assumed_lost()) {
+    if (state.targets.contains(name) || state.drives.contains(name)) continue;
+    return make_error(ErrorCode::kNotFound, "no target or drive has the name or UUID {}", quote_text(name));
+  }
+  return {};
+}
+
+// An older target would ignore some proofs, and mark intact blocks as lost. Any target may store the result.
+Status check_target_releases(const ClusterState& state, const std::vector<Group*>& groups) {
+  if (std::ranges::none_of(groups, [](const Group* group) { return needs_extended_salvage(*group); }))
+    return {};
+  for (const auto& [id, shard] : state.shards) {
+    if (shard.supports_extended_salvage || shard.is_silent) continue;
+    return make_error(
+        ErrorCode::kBusy,
+        "target {} runs a release that cannot use all sources of this salvage; upgrade it first",
+        shard.target->get_name());
+  }
+  return {};
+}
+
+Status start_salvage(ClusterState& state, const pb::SalvageVolume& request,
+                     const pb::StoredCommand& command) {
+  std::vector<Group*> groups;
+  for (const pb::GroupEpoch& entry : command.salvaged_groups()) {
+    Group* group = state.find_group(entry.group_id());
+    if (!is_salvageable(*group)) continue;
+    if (group->get_active().epoch() <= entry.epoch()) {
+      groups.push_back(group);
+    } else if (!is_being_salvaged(group)) {
+      return make_unknown_outcome_error(
+          fmt::format("group {} has become unavailable again", entry.group_id()));
+    }
+  }
+  if (groups.empty()) return {};
+  if (state.placeable_drives.empty()) return {ErrorCode::kUnavailable, "salvage needs a target that is up"};
+  TWINBLOCK_RETURN_IF_ERROR(
+      check_salvage(groups, {request.assumed_lost().begin(), request.assumed_lost().end()}));
+  TWINBLOCK_RETURN_IF_ERROR(check_target_releases(state, groups));
+  spdlog::warn("salvaging {} groups of volume {}", groups.size(), request.name());
+  for (Group* group : groups) {
+    if (!is_being_salvaged(group)) group->lost_ranges.clear();
+    request_salvage(state, *group);
+  }
+  return {};
+}
+
+Status check_salvage_progress(const Group& group, uint32_t initial_cancelled_count) {
+  if (group.cancelled_salvage_count != initial_cancelled_count && is_salvageable(group)) {
+    return make_error(
+        ErrorCode::kBusy,
+        "the salvage of group {} is cancelled, because a source has stopped, paused or returned; "
+        "check `twinblock cluster status`, and repeat the command",
+        to_integer(group.get_id()));
+  }
+  if (!is_being_salvaged(&group) || group.needs_epoch() || group.is_salvage_requested) return {};
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.replica == nullptr || assignment.drive->is_reachable()) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "a source of the salvage of group {0} is down; restart {1}, or repeat the command with "
+                      "--assume-lost {1} to continue without it",
+                      to_integer(group.get_id()), assignment.drive->target->get_name());
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<std::vector<Group*>>> salvage_groups(ClusterState& state, std::vector<Group*> volume_groups,
+                                                 pb::SalvageVolume request, CommandExecution execution) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_assumed_lost(state, request));
+  for (const Group* group : volume_groups) {
+    if (execution.is_resumed || !is_salvageable(*group)) continue;
+    pb::GroupEpoch& entry = *execution.record.add_salvaged_groups();
+    entry.set_group_id(group->get_active().group_id());
+    entry.set_epoch(group->get_active().epoch());
+  }
+  std::vector<Group*> groups;
+  for (const pb::GroupEpoch& entry : execution.record.salvaged_groups())
+    groups.push_back(&state.groups.at(GroupId{entry.group_id()}));
+  if (const auto waiting = std::ranges::find_if(volume_groups, is_in_cold_start);
+      groups.empty() && waiting != volume_groups.end()) {
+    co_return make_error(ErrorCode::kBusy, "group {} has a complete copy and needs no salvage; {}",
+                         to_integer((*waiting)->get_id()),
+                         describe_wait(pb::WAIT_CAUSE_COLD_START, {&*waiting, 1}).action());
+  }
+  const pb::StoredCommand command = execution.record;
+  while (std::ranges::any_of(groups, awaits_registration)) co_await state.group_changes.wait();
+  TWINBLOCK_CO_RETURN_IF_ERROR(start_salvage(state, request, command));
+  std::map<GroupId, uint32_t> cancelled_counts;
+  for (const Group* group : groups) cancelled_counts[group->get_id()] = group->cancelled_salvage_count;
+  while (std::ranges::any_of(groups, is_being_salvaged)) {
+    co_await state.group_changes.wait();
+    for (const Group* group : groups)
+      TWINBLOCK_CO_RETURN_IF_ERROR(check_salvage_progress(*group, cancelled_counts[group->get_id()]));
+  }
+  co_return groups;
+}
+
+}  // namespace twinblock::manager

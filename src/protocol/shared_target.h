@@ -1,0 +1,16 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/topology.pb.h"
+
+namespace twinblock {
+
+// R5: only a salvage epoch may name several drives of one target.
+inline bool has_shared_target(const pb::GroupRecord& group) {
+  return std::ranges::any_of(group.replicas(), [&](const pb::Replica& replica) {
+    return std::ranges::count(group.replicas(), replica.target_name(), &pb::Replica::target_name) > 1;
+  });
+}
+
+}  // namespace twinblock
