@@ -1,1 +1,1 @@
-twinblock_add_library(store twinblock_protocol)
+twinblock_add_library(store twinblock_protocol PkgConfig::isal)

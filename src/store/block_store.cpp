@@ -125,6 +125,10 @@ class LogStructuredStore final : public BlockStore {
     co_return state_.drive.get_failure();
   }
 
+  std::vector<BlockRange> list_damaged_blocks(BlockRange previous, size_t max_count) override {
+    return state_.map.get_damage_marks().list_blocks(previous, max_count);
+  }
+
   Task<> verify_recovery_metadata(ReadPacer pace_read) override {
     return verifier_.verify_recovery_metadata(std::move(pace_read));
   }

@@ -112,6 +112,8 @@ class BlockStore {
   // data. It bypasses the host's cache, and also verifies the cached map pages that start in the prefix.
   virtual Task<Status> read_from_medium(BlockRange range, uint32_t max_data_block_count,
                                         RunBuffer& result) = 0;
+  // The blocks after `previous` that have failed their checksum on this drive, in ascending order.
+  virtual std::vector<BlockRange> list_damaged_blocks(BlockRange previous, size_t max_count) = 0;
   // Reads the superblocks, the checkpoint and the log tail, and replaces them all if one is damaged.
   virtual Task<> verify_recovery_metadata(ReadPacer pace_read) = 0;
 

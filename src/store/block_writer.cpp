@@ -17,8 +17,9 @@ BlockRun slice_run(BlockRun run, uint32_t first_block, uint32_t end_block) {
   return run;
 }
 
-SpaceRequest make_space_request(uint64_t entry_count, uint64_t data_block_count) {
-  return {data_block_count > 0 ? SpaceClass::kData : SpaceClass::kWithoutData, entry_count, data_block_count};
+SpaceRequest make_space_request(uint64_t entry_count, uint64_t data_block_count, WriteClass write_class) {
+  return {data_block_count > 0 ? SpaceClass::kData : SpaceClass::kWithoutData, entry_count, data_block_count,
+          write_class == WriteClass::kRepair};
 }
 
 // A zero run of the zero version only erases extents.
@@ -146,7 +147,8 @@ class BlockWriter::PlannedWrite {
 
   Task<Status> wait_for_admission(std::span<Piece> batch) {
     const auto has_data = [](const Piece& piece) { return piece.run.has_data(); };
-    const SpaceRequest request = make_space_request(batch.size(), std::ranges::count_if(batch, has_data));
+    const SpaceRequest request =
+        make_space_request(batch.size(), std::ranges::count_if(batch, has_data), write_class_);
     bool has_awaited_checkpoint = false;
     bool has_awaited_commit = false;
     bool are_discards_classified = false;
@@ -296,7 +298,7 @@ bool BlockWriter::try_append_without_lookup(const SegmentId& segment_id, RunSpan
   };
   if (segment == nullptr || !std::ranges::all_of(runs, is_newest) || is_copy_traffic(write_class) ||
       !state_.budget.has_capacity(data_block_count, write_class) || std::ranges::any_of(runs, needs_lookup) ||
-      !space_.can_append(make_space_request(runs.size(), data_block_count))) {
+      !space_.can_append(make_space_request(runs.size(), data_block_count, write_class))) {
     return false;
   }
   for (const BlockRun& run : runs) {

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
+#include "store/block_hashes.h"
 #include "store/partial_read.h"
 
 namespace twinblock::store {
@@ -16,26 +17,37 @@ class LogReader {
     LogEnd end{.position = superblock_.log_start};
     // A successor proves that a record was completely written, so only the data of the last is verified.
     std::optional<LogRecord> last;
-    while (true) {
+    for (uint64_t reread_sequence = 0;;) {
       auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();
-      if (!record->has_value()) break;
+      if (!record->has_value()) {
+        const Result<bool> has_unknown_tail = co_await inspect_log_end(end.position);
+        if (has_unknown_tail.is_ok() && !*has_unknown_tail) break;
+        // Opening erases an unknown tail, so one bad read must not decide that.
+        if (std::exchange(reread_sequence, end.position.record_sequence) != end.position.record_sequence) {
+          loaded_zone_ = 0;
+          continue;
+        }
+        if (!has_unknown_tail.is_ok()) co_return has_unknown_tail.get_status();
+        end.has_unknown_tail = true;
+        break;
+      }
       if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
       last = std::move(*record);
       end.position = get_position_after(*last);
       if (const TornRecord* torn = find_torn_record(last->header.record_sequence))
         last->torn_blocks = torn->torn_blocks;
     }
-    const Result<bool> has_unknown_tail = co_await inspect_log_end(end.position);
-    if (!has_unknown_tail.is_ok()) co_return has_unknown_tail.get_status();
-    end.has_unknown_tail = *has_unknown_tail;
     if (!last) co_return end;
     if (!last->is_summary && find_torn_record(last->header.record_sequence) == nullptr) {
+      Buffer record_bytes(last_record_bytes_.size() + kBlockSize);  // A smaller Buffer is not aligned.
+      record_bytes.clear();
+      record_bytes.append(last_record_bytes_);
+      co_await reread_damaged_blocks(*last, record_bytes);
       // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(
-          geometry_.get_zone_offset(last->zone) + last->offset_bytes, last_record_bytes_));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(get_offset(*last), record_bytes));
       // Without an unused element, the blocks replace their previous content and count as damaged (R4).
-      if (find_torn_record(0) != nullptr) last->torn_blocks = find_damaged_blocks(*last);
+      if (find_torn_record(0) != nullptr) last->torn_blocks = find_damaged_blocks(*last, record_bytes);
       if (last->torn_blocks != SlotBitmap{})
         end.torn_record = {last->header.record_sequence, last->torn_blocks};
     }
@@ -149,15 +161,34 @@ class LogReader {
     co_return may_have_record;
   }
 
-  SlotBitmap find_damaged_blocks(const LogRecord& last) const {
-    const ByteSpan data = last_record_bytes_.subspan(last.header.head_size_bytes);
+  // The record is rewritten as it was read, which would make a transient fault permanent.
+  Task<> reread_damaged_blocks(const LogRecord& last, Buffer& record_bytes) {
+    const SlotBitmap damaged_blocks = find_damaged_blocks(last, record_bytes);
+    Buffer block(kBlockSize);
+    for (uint32_t index = 0; index < last.header.data_block_count; ++index) {
+      if (!is_slot_set(damaged_blocks, index)) continue;
+      const uint64_t offset_bytes = last.header.head_size_bytes + uint64_t{index} * kBlockSize;
+      if ((co_await drive_.read_uncached(get_offset(last) + offset_bytes, block)).is_ok())
+        std::ranges::copy(block, record_bytes.begin() + offset_bytes);
+    }
+  }
+
+  uint64_t get_offset(const LogRecord& record) const {
+    return geometry_.get_zone_offset(record.zone) + record.offset_bytes;
+  }
+
+  static SlotBitmap find_damaged_blocks(const LogRecord& last, ByteSpan record_bytes) {
+    const ByteSpan data = record_bytes.subspan(last.header.head_size_bytes);
+    const std::vector<uint32_t> hashes = decode_block_hashes(last.entries, last.header.data_block_count);
     SlotBitmap damaged_blocks{};
     uint32_t block_index = 0;
     for (size_t index = 0; index < last.entries.size() && block_index < last.header.data_block_count;
          index += get_entry_length(last.entries[index])) {
       const LogEntry& entry = last.entries[index];
       if (entry.get_kind() != EntryKind::kWrite || !entry.extent.has_data()) continue;
-      if (compute_crc32c(data.subspan(block_index * kBlockSize, kBlockSize)) != entry.extent.checksum)
+      const ByteSpan block = data.subspan(block_index * kBlockSize, kBlockSize);
+      if (compute_crc32c(block) != entry.extent.checksum ||
+          (!hashes.empty() && compute_block_hash(block) != hashes[block_index]))
         set_slot(damaged_blocks, block_index);
       ++block_index;
     }

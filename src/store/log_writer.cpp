@@ -1,6 +1,7 @@
 #include "store/log_writer.h"
 
 #include "base/simulation_hooks.h"
+#include "store/block_hashes.h"
 
 namespace twinblock::store {
 
@@ -35,9 +36,15 @@ void LogWriter::start(const LogPosition& position, uint64_t tail_bytes) {
   is_last_record_unconfirmed_ = tail_bytes > 0;
 }
 
+uint64_t LogWriter::get_closed_size(uint64_t head_size_bytes, uint64_t entry_count,
+                                    uint64_t data_block_count) const {
+  return get_record_size(geometry_, head_size_bytes, entry_count + count_hash_entries(data_block_count),
+                         data_block_count);
+}
+
 uint64_t LogWriter::get_open_record_size() const {
   if (open_record_ == nullptr) return 0;
-  return get_record_size(geometry_, open_record_->header.head_size_bytes, open_record_->entries.size(),
+  return get_closed_size(open_record_->header.head_size_bytes, open_record_->entries.size(),
                          open_record_->header.data_block_count);
 }
 
@@ -50,7 +57,7 @@ uint16_t LogWriter::get_head_size(uint64_t offset_bytes) const {
 
 bool LogWriter::fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const {
   return open_record_ != nullptr &&
-         position_.offset_bytes + get_record_size(geometry_, open_record_->header.head_size_bytes,
+         position_.offset_bytes + get_closed_size(open_record_->header.head_size_bytes,
                                                   open_record_->entries.size() + entry_count,
                                                   open_record_->header.data_block_count + data_block_count) <=
              zone_limit_bytes_;
@@ -58,15 +65,14 @@ bool LogWriter::fits_in_open_record(uint64_t entry_count, uint64_t data_block_co
 
 bool LogWriter::fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const {
   const uint64_t offset_bytes = position_.offset_bytes + get_open_record_size();
-  return offset_bytes +
-             get_record_size(geometry_, get_head_size(offset_bytes), entry_count, data_block_count) <=
+  return offset_bytes + get_closed_size(get_head_size(offset_bytes), entry_count, data_block_count) <=
          zone_limit_bytes_;
 }
 
 uint32_t LogWriter::count_required_zones(uint64_t entry_count, uint64_t data_block_count) const {
   if (fits_in_new_record(entry_count, data_block_count)) return 0;
   // Each zone loses up to a header, padding and the space of a block that did not fit.
-  return divide_rounding_up(get_record_size(geometry_, kBlockSize, entry_count, data_block_count),
+  return divide_rounding_up(get_closed_size(kBlockSize, entry_count, data_block_count),
                             geometry_.zone_size_bytes - geometry_.get_summary_size_bytes() - 3 * kBlockSize);
 }
 
@@ -91,6 +97,7 @@ LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_
   record.bytes.reserve(2 * kBlockSize);
   record.bytes.resize(record.header.head_size_bytes);
   record.entries.clear();
+  record.block_hashes.clear();
   record.has_change = false;
   record.is_summarized = zone_limit_bytes_ < geometry_.zone_size_bytes;
   open_record_ = &record;
@@ -102,7 +109,10 @@ void LogWriter::close_record() {
   Record& record = *std::exchange(open_record_, nullptr);
   position_.commit_sequence += record.has_change;
   record.header.commit_sequence = position_.commit_sequence;
+  const size_t entry_count = record.entries.size();
+  append_hash_entries(record.block_hashes, record.entries);
   encode_record(geometry_, record.header, record.entries, record.bytes);
+  record.entries.resize(entry_count);  // A summary needs no hashes.
   ++position_.record_sequence;
   position_.offset_bytes += record.bytes.size();
   tail_bytes_ += record.bytes.size();
@@ -128,6 +138,7 @@ void LogWriter::append_block(LogEntry& entry, ByteSpan data) {
   Record& record = reserve(1, 1);
   entry.extent.payload = to_integer(get_sector_at(record.offset_bytes + record.bytes.size()));
   record.bytes.append(data);
+  record.block_hashes.push_back(compute_block_hash(data));
   ++record.header.data_block_count;
   ++queued_block_count_;
   append({&entry, 1});
@@ -222,8 +233,7 @@ void LogWriter::add_to_summary(const Record& record) {
   if (summary_entries_.empty()) return;
   summary_header_ = record.header;
   summary_entries_.insert(summary_entries_.end(), record.entries.begin(), record.entries.end());
-  if (get_record_size(geometry_, kBlockSize, summary_entries_.size(), 0) >
-      geometry_.get_summary_size_bytes()) {
+  if (get_closed_size(kBlockSize, summary_entries_.size(), 0) > geometry_.get_summary_size_bytes()) {
     summary_entries_.clear();
   }
 }

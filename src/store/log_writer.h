@@ -74,11 +74,14 @@ class LogWriter {
     uint64_t offset_bytes = 0;
     Buffer bytes;
     std::vector<LogEntry> entries;
+    std::vector<uint32_t> block_hashes;
     bool has_change = false;
     bool is_summarized = false;
     WaitQueue waiters;
   };
 
+  // With the entries of the block hashes, which `entry_count` omits.
+  uint64_t get_closed_size(uint64_t head_size_bytes, uint64_t entry_count, uint64_t data_block_count) const;
   uint64_t get_open_record_size() const;
   uint16_t get_head_size(uint64_t offset_bytes) const;
   bool fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const;

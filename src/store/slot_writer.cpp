@@ -33,9 +33,8 @@ void SlotWriter::add_page(Sector sector, ByteSpan bytes) {
   ++state_.counters.written_page_count;
 }
 
-void SlotWriter::add_copy(const MapEntry& source, Sector destination, bool is_marked_damaged) {
-  (is_marked_damaged ? damaged_copies_ : copies_)
-      .push_back({source.get_sector(), destination, source.checksum});
+void SlotWriter::add_copy(const MapEntry& source, Sector destination) {
+  copies_.push_back({source.get_sector(), destination, source.checksum});
   ++state_.counters.evacuated_block_count;
 }
 

@@ -16,9 +16,9 @@ class SlotWriter {
   // Pads `bytes` with zeros to a slot.
   void add_page(Sector sector, ByteSpan bytes);
   // Reads the block again if it fails its checksum. If it still does, a later read detects the damage.
-  void add_copy(const MapEntry& source, Sector destination, bool is_marked_damaged);
+  void add_copy(const MapEntry& source, Sector destination);
 
-  bool is_empty() const { return page_sectors_.empty() && copies_.empty() && damaged_copies_.empty(); }
+  bool is_empty() const { return page_sectors_.empty() && copies_.empty(); }
   bool is_page_batch_full() const { return page_sectors_.size() >= get_batch_size(); }
   bool is_copy_batch_full() const;
   Task<> flush_pages();
@@ -44,7 +44,7 @@ class SlotWriter {
   std::vector<Sector> page_sectors_;
   Buffer pages_;
   std::vector<Copy> copies_;
-  std::vector<Copy> damaged_copies_;  // Known bad sectors must not count towards a failure of the drive.
+  std::vector<Copy> damaged_copies_;  // Their first read has failed the checksum.
   std::vector<DriveWrite> writes_;
 };
 

@@ -5,6 +5,7 @@ namespace {
 
 // Holds the largest write, the zones that the log keeps open, and the margins of the space classes.
 constexpr uint64_t kMinLogZoneCount = 20;
+constexpr uint32_t kMaxRepairZoneCount = 16;
 constexpr uint64_t kMinTailBytes = 4 << 20;
 constexpr uint64_t kMaxTailSlackBytes = 64 << 20;
 // A checkpoint rewrites up to all map pages, so the tail holds this many blocks for each of them.
@@ -77,8 +78,18 @@ bool SpaceBudget::has_discard_capacity(uint64_t block_count, WriteClass write_cl
   return get_used_block_count() <= capacity_block_count_ + reserve_count;
 }
 
+// The zones that a request leaves to the others. The repair reserve of the capacity is useless if a sparse
+// file cannot grow, so repairs also have some zones that the file system has already provided.
+uint32_t SpaceBudget::count_kept_zones(const SpaceRequest& request) const {
+  const uint32_t class_zone_count = to_integer(request.space_class);
+  if (request.space_class != SpaceClass::kData || request.is_repair) return class_zone_count;
+  const uint32_t backed_count = zones_.get_backed_zone_count();
+  return class_zone_count +
+         std::min({backed_count / 16, kMaxRepairZoneCount, geometry_.zone_count - 1 - backed_count});
+}
+
 int64_t SpaceBudget::get_spare_slot_count(const SpaceRequest& request) const {
-  uint64_t margin = to_integer(request.space_class) * slots_per_zone_;
+  uint64_t margin = count_kept_zones(request) * slots_per_zone_;
   if (request.space_class == SpaceClass::kData) {
     // Working space for evacuation.
     margin += std::clamp(map_.get_block_count_bound() / 64, slots_per_zone_,
@@ -89,7 +100,7 @@ int64_t SpaceBudget::get_spare_slot_count(const SpaceRequest& request) const {
 }
 
 bool SpaceBudget::has_free_space(const SpaceRequest& request, uint32_t log_zone_count) const {
-  if (log_zone_count > 0 && zones_.get_free_zone_count() < log_zone_count + to_integer(request.space_class)) {
+  if (log_zone_count > 0 && zones_.get_free_zone_count() < log_zone_count + count_kept_zones(request)) {
     return false;
   }
   return get_spare_slot_count(request) >= static_cast<int64_t>(log_zone_count * slots_per_zone_);
@@ -98,11 +109,14 @@ bool SpaceBudget::has_free_space(const SpaceRequest& request, uint32_t log_zone_
 int64_t SpaceBudget::get_spare_zone_count() const {
   const int64_t spare_slot_count = get_spare_slot_count({.space_class = SpaceClass::kData});
   return std::min<int64_t>(spare_slot_count >> std::countr_zero(slots_per_zone_),
-                           int64_t{zones_.get_free_zone_count()} - to_integer(SpaceClass::kData));
+                           int64_t{zones_.get_free_zone_count()} - count_kept_zones({SpaceClass::kData}));
 }
 
 uint64_t SpaceBudget::get_log_free_bytes() const {
-  const int64_t zone_count = get_spare_zone_count() + get_growth_zone_count();
+  int64_t zone_count = get_spare_zone_count() + get_growth_zone_count();
+  // A file of its full size keeps no zones for repairs.
+  if (!zones_.is_backing_exhausted())
+    zone_count += count_kept_zones({SpaceClass::kData}) - to_integer(SpaceClass::kData);
   return geometry_.get_zone_offset(std::max<int64_t>(zone_count, 0));
 }
 

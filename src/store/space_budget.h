@@ -17,6 +17,7 @@ struct SpaceRequest {
   SpaceClass space_class = SpaceClass::kControl;
   uint64_t entry_count = 0;
   uint64_t data_block_count = 0;
+  bool is_repair = false;
 };
 
 // Fails with kInvalidArgument if the drive is too small, or too small for the log.
@@ -73,6 +74,7 @@ class SpaceBudget {
 
  private:
   uint64_t get_metadata_bound(uint64_t added_entry_count) const;
+  uint32_t count_kept_zones(const SpaceRequest& request) const;
   int64_t get_spare_slot_count(const SpaceRequest& request) const;
 
   const Geometry geometry_;

@@ -6,9 +6,6 @@
 
 namespace twinblock::store {
 
-// This many different unreadable blocks in a row mean a failed drive, whose data must not be recorded as
-// damaged.
-constexpr uint32_t kMaxUnreadableCount = 4;
 // A block that stays unreadable is recorded as damaged, and may be the last copy. Each retry of a bad sector
 // can take seconds, so only quick failures are retried more than once.
 constexpr uint32_t kMaxReadRetryCount = 4;
@@ -68,6 +65,15 @@ Task<Buffer> StoreDrive::reread_block(Sector sector, uint32_t checksum, size_t c
   co_return Buffer();
 }
 
+// Tells bad sectors, however many, from a failed drive, whose data must not be recorded as damaged.
+Task<bool> StoreDrive::is_superblock_readable() {
+  Buffer block(kBlockSize);
+  for (size_t copy = 0; copy < Superblock::kCopyCount && failure_.is_ok(); ++copy) {
+    if ((co_await drive_.read_uncached(copy * kBlockSize, block)).is_ok()) co_return true;
+  }
+  co_return false;
+}
+
 Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data,
                                    CachePolicy policy) {
   const OutstandingIo io(*this);
@@ -80,18 +86,16 @@ Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sect
     for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
       const MutableByteSpan block = data.subspan(offset, kBlockSize);
       const Status status = co_await retry_read(get_offset_bytes(sector) + offset, block);
-      if (status.is_ok()) {
-        unreadable_offsets_.clear();
-        continue;
-      }
+      if (status.is_ok()) continue;
       spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
                    status);
       std::ranges::fill(block, std::byte{});
-      if (failure_.is_ok()) unreadable_offsets_.insert(get_offset_bytes(sector) + offset);
-      if (unreadable_offsets_.size() >= kMaxUnreadableCount) std::ignore = record_result(status);
+      if (!co_await is_superblock_readable()) {
+        std::ignore = record_result(status);
+        std::ranges::fill(data, std::byte{});
+        break;
+      }
     }
-  } else {
-    unreadable_offsets_.clear();
   }
   if (--batch->outstanding_count == 0) batch->completion.notify_all();
 }

@@ -1,11 +1,10 @@
-// The drive as an open store uses it: counts the IO, and fails for good after a failed write or repeated
-// failed reads.
+// The drive as an open store uses it: counts the IO, and fails for good after a failed write or once
+// even its superblocks are unreadable.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 #include <functional>
 #include <optional>
-#include <set>
 
 #include "io/drive.h"
 #include "io/task_scope.h"
@@ -64,6 +63,7 @@ class StoreDrive {
   struct ReadBatch;
 
   Task<Status> retry_read(uint64_t offset_bytes, MutableByteSpan block);
+  Task<bool> is_superblock_readable();
   Task<> read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data,
                          CachePolicy policy);
   Task<Status> track_io(Task<Status> io);
@@ -73,7 +73,6 @@ class StoreDrive {
   std::function<void()> on_failure_;
   Counters counters_;
   Status failure_;
-  std::set<uint64_t> unreadable_offsets_;  // Since the last successful read.
   IntrusiveList<OutstandingIo> outstanding_;
   TaskScope reads_;
 };

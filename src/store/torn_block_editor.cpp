@@ -69,7 +69,8 @@ Task<Status> TornBlockEditor::rewrite_previous_content(TornBlock block, Version 
     }
   }
   if (run.version != Version{}) run.flags |= kRunUnsettled;
-  const SpaceRequest request{run.has_data() ? SpaceClass::kData : SpaceClass::kControl, 1, run.has_data()};
+  const SpaceRequest request{run.has_data() ? SpaceClass::kData : SpaceClass::kControl, 1, run.has_data(),
+                             true};
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_free_space(request));
   writer_.append_run(segment, run, data, true);
   co_return co_await state_.log.wait_until_durable(state_.log.get_appended_sequence());

@@ -2,7 +2,8 @@
 
 import pytest
 
-from drive_support import list_drive_states
+from drive_support import list_drive_states, read_bytes
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from harness.media import attach_loop_device, erase_cluster
 from operations_support import assert_refused, edit_config
@@ -49,3 +50,19 @@ def test_format_refuses_a_second_path_and_accepts_a_copy(start_cluster, work_dir
     copy_sparse_file(drive_path, copy_path)
     cluster.run("drive", "format", copy_path, **options)
     cluster.verify_volume("data")
+
+
+@known_issue("a target writes to a drive that another target has open through another path")
+def test_second_path_on_another_target_is_not_written(start_cluster, exit_stack):
+    cluster = start_cluster(targets=3, drive_size="512M")
+    path = cluster.get_drive_path(TARGET)
+    device_path = exit_stack.enter_context(attach_loop_device(path))
+    cluster.pause(TARGET)
+    cluster.kill("target-2")
+    log_zones = read_bytes(path, MIB, 4 * MIB)
+    edit_config(cluster.directory / "target-2/config.toml", drives=["drive-1.img", str(device_path)])
+    cluster.start(only="target-2")
+    wait_until(lambda: len(list_drive_states(cluster, "target-2")) == 2, "the report of the second path")
+    is_unchanged = read_bytes(path, MIB, 4 * MIB) == log_zones
+    with expect_defect():
+        assert is_unchanged

@@ -7,6 +7,9 @@ import mmap
 import nbd
 import pytest
 
+from drive_support import find_offset, read_block
+from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from recovery_support import (
     BLOCK_SIZE,
@@ -80,13 +83,37 @@ def test_block_torn_on_both_mirrors_fails_reads_and_is_listed(start_cluster, rem
     cluster.verify_volume("data")
 
 
+@known_issue("a write that a power loss tears on every copy leaves its block unreadable")
+def test_unacknowledged_write_torn_on_both_mirrors_leaves_a_readable_block(start_cluster):
+    cluster = start_cluster(targets=2)
+    server = cluster.serve(cluster.create_volume("data"), source_host="127.5.0.1")
+    handle = connect_nbd(server.get_uri())
+    handle.pwrite(make_block("old", 0), 0)
+    cluster.kill("manager-1")
+    cluster.network.cut(list(map(cluster.get_host, MIRRORS)), one_way=True)
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block("new", 0))), 0)
+    paths = list(map(cluster.get_drive_path, MIRRORS))
+    wait_until(lambda: all(find_offset(path, b"new:0;") for path in paths), "the write on both mirrors")
+    server.kill()
+    cluster.kill(*MIRRORS)
+    cluster.erase_commit_counters()
+    for path in paths:
+        erase_records_after(path, b"new:0;")
+        assert corrupt_pattern(path, b"new:0;") == 1
+    cluster.network.heal()
+    cluster.start()
+    block = read_block(connect_nbd(cluster.serve("data", preempt=True).get_uri()), 0)
+    with expect_defect():
+        assert block == make_block("old", 0)
+
+
 def test_late_mirror_repairs_a_torn_block_after_the_rebuild(start_cluster):
     cluster = start_with_spare_target(start_cluster, ["data"])
     with open_volume(cluster, "data") as handle:
         tear_last_write(cluster, handle, ["target-1"])
         cluster.start(only="target-1")
         # Ends the wait of a cold start.
-        cluster.run("target", "drain", "target-2")
+        cluster.run("target", "drain", "target-2", no_wait=True)
         cluster.wait_until_healthy()
         cluster.run("volume", "salvage", "data", check=False)
         assert_unreadable(handle, 0)

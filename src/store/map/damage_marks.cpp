@@ -41,6 +41,15 @@ std::vector<uint32_t> DamageMarks::list_due_blocks(const BlockRange& range, Time
   return blocks;
 }
 
+std::vector<BlockRange> DamageMarks::list_blocks(const BlockRange& previous, size_t max_count) const {
+  std::vector<BlockRange> blocks;
+  for (auto mark = marks_.upper_bound({previous.segment, previous.first_block});
+       mark != marks_.end() && blocks.size() < max_count; ++mark) {
+    blocks.push_back({mark->first.first, mark->first.second, 1});
+  }
+  return blocks;
+}
+
 uint64_t DamageMarks::get_checkpoint_bytes() const {
   return is_empty() ? 0 : sizeof(CheckpointRecord) + kRecordKey.size() + marks_.size() * sizeof(SavedMark);
 }

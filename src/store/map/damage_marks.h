@@ -29,6 +29,8 @@ class DamageMarks {
   void erase_marks(const BlockRange& range);
   // Returns the marked blocks of `range` whose reread_time has passed.
   std::vector<uint32_t> list_due_blocks(const BlockRange& range, TimePoint now) const;
+  // Returns the marked blocks that follow `previous`.
+  std::vector<BlockRange> list_blocks(const BlockRange& previous, size_t max_count) const;
 
   uint64_t get_checkpoint_bytes() const;
   std::string encode_marks() const;

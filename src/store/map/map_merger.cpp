@@ -216,8 +216,7 @@ void MapMerger::write_page(std::span<MapEntry> extents) {
     leaf.max_version = std::max(leaf.max_version, extent.version);
     if (!is_evacuating_ || !extent.has_data() || !state_.zones.is_evacuating(extent.get_sector())) continue;
     const Sector destination = writer_.allocate_slot(SlotUse::kData);
-    writer_.add_copy(extent, destination,
-                     state_.map.get_damage_marks().is_marked(current_.segment->id, extent.to_run()));
+    writer_.add_copy(extent, destination);
     state_.zones.remove_reference(extent.get_sector());
     extent.payload = to_integer(destination);
   }

@@ -348,6 +348,30 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
   co_return status.get_code() == ErrorCode::kDataLoss ? Status() : status;
 }
 
+Task<Status> copy_missing_previous_content(ReplicaContext& context) {
+  for (const TornBlock& torn : context.store.list_torn_blocks(context.get_group_id())) {
+    const BlockRange block = torn.get_range();
+    RunBuffer previous_content;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.read_previous_content(block, previous_content));
+    if (context.is_deleted(block.segment) ||
+        !get_block_state(previous_content, block.first_block).has_flag(kRunSuspect))
+      continue;
+    const auto states = co_await read_block_states(context, block);
+    if (!states.is_ok()) co_return states.get_status();
+    const auto is_torn_on = [&](int index) {
+      return (*states)[index].has_flag(kRunTorn) && (*states)[index].version == torn.run.version;
+    };
+    for (int index = 0; index < context.group.replicas_size() && is_torn_on(context.replica_index); ++index) {
+      if (index == context.replica_index || !is_torn_on(index) ||
+          !can_replace_suspect_blocks(context.group.replicas(index)))
+        continue;
+      TWINBLOCK_CO_RETURN_IF_ERROR(
+          (co_await copy_previous_content(context, index, block, *states)).get_status());
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> resolve_torn_blocks(ReplicaContext& context) {
   // A decision can uncover or add a lower torn version of its block.
   for (bool has_progress = true; std::exchange(has_progress, false);) {

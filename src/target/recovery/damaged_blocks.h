@@ -18,6 +18,10 @@ Task<Status> record_omitted_block(ReplicaContext& context, SegmentId segment, Bl
 // else the version without data. An error asks for a retry.
 Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, BlockRange block);
 
+// An interrupted copy can leave a torn version over suspect content, which no digest shows. Fetches that
+// content. An error asks for a retry.
+Task<Status> copy_missing_previous_content(ReplicaContext& context);
+
 // Repairs the torn blocks of this replica, or rolls them back if they were never acknowledged or the epoch
 // accepts them. The others stay torn. An error asks for a retry.
 Task<Status> resolve_torn_blocks(ReplicaContext& context);

@@ -158,6 +158,12 @@ Task<> ReplicaCopy::run(ReplicaContext& context, std::vector<int> source_indexes
   TaskScope workers(environment);
   for (int index = 0; index < kWorkerCount; ++index) workers.spawn(run_worker(pass));
   co_await workers.wait_for_all();
+  while (true) {
+    const Status status = co_await copy_missing_previous_content(context);
+    // A full drive must not keep its group unavailable.
+    if (status.is_ok() || (status.get_code() == ErrorCode::kNoSpace && !context.is_throttled())) break;
+    co_await context.wait_before_retry(status);
+  }
 }
 
 Task<> ReplicaCopy::run_worker(Pass& pass) {

@@ -11,6 +11,8 @@ constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kMaxSaveInterval = 1min;
 constexpr Duration kMaxFirstMetadataDelay = 1min;
 constexpr uint64_t kMassCorruptionFailureCount = 16;  // In one pass.
+constexpr Duration kReportInterval = 5s;
+constexpr size_t kMaxReportedBlockCount = 4096;
 constexpr Duration kRepairTimeout = 200ms;
 constexpr Duration kRepairPollInterval = 1ms;
 // Bounds a pause, which is computed from the amount of data at its start.
@@ -77,26 +79,33 @@ Task<> DriveScrub::stop() {
   return save_position();
 }
 
+bool DriveScrub::has_mass_corruption() const {
+  return is_urgent() ||
+         store_.list_damaged_blocks({}, kMassCorruptionFailureCount).size() == kMassCorruptionFailureCount;
+}
+
 bool DriveScrub::has_many_failures() const {
   return store_.get_statistics().checksum_failure_count - initial_failure_count_ >=
          kMassCorruptionFailureCount;
 }
 
 void DriveScrub::check_failure_count() {
-  if (!has_mass_corruption() && has_many_failures()) corruption_events_.notify_all();
+  if (!tasks_.is_empty() && !is_repeating_reports_ && !store_.list_damaged_blocks({}, 1).empty())
+    tasks_.spawn(repeat_damage_reports());
+  if (!is_urgent() && has_many_failures()) corruption_events_.notify_all();
 }
 
 void DriveScrub::start_pass() {
-  position_ = {.has_mass_corruption = has_many_failures()};
+  position_ = {.is_urgent = has_many_failures()};
   initial_failure_count_ = store_.get_statistics().checksum_failure_count;
-  if (has_mass_corruption()) corruption_events_.notify_all();
+  if (is_urgent()) corruption_events_.notify_all();
 }
 
 Task<> DriveScrub::scrub_blocks() {
   Environment& environment = agent_.environment;
   size_t unpaused_bytes = 0;
   for (bool is_segment_selected = false; store_.get_statistics().failure.is_ok();) {
-    if (!has_mass_corruption() && has_many_failures()) {
+    if (!is_urgent() && has_many_failures()) {
       start_pass();
       is_segment_selected = false;
       co_await save_position();
@@ -111,7 +120,7 @@ Task<> DriveScrub::scrub_blocks() {
         position_.next_block = 0;
       } else {
         if (!group_ids.empty()) start_pass();
-        const Duration pause = has_mass_corruption() ? 0s : period_ / 10;
+        const Duration pause = is_urgent() ? 0s : period_ / 10;
         co_await corruption_events_.wait(environment.get_time() +
                                          std::clamp<Duration>(pause, 100ms, kMaxPause));
       }
@@ -126,7 +135,7 @@ Task<> DriveScrub::scrub_blocks() {
         static_cast<double>(unpaused_bytes) /
         static_cast<double>(std::max(store_.get_statistics().used_bytes, unpaused_bytes + 1));
     unpaused_bytes = 0;
-    if (has_mass_corruption()) continue;
+    if (is_urgent()) continue;
     const Duration pause = std::min(std::chrono::duration_cast<Duration>(period_ * fraction), kMaxPause);
     co_await corruption_events_.wait(environment.get_time() + pause);
   }
@@ -146,7 +155,7 @@ Task<size_t> DriveScrub::scrub_slice() {
   agent_.counters.scrubbed_bytes += content.data.size();
   if (has_damaged_run(content)) {
     report_damage_(range.segment, to_span(content.runs));
-    if (has_mass_corruption()) co_await wait_for_repair(range);
+    if (is_urgent()) co_await wait_for_repair(range);
   }
   co_return content.data.size();
 }
@@ -159,6 +168,24 @@ Task<> DriveScrub::wait_for_repair(BlockRange range) {
     co_await sleep_for(agent_.environment, kRepairPollInterval);
     if (!(co_await store_.read(range, ReadMode::kMetadata, content)).is_ok()) co_return;
   } while (has_damaged_run(content) && agent_.environment.get_time() < deadline);
+}
+
+// A full queue and an epoch change both drop repairs.
+Task<> DriveScrub::repeat_damage_reports() {
+  is_repeating_reports_ = true;
+  for (BlockRange previous;;) {
+    co_await sleep_for(agent_.environment, kReportInterval);
+    const std::vector<BlockRange> blocks = store_.list_damaged_blocks(previous, kMaxReportedBlockCount);
+    for (const BlockRange& block : blocks) {
+      co_await throttle_.acquire(RecoveryThrottle::kRunCostBytes, kLowestPriority);
+      RunBuffer content;
+      if ((co_await store_.read(block, ReadMode::kMetadata, content)).is_ok() && has_damaged_run(content))
+        report_damage_(block.segment, to_span(content.runs));
+    }
+    if (blocks.size() < kMaxReportedBlockCount) break;
+    previous = blocks.back();
+  }
+  is_repeating_reports_ = false;
 }
 
 Task<> DriveScrub::scrub_recovery_metadata() {

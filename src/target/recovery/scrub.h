@@ -16,9 +16,8 @@ class DriveScrub {
              std::function<std::vector<GroupId>()> list_serving_groups,
              std::function<void(const SegmentId&, RunSpan)> report_damage);
 
-  // Many checksum failures suggest more in the data that nobody reads. Passes then run without pauses, until
-  // one finds few.
-  bool has_mass_corruption() const { return position_.has_mass_corruption != 0; }
+  // Whether many blocks may be damaged, or are known to be.
+  bool has_mass_corruption() const;
   // Call periodically.
   void check_failure_count();
   // Ends the scrub, and stores its position.
@@ -29,13 +28,16 @@ class DriveScrub {
   struct Position {
     SegmentId segment;
     uint32_t next_block = 0;
-    uint32_t has_mass_corruption = 0;
+    uint32_t is_urgent = 0;
 
     bool operator==(const Position&) const = default;
   };
 
   static Position load_position(const BlockStore& store);
   Task<> save_position();
+  // Many checksum failures suggest more in the data that nobody reads. Passes then run without pauses, until
+  // one finds few.
+  bool is_urgent() const { return position_.is_urgent != 0; }
   bool has_many_failures() const;
   void start_pass();
   Task<> scrub_blocks();
@@ -43,6 +45,7 @@ class DriveScrub {
   Task<size_t> scrub_slice();
   Task<> wait_for_repair(BlockRange range);
   Task<> scrub_recovery_metadata();
+  Task<> repeat_damage_reports();
 
   RecoveryAgent& agent_;
   BlockStore& store_;
@@ -53,6 +56,7 @@ class DriveScrub {
   Position position_;
   TimePoint save_time_;
   uint64_t initial_failure_count_ = 0;  // Of the store, at the start of the pass.
+  bool is_repeating_reports_ = false;
   WaitQueue corruption_events_;
   TaskScope tasks_;
 };

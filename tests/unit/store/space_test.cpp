@@ -203,6 +203,16 @@ TEST(StoreSpace, SparseFileShrinksAfterScatteredDiscards) {
   for (uint32_t block = 255; block < kBlockCount; block += 256) EXPECT_TRUE(harness.has_block(block, 1));
 }
 
+TEST(StoreSpace, RepairsFitOnAFullFileSystem) {
+  StoreHarness harness(1024 * kMiB);
+  uint32_t block = 0;
+  for (; block < 16384; block += 64) harness.write({block, 64, 1});
+  harness.disk->faults.is_full = true;
+  while (harness.try_write({block, 64, 1}).is_ok()) block += 64;
+  for (block = 0; block < 512; block += 64)
+    ASSERT_TRUE(harness.try_write({block * 16, 64, 2}, kSegment, WriteClass::kRepair).is_ok()) << block;
+}
+
 TEST(StoreSpace, DiscardOfTwoTerabytesReadsNothing) {
   StoreHarness harness(256 * kMiB, {.cache_size_bytes = kBlockSize});
   for (uint32_t index = 0; index < 1024; ++index) harness.write({index, 8, 1}, make_segment(index));

@@ -67,6 +67,20 @@ inline int corrupt_sectors(sim::Disk& disk, ByteSpan prefix, size_t skipped_byte
   return count;
 }
 
+// Returns the offset of the first sector that has `content` after `skipped_bytes`.
+inline uint64_t find_sector(const sim::Disk& disk, ByteSpan content, size_t skipped_bytes = 0) {
+  Buffer bytes(content.size());
+  for (const uint64_t page_offset : disk.list_written_pages()) {
+    for (uint64_t offset = page_offset + skipped_bytes; offset < page_offset + kBlockSize;
+         offset += kSectorSize) {
+      disk.read_bytes(offset, bytes);
+      if (std::ranges::equal(bytes, content)) return offset;
+    }
+  }
+  ADD_FAILURE() << "the disk lacks the content";
+  return 0;
+}
+
 inline int corrupt_block(sim::Disk& disk, uint32_t block, uint64_t version) {
   return corrupt_sectors(disk, ByteSpan(make_block(block, version)).first(24));
 }

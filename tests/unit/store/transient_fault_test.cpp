@@ -10,23 +10,10 @@ class TransientFaultTest : public testing::Test, public StoreHarness {
  public:
   TransientFaultTest() : StoreHarness(16 << 20) {}
 
-  // Of the first sector that has `content` after `skipped_bytes`.
-  uint64_t find_offset(ByteSpan content, size_t skipped_bytes = 0) const {
-    Buffer bytes(content.size());
-    for (const uint64_t page_offset : disk->list_written_pages()) {
-      for (uint64_t offset = page_offset + skipped_bytes; offset < page_offset + kBlockSize;
-           offset += kSectorSize) {
-        disk->read_bytes(offset, bytes);
-        if (std::ranges::equal(bytes, content)) return offset;
-      }
-    }
-    ADD_FAILURE() << "the disk lacks the content";
-    return 0;
-  }
-  uint64_t find_first_block() const { return find_offset(ByteSpan(make_block(0, 10)).first(24)); }
+  uint64_t find_first_block() const { return find_sector(*disk, ByteSpan(make_block(0, 10)).first(24)); }
   uint64_t find_first_map_page() const {
     const store::MapEntry extent = store::MapEntry::from_run(WriteRequest(0, 1, 10).runs[0]);
-    return find_offset(get_object_bytes(extent).subspan(8), 8);
+    return find_sector(*disk, get_object_bytes(extent).subspan(8), 8);
   }
   void misread(uint64_t offset_bytes, uint32_t read_count) {
     disk->faults.misread_offset_bytes = offset_bytes;
@@ -53,6 +40,16 @@ TEST_F(TransientFaultTest, OneBadReadDamagesNeitherBlockNorMapPage) {
     misread(offset_bytes, 1);
     EXPECT_TRUE(has_block(0, 10));
     EXPECT_EQ(disk->faults.misread_count, 0U);
+  }
+}
+
+TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
+  write({0, 1, 10});
+  for (const uint64_t offset_bytes : {find_first_block(), find_first_block() - kSectorSize}) {
+    misread(offset_bytes, 1);
+    restart();
+    EXPECT_EQ(disk->faults.misread_count, 0U);
+    EXPECT_TRUE(has_block(0, 10));
   }
 }
 

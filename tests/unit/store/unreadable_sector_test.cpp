@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -66,6 +68,15 @@ TEST_F(UnreadableSectorTest, EverySectorOfACheckpointedStoreAffectsOnlyItsConten
   for (const uint32_t count : affecting_sector_counts) EXPECT_EQ(count, 2 * kBlockSize / kSectorSize);
 }
 
+TEST_F(UnreadableSectorTest, LargeUnreadableAreaAffectsOnlyItsBlocks) {
+  ASSERT_TRUE(open().is_ok());
+  write({100, 32, 3});
+  for (uint32_t block = 100; block < 132; ++block)
+    disk->make_unreadable(find_sector(*disk, make_block(block, 3)));
+  for (const BlockRun& run : read(100, 32).runs) EXPECT_EQ(run.flags, kRunDamaged);
+  EXPECT_TRUE(has_block(0, 1));
+}
+
 TEST_F(UnreadableSectorTest, RepeatedTransientErrorsDamageNoBlock) {
   ASSERT_TRUE(open().is_ok());
   disk->faults.failing_read_count = 3;
@@ -112,6 +123,14 @@ TEST_F(UnreadableSectorTest, DriveWithUnreadableSuperblocksIsNotBlank) {
   disk->make_unreadable(0);
   disk->make_unreadable(kBlockSize);
   EXPECT_EQ(open().get_code(), ErrorCode::kIoError);
+}
+
+TEST(KnownIssue, StoreOpensWithAnUnreadableCheckpointSector) {
+  StoreHarness harness(16 << 20);
+  harness.write_and_checkpoint();
+  harness.disk->make_unreadable(store::get_offset_bytes(harness.read_superblock().checkpoint_sector));
+  const bool is_open = harness.open().is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
 }
 
 }  // namespace

@@ -149,6 +149,24 @@ TEST_F(DamagedBlocksTest, InterruptedRejoinCopiesThePreviousContentOfATornBlock)
   expect_state(1, "a", {1});
 }
 
+TEST_F(DamagedBlocksTest, InterruptedCopyFetchesThePreviousContentOfAWriteTornAfterItsJoin) {
+  write({0}, make_write(1, make_version(make_token(Epoch{1}, 2), 0), 'p'));
+  write({1}, make_write(1, make_version(make_token(Epoch{1}, 2), 0), 'p'), false);
+  activate_epoch({{0}, {1, 2}});
+  write({0}, make_write(1, make_version(make_token(Epoch{2}, 1), 0), 't'), false);
+  tear_last_commit(0, 't');
+  activate_epoch({{0}, {1, 2}});
+  const auto original_latency = std::exchange(targets[0]->disks[0]->faults.latency, 2s);
+  permit_copy(1);
+  simulation.run_for(300ms);
+  targets[0]->disks[0]->faults.latency = original_latency;
+  activate_epoch({{0}, {1, 2}});  // Cancels the read of the previous content.
+  copy_replica(1);
+  expect_state(1, "torn", {1});
+  accept_torn_blocks({{1}});
+  expect_state(1, "p", {1});
+}
+
 TEST_F(DamagedBlocksTest, RejoinDoesNotRollBackTheTornFirstWriteOfABlock) {
   write_unsettled({0, 1}, 100, 't');
   crash_target(1);

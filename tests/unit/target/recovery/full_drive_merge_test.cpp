@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -140,6 +142,27 @@ TEST_F(FullDriveMergeTest, BlocksThatAwaitSpaceDoNotDelayTheAcceptanceOfATornBlo
   simulation.run_for(1s);
   EXPECT_EQ(count_torn_blocks(), 0);
   EXPECT_EQ(read_block(0, kLastMissingBlock + 1), "unwritten");
+}
+
+class KnownIssueFullDrives : public RecoveryTest {};
+
+TEST_F(KnownIssueFullDrives, MergeOfTwoFullReplicasEnds) {
+  for (const int index : {0, 1}) {
+    crash_target(index);
+    targets[index]->disks[0] = simulation.create_disk(fmt::format("small-drive-{}", index), 4 << 20);
+    start_target(index);
+  }
+  activate_epoch({{0}, {1}});
+  for (const int index : {0, 1}) {
+    for (uint32_t block = index * kFirstMissingBlock;; ++block) {
+      const RawRequest request = make_write(block, take_version(), 'a');
+      if (call(index, request).header.code == ErrorCode::kNoSpace) break;
+      write({index}, request);
+    }
+  }
+  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
+  const bool has_merged = wait_for_copy(0, 10s) || wait_for_copy(1, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_merged), "has_merged");
 }
 
 }  // namespace

@@ -21,5 +21,21 @@ TEST_F(RecoveryTest, ScrubReachesTheLastBlockAlthoughEachIncarnationEndsEarlier)
   EXPECT_EQ(repaired_count, 1U);
 }
 
+TEST_F(RecoveryTest, RepairThatAnEpochChangeDropsIsRepeated) {
+  write({0, 1}, make_write(0, take_version(), 'a'));
+  simulation.run_for(15s);
+  corrupt_blocks(0, 'a');
+  // The scrub needs minutes for these blocks.
+  for (uint32_t block = 0; block < 1024; block += kMaxDataBlockCount)
+    write({0, 1}, make_write(block + 1, take_version(), 'b', kMaxDataBlockCount));
+  crash_target(1);
+  simulation.run_for(30s);
+  ASSERT_EQ(read_block(0, 0), "damaged");
+  activate_epoch({{0}}, pb::GROUP_PHASE_MERGING);
+  start_target(1);
+  activate_epoch({{0}, {1}});
+  EXPECT_TRUE(simulation.run_until([&] { return targets[0]->heartbeat.repaired_block_count() > 0; }, 20s));
+}
+
 }  // namespace
 }  // namespace twinblock::test

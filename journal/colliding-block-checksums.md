@@ -1,0 +1,32 @@
+# A torn commit passed its checksums
+
+## Symptom
+
+A tester, which is a model, showed it on real processes. The application's pages ended with their own CRC32C. After one
+power loss, reads returned stale pages of another volume.
+
+## Cause
+
+All such pages have the same CRC32C, so the previous content of a reused log zone passed as the data of the torn record.
+Another initial value would not help, because a CRC is linear.
+
+## Fix
+
+Each log record also holds a 32-bit hash of each block, derived from a CRC-64, in entries that earlier releases ignore.
+Opening checks both for the last record. It also reads a damaged end of the log twice before it acts on it.
+
+One hash for the whole record would have fitted in its padding, but cannot tell which blocks are intact.
+
+## Tests
+
+`CollidingChecksums.EachStaleBlockOfTheLastCommitIsTorn`, and
+`TransientFaultTest.OneBadReadOfTheLastCommitAtAStartLosesNothing`.
+
+## Cost and limits
+
+One CRC-64 and 6 bytes of log for each written block. The entries of 9 blocks no longer fit in one sector.
+
+Reads and the scrub still use only the CRC32C, so they miss a drive that silently drops or misdirects a completed write
+of such a page (`KnownIssue.MisdirectedWriteOfACollidingBlockIsDetected`). A map extent has no room for a second hash,
+and the checksum is part of the data protocol. Storing each block XORed with a function of its version would close that,
+in a new drive format.
