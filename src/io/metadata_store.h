@@ -19,6 +19,8 @@ struct Mutation {
 constexpr size_t kMaxMetadataValueBytes = 512 << 10;
 // Its value is the id of the cluster that the metadata belongs to. Release 1.0.0 ignores it.
 constexpr const char* kMetadataOwnerKey = "owner";
+// Exists from feature level 2 on, at which release 1.0.0 cannot lead.
+constexpr const char* kMetadataRevisionKey = "revision";
 
 inline Status check_metadata_owner(const std::string& owner_id, const std::string& cluster_id) {
   if (owner_id == cluster_id) return {};
@@ -50,6 +52,10 @@ class MetadataStore {
 
   // Waits until this manager leads, and returns a term above all earlier terms and at least `minimum_term`.
   virtual Task<uint64_t> acquire_leadership(uint64_t minimum_term) = 0;
+  // Ends the term. In the next elections, this manager lets the other managers go first.
+  virtual void yield_leadership() {}
+  // Whether a standby may have taken over, although wait_until_deposed() has not returned yet.
+  virtual bool is_lease_expired() const { return false; }
   // Returns when another manager has taken over, or the store has been unreachable for the lease time.
   virtual Task<> wait_until_deposed() = 0;
   // A consistent snapshot that includes every commit of earlier terms.

@@ -1,10 +1,12 @@
-"""Targets that advertise host names keep rebuilding while no name resolves."""
+"""Targets and managers that use host names keep working while no name resolves."""
 
+import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from frontend_support import connect_nbd
+from frontend_support import connect_nbd, run_program
 from harness.machine import wait_until
 
 
@@ -61,3 +63,32 @@ def test_status_names_a_failed_lookup(hosts_file, start_cluster):
     handle.aio_pwrite(b"d" * 4096, 0)
     wait_until(lambda: cluster.get_target_status("target-1")["cause"] == "dns_failure", "the DNS failure")
     assert [problem["cause"] for problem in cluster.get_status()["problems"]] == ["dns_failure"]
+
+
+def test_standby_takes_over_while_the_names_of_the_etcd_members_do_not_resolve(hosts_file, start_cluster):
+    cluster = start_cluster(managers=3, targets=2)
+    manager_ids, member_ids = cluster.list_process_ids("manager"), cluster.list_process_ids("etcd")
+    commands = [Path(f"/proc/{cluster.get_pid(name)}/cmdline").read_text() for name in member_ids]
+    cluster.kill(*manager_ids, *member_ids)
+    hosts_file.write_text("".join(f"{cluster.get_host(name)} {name}.test\n" for name in member_ids))
+    certificate_path, key_path = (cluster.work_directory / name for name in ("member.crt", "member.key"))
+    names = ",".join(f"DNS:{name}.test,IP:{cluster.get_host(name)}" for name in member_ids)
+    run_program(
+        *"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /O=etcd".split(),
+        *("-addext", f"subjectAltName={names}", "-keyout", key_path, "-out", certificate_path),
+    )
+    with open(cluster.directory / "etcd-authority.crt", "a") as authority_file:
+        authority_file.write(certificate_path.read_text())
+    for command in commands:
+        tls_options = [f"--cert-file={certificate_path}", f"--key-file={key_path}"]
+        cluster.spawn("etcd", command.split("\0")[:-1] + tls_options)
+    for manager_id in manager_ids:
+        path = cluster.directory / manager_id / "config.toml"
+        path.write_text(re.sub(r"//127\.2\.0\.(\d)", r"//etcd-\1.test", path.read_text()))
+        cluster.start(only=manager_id)
+    cluster.create_volume("before")
+
+    leader_id = cluster.get_leader()
+    hosts_file.write_text("")
+    cluster.kill(leader_id)
+    cluster.create_volume("after")

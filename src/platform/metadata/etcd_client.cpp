@@ -30,6 +30,7 @@ const json& find_field(const json& reply, const std::string& pointer) {
 Result<std::unique_ptr<EtcdClient>> EtcdClient::create(const EtcdConfig& config) {
   std::unique_ptr<EtcdClient> result(new EtcdClient(config));
   result->endpoints_ = std::make_shared<EtcdEndpoints>(config.endpoints);
+  for (const std::string& url : config.endpoints) result->hosts_.push_back(std::make_shared<EtcdHost>(url));
   TWINBLOCK_RETURN_IF_ERROR(result->load_credentials());
   return result;
 }
@@ -84,6 +85,10 @@ std::string EtcdClient::describe_transport_error(size_t index, httplib::Error er
 
 std::string EtcdClient::handle_transport_error(size_t index, httplib::Error error, TimePoint start_time,
                                                Duration timeout) {
+  if (request_address_ &&
+      (error == httplib::Error::Connection || error == httplib::Error::ConnectionTimeout ||
+       error == httplib::Error::BindIPAddress))
+    hosts_[index]->record_connection_failure(*request_address_);
   // The HTTP library reports a timeout as a failed read, write or handshake, and truncates it to
   // milliseconds.
   const auto timeout_ms = timeout / 1ms;
@@ -184,6 +189,8 @@ Status EtcdClient::stream_replies(const std::string& method, const json& request
 
 httplib::Client& EtcdClient::prepare_client(size_t index, Duration timeout) {
   httplib::Client& client = *clients_[index];
+  request_address_ = hosts_[index]->get_address();
+  if (request_address_) client.set_hostname_addr_map({{hosts_[index]->get_name(), *request_address_}});
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);

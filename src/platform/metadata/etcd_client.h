@@ -12,6 +12,7 @@
 #include "io/metadata_store.h"
 #include "platform/metadata/etcd_certificate.h"
 #include "platform/metadata/etcd_endpoints.h"
+#include "platform/metadata/etcd_host.h"
 
 namespace httplib {
 class Client;
@@ -40,6 +41,7 @@ class EtcdClient {
   void share_member_choice(const EtcdClient& other) {
     current_index_ = other.current_index_;
     endpoints_ = other.endpoints_;
+    hosts_ = other.hosts_;
     write_latency_ = other.write_latency_;
   }
   // A maximum that decays with each sample, shared like the member choice.
@@ -92,6 +94,8 @@ class EtcdClient {
   std::shared_ptr<EtcdEndpoints> endpoints_;
   std::optional<size_t> verified_index_;  // Reset by a failure, during which the member may be replaced.
   std::vector<std::unique_ptr<httplib::Client>> clients_;
+  std::vector<std::shared_ptr<EtcdHost>> hosts_;  // Parallel to clients_.
+  std::optional<std::string> request_address_;    // From EtcdHost, for the last request.
   std::shared_ptr<std::atomic<size_t>> current_index_ = std::make_shared<std::atomic<size_t>>();
   std::shared_ptr<std::atomic<Duration>> write_latency_ = std::make_shared<std::atomic<Duration>>();
 };

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/base64.h"
+#include "base/quoted_text.h"
 
 namespace twinblock {
 namespace {
@@ -20,7 +21,9 @@ Status retry_until(Duration timeout, const std::function<Status()>& attempt) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   for (;;) {
     Status status = attempt();
-    if (status.is_ok() || std::chrono::steady_clock::now() >= deadline) return status;
+    if (status.is_ok() || status.get_code() == ErrorCode::kInvalidArgument ||
+        std::chrono::steady_clock::now() >= deadline)
+      return status;
     std::this_thread::sleep_for(kRetryInterval);
   }
 }
@@ -38,6 +41,17 @@ Result<json> list_members(EtcdClient& client) {
 }
 
 std::string get_peer_url(const json& member) { return get_etcd_string(member, "/peerURLs/0"); }
+
+// A member that has never started has no name.
+Status check_peer_url(const json& members, const std::string& name, const std::string& peer_url) {
+  for (const json& member : members) {
+    const std::string member_name = get_etcd_string(member, "/name");
+    if (get_peer_url(member) != peer_url || member_name.empty() || member_name == name) continue;
+    return make_error(ErrorCode::kInvalidArgument, "the peer URL {} belongs to etcd member {}, not to {}",
+                      quote_text(peer_url), quote_text(member_name), quote_text(name));
+  }
+  return {};
+}
 
 Status change_member(EtcdClient& client, const std::string& action, const json& member) {
   return client
@@ -57,6 +71,7 @@ Result<std::string> add_etcd_learner(EtcdClient& client, const std::string& name
   TWINBLOCK_RETURN_IF_ERROR(retry_until(kChangeTimeout, [&]() -> Status {
     const Result<json> members = list_members(client);
     if (!members.is_ok()) return members.get_status();
+    TWINBLOCK_RETURN_IF_ERROR(check_peer_url(*members, name, peer_url));
     peers = {name + "=" + peer_url};
     for (const json& member : *members) {
       const std::string member_name = get_etcd_string(member, "/name");

@@ -44,6 +44,9 @@ constexpr Duration kLateLeaderCallbackInterval = 5s;
 constexpr Duration kTakeoverDelay = 1s;
 // Keys without an owner may belong to another cluster, of release 1.0.0. Its own standbys go first.
 constexpr Duration kUnownedTakeoverDelay = 1500ms;
+// For kYieldDuration after a failed term, a manager waits this much longer than the others.
+constexpr Duration kYieldDelay = 1s;
+constexpr Duration kYieldDuration = 60s;
 // Short, because a member drops what it forwards to a dead etcd leader, and the next poll shows the outcome.
 constexpr Duration kTakeoverTimeout = 200ms;
 
@@ -57,8 +60,10 @@ constexpr Duration kErrorLogInterval = 10s;
 constexpr Duration kCompactionInterval = 30s;
 constexpr Duration kSnapshotInterval = 1s;
 constexpr Duration kMemberCheckInterval = 2s;
-// etcd's defaults are 128 operations and 1.5 MiB per request. One operation advances `sequence`.
-constexpr size_t kMaxMutationCount = 127;
+// etcd's defaults are 1.5 MiB per request, and 128 operations in a transaction and any one that it nests.
+// One operation advances `sequence`.
+constexpr size_t kMaxNestedTransactionCount = 63;
+constexpr size_t kMutationsPerNestedTransaction = 64;
 constexpr size_t kMaxTransactionBytes = 1 << 20;
 
 struct Leadership {
@@ -69,6 +74,7 @@ struct Leadership {
   std::atomic<bool> is_abandoned = false;
   std::atomic<bool> is_predecessor_late = false;
   std::atomic<TimePoint> loop_activity_time = Clock::now();
+  std::atomic<TimePoint> lease_end_time = TimePoint();  // No standby takes over before it.
   std::mutex election_error_mutex;
   std::string election_error;  // Set while the election keeps failing.
 
@@ -90,13 +96,14 @@ Status make_deposed_error(const Leadership& leadership) {
 class Election {
  public:
   Election(EtcdClient& client, std::string prefix, std::string cluster_id, std::string candidate,
-           uint64_t minimum_term, std::string held_leader_value)
+           uint64_t minimum_term, std::string held_leader_value, TimePoint yield_end_time)
       : client_(client),
         prefix_(std::move(prefix)),
         cluster_id_(std::move(cluster_id)),
         candidate_(std::move(candidate)),
         minimum_term_(minimum_term),
-        held_leader_value_(std::move(held_leader_value)) {}
+        held_leader_value_(std::move(held_leader_value)),
+        yield_end_time_(yield_end_time) {}
 
   Status wait_until_elected(const std::stop_token& stop, Leadership& leadership) {
     TimePoint next_log_time = Clock::now() + kEtcdUnreachableTimeout;
@@ -129,7 +136,8 @@ class Election {
     // Local reads go on while etcd elects a leader of its own. An old value only makes the takeover fail.
     const json reads = {make_etcd_local_get(prefix_ + "leader"), make_etcd_local_get(prefix_ + "heartbeat"),
                         make_etcd_local_get(prefix_ + "format"),
-                        make_etcd_local_get(prefix_ + "data/" + kMetadataOwnerKey)};
+                        make_etcd_local_get(prefix_ + "data/" + kMetadataOwnerKey),
+                        make_etcd_local_get(prefix_ + "data/" + kMetadataRevisionKey)};
     const Result<json> reply = client_.send_request("kv/txn", {{"success", reads}},
                                                     kHeartbeatTimeout + client_.get_timeout_extension());
     if (!reply.is_ok()) return reply.get_status();
@@ -144,25 +152,31 @@ class Election {
     const std::string owner_id = get_etcd_bytes(*reply, "/responses/3/response_range/kvs/0/value");
     if (!owner_id.empty()) TWINBLOCK_RETURN_IF_ERROR(check_metadata_owner(owner_id, cluster_id_));
     const std::string heartbeat = get_etcd_bytes(*reply, "/responses/1/response_range/kvs/0/value");
-    if (std::exchange(heartbeat_revision_, revision) != revision) record_heartbeat(heartbeat);
+    // Release 1.0.0 keeps winning the election although it refuses this metadata.
+    const bool is_leader_outdated =
+        heartbeat.empty() && !get_etcd_array(*reply, "/responses/4/response_range/kvs").empty();
+    if (std::exchange(heartbeat_revision_, revision) != revision && !is_leader_outdated)
+      record_heartbeat(heartbeat);
     // An earlier takeover succeeded although its reply was lost.
     if (!leader_value.empty() && leader_value == leadership.leader_value) return true;
     leadership.is_predecessor_late = poll_time - heartbeat_time_ >= kLateLeaderTime;
     const bool is_owner = owner_id == cluster_id_;
     const bool is_vacant = revision == 0 || (is_owner && leader_value == held_leader_value_);
-    const Duration extension = client_.get_timeout_extension();
+    const Duration extension =
+        client_.get_timeout_extension() + (poll_time < yield_end_time_ ? kYieldDelay : Duration::zero());
     if (!is_vacant &&
         poll_time - heartbeat_time_ < extension + (is_owner ? kTakeoverDelay : kUnownedTakeoverDelay))
       return false;
 
     leadership.term = std::max<uint64_t>(std::strtoull(leader_value.c_str(), nullptr, 10) + 1, minimum_term_);
     leadership.leader_value = fmt::format("{} {}", leadership.term, candidate_);
+    leadership.lease_end_time = poll_time + kTakeoverDelay;
     const json comparison = {{"key", encode_base64(prefix_ + "heartbeat")},
                              {"target", "MOD"},
                              {"result", "EQUAL"},
                              {"mod_revision", std::to_string(revision)}};
     const json writes = {make_etcd_put(prefix_ + "leader", leadership.leader_value),
-                         make_etcd_put(prefix_ + "heartbeat", heartbeat),
+                         make_etcd_put(prefix_ + "heartbeat", heartbeat.empty() ? "0" : heartbeat),
                          make_etcd_put(prefix_ + "sequence", leadership.format_sequence(0)),
                          make_etcd_put(prefix_ + "format", kFormatVersion)};
     const Result<json> takeover = client_.send_request(
@@ -188,6 +202,7 @@ class Election {
   std::string candidate_;
   uint64_t minimum_term_;
   std::string held_leader_value_;  // Of this manager's previous term, which it may replace at once.
+  TimePoint yield_end_time_;
   uint64_t heartbeat_revision_ = 0;
   TimePoint heartbeat_time_;                           // When that revision was first read.
   std::optional<TimePoint> unanswered_takeover_time_;  // Of the first one since then.
@@ -240,6 +255,7 @@ Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadersh
     if (!get_etcd_boolean(*reply, "/succeeded"))
       return {ErrorCode::kNotLeader, "another manager has taken over"};
     success_time = Clock::now();
+    leadership->lease_end_time = start_time + kTakeoverDelay + extension;
     known_revision = get_etcd_integer(*reply, "/header/revision");
     client.record_write_latency(success_time - start_time);
     std::this_thread::sleep_until(start_time + kHeartbeatInterval);
@@ -283,15 +299,18 @@ Status commit_mutations(const std::string& prefix, const std::shared_ptr<Leaders
                         const std::stop_token& stop) {
   json operations = json::array();
   size_t size_bytes = 0;
+  size_t mutation_count = 0;
   for (const Mutation& mutation : mutations) {
     const std::string key = prefix + "data/" + mutation.key;
     const size_t mutation_bytes = key.size() + (mutation.value ? mutation.value->size() : 0);
-    if (operations.size() == kMaxMutationCount || size_bytes + mutation_bytes > kMaxTransactionBytes) {
+    if (mutation_count == kMaxNestedTransactionCount * kMutationsPerNestedTransaction ||
+        size_bytes + mutation_bytes > kMaxTransactionBytes) {
       TWINBLOCK_RETURN_IF_ERROR(
           run_transaction(prefix, *leadership, std::exchange(operations, json::array()), client, stop));
-      size_bytes = 0;
+      size_bytes = mutation_count = 0;
     }
-    operations.push_back(mutation.value ? make_etcd_put(key, *mutation.value) : make_etcd_delete(key));
+    operations[mutation_count++ / kMutationsPerNestedTransaction]["request_txn"]["success"].push_back(
+        mutation.value ? make_etcd_put(key, *mutation.value) : make_etcd_delete(key));
     size_bytes += mutation_bytes;
   }
   return run_transaction(prefix, *leadership, std::move(operations), client, stop);
@@ -329,7 +348,7 @@ class EtcdStore final : public MetadataStore {
   }
 
   Task<uint64_t> acquire_leadership(uint64_t minimum_term) override {
-    const std::string held_leader_value = leadership_->leader_value;
+    const std::string held_leader_value = std::exchange(has_yielded_, false) ? "" : leadership_->leader_value;
     leadership_->is_abandoned = true;
     term_tasks_.cancel_all();
     TaskScope standby_tasks(environment_);
@@ -338,8 +357,10 @@ class EtcdStore final : public MetadataStore {
     standby_tasks.spawn(follow_changes(leadership));
     const std::string candidate = fmt::format("{} {}", candidate_.manager_name, environment_.get_random()());
     const Status status = co_await election_worker_.run_job(
-        [=, prefix = prefix_, cluster_id = candidate_.cluster_id](EtcdClient& client, std::stop_token stop) {
-          return Election(client, prefix, cluster_id, candidate, minimum_term, held_leader_value)
+        [=, prefix = prefix_, cluster_id = candidate_.cluster_id, yield_end_time = yield_end_time_](
+            EtcdClient& client, std::stop_token stop) {
+          return Election(client, prefix, cluster_id, candidate, minimum_term, held_leader_value,
+                          yield_end_time)
               .wait_until_elected(stop, *leadership);
         });
     if (!status.is_ok()) {
@@ -352,6 +373,14 @@ class EtcdStore final : public MetadataStore {
     term_tasks_.spawn(hold_leadership());
     co_return leadership->term;
   }
+
+  void yield_leadership() override {
+    leadership_->is_abandoned = true;
+    has_yielded_ = true;
+    yield_end_time_ = Clock::now() + kYieldDuration;
+  }
+
+  bool is_lease_expired() const override { return Clock::now() >= leadership_->lease_end_time.load(); }
 
   Task<> wait_until_deposed() override {
     while (!leadership_->is_abandoned) co_await deposition_.wait();
@@ -462,6 +491,8 @@ class EtcdStore final : public MetadataStore {
   std::shared_ptr<const std::atomic<Duration>> write_latency_;
   std::shared_ptr<Leadership> leadership_ = std::make_shared<Leadership>();
   std::shared_ptr<Leadership> candidacy_ = leadership_;  // Of the last acquire_leadership().
+  bool has_yielded_ = false;
+  TimePoint yield_end_time_;
   std::vector<StoreFault> member_faults_;
   std::shared_ptr<EtcdSnapshot> snapshot_ =
       std::make_shared<EtcdSnapshot>(prefix_);  // Changed by the data worker only.

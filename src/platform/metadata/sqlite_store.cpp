@@ -6,6 +6,7 @@
 #include <sys/file.h>
 
 #include "base/files.h"
+#include "base/quoted_text.h"
 #include "io/synchronization.h"
 
 namespace twinblock {
@@ -117,11 +118,35 @@ class SqliteStore final : public MetadataStore {
   Status advance_term(uint64_t minimum_term) {
     const Result<int64_t> term = query_integer("SELECT term FROM leadership");
     if (!term.is_ok()) return term.get_status();
-    term_ = std::max<uint64_t>(*term + 1, minimum_term);
+    term_ = std::max({static_cast<uint64_t>(*term) + 1, term_ + 1, minimum_term});
     return execute_sql(fmt::format("UPDATE leadership SET term = {}", term_).c_str());
   }
 
+  // A damaged page can hide a row, or keep the old version of one. No checksum of a record shows that.
+  Status check_integrity() {
+    const Statement statement = prepare_statement("PRAGMA integrity_check(1)");
+    if (!statement || sqlite3_step(statement.get()) != SQLITE_ROW) return get_error();
+    const std::string result = get_column_bytes(statement, 0);
+    if (result == "ok") return {};
+    return make_error(ErrorCode::kDataLoss,
+                      "{} is damaged ({}); stop the manager, delete the database, start the manager and run "
+                      "`twinblock cluster recover-metadata`",
+                      path_, quote_text(result));
+  }
+
+  // Other SQLite clients ignore the file lock. A commit on top of a restored backup would hide its age.
+  Status check_data_version() {
+    const Result<int64_t> version = query_integer("PRAGMA data_version");
+    if (!version.is_ok()) return version.get_status();
+    if (!data_version_) data_version_ = *version;
+    if (data_version_ == *version) return {};
+    return make_error(ErrorCode::kBusy, "another program has changed {}", path_);
+  }
+
   Status read_entries(std::map<std::string, std::string>& entries) {
+    data_version_.reset();
+    TWINBLOCK_RETURN_IF_ERROR(check_data_version());
+    TWINBLOCK_RETURN_IF_ERROR(check_integrity());
     const Statement statement = prepare_statement("SELECT key, value FROM entries");
     int code = SQLITE_ERROR;
     while (statement && (code = sqlite3_step(statement.get())) == SQLITE_ROW)
@@ -130,6 +155,7 @@ class SqliteStore final : public MetadataStore {
   }
 
   Status apply_mutations(const std::vector<Mutation>& mutations) {
+    TWINBLOCK_RETURN_IF_ERROR(check_data_version());
     const Statement put = prepare_statement("INSERT OR REPLACE INTO entries VALUES (?, ?)");
     const Statement erase = prepare_statement("DELETE FROM entries WHERE key = ?");
     if (!put || !erase) return get_error();
@@ -171,6 +197,7 @@ class SqliteStore final : public MetadataStore {
   FileDescriptor lock_file_;
   sqlite3* database_ = nullptr;
   uint64_t term_ = 0;
+  std::optional<int64_t> data_version_;  // At the last load_all().
   Status last_failure_;
   TimePoint last_failure_time_;
 };

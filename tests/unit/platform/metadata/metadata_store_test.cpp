@@ -147,6 +147,25 @@ TEST_F(EtcdStoreTest, StandbyWaitsForTheLeaderAndThenSeesItsCommits) {
   EXPECT_TRUE(load_entries(*standby) == expected);
 }
 
+// Each transaction waits for a sync, and a failover changes a record for each group of the target.
+TEST_F(EtcdStoreTest, CommitOfManySmallRecordsIsOneTransaction) {
+  const auto store = open_store("manager-1");
+  run_task(*loop, store->acquire_leadership(0));
+  std::vector<Mutation> mutations(1000);
+  for (size_t index = 0; index < mutations.size(); ++index)
+    mutations[index] = {fmt::format("group/{}", index), make_random_text(600)};
+  ASSERT_TRUE(run_task(*loop, store->commit(mutations)).is_ok());
+  const auto client = take_value(EtcdClient::create(config));
+  const auto get_revision = [&](const Mutation& mutation) {
+    const nlohmann::json reads =
+        nlohmann::json::array({make_etcd_get(config.key_prefix + "data/" + mutation.key)});
+    return get_etcd_integer(take_value(client->send_request("kv/txn", {{"success", reads}}, 10s)),
+                            "/responses/0/response_range/kvs/0/mod_revision");
+  };
+  EXPECT_NE(get_revision(mutations.front()), 0);
+  EXPECT_EQ(get_revision(mutations.front()), get_revision(mutations.back()));
+}
+
 TEST_F(EtcdStoreTest, SnapshotFollowsChangesCompactionAndANewHistory) {
   auto store = open_store("manager-1");
   const auto client = take_value(EtcdClient::create(config));
