@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "protocol/admin.pb.h"
+#include "target/volume_record_parts.h"
 
 namespace twinblock {
 namespace {
@@ -140,14 +141,33 @@ pb::CredentialRevocations decode_revocations(const std::map<std::string, std::st
   return revocations;
 }
 
-Result<pb::VolumeState> decode_volume(const std::string& value) {
-  pb::VolumeState descriptor;
-  TWINBLOCK_RETURN_IF_ERROR(decode_record(value, descriptor).get_status());
-  return descriptor;
+std::optional<pb::VolumeState> decode_volume(const std::map<std::string, std::string>& records,
+                                             VolumeId volume_id) {
+  std::vector<std::string> values = join_volume_parts(records, make_volume_part_prefix(volume_id));
+  if (const auto entry = records.find(make_volume_key(volume_id)); entry != records.end())
+    values.push_back(entry->second);
+  std::optional<pb::VolumeState> newest;
+  for (const std::string& value : values) {
+    pb::VolumeState descriptor;
+    if (decode_record(value, descriptor).is_ok() &&
+        (!newest || descriptor.state_version() > newest->state_version()))
+      newest = std::move(descriptor);
+  }
+  return newest;
 }
 
 Result<DriveRecords> decode_records(const std::map<std::string, std::string>& records) {
   DriveRecords result;
+  const auto add_record = [&](const std::string& value, google::protobuf::MessageLite& message) {
+    auto header = decode_record(value, message);
+    if (header.is_ok()) {
+      result.highest_metadata_revision = std::max(result.highest_metadata_revision,
+                                                  MetadataRevision{header->revision_number, header->term_id});
+    }
+    return header;
+  };
+  for (const std::string& value : join_volume_parts(records, kVolumePartPrefix))
+    TWINBLOCK_RETURN_IF_ERROR(add_record(value, result.volumes.emplace_back()).get_status());
   for (const auto& [key, value] : records) {
     const bool is_replica = key.starts_with(kReplicaPrefix);
     pb::EmptyMessage empty_message;
@@ -160,11 +180,9 @@ Result<DriveRecords> decode_records(const std::map<std::string, std::string>& re
     if (is_replica) message = &result.replicas.emplace_back().report;
     if (key.starts_with(kVolumePrefix)) message = &result.volumes.emplace_back();
     if (message == nullptr) continue;
-    const auto header = decode_record(value, *message);
+    const auto header = add_record(value, *message);
     if (!header.is_ok()) return header.get_status();
     if (is_replica) result.replicas.back().has_damage = (header->flags & kHasDamageFlag) != 0;
-    result.highest_metadata_revision = std::max(result.highest_metadata_revision,
-                                                MetadataRevision{header->revision_number, header->term_id});
   }
   return result;
 }

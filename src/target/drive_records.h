@@ -44,7 +44,9 @@ std::vector<std::pair<std::string, std::string>> encode_added_revocations(
 
 // Ignores the keys of other modules.
 Result<DriveRecords> decode_records(const std::map<std::string, std::string>& records);
-Result<pb::VolumeState> decode_volume(const std::string& value);
+// The newest descriptor of the volume, from its record or from a complete set of parts.
+std::optional<pb::VolumeState> decode_volume(const std::map<std::string, std::string>& records,
+                                             VolumeId volume_id);
 // These are empty or 0 if the records are missing. Precondition: decode_records() has accepted the drive.
 uint64_t decode_voted_revision(const std::map<std::string, std::string>& records);
 uint64_t decode_replica_term_id(const std::map<std::string, std::string>& records);

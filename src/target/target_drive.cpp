@@ -9,6 +9,7 @@
 #include "target/drive_records.h"
 #include "target/medium_claims.h"
 #include "target/replica.h"
+#include "target/volume_record_parts.h"
 
 namespace twinblock {
 namespace {
@@ -214,10 +215,7 @@ std::optional<pb::VolumeState> TargetDrive::load_descriptor(VolumeId volume_id) 
   if (const auto pending = pending_descriptors_.find(volume_id); pending != pending_descriptors_.end()) {
     return pending->second.first;
   }
-  const auto record = store_->get_records().find(make_volume_key(volume_id));
-  if (record == store_->get_records().end()) return std::nullopt;
-  auto descriptor = decode_volume(record->second);
-  return descriptor.is_ok() ? std::optional(std::move(*descriptor)) : std::nullopt;
+  return decode_volume(store_->get_records(), volume_id);
 }
 
 void TargetDrive::store_descriptor(const pb::VolumeState& descriptor) {
@@ -236,7 +234,7 @@ Task<> TargetDrive::write_descriptor(VolumeId volume_id) {
     std::optional<std::string> value;
     if (described_volume_ids_.contains(volume_id))
       value = encode_volume(newest_descriptor, shard_.metadata_revision);
-    return store_->put_record(make_volume_key(volume_id), std::move(value));
+    return write_volume_record(shard_.environment, *store_, volume_id, std::move(value));
   });
   if (--write_count == 0) pending_descriptors_.erase(volume_id);
 }
@@ -257,7 +255,7 @@ Task<> TargetDrive::write_metadata_revision() {
 Task<bool> TargetDrive::erase_descriptor(VolumeId volume_id) {
   if (described_volume_ids_.erase(volume_id) == 0) co_return true;
   co_return co_await commit_change(
-      [&] { return store_->put_record(make_volume_key(volume_id), std::nullopt); });
+      [&] { return write_volume_record(shard_.environment, *store_, volume_id, std::nullopt); });
 }
 
 Task<> TargetDrive::delete_volume(VolumeId volume_id) {

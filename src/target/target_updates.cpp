@@ -237,14 +237,19 @@ void ManagerSession::report_volume_inventory() {
       if (descriptor->state_version() >= newest.state_version()) newest = std::move(*descriptor);
     }
   }
+  for (size_t size_bytes = 0; auto& [volume_id, descriptor] : newest_descriptors) {
+    size_bytes += descriptor.ByteSizeLong();
+    *get_pending_result().add_volume_inventory() = std::move(descriptor);
+    if (size_bytes < kMaxControlMessageBytes / 2) continue;
+    send_pending_result();
+    size_bytes = 0;
+  }
   pb::TargetUpdateResult& result = get_pending_result();
   result.set_has_volume_inventory(true);
   *result.mutable_recorded_deletions() = deletion_records_.encode_newest_copy();
   voter_.add_to_inventory(result);
   for (const VolumeId volume_id : shard_.volumes.get_deleted_ids())
     result.add_deleted_volume_ids(to_integer(volume_id));
-  for (auto& [volume_id, descriptor] : newest_descriptors)
-    *result.add_volume_inventory() = std::move(descriptor);
 }
 
 }  // namespace twinblock
