@@ -14,6 +14,7 @@
 #include "manager/query_pacer.h"
 #include "manager/status/status_service.h"
 #include "manager/target_set.h"
+#include "manager/volumes/attachment_evidence.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
 #include "manager/volumes/volume_service.h"
@@ -259,7 +260,8 @@ class Leader final : public TermHandler {
       co_await admission_.wait();
     }
     auto reply = co_await request;
-    if (kind == RequestKind::kChange) outbox_.request_leadership_check();
+    if (kind == RequestKind::kChange || context_.store.get_backend().is_lease_expired())
+      outbox_.request_leadership_check();
     --outstanding_request_count_;
     if (--request_counts_[principal] == 0) request_counts_.erase(principal);
     outbox_.send_reply(std::move(callback),
@@ -274,8 +276,8 @@ class Leader final : public TermHandler {
 
   // Fails before a command changes anything.
   Status check_quorum(const pb::AdminRequest& request) {
-    if (is_query(request) || request.has_confirm_metadata() || request.has_confirm_drives() ||
-        request.has_recover_metadata())
+    if (request.has_get_status() || request.has_show_credential_use() || request.has_confirm_metadata() ||
+        request.has_confirm_drives() || request.has_recover_metadata())
       return {};
     if (request.has_create_volume() && state_.cluster->last_volume_id() == 0) {
       for (const auto& [id, node] : state_.nodes) {
@@ -289,9 +291,21 @@ class Leader final : public TermHandler {
     }
     const bool needs_majority = request.has_create_volume() || is_deletion(request) ||
                                 request.update_volume().has_size_bytes() ||
+                                request.update_volume().has_allowed_nodes() ||
                                 request.change_target().action() == pb::TARGET_ACTION_REMOVE ||
                                 (request.has_salvage_volume() && state_.voters->names_size() > 2);
     return needs_majority ? quorum_.check_majority() : quorum_.check_verification();
+  }
+
+  // For the commands that an attachment forbids.
+  Task<Status> wait_for_attachment_evidence(const pb::AdminRequest& request) {
+    if (!request.has_delete_volume() && request.update_volume().allowed_nodes().node_names().empty())
+      co_return Status();
+    const auto volume = state_.find_volume_by_name(
+        request.has_delete_volume() ? request.delete_volume().name() : request.update_volume().name());
+    if (!volume.is_ok()) co_return Status();
+    co_return co_await wait_for_complete_attachment_list(
+        state_, *volume, context_.environment.get_time() + kVerificationTimeout);
   }
 
   // M1, for the commands whose reply does not wait for a fence or an epoch.
@@ -313,6 +327,7 @@ class Leader final : public TermHandler {
     quorum_.count_votes();
     TWINBLOCK_CO_RETURN_IF_ERROR(check_quorum(request));
     if (!request.has_create_volume()) groups_.reconcile_woken_groups();
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_attachment_evidence(request));
     const CommandLog::Executor executor = [&](CommandExecution execution) {
       return execute_command(peer, request, execution);
     };
@@ -469,7 +484,7 @@ class Leader final : public TermHandler {
     if (has_unknown_volumes(state_) ||
         (!state_.quorum.is_metadata_verified && request.recover_metadata().allow_missing_targets() &&
          !state_.shards.empty())) {
-      state_.edit_cluster().set_is_stale(true);
+      context_.sessions.request_metadata_recovery();
       co_await sleep_for(context_.environment, kRequestTimeout);
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(quorum_.check_verification());
@@ -499,7 +514,8 @@ class Leader final : public TermHandler {
   VolumeService volume_service_{state_, placement_, attachments_, volumes_, outbox_};
   WitnessService witnesses_{state_, detector_, drives_, outbox_};
   MaintenanceService maintenance_{state_, placement_, detector_};
-  mutable StatusService status_{state_, context_.store, maintenance_};  // Queries update its caches.
+  mutable StatusService status_{state_, context_.store.get_backend(),
+                                maintenance_};  // Queries update its caches.
 
   WaitQueue registration_end_{context_.environment};
   WaitQueue admission_{context_.environment};

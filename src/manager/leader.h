@@ -7,7 +7,6 @@
 
 #include <memory>
 
-#include "io/metadata_store.h"
 #include "manager/metadata/metadata_codec.h"
 #include "manager/term_handler.h"
 
@@ -16,7 +15,7 @@ namespace twinblock::manager {
 struct TermContext {
   Environment& environment;
   const ManagerOptions& options;
-  MetadataStore& store;
+  ChecksummedStore& store;
   SessionTable& sessions;
   Duration startup_timeout;  // How long targets need to register with a new leader.
 };

@@ -8,6 +8,7 @@
 #include "manager/authorization.h"
 #include "manager/leader.h"
 #include "manager/metadata/metadata_adoption.h"
+#include "manager/metadata/metadata_builder.h"
 #include "manager/metadata/metadata_recovery.h"
 #include "manager/status/manager_problems.h"
 
@@ -26,6 +27,8 @@ constexpr Duration kReconnectTime = 2500ms;
 // A client's claim of a higher term counts only this soon after the start, so a client cannot depose leaders.
 constexpr Duration kClientTermTrustTime = 10s;
 constexpr uint64_t kMaxReportedTerm = uint64_t{1} << 56;
+// No drive stores the terms, but a node may still know one. So each metadata recovery skips this many.
+constexpr uint64_t kTermsPerGeneration = 1'000'000'000;
 
 struct TrafficCounters {
   uint64_t sent_messages = 0;  // Without pings.
@@ -43,6 +46,7 @@ class ManagerServer final : public Manager, private SessionTable {
     tasks_.cancel_all();
     store_.late_leader_callback = nullptr;
     store_.refusal_callback = nullptr;
+    is_recovery_requested_ = false;
     fail_local_calls();
   }
 
@@ -52,8 +56,11 @@ class ManagerServer final : public Manager, private SessionTable {
     });
     if (!listener.is_ok()) return listener.get_status();
     listener_ = std::move(*listener);
-    store_.late_leader_callback = [this](const MetadataSnapshot& snapshot) {
-      prepared_state_ = {snapshot, decode_state(snapshot), environment_.get_time() + kPreparedStateLifetime};
+    store_.late_leader_callback = [this](MetadataSnapshot snapshot) {
+      verify_checksums(snapshot);
+      auto state = decode_state(snapshot);
+      prepared_state_ = {std::move(snapshot), std::move(state),
+                         environment_.get_time() + kPreparedStateLifetime};
     };
     store_.refusal_callback = std::bind_front(&ManagerServer::set_refusal, this);
     tasks_.spawn(run_terms());
@@ -61,17 +68,13 @@ class ManagerServer final : public Manager, private SessionTable {
     return {};
   }
 
-  bool is_leader() const override { return handler_ && handler_->is_leading(); }
+  bool is_leader() const override { return handler_ && handler_->is_leading() && !store_.is_lease_expired(); }
 
   Task<Result<pb::AdminReply>> execute_admin_request(PeerIdentity peer, pb::AdminRequest request) override {
-    const auto call = std::make_shared<LocalCall>(environment_);
+    const auto call = std::make_shared<LocalCall>(environment_, std::move(peer), std::move(request));
     std::erase_if(local_calls_, [](const std::weak_ptr<LocalCall>& other) { return other.expired(); });
     local_calls_.push_back(call);
-    dispatch_admin_request(peer, std::move(request),
-                           [weak_call = std::weak_ptr(call)](pb::ControlMessage reply) {
-                             if (const auto live_call = weak_call.lock())
-                               live_call->complete(std::move(reply));
-                           });
+    dispatch_local_call(call);
     while (!call->reply) co_await call->completion.wait();
     if (call->reply->has_error()) co_return decode_error(call->reply->error());
     co_return std::move(*call->reply->mutable_admin_reply());
@@ -80,7 +83,7 @@ class ManagerServer final : public Manager, private SessionTable {
   void collect_metrics(MetricsSink& sink) const override {
     sink.add_gauge("twinblock_manager_leader", "1 if this manager leads.", {}, is_leader() ? 1 : 0);
     sink.add_gauge("twinblock_manager_metadata_stale", "1 if the metadata has to be recovered.", {},
-                   handler_ && !is_leader() ? 1 : 0);
+                   handler_ && !handler_->is_leading() ? 1 : 0);
     sink.add_gauge("twinblock_manager_store_failing", "1 if this manager cannot write the metadata.", {},
                    find_store_problem(store_, options_.manager_name) ? 1 : 0);
     sink.add_gauge("twinblock_manager_term", "The term of this manager, or 0 on a standby.", {},
@@ -110,12 +113,15 @@ class ManagerServer final : public Manager, private SessionTable {
 
  private:
   struct LocalCall {
-    explicit LocalCall(Environment& environment) : completion(environment) {}
+    LocalCall(Environment& environment, PeerIdentity sender, pb::AdminRequest admin_request)
+        : peer(std::move(sender)), request(std::move(admin_request)), completion(environment) {}
     void complete(pb::ControlMessage message) {
       if (!reply) reply = std::move(message);
       completion.notify_all();
     }
 
+    PeerIdentity peer;
+    pb::AdminRequest request;
     WaitQueue completion;
     std::optional<pb::ControlMessage> reply;
   };
@@ -164,6 +170,7 @@ class ManagerServer final : public Manager, private SessionTable {
     bool has_hello = false;
     uint32_t protocol_version = kControlProtocolVersion;
     uint64_t instance_id = 0;
+    uint64_t reported_term = 0;
     int idle_sweep_count = 0;
   };
 
@@ -200,6 +207,11 @@ class ManagerServer final : public Manager, private SessionTable {
 
   void announce_feature_level(FeatureLevel level) override {
     if (std::exchange(feature_level_, level) != level) broadcast_leadership();
+  }
+
+  void request_metadata_recovery() override {
+    is_recovery_requested_ = true;
+    end_term("an operator has requested a metadata recovery");
   }
 
   void remove_session(Session& session, bool is_closed_by_peer) {
@@ -302,12 +314,21 @@ class ManagerServer final : public Manager, private SessionTable {
     // Either this manager has been deposed, or the store has lost the terms with the metadata.
     const bool is_trusted = session.get_peer().role != Role::kClient ||
                             environment_.get_time() < start_time_ + kClientTermTrustTime;
-    if (is_trusted && hello.highest_term() < kMaxReportedTerm) {
-      highest_reported_term_ = std::max(highest_reported_term_, hello.highest_term());
-    }
-    if (term_ != 0 && highest_reported_term_ > term_) end_term("a peer has followed a later term");
+    if (is_trusted && hello.highest_term() < kMaxReportedTerm) session.reported_term = hello.highest_term();
+    apply_reported_term(session);
     send_leadership(session.id);
     return {};
+  }
+
+  // Without a handler the revocations are unknown, so the claim waits for the next one.
+  void apply_reported_term(const Session& session) {
+    if (handler_ && !handler_->is_revoked(session.get_peer()))
+      require_term_above(session.reported_term, "a peer has followed a later term");
+  }
+
+  void require_term_above(uint64_t used_term, std::string_view reason) {
+    highest_used_term_ = std::max(highest_used_term_, used_term);
+    if (used_term > term_) end_term(reason);
   }
 
   void add_command_sequence(pb::ControlMessage& message) const {
@@ -315,8 +336,9 @@ class ManagerServer final : public Manager, private SessionTable {
   }
 
   void add_store_problem(pb::ControlMessage& message) const {
-    if (const auto problem = find_store_problem(store_, options_.manager_name))
-      *message.mutable_store_problem() = *problem;
+    auto problem = handler_ ? handler_->describe_refusal_to_lead() : std::nullopt;
+    if (!problem) problem = find_store_problem(store_, options_.manager_name);
+    if (problem) *message.mutable_store_problem() = *problem;
   }
 
   ReplyCallback make_reply_callback(SessionId id, uint64_t request_id) {
@@ -392,11 +414,24 @@ class ManagerServer final : public Manager, private SessionTable {
     }
   }
 
+  void dispatch_local_call(const std::shared_ptr<LocalCall>& call) {
+    dispatch_admin_request(call->peer, call->request,
+                           [weak_call = std::weak_ptr(call)](pb::ControlMessage reply) {
+                             if (const auto live_call = weak_call.lock())
+                               live_call->complete(std::move(reply));
+                           });
+  }
+
+  // A requested recovery continues in the next term.
   void fail_local_calls() {
     for (const std::weak_ptr<LocalCall>& weak_call : std::exchange(local_calls_, {})) {
       const auto call = weak_call.lock();
-      if (call)
+      if (!call || call->reply) continue;
+      if (is_recovery_requested_ && call->request.has_recover_metadata()) {
+        local_calls_.push_back(call);
+      } else {
         call->complete(make_error_reply({ErrorCode::kNotLeader, "the leader changed during the request"}));
+      }
     }
   }
 
@@ -412,10 +447,9 @@ class ManagerServer final : public Manager, private SessionTable {
 
   Task<> run_terms() {
     for (;;) {
-      term_ = co_await store_.acquire_leadership(highest_reported_term_ + 1);
-      is_term_over_ = highest_reported_term_ > term_;
-      has_term_failed_ = false;
-      if (!is_term_over_) {
+      term_ = co_await store_.acquire_leadership(highest_used_term_ + 1);
+      is_term_over_ = has_term_failed_ = false;
+      {
         TaskScope term_tasks(environment_);
         term_tasks.spawn(watch_leadership());
         term_tasks.spawn(serve_term());
@@ -437,12 +471,20 @@ class ManagerServer final : public Manager, private SessionTable {
   Task<> serve_term() {
     Status status = co_await create_handler();
     if (status.is_ok()) {
+      for (const auto& [id, session] : sessions_) apply_reported_term(*session);
+      if (is_term_over_) co_return;
+      is_recovery_requested_ = false;
       spdlog::info("manager {} begins term {}", options_.manager_name, term_);
       broadcast_leadership();
+      for (const std::weak_ptr<LocalCall>& weak_call : local_calls_) {
+        if (const auto call = weak_call.lock()) dispatch_local_call(call);
+      }
       status = co_await handler_->run();
     }
     has_term_failed_ = !status.is_ok();
-    end_term(status.is_ok() ? "the metadata has been recovered or adopted" : status.get_message());
+    // Every manager finds the same stale metadata, but any other cause may be local to this one.
+    if (has_term_failed_ && status.get_code() != ErrorCode::kDataLoss) store_.yield_leadership();
+    end_term(status.is_ok() ? "the recovery or adoption of the metadata has ended" : status.get_message());
   }
 
   Result<std::unique_ptr<ClusterState>> decode_state(const MetadataSnapshot& snapshot) {
@@ -453,7 +495,7 @@ class ManagerServer final : public Manager, private SessionTable {
 
   Task<Status> create_handler() {
     std::optional<PreparedState> prepared = std::exchange(prepared_state_, std::nullopt);
-    const auto snapshot = co_await store_.load_all();
+    const auto snapshot = co_await checksummed_store_.load_all();
     if (!snapshot.is_ok()) co_return snapshot.get_status();
     const auto owner = snapshot->find(kMetadataOwnerKey);
     refusal_ = {};
@@ -469,7 +511,7 @@ class ManagerServer final : public Manager, private SessionTable {
     }
     const Duration startup_timeout =
         std::max(options_.target_silence_timeout, start_time_ + kReconnectTime - environment_.get_time());
-    const TermContext context{environment_, options_, store_, *this,
+    const TermContext context{environment_, options_, checksummed_store_, *this,
                               std::min(startup_timeout, 10 * kReconnectTime)};
     const auto cluster = decode_cluster(*snapshot);
     if (cluster.get_code() == ErrorCode::kUnsupportedVersion) co_return cluster.get_status();
@@ -479,21 +521,27 @@ class ManagerServer final : public Manager, private SessionTable {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_metadata_owner(context));
     }
     feature_level_ = decode_feature_level(cluster.is_ok() ? cluster->feature_level() : 0);
+    bool is_metadata_usable = false;
     if (cluster.is_ok() && !cluster->is_stale()) {
+      require_term_above((cluster->recovery_base_id() >> kGenerationShift) * kTermsPerGeneration,
+                         "the lost metadata may have issued later terms");
       const bool is_prepared = prepared && prepared->snapshot == *snapshot;
       auto state = is_prepared ? std::move(prepared->state) : decode_state(*snapshot);
-      if (state.is_ok()) {
+      is_metadata_usable = state.is_ok();
+      if (is_metadata_usable && !is_recovery_requested_) {
         handler_ = create_leader(context, std::move(*state));
         co_return Status();
       }
-      spdlog::error("{}", state.get_status());
+      if (!is_metadata_usable) spdlog::error("{}", state.get_status());
     }
-    handler_ = create_metadata_recovery(context, *snapshot, cluster.is_ok() ? *cluster : pb::StoredCluster());
+    handler_ = create_metadata_recovery(context, *snapshot, cluster.is_ok() ? *cluster : pb::StoredCluster(),
+                                        is_metadata_usable);
     co_return Status();
   }
 
   Environment& environment_;
   MetadataStore& store_;
+  ChecksummedStore checksummed_store_{store_};
   ManagerOptions options_;
   TimePoint start_time_ = environment_.get_time();
   uint64_t process_id_ = environment_.get_random()();
@@ -509,7 +557,8 @@ class ManagerServer final : public Manager, private SessionTable {
   Status refusal_;  // Set while the metadata belongs to another cluster. Every peer is told.
   uint64_t term_ = 0;
   FeatureLevel feature_level_ = FeatureLevel::kUnknown;
-  uint64_t highest_reported_term_ = 0;
+  uint64_t highest_used_term_ = 0;
+  bool is_recovery_requested_ = false;
   bool is_term_over_ = false;
   bool has_term_failed_ = false;
   WaitQueue term_end_{environment_};

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kDeltaInterval = 100ms;
 constexpr int kDeltaBurstCount = 4;
 constexpr Duration kDeferralTime = 2s;
+constexpr size_t kMaxVolumeBytesPerUpdate = 16 << 20;
 
 // Records are encoded once and sent as bytes, because copying and freeing their many strings for each peer
 // took half of the manager's time (journal/leader-failover.md).
@@ -25,6 +26,16 @@ void append_field(std::string& fields, uint32_t field_number, std::string_view e
       CodedOutputStream::WriteTagToArray(field_number << 3 | kLengthDelimitedWireType, header.data());
   end = CodedOutputStream::WriteVarint32ToArray(encoded_message.size(), end);
   fields.append(header.data(), end).append(encoded_message);
+}
+
+// The size of the first results of append_field() that reach kMaxVolumeBytesPerUpdate, or of all.
+size_t measure_first_update(std::string_view fields) {
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(fields.data()),
+                                               static_cast<int>(fields.size()));
+  int size_bytes = 0;
+  while (std::cmp_less(input.CurrentPosition(), kMaxVolumeBytesPerUpdate) && input.ReadTag() != 0)
+    TWINBLOCK_CHECK(input.ReadVarintSizeAsInt(&size_bytes) && input.Skip(size_bytes));
+  return input.CurrentPosition();
 }
 
 // The receiver's parser merges `fields` into the body with this field number.
@@ -271,6 +282,14 @@ MessageBatch Outbox::take_batch() {
     const auto entry = state_.shards.find(id);
     if (entry == state_.shards.end()) continue;
     Shard& shard = entry->second;
+    // E1. The states precede the rest of the update, so they can have messages of their own.
+    while (shard.encoded_volumes.size() > kMaxVolumeBytesPerUpdate) {
+      const size_t size_bytes = measure_first_update(shard.encoded_volumes);
+      pb::TargetUpdate update;
+      add_body_fields(add_update_to_batch(shard, update), pb::ControlMessage::kTargetUpdateFieldNumber,
+                      shard.encoded_volumes.substr(0, size_bytes));
+      shard.encoded_volumes.erase(0, size_bytes);
+    }
     add_body_fields(add_update_to_batch(shard, shard.update), pb::ControlMessage::kTargetUpdateFieldNumber,
                     std::exchange(shard.encoded_volumes, {}));
   }

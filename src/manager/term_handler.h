@@ -22,6 +22,8 @@ class SessionTable {
   virtual std::string find_credential_user(uint64_t certificate_serial) const = 0;
   // Tells all peers, unless they know. Precondition: the level is committed.
   virtual void announce_feature_level(FeatureLevel level) = 0;
+  // Ends the term. The next one serves one `recover-metadata`, and keeps the metadata if that is refused.
+  virtual void request_metadata_recovery() = 0;
 };
 
 // What a manager does during one term: lead, or wait for the metadata to be recovered.
@@ -32,6 +34,8 @@ class TermHandler {
   // Returns when the term has to end.
   virtual Task<Status> run() = 0;
   virtual bool is_leading() const = 0;
+  // Has a value while the handler waits for an operator.
+  virtual std::optional<pb::Problem> describe_refusal_to_lead() const { return std::nullopt; }
   // See ControlMessage.command_sequence.
   virtual uint64_t get_command_sequence() const { return 0; }
   virtual bool is_revoked(const PeerIdentity& peer) const = 0;

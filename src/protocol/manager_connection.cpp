@@ -42,6 +42,12 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   const std::string& get_address() const { return address_; }
   uint32_t get_protocol_version() const { return protocol_version_; }
   const Status& get_last_error() const { return last_error_; }
+  bool is_refusing_to_lead() const {
+    return report_.store_problem().cause() == pb::PROBLEM_CAUSE_METADATA_UNUSABLE;
+  }
+  void set_deferred_leadership(std::optional<pb::Leadership> leadership) {
+    deferred_leadership_ = std::move(leadership);
+  }
   std::string describe_state() const {
     if (channel_ && report_.has_store_problem()) return report_.store_problem().description();
     return fmt::format("{}: {}", address_, channel_ ? "not the leader" : last_error_.get_message());
@@ -100,6 +106,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   Task<> run_session(std::unique_ptr<Stream> stream) {
     last_error_ = {};
     patch_bases_.clear();
+    deferred_leadership_.reset();
     unanswered_ping_count_ = 0;
     ControlChannel::Handler& handler = *this;
     channel_ = std::make_unique<ControlChannel>(owner_.environment_, std::move(stream), handler);
@@ -109,8 +116,11 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
       if (++unanswered_ping_count_ > 1) record_failure("pings are not answered");
       close_if_silent(kMaxUnansweredPingCount);
       send_ping();
+      if (!channel_ || owner_.has_working_leader()) continue;
+      if (const auto leadership = std::exchange(deferred_leadership_, std::nullopt))
+        owner_.follow_leadership(*this, *leadership);
       // A leader whose term is below one that this peer has followed must hear of that, or it stays ignored.
-      if (!owner_.is_connected() && reported_term_ < owner_.highest_term_) send_hello();
+      if (reported_term_ < owner_.highest_term_) send_hello();
     }
   }
 
@@ -203,6 +213,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
   uint32_t protocol_version_ = 0;  // Of the last session.
   int unanswered_ping_count_ = 0;
   uint64_t reported_term_ = 0;
+  std::optional<pb::Leadership> deferred_leadership_;
   std::map<uint64_t, std::string> patch_bases_;  // By volume id.
   std::unique_ptr<ControlChannel> channel_;
   WaitQueue closure_;
@@ -280,6 +291,18 @@ void ManagerConnection::set_leader(Link* link) {
 }
 
 void ManagerConnection::handle_leadership(Link& link, const pb::Leadership& leadership) {
+  // A manager that refuses to lead may have another store than the leader, whose term it then does not end.
+  const bool may_have_other_leader = has_working_leader() || (highest_term_ == 0 && links_.size() > 1);
+  if (link.is_refusing_to_lead() && may_have_other_leader) return link.set_deferred_leadership(leadership);
+  link.set_deferred_leadership(std::nullopt);
+  follow_leadership(link, leadership);
+}
+
+bool ManagerConnection::has_working_leader() const {
+  return leader_ != nullptr && !leader_->is_refusing_to_lead();
+}
+
+void ManagerConnection::follow_leadership(Link& link, const pb::Leadership& leadership) {
   const uint64_t term = leadership.term();
   if (term == 0 || term < highest_term_) {
     if (leader_ == &link) set_leader(nullptr);

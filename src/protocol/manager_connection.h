@@ -74,6 +74,9 @@ class ManagerConnection {
 
   void handle_message(Link& link, pb::ControlMessage& message);
   void handle_leadership(Link& link, const pb::Leadership& leadership);
+  void follow_leadership(Link& link, const pb::Leadership& leadership);
+  // Whether the followed manager leads, and does not wait for a metadata recovery.
+  bool has_working_leader() const;
   void transmit_call(PendingCall& call);
   void set_leader(Link* link);
   void record_revocations(const pb::ControlMessage& message);

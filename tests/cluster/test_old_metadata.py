@@ -7,38 +7,14 @@ import pytest
 
 from frontend_support import connect_nbd
 from harness.machine import wait_until
+from metadata_support import back_up_manager, read_block, restore_manager, wait_for_status_text, write_block
 from operations_support import assert_refused, issue_credential, write_client_config
-from recovery_support import BLOCK_SIZE, erase_metadata, make_block, open_volume, recover_with_all_targets
-
-
-def write_block(cluster, label):
-    with open_volume(cluster, "data") as handle:
-        handle.pwrite(make_block(label, 0), 0)
-
-
-def read_block(cluster):
-    with open_volume(cluster, "data") as handle:
-        return handle.pread(BLOCK_SIZE, 0)
-
-
-def wait_for_status_text(cluster, text, /, **options):
-    wait_until(lambda: text in cluster.run("cluster", "status", check=False, **options).stdout, repr(text))
+from recovery_support import BLOCK_SIZE, erase_metadata, make_block, recover_with_all_targets
 
 
 def attempt_attach(cluster, /, **options):
     socket_path = cluster.work_directory / "refused.sock"
     return cluster.run("serve", "data", nbd=socket_path, mode="read-only", check=False, **options)
-
-
-def back_up_manager(cluster):
-    cluster.pause("manager-1")
-    shutil.copytree(cluster.directory / "manager-1", cluster.work_directory / "backup")
-    cluster.resume("manager-1")
-
-
-def restore_manager(cluster):
-    shutil.rmtree(cluster.directory / "manager-1")
-    (cluster.work_directory / "backup").rename(cluster.directory / "manager-1")
 
 
 def start_with_former_replica(start_cluster, target_count):

@@ -287,11 +287,14 @@ void GroupReconciler::reconcile_woken_groups() {
 }
 
 void GroupReconciler::reconcile(Group& group) {
-  // A replica that has registered with this leader without proving the metadata stale knows no newer epoch.
-  group.is_epoch_disputed = group.is_epoch_disputed &&
-                            std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
-                              return assignment.replica != nullptr && !assignment.drive->has_been_reachable;
-                            });
+  // A replica that has registered with this leader without proving the metadata stale knows no newer epoch,
+  // but a rolled-back one may have served in it.
+  group.is_epoch_disputed =
+      group.is_epoch_disputed &&
+      std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
+        return assignment.replica != nullptr &&
+               (!assignment.drive->has_been_reachable || assignment.stored->is_rolled_back());
+      });
   group.may_serve_elsewhere = may_originals_serve(state_, group);
   cancel_outdated_salvage(group);
   rule_out_unrecorded_epochs(state_, group);

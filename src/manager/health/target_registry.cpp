@@ -42,7 +42,7 @@ bool is_identified(const pb::DriveReport& report) {
 // M5. A recovery gives the newest reported descriptor a version above those of the drives that it missed.
 bool is_newer_than_metadata(const ClusterState& state, const Volume& volume, const pb::VolumeVersion& entry) {
   const uint64_t recovered_version = volume.stored->recovered_version();
-  return entry.state_version() > volume.get_version() ||
+  return std::max(entry.state_version(), entry.stored_version()) > volume.get_version() ||
          (recovered_version != 0 && entry.stored_version() > recovered_version &&
           entry.stored_version() < state.cluster->recovery_base_id() &&
           entry.stored_checksum() != compute_descriptor_checksum(volume.get_state()));

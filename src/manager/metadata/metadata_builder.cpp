@@ -15,9 +15,6 @@
 namespace twinblock::manager {
 namespace {
 
-// Drives do not store every id and version that was issued. Each recovery therefore moves all 64-bit counters
-// to a later multiple of 2^40, and the 32-bit ones ahead by a margin.
-constexpr int kGenerationShift = 40;
 constexpr uint64_t kMinCounterMargin = uint64_t{1} << (kGenerationShift - 1);
 constexpr uint32_t kMinEpochMargin = 1024;
 // Random, so that two recoveries from the same drives are unlikely to issue the same epoch.
@@ -115,6 +112,7 @@ class MetadataBuilder {
     store_missed_drives(evidence);
     cluster_.set_has_unknown_drives(!evidence.are_all_writes_reported());
     cluster_.set_is_stale(false);
+    cluster_.set_is_rebalancing(false);
     cluster_.clear_awaited_targets();
   }
 

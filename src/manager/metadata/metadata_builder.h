@@ -12,6 +12,10 @@
 
 namespace twinblock::manager {
 
+// Drives do not store every id and version that was issued. Each recovery therefore moves all 64-bit counters
+// to a later multiple of 2^40, and the 32-bit ones ahead by a margin.
+constexpr int kGenerationShift = 40;
+
 // The volume ids that each node reports.
 using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;
 

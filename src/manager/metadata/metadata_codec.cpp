@@ -13,24 +13,33 @@ namespace {
 constexpr std::string_view kClusterKey = "cluster";
 constexpr std::string_view kVotersKey = "voters";
 constexpr std::string_view kDeletionsKey = "deletions";
-constexpr std::string_view kTargetPrefix = "target/";
-constexpr std::string_view kDrivePrefix = "drive/";
 constexpr size_t kMaxStoredTermCount = 32;
 constexpr size_t kSerialsPerRecord = 256;
 
 std::string make_key(std::string_view prefix, const auto& id) { return fmt::format("{}{}", prefix, id); }
 
-// Calls `visit`, which returns whether the record is consistent, for each record below `prefix`.
+Status make_damage_error(const std::string& key) {
+  return make_error(ErrorCode::kDataLoss, "metadata record {} is damaged", quote_text(key));
+}
+
+// Calls `visit`, which returns whether the record is consistent, for each intact record below `prefix`.
+// Returns the keys of the damaged and inconsistent ones.
 template <typename Record>
-Status decode_records(const MetadataSnapshot& snapshot, std::string_view prefix, const auto& visit) {
+std::set<std::string> visit_records(const MetadataSnapshot& snapshot, std::string_view prefix,
+                                    const auto& visit) {
+  std::set<std::string> damaged_keys;
   for (auto entry = snapshot.lower_bound(std::string(prefix));
        entry != snapshot.end() && entry->first.starts_with(prefix); ++entry) {
     Record record;
-    if (!record.ParseFromString(entry->second) || !visit(record)) {
-      return make_error(ErrorCode::kDataLoss, "metadata record {} is damaged", quote_text(entry->first));
-    }
+    if (!record.ParseFromString(entry->second) || !visit(record)) damaged_keys.insert(entry->first);
   }
-  return {};
+  return damaged_keys;
+}
+
+template <typename Record>
+Status decode_records(const MetadataSnapshot& snapshot, std::string_view prefix, const auto& visit) {
+  const std::set<std::string> damaged_keys = visit_records<Record>(snapshot, prefix, visit);
+  return damaged_keys.empty() ? Status() : make_damage_error(*damaged_keys.begin());
 }
 
 Status decode_numbers(const MetadataSnapshot& snapshot, std::string_view key, pb::StoredNumbers& numbers) {
@@ -193,7 +202,7 @@ Status load_revision(const MetadataSnapshot& snapshot, ClusterState& state) {
 
 }  // namespace
 
-Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster) {
+Task<Status> commit_cluster(ChecksummedStore& store, const pb::StoredCluster& cluster) {
   return store.commit({encode_cluster(cluster)});
 }
 
@@ -271,7 +280,36 @@ std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot) {
   return uuids;
 }
 
+uint64_t decode_revision(const MetadataSnapshot& snapshot) {
+  const Result<pb::StoredCluster> cluster = decode_cluster(snapshot);
+  uint64_t revision = cluster.is_ok() ? cluster->revision() : 0;
+  visit_records<pb::StoredRevision>(snapshot, kRevisionKey, [&](const pb::StoredRevision& record) {
+    revision = std::max(revision, record.revision());
+    return true;
+  });
+  return revision;
+}
+
+std::set<std::string> list_damaged_keys(const MetadataSnapshot& snapshot) {
+  const auto accept_record = [](const auto& /*record*/) { return true; };
+  std::set<std::string> keys = visit_records<pb::StoredTarget>(snapshot, kTargetPrefix, accept_record);
+  keys.merge(visit_records<pb::StoredDrive>(snapshot, kDrivePrefix, accept_record));
+  keys.merge(visit_records<pb::StoredNumbers>(snapshot, kDeletionsKey, accept_record));
+  keys.merge(visit_records<pb::StoredCommand>(snapshot, CommandLog::kStartPrefix, accept_record));
+  keys.merge(visit_records<pb::StoredCommandResult>(snapshot, CommandLog::kResultPrefix, accept_record));
+  for (const auto& [key, value] : snapshot) {
+    if (value == kDamagedValue && key != kClusterKey && key != kVotersKey &&
+        !key.starts_with(kRevocationsKey))
+      keys.insert(key);
+  }
+  return keys;
+}
+
 Status load_state(const MetadataSnapshot& snapshot, ClusterState& state) {
+  // A record with a damaged key may be below no prefix.
+  for (const auto& [key, value] : snapshot) {
+    if (value == kDamagedValue) return make_damage_error(key);
+  }
   auto cluster = decode_cluster(snapshot);
   if (!cluster.is_ok()) return cluster.get_status();
   state.edit_cluster() = *cluster;

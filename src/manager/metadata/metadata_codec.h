@@ -16,16 +16,16 @@
 #include <string>
 #include <vector>
 
-#include "io/metadata_store.h"
+#include "manager/metadata/checksummed_store.h"
 #include "manager/state/cluster_state.h"
 
 namespace twinblock::manager {
 
-using MetadataSnapshot = std::map<std::string, std::string>;
-
 // The version written equals the feature level, so that release 1.0.0 refuses what it would misread.
 constexpr uint32_t kMetadataFormatVersion = 2;
-constexpr std::string_view kRevisionKey = "revision";
+constexpr std::string_view kRevisionKey = kMetadataRevisionKey;
+constexpr std::string_view kTargetPrefix = "target/";
+constexpr std::string_view kDrivePrefix = "drive/";
 constexpr std::string_view kGroupPrefix = "group/";
 constexpr std::string_view kVolumePrefix = "volume/";
 constexpr std::string_view kVolumePatchPrefix = "volume-patch/";
@@ -34,7 +34,7 @@ constexpr std::string_view kRevocationsKey = "revocations";
 
 std::string make_volume_key(VolumeId id);
 // Writes the cluster record alone.
-Task<Status> commit_cluster(MetadataStore& store, const pb::StoredCluster& cluster);
+Task<Status> commit_cluster(ChecksummedStore& store, const pb::StoredCluster& cluster);
 Mutation encode_voters(const pb::StoredVoters& voters);
 // Adds the records that hold the serials from `first_index` on.
 void encode_revoked_serials(const RevokedSerials& serials, size_t first_index, FeatureLevel level,
@@ -45,12 +45,14 @@ Mutation encode_volume(const pb::StoredVolume& volume);
 
 // Fails with kUnsupportedVersion or kDataLoss. An empty store yields a new cluster.
 Result<pb::StoredCluster> decode_cluster(const MetadataSnapshot& snapshot);
-// As far as the records are intact.
+// These skip damaged records.
 std::vector<pb::StoredDrive> decode_drives(const MetadataSnapshot& snapshot);
-// Stops at a damaged record.
+uint64_t decode_revision(const MetadataSnapshot& snapshot);
 RevokedSerials decode_revoked_serials(const MetadataSnapshot& snapshot);
 // Of the drive and group records, as far as they are intact.
 std::set<std::string> decode_drive_uuids(const MetadataSnapshot& snapshot);
+// The damaged records that a metadata recovery does not rebuild anyway.
+std::set<std::string> list_damaged_keys(const MetadataSnapshot& snapshot);
 // Fills an empty state. Fails as decode_cluster does.
 Status load_state(const MetadataSnapshot& snapshot, ClusterState& state);
 // Encodes and clears state.changes.

@@ -15,6 +15,8 @@ namespace twinblock::manager {
 namespace {
 
 constexpr Duration kInventoryTimeout = 10s;
+// For the repetition of the request that has ended a leader's term.
+constexpr Duration kResendTimeout = 3s;
 constexpr size_t kMaxWaitingRequestCount = 16;
 
 constexpr std::string_view kRefusal =
@@ -23,15 +25,19 @@ constexpr std::string_view kRemedy = "start all targets and run `twinblock clust
 
 class MetadataRecovery final : public TermHandler {
  public:
-  MetadataRecovery(const TermContext& context, const MetadataSnapshot& snapshot, pb::StoredCluster cluster)
+  MetadataRecovery(const TermContext& context, const MetadataSnapshot& snapshot, pb::StoredCluster cluster,
+                   bool is_metadata_usable)
       : context_(context),
+        is_metadata_usable_(is_metadata_usable),
         cluster_(std::move(cluster)),
         revoked_serials_(decode_revoked_serials(snapshot)),
         old_drives_(decode_drives(snapshot)),
-        old_drive_uuids_(decode_drive_uuids(snapshot)) {
+        old_revision_(decode_revision(snapshot)),
+        damaged_keys_(list_damaged_keys(snapshot)) {
     cluster_.set_is_stale(true);
     for (const auto& [key, value] : snapshot) {
       if (key.starts_with(kRevocationsKey)) old_revocation_keys_.push_back(key);
+      if (key.starts_with(kTargetPrefix)) old_target_names_.insert(key.substr(kTargetPrefix.size()));
       if (key.starts_with(kGroupPrefix) || key.starts_with(kVolumePrefix) ||
           key.starts_with(kVolumePatchPrefix) || key.starts_with(VolumeIdSet::kKeyPrefix) ||
           key == kRevisionKey)
@@ -40,9 +46,13 @@ class MetadataRecovery final : public TermHandler {
   }
 
   Task<Status> run() override {
-    spdlog::error("{}; {}", kRefusal, kRemedy);
+    if (!is_metadata_usable_) spdlog::error("{}; {}", kRefusal, kRemedy);
     const TimePoint registration_deadline = context_.environment.get_time() + context_.startup_timeout;
+    const TimePoint resend_deadline = context_.environment.get_time() + kResendTimeout;
+    for (bool is_waiting = is_metadata_usable_; is_waiting && requests_.empty();)
+      is_waiting = co_await events_.wait(resend_deadline);
     for (;;) {
+      if (is_metadata_usable_ && requests_.empty()) co_return Status();
       while (requests_.empty() && !has_unsaved_targets_) co_await events_.wait();
       if (std::exchange(has_unsaved_targets_, false)) {
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, cluster_));
@@ -61,6 +71,7 @@ class MetadataRecovery final : public TermHandler {
                                                   context_.environment.get_random());
       Status status = check_credentials(peer, evidence);
       if (status.is_ok()) status = evidence.check_single_history();
+      if (status.is_ok()) status = evidence.check_target_releases();
       if (status.is_ok()) status = build_target_set().check_request(request);
       if (status.is_ok() && !request.recover_metadata().allow_missing_targets())
         status = check_completeness(evidence, metadata);
@@ -69,6 +80,8 @@ class MetadataRecovery final : public TermHandler {
         continue;
       }
       metadata.cluster.set_recovery_key(request.idempotency_key());
+      // An interrupted commit must not leave a mixture of old and new records in use.
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, cluster_));
       // The cluster record, which ends the refusal, has a commit of its own after all the others.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(encode_records(evidence, metadata)));
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, metadata.cluster));
@@ -82,6 +95,13 @@ class MetadataRecovery final : public TermHandler {
   }
 
   bool is_leading() const override { return false; }
+  std::optional<pb::Problem> describe_refusal_to_lead() const override {
+    return make_problem(
+        pb::PROBLEM_CAUSE_METADATA_UNUSABLE,
+        fmt::format("the metadata of manager {} is lost or older than the drives, so it refuses to lead",
+                    context_.options.manager_name),
+        fmt::format("if another manager leads, configure the same store for both; otherwise {}", kRemedy));
+  }
   bool is_revoked(const PeerIdentity& peer) const override {
     return revoked_serials_.contains(peer.certificate_serial);
   }
@@ -94,13 +114,12 @@ class MetadataRecovery final : public TermHandler {
       if (shards_[id].registration.volumes_size() > 0 &&
           std::ranges::count(cluster_.awaited_targets(), peer.name) == 0) {
         cluster_.add_awaited_targets(peer.name);
-        has_unsaved_targets_ = true;
+        has_unsaved_targets_ = !is_metadata_usable_;
         events_.notify_all();
       }
       if (is_collecting_) request_inventory(id);
-    } else if (message.target_update_result().has_volume_inventory() && shards_.contains(id)) {
-      shards_[id].volumes = std::move(*message.mutable_target_update_result());
-      events_.notify_all();
+    } else if (message.has_target_update_result() && shards_.contains(id)) {
+      add_inventory_part(id, *message.mutable_target_update_result());
     } else if (message.has_register_node()) {
       std::vector<uint64_t>& volume_ids = attached_volumes_[id] = {};
       for (const pb::HeldAttachment& held : message.register_node().attachments())
@@ -130,6 +149,7 @@ class MetadataRecovery final : public TermHandler {
 
   void handle_close(SessionId id, bool /*is_closed_by_peer*/) override {
     shards_.erase(id);
+    partial_inventories_.erase(id);
     attached_volumes_.erase(id);
     events_.notify_all();
   }
@@ -197,21 +217,40 @@ class MetadataRecovery final : public TermHandler {
     std::ranges::move(records, std::back_inserter(mutations));
   }
 
+  // The old records are kept for their witnesses, unless their drive or target has been removed since.
+  void add_drives(const RecoveryEvidence& evidence, std::vector<Mutation>& mutations) const {
+    std::set<std::string> removed_target_names = old_target_names_;
+    std::set<std::string> old_drive_uuids;
+    for (pb::StoredDrive drive : old_drives_) {
+      old_drive_uuids.insert(drive.uuid());
+      // R7: the rebuilt groups lack may_lack_last_commit, which a registration sets only for a changed count.
+      drive.clear_discarded_record_count();
+      drive.clear_is_draining();
+      drive.clear_is_slow();
+      drive.clear_is_stopping();
+      mutations.push_back(encode_drive(drive));
+      if (evidence.was_removed_since(drive.uuid(), old_revision_)) {
+        mutations.back().value.reset();
+      } else {
+        removed_target_names.erase(drive.target_name());
+      }
+    }
+    for (const pb::StoredDrive& drive : evidence.list_original_drives(shards_)) {
+      if (!old_drive_uuids.contains(drive.uuid())) mutations.push_back(encode_drive(drive));
+    }
+    for (const std::string& name : removed_target_names)
+      mutations.push_back({std::string(kTargetPrefix) + name, std::nullopt});
+  }
+
   std::vector<Mutation> encode_records(const RecoveryEvidence& evidence,
                                        const RecoveredMetadata& metadata) const {
     std::vector<Mutation> mutations = metadata.mutations;
-    // R7: the rebuilt groups lack may_lack_last_commit, which a registration sets only for a changed count.
-    for (pb::StoredDrive drive : old_drives_) {
-      if (drive.discarded_record_count() == 0) continue;
-      drive.clear_discarded_record_count();
-      mutations.push_back(encode_drive(drive));
-    }
-    for (const pb::StoredDrive& drive : evidence.list_original_drives(shards_)) {
-      // An existing record has witnesses.
-      if (!old_drive_uuids_.contains(drive.uuid())) mutations.push_back(encode_drive(drive));
-    }
+    add_drives(evidence, mutations);
     add_revocations(evidence, mutations);
     mutations.push_back(encode_voters(evidence.make_voters()));
+    std::set<std::string> erased_keys = damaged_keys_;
+    for (const Mutation& mutation : mutations) erased_keys.erase(mutation.key);
+    for (const std::string& key : erased_keys) mutations.push_back({key, std::nullopt});
     return mutations;
   }
 
@@ -251,6 +290,16 @@ class MetadataRecovery final : public TermHandler {
     context_.sessions.send(id, message);
   }
 
+  // A large inventory has several messages. Only the last has has_volume_inventory.
+  void add_inventory_part(SessionId id, pb::TargetUpdateResult& result) {
+    auto& volumes = partial_inventories_[id];
+    volumes.MergeFrom(result.volume_inventory());
+    if (!result.has_volume_inventory()) return;
+    *result.mutable_volume_inventory() = std::exchange(volumes, {});
+    shards_[id].volumes = std::move(result);
+    events_.notify_all();
+  }
+
   Task<Status> collect_inventories() {
     const TimePoint deadline = context_.environment.get_time() + kInventoryTimeout;
     for (auto& [id, shard] : shards_) {
@@ -275,14 +324,18 @@ class MetadataRecovery final : public TermHandler {
   }
 
   TermContext context_;
+  bool is_metadata_usable_;
   pb::StoredCluster cluster_;
   RevokedSerials revoked_serials_;
   std::vector<pb::StoredDrive> old_drives_;
   std::vector<std::string> old_revocation_keys_;
-  std::set<std::string> old_drive_uuids_;
+  uint64_t old_revision_;
+  std::set<std::string> damaged_keys_;
+  std::set<std::string> old_target_names_;
   std::set<std::string> old_keys_;
   bool has_unsaved_targets_ = false;
   ShardInventories shards_;
+  std::map<SessionId, google::protobuf::RepeatedPtrField<pb::VolumeState>> partial_inventories_;
   AttachedVolumes attached_volumes_;
   std::vector<Request> requests_;
   bool is_collecting_ = false;
@@ -293,8 +346,9 @@ class MetadataRecovery final : public TermHandler {
 
 std::unique_ptr<TermHandler> create_metadata_recovery(const TermContext& context,
                                                       const MetadataSnapshot& snapshot,
-                                                      const pb::StoredCluster& cluster) {
-  return std::make_unique<MetadataRecovery>(context, snapshot, cluster);
+                                                      const pb::StoredCluster& cluster,
+                                                      bool is_metadata_usable) {
+  return std::make_unique<MetadataRecovery>(context, snapshot, cluster, is_metadata_usable);
 }
 
 }  // namespace twinblock::manager

@@ -6,8 +6,10 @@
 
 namespace twinblock::manager {
 
+// With `is_metadata_usable`, the term ends without a change if the request is refused or does not arrive.
 std::unique_ptr<TermHandler> create_metadata_recovery(const TermContext& context,
                                                       const MetadataSnapshot& snapshot,
-                                                      const pb::StoredCluster& cluster);
+                                                      const pb::StoredCluster& cluster,
+                                                      bool is_metadata_usable);
 
 }  // namespace twinblock::manager

@@ -70,7 +70,6 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
     : voted_revision_(find_last_voted_revision(shards)) {
   for (const auto& [id, shard] : shards) TWINBLOCK_CHECK(shard.volumes.has_value());
   choose_history(shards);
-  bool has_outdated_target = false;
   for (const auto& [id, shard] : shards) {
     for (const pb::DriveInventory& drive : shard.registration.drives()) {
       if (is_readable(drive))
@@ -83,9 +82,10 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
     revoked_serials_.insert(serials.begin(), serials.end());
     if (shard.registration.highest_metadata_revision() != 0) voter_names_.insert(shard.peer.name);
     if (shard.registration.metadata_term_id() != 0) feature_level_ = FeatureLevel::kLevel2;
-    has_outdated_target |= shard.protocol_version < kMaxControlProtocolVersion;
+    if (shard.protocol_version < kMaxControlProtocolVersion) outdated_target_names_.insert(shard.peer.name);
   }
-  if (has_outdated_target) feature_level_ = FeatureLevel::kLevel1;
+  // A manager without metadata gives a blank target level 2, which proves nothing about the cluster.
+  if (!outdated_target_names_.empty() && history_holders_.empty()) feature_level_ = FeatureLevel::kLevel1;
   for (const pb::ListedTarget& target : target_list_.targets()) {
     pb::ListedTarget missed;
     missed.set_name(target.name());
@@ -175,6 +175,21 @@ Status RecoveryEvidence::check_single_history() const {
                     "lost; take out or format either ({}) or ({})",
                     fmt::join(history_holders_.begin()->second, ", "),
                     fmt::join(history_holders_.rbegin()->second, ", "));
+}
+
+Status RecoveryEvidence::check_target_releases() const {
+  if (outdated_target_names_.empty() || feature_level_ < FeatureLevel::kLevel2) return {};
+  return make_error(ErrorCode::kBusy,
+                    "the drives are at feature level {}, which the release of {} lacks; upgrade or stop it",
+                    to_integer(feature_level_), fmt::join(outdated_target_names_, ", "));
+}
+
+bool RecoveryEvidence::was_removed_since(const std::string& drive_uuid, uint64_t revision) const {
+  const uint32_t checksum = compute_drive_checksum(drive_uuid);
+  return target_list_.revision() > revision && !target_list_.is_incomplete() &&
+         !missed_drive_checksums_.contains(checksum) &&
+         std::ranges::none_of(drive_checksums_,
+                              [&](const auto& entry) { return entry.second.contains(checksum); });
 }
 
 void RecoveryEvidence::add_replicas(const ShardInventory& shard, pb::RequiredProof proof_after_reboot) {

@@ -41,6 +41,10 @@ class RecoveryEvidence {
   FeatureLevel get_feature_level() const { return feature_level_; }
   uint32_t get_history_id() const { return history_id_; }
   Status check_single_history() const;
+  // Fails if a target of release 1.0.0 would lower the feature level.
+  Status check_target_releases() const;
+  // Whether a complete target list from after `revision` lacks the drive, and no target has it.
+  bool was_removed_since(const std::string& drive_uuid, uint64_t revision) const;
   pb::StoredVoters make_voters() const;
   // The last location of each reported drive, so that a clone cannot register first.
   std::vector<pb::StoredDrive> list_original_drives(const ShardInventories& shards) const;
@@ -71,6 +75,7 @@ class RecoveryEvidence {
   std::map<uint32_t, std::set<std::string>> history_holders_;  // By history id.
   uint32_t history_id_ = 0;
   std::set<std::string> voter_names_;
+  std::set<std::string> outdated_target_names_;
   std::set<uint64_t> revoked_serials_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
 };

@@ -57,7 +57,8 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t patch_base_version = 0;
   bool needs_reconciliation = false;
   uint64_t distributed_version = 0;  // Confirmed by every running replica.
-  uint64_t layout_revision = 0;      // Includes the volume and all its extents.
+  uint64_t stored_version = 0;       // Confirmed by at least one replica.
+  uint64_t layout_revision = 0;      // Includes the volume, all its extents and its allowed nodes.
   uint64_t running_fence_version = 0;
   FenceKind fence_kind = FenceKind::kRevocation;  // The highest of the incomplete fences.
   uint64_t running_fence_revision = 0;

@@ -134,7 +134,9 @@ uint64_t VolumeReconciler::distribute_state(Volume& volume, const Group& group) 
     if (!assignment.is_running()) continue;
     Shard& shard = *assignment.drive->shard;
     outbox_.send_volume(shard, volume);
-    confirmed_version = std::min(confirmed_version, state_.get_shard_versions(volume, shard.id).confirmed);
+    const uint64_t shard_version = state_.get_shard_versions(volume, shard.id).confirmed;
+    confirmed_version = std::min(confirmed_version, shard_version);
+    volume.stored_version = std::max(volume.stored_version, shard_version);
   }
   return confirmed_version;
 }
@@ -185,6 +187,12 @@ Task<Status> VolumeReconciler::wait_for_fence(std::shared_ptr<Volume> volume, Ti
 Task<Status> VolumeReconciler::wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline) {
   const uint64_t version = volume->get_version();
   return wait_for_version(std::move(volume), &Volume::distributed_version, version, deadline);
+}
+
+Task<Status> VolumeReconciler::wait_until_stored(std::shared_ptr<Volume> volume, TimePoint deadline) {
+  const uint64_t version = volume->get_version();
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_distribution(volume, deadline));
+  co_return co_await wait_for_version(volume, &Volume::stored_version, version, deadline);
 }
 
 Task<Status> VolumeReconciler::wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::* field,

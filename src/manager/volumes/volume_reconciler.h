@@ -27,11 +27,13 @@ class VolumeReconciler {
 
   // Publishes the changed state of the volume, and starts a fence for it.
   void start_fence(Volume& volume, FenceKind kind = FenceKind::kRevocation);
-  // Both fail with kTimeout, or with kNotFound if the volume is deleted.
+  // These fail with kTimeout, or with kNotFound if the volume is deleted.
   // Waits for the fences that have been started so far, and until all groups have served in this term.
   Task<Status> wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline);
   // Waits until all groups have had an epoch and the running replicas have confirmed the current state.
   Task<Status> wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline);
+  // Also waits until at least one replica has the state, so that a metadata recovery finds it.
+  Task<Status> wait_until_stored(std::shared_ptr<Volume> volume, TimePoint deadline);
 
  private:
   void reconcile(Volume& volume);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/groups/copy_count.h"
+#include "manager/volumes/attachment_evidence.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
 #include "manager/volumes/volume_salvage.h"
@@ -217,7 +218,7 @@ Task<Result<pb::AdminReply>> VolumeService::update_volume(pb::UpdateVolume reque
   const std::shared_ptr<Volume>& volume = *found_volume;
   if (!contains_key(volume->stored->command_keys(), idempotency_key))
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await apply_update(volume, std::move(request), idempotency_key));
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_until_stored(volume, get_deadline()));
   co_return make_reply(*volume);
 }
 
@@ -258,7 +259,11 @@ Task<Status> VolumeService::apply_update(std::shared_ptr<Volume> volume, pb::Upd
   if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
   if (request.has_bytes_per_second_limit())
     record.set_bytes_per_second_limit(request.bytes_per_second_limit());
-  if (request.has_allowed_nodes()) *record.mutable_allowed_nodes() = request.allowed_nodes().node_names();
+  if (request.has_allowed_nodes()) {
+    *record.mutable_allowed_nodes() = request.allowed_nodes().node_names();
+    // M1. The fence of a whole node relies on this list.
+    volume->layout_revision = state_.request_majority();
+  }
   remember_key(*state_.edit_volume(*volume).mutable_command_keys(), idempotency_key, kMaxCommandKeyCount);
   state_.publish_volume(*volume);
   outbox_.notify_subscribers(*volume);
@@ -376,6 +381,7 @@ Task<Result<pb::AdminReply>> VolumeService::fence_whole_node(std::string node_na
     const Status status = co_await reconciler_.wait_for_fence(volume, deadline);
     if (!status.is_ok() && !volume->is_deleted) co_return status;
   }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_all_attachments_of_node(state_, node_name, deadline));
   pb::AdminReply reply;
   reply.set_message(fmt::format("node {} is fenced from {} volumes", node_name, volumes.size()));
   co_return reply;

@@ -186,7 +186,8 @@ TEST_F(LeadershipTest, BackupDoesNotChooseWrongSurvivorIfANodeKnowsANewerEpoch) 
   first.start();
   replace_metadata(backup);
   simulation.run_for(120s);
-  EXPECT_EQ(get_group().epoch(), 1);
+  EXPECT_EQ(metadata.content, backup);
+  EXPECT_EQ(first.drives[0].replicas.begin()->second.installed_epoch(), 1);
   EXPECT_EQ(get_status().health(), "unavailable");
   second.start();
   simulation.run_for(5s);

@@ -1,0 +1,23 @@
+# A recovery lowered the feature level
+
+## Symptom
+
+A tester, which is a model, found it. A removed target returned with release 1.0.0. After a metadata recovery the level was 1, and
+that target was up.
+
+## Cause
+
+Any such target set the level to 1. That was meant for a blank target to which a manager without metadata had given level 2.
+
+## Fix
+
+If a replica or a deletion was stored at level 2, the recovery is refused and names the outdated target. The level can still fall
+in a cluster that has stored neither since its upgrade.
+
+## Test
+
+`tests/cluster/test_damaged_metadata.py`.
+
+## Cost
+
+The operator has to stop or upgrade that target first.

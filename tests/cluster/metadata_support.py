@@ -1,0 +1,85 @@
+"""Backups of the manager and reboots of single targets, for the tests of lost or outdated metadata."""
+
+import shutil
+import signal
+
+from harness.machine import wait_until
+from library_support import READ_ONLY
+from recovery_support import BLOCK_SIZE, copy_sparse_file, make_block, open_volume
+
+
+def write_block(cluster, label):
+    with open_volume(cluster, "data") as handle:
+        handle.pwrite(make_block(label, 0), 0)
+
+
+def read_block(cluster):
+    with open_volume(cluster, "data") as handle:
+        return handle.pread(BLOCK_SIZE, 0)
+
+
+def attempt_read(node):
+    """Returns the first block of `data`, or the status of the failed attach or read."""
+    status, volume = node.try_attach("data", mode=READ_ONLY, io_timeout_ms=4000, attach_timeout_ms=8000)
+    return volume.read_block() if status == "OK" else status
+
+
+def wait_for_status_text(cluster, text, /, **options):
+    wait_until(lambda: text in cluster.run("cluster", "status", check=False, **options).stdout, repr(text))
+
+
+def wait_for_running_targets(cluster, target_count):
+    def count_running_targets():
+        status = cluster.run_json("cluster", "status", check=False)
+        return [target["state"] for target in status["targets"]].count("up")
+
+    wait_until(lambda: count_running_targets() == target_count, f"{target_count} running targets")
+
+
+def back_up_manager(cluster):
+    cluster.pause("manager-1")
+    shutil.copytree(cluster.directory / "manager-1", cluster.work_directory / "backup")
+    cluster.resume("manager-1")
+
+
+def restore_manager(cluster):
+    shutil.rmtree(cluster.directory / "manager-1")
+    (cluster.work_directory / "backup").rename(cluster.directory / "manager-1")
+
+
+def start_processes(cluster, *process_ids):
+    for process_id in process_ids:
+        cluster.start(only=process_id)
+
+
+def kill_simultaneously(cluster, *process_ids):
+    """No process reacts to the exit of another."""
+    cluster.pause(*process_ids)
+    cluster.kill(*process_ids)
+
+
+def terminate_process(cluster, process_id):
+    cluster.send_signal(signal.SIGTERM, [process_id])
+    cluster.wait_for_exit([process_id])
+
+
+def erase_target_counters(cluster, target_id):
+    """As a reboot of the stopped target's host does."""
+    with open(cluster.get_drive_path(target_id), "rb") as drive:
+        drive_uuid = drive.read(224)[96:].rstrip(b"\0")
+    paths = [path for path in cluster.list_commit_counters() if drive_uuid in path.read_bytes()]
+    assert paths
+    for path in paths:
+        path.unlink()
+
+
+def save_drive_image(cluster, target_id):
+    cluster.pause(target_id)
+    copy_sparse_file(cluster.get_drive_path(target_id), cluster.work_directory / f"{target_id}.image")
+    cluster.resume(target_id)
+
+
+def restore_drive_image(cluster, target_id):
+    """Also reboots the host of the stopped target."""
+    copy_sparse_file(cluster.work_directory / f"{target_id}.image", cluster.get_drive_path(target_id))
+    erase_target_counters(cluster, target_id)

@@ -1,0 +1,151 @@
+// A leader whose metadata may be a backup reports nothing that the drives could contradict.
+#include "manager/metadata/checksummed_store.h"
+#include "unit/manager/quorum_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::HasSubstr;
+
+class RestoredMetadataTest : public QuorumTest {
+ protected:
+  // The manager returns on a backup that lacks the attachment of node "a", and cannot reach the replicas.
+  void lose_attachment() {
+    start(5);
+    const Snapshot backup = metadata.content;
+    ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+    restart_manager(backup, {first, second});
+    ASSERT_TRUE(managers[0].manager->is_leader());
+  }
+};
+
+TEST_F(RestoredMetadataTest, NodeFenceIsNotReportedWithoutTheReplicasOfAVolumeThatTheNodeMayAttach) {
+  lose_attachment();
+  EXPECT_EQ(run_admin("fence_whole_node { name: 'a' }").get_code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(RestoredMetadataTest, NodeFenceDoesNotWaitForAVolumeThatExcludesTheNode) {
+  start(5);
+  expect_admin("update_volume { name: 'v' allowed_nodes { node_names: 'b' } }");
+  add_node("a");
+  restart_manager(metadata.content, {first, second});
+  expect_admin("fence_whole_node { name: 'a' }");
+}
+
+TEST_F(RestoredMetadataTest, VolumeThatMayBeAttachedIsNeitherDeletedNorRestricted) {
+  lose_attachment();
+  for (const char* command :
+       {"update_volume { name: 'v' allowed_nodes { node_names: 'b' } }", "delete_volume { name: 'v' }"})
+    EXPECT_THAT(run_admin(command).get_status().get_message(), HasSubstr("may have an attachment"));
+}
+
+TEST_F(RestoredMetadataTest, UpdateIsAcknowledgedOnlyOnceAReplicaHasIt) {
+  start(5);
+  first->crash();
+  second->crash();
+  simulation.run_for(1s);
+  const auto update = start_task(call_admin("update_volume { name: 'v' is_protected: true }"));
+  EXPECT_FALSE(wait_for_success(update, 5s));
+  first->start();
+  EXPECT_TRUE(wait_for_success(update));
+  EXPECT_TRUE(first->volumes.begin()->second.volume().is_protected());
+}
+
+TEST_F(RestoredMetadataTest, UnverifiedLeaderAnswersNoVolumeQuery) {
+  start(3);
+  const Snapshot backup = metadata.content;
+  create_volume("current");
+  restart_manager(backup, {&targets[0], &targets[1], &targets[2]});
+  for (const char* query : {"show_volume { name: 'current' }", "list_volumes {}"})
+    EXPECT_EQ(run_admin(query).get_code(), ErrorCode::kUnavailable) << query;
+}
+
+TEST_F(RestoredMetadataTest, NewerDescriptorOnARestartedTargetProvesTheMetadataStale) {
+  start(3);
+  const std::string old_record = metadata.content.at("volume/1");
+  expect_admin("update_volume { name: 'v' is_protected: true }");
+  Snapshot mixed_content = metadata.content;
+  mixed_content["volume/1"] = old_record;
+  restart_manager(mixed_content, {first, second});
+  first->start();
+  simulation.run_for(5s);
+  EXPECT_FALSE(managers[0].manager->is_leader());
+}
+
+TEST_F(RestoredMetadataTest, RolledBackReplicaDoesNotDisproveTheEpochThatANodeKnows) {
+  start(2);
+  const TargetImage image(*first);
+  first->crash();
+  first->start();
+  ASSERT_TRUE(complete_copies());
+  ASSERT_TRUE(attach(add_node("a"), "READ_ONLY").is_ok());
+  simulation.run_for(5s);
+  const Snapshot backup = metadata.content;
+  const uint32_t recorded_epoch = get_group().epoch();
+  second->crash();
+  simulation.run_for(1s);
+  restart_manager(backup, {first});
+  second->start();
+  image.reboot(*first);
+  simulation.run_for(90s);
+  EXPECT_EQ(get_group().epoch(), recorded_epoch);
+  EXPECT_THAT(get_status().DebugString(), HasSubstr("a node has seen a later epoch"));
+}
+
+TEST_F(RestoredMetadataTest, NodeThatReturnsLateFollowsTheRecoveredLeader) {
+  start(3);
+  StubNode& node = add_node("a");
+  for (int count = 0; count < 8; ++count) restart_manager(metadata.content, {});
+  get_process(node).pause();
+  // Only the node remembers the term.
+  crash_manager(0);
+  admin_connection =
+      std::make_unique<ManagerConnection>(administrator, administrator.get_network(), addresses, nullptr);
+  restart_manager({}, {&targets[0], &targets[1], &targets[2]});
+  for (StubTarget& target : targets) target.start();
+  simulation.run_for(5s);
+  expect_admin("recover_metadata {}");
+  get_process(node).resume();
+  EXPECT_TRUE(attach(node, "READ_ONLY").is_ok());
+}
+
+TEST_F(RestoredMetadataTest, RefusedRecoveryOfUnknownVolumesKeepsTheMetadataInUse) {
+  start(5);
+  Snapshot content = metadata.content;
+  content.erase("volume/1");
+  restart_manager(content, {list_targets_without_replicas()[0]});
+  const auto request = parse_message<pb::AdminRequest>("recover_metadata {}");
+  const auto local_reply = simulation.run_task(
+      managers[0].manager->execute_admin_request({.role = Role::kAdministrator, .name = "api"}, request));
+  for (const auto& reply : {local_reply, run_admin("recover_metadata {}")})
+    EXPECT_THAT(reply.get_status().get_message(), HasSubstr("have not reported"));
+  create_volume("other");
+  restart_manager(metadata.content, {});
+  EXPECT_TRUE(managers[0].manager->is_leader());
+}
+
+TEST_F(RestoredMetadataTest, NoFlippedBitChangesARecordUnnoticed) {
+  start(3);
+  const auto decode_volume = [](const std::string& value) {
+    MetadataSnapshot snapshot{{"volume/1", value}};
+    verify_checksums(snapshot);
+    pb::StoredVolume record;
+    if (!record.ParseFromString(snapshot.begin()->second)) return std::string("refused");
+    record.DiscardUnknownFields();
+    return record.SerializeAsString();
+  };
+  const std::string value = metadata.content.at("volume/1");
+  ASSERT_NE(decode_volume(value), "refused");
+  for (size_t bit_index = 0; bit_index < 8 * value.size(); ++bit_index) {
+    std::string damaged_value = value;
+    damaged_value[bit_index / 8] = static_cast<char>(value[bit_index / 8] ^ 1 << bit_index % 8);
+    EXPECT_THAT(decode_volume(damaged_value), testing::AnyOf("refused", decode_volume(value))) << bit_index;
+  }
+  // An earlier release keeps the checksum as an unknown field.
+  auto record = load_record<pb::StoredVolume>("volume/1");
+  record.set_creation_key(1);
+  EXPECT_NE(decode_volume(record.SerializeAsString()), "refused");
+}
+
+}  // namespace
+}  // namespace twinblock::manager
