@@ -20,6 +20,9 @@ case, whose fault outlasted the request.
 
 `TransientFaultTest` and `test_block_returns_after_a_transient_fault_in_its_last_copy`.
 
+The simulator had no such fault. With its new `transient_misread`, the earlier code fails at seed 149. Opening now also
+reads a damaged checkpoint page twice.
+
 ## Cost and limits
 
 One CRC32C for each evacuated block, and a checkpoint record that earlier releases ignore. The next attempt waits 100

@@ -92,7 +92,7 @@ class CheckpointReader {
     return state_.geometry.is_valid_block(sector) && to_integer(sector) % kSectorsPerBlock == 0;
   }
 
-  Task<Status> read_page() {
+  Task<Status> read_page(bool is_reread = false) {
     const uint64_t drive_size_bytes = state_.geometry.get_zone_offset(state_.geometry.zone_count);
     if (!is_valid_slot(next_sector_) || state_.checkpoint_sectors.size() > drive_size_bytes / kBlockSize) {
       co_return make_damage_error();
@@ -107,10 +107,13 @@ class CheckpointReader {
     }
     const ByteSpan page = ByteSpan(window_).subspan(offset_bytes - window_offset_, kBlockSize);
     const auto header = load_object<CheckpointPageHeader>(page);
-    checksum_ = compute_checkpoint_checksum(page, checksum_);
-    if (header.checksum != checksum_ || header.payload_size_bytes > kCheckpointPayloadSize) {
-      co_return make_damage_error();
+    if (header.checksum != compute_checkpoint_checksum(page, checksum_) ||
+        header.payload_size_bytes > kCheckpointPayloadSize) {
+      if (is_reread) co_return make_damage_error();
+      window_.clear();
+      co_return co_await read_page(true);
     }
+    checksum_ = header.checksum;
     const ByteSpan payload = page.subspan(sizeof(header), header.payload_size_bytes);
     stream_.insert(stream_.end(), payload.begin(), payload.end());
     state_.checkpoint_sectors.push_back(std::exchange(next_sector_, header.next_sector));

@@ -71,6 +71,23 @@ void FaultInjector::fail_read_at_start() {
   schedule_drive_recovery(target, disk, duration + draw_fault_duration());
 }
 
+// One read of one drive of each target returns a flipped bit. The media stay intact, so this excuses no lost
+// block.
+void FaultInjector::misread_drive() {
+  const Duration duration = draw_fault_duration();
+  for (TargetNode& target : cluster_.targets) {
+    Disk& disk = choose_disk(target);
+    const std::vector<uint64_t> page_offsets = disk.list_written_pages();
+    if (page_offsets.empty()) continue;
+    disk.faults.misread_offset_bytes = draw_boolean(random_) ? disk.statistics.last_read_offset_bytes
+                                                             : choose_element(random_, page_offsets);
+    disk.faults.misread_count = 1;
+    spdlog::info("FAULT the next read of offset {} of {} returns a flipped bit",
+                 disk.faults.misread_offset_bytes, disk.get_path());
+    schedule_end(duration, [&disk] { disk.faults.misread_count = 0; });
+  }
+}
+
 void FaultInjector::damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change) {
   if (damage_.try_damage_disk(kind, disk, change)) oracle_.inspect_groups();
 }

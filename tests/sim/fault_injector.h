@@ -121,6 +121,7 @@ class FaultInjector {
   void fill_drive();
   void fail_drive_io();
   void fail_read_at_start();
+  void misread_drive();
   void schedule_drive_recovery(TargetNode& target, Disk& disk, Duration duration);
   void damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change);
   Corruption draw_corruption();

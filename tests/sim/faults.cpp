@@ -51,6 +51,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"full_drive", &FaultInjector::fill_drive, 1},
       {"drive_error", &FaultInjector::fail_drive_io, 2},
       {"read_error_at_start", &FaultInjector::fail_read_at_start, 1},
+      {"transient_misread", &FaultInjector::misread_drive, 1},
       {"swapped_drives", &FaultInjector::swap_drives, 1},
       {"cloned_drive", &FaultInjector::clone_drive, 1, Effect::kDestroysData},
       {"moved_drive", &FaultInjector::move_drive, 1, Effect::kDestroysData},

@@ -46,7 +46,7 @@ TEST_F(TransientFaultTest, OneBadReadDamagesNeitherBlockNorMapPage) {
 TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
   write({0, 1, 10});
   for (const uint64_t offset_bytes : {find_first_block(), find_first_block() - kSectorSize}) {
-    misread(offset_bytes, 1);
+    misread(offset_bytes, 2);  // The read of the superblocks includes this zone.
     restart();
     EXPECT_EQ(disk->faults.misread_count, 0U);
     EXPECT_TRUE(has_block(0, 10));
