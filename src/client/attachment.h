@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "client/write_options.h"
 #include "io/task.h"
 #include "protocol/node_control.pb.h"
 
@@ -46,19 +47,24 @@ class Attachment {
   // or resent. A shared attachment is then released at the manager, which drops its locks; any other stays
   // attached there until detach(). The change callback is not called.
   virtual void abort_io() = 0;
+  // The operations that are waiting for the volume's IOPS or bandwidth limit.
+  virtual size_t get_rate_limited_count() const { return 0; }
 
   virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
   // Durable on every replica when it succeeds (G1).
-  virtual Task<Status> write(uint64_t offset_bytes, ByteSpan data) = 0;
+  virtual Task<Status> write(uint64_t offset_bytes, ByteSpan data, WriteOptions options = {}) = 0;
   // Discard and write-zeroes, of any size: the range reads as zeros and its whole blocks are deallocated.
-  virtual Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) = 0;
+  virtual Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
+                                    WriteOptions options = {}) = 0;
   // Atomic, within one block. Fails with kMiscompare, and writes nothing, if the bytes differ from
   // `expected`.
-  virtual Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) = 0;
+  virtual Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                         WriteOptions options = {}) = 0;
   // The same, but a miscompare stores the compared bytes in `current`, which is empty or as large as `data`.
   // It may overlap `expected`.
   virtual Task<Status> compare_and_exchange(uint64_t /*offset_bytes*/, ByteSpan /*expected*/,
-                                            ByteSpan /*data*/, MutableByteSpan /*current*/) {
+                                            ByteSpan /*data*/, MutableByteSpan /*current*/,
+                                            WriteOptions /*options*/ = {}) {
     co_return Status(ErrorCode::kInvalidArgument, "this attachment has no compare-and-exchange");
   }
   // Completed writes are already durable, so this only reports a fence that this node knows of.

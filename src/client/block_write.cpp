@@ -42,7 +42,7 @@ Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& bl
 }
 
 bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base) {
-  return (base.runs.empty() || !base.runs.front().has_data()) &&
+  return !update.allocates_zeroes && (base.runs.empty() || !base.runs.front().has_data()) &&
          std::ranges::equal(update.expected, update.data);
 }
 

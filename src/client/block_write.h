@@ -27,6 +27,7 @@ struct BlockUpdate {
   ByteSpan expected;  // Empty for a partial write.
   ByteSpan data;
   MutableByteSpan current;  // Receives the compared bytes when merge_update() miscompares. May be empty.
+  bool allocates_zeroes = false;
 };
 
 // Returns false, and changes nothing, on a miscompare.

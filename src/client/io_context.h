@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "client/pause_clock.h"
+#include "client/write_options.h"
 #include "protocol/write_access.h"
 
 namespace twinblock {
@@ -45,6 +46,8 @@ class IoContext {
   // C4: whether any of its data may be on the way to a target.
   bool has_sent_write() const { return has_sent_write_; }
   void note_sent_write() const { has_sent_write_ = true; }
+  const WriteOptions& get_write_options() const { return write_options_; }
+  void set_write_options(const WriteOptions& options) { write_options_ = options; }
 
   void set_deadline(TimePoint deadline) {
     deadline_ = deadline;
@@ -62,6 +65,7 @@ class IoContext {
   PauseClock& clock_;
   TimePoint deadline_;
   Duration initial_pause_{};
+  WriteOptions write_options_;
   uint32_t access_generation_;
   uint8_t request_flags_;
   mutable bool has_sent_write_ = false;

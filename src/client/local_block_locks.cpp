@@ -53,7 +53,8 @@ void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
     if (!has_conflict(*later)) continue;
     const BlockUpdate* const update = later->update_;
     if (update == nullptr || !update->expected.empty() || (get_sector_mask(*update) & sector_mask) != 0 ||
-        later->io_.get_access_generation() != io_.get_access_generation()) {
+        later->io_.get_access_generation() != io_.get_access_generation() ||
+        !later->io_.get_write_options().approve_transmission()) {
       return;
     }
     mark_coverage("client_merged_update");

@@ -50,7 +50,8 @@ OutgoingRequest ReplicaFanOut::ReplicaCall::build_request() const {
   request.header.opcode = opcode;
   request.header.read_mode = read_mode;
   if (opcode == Opcode::kWrite) {
-    request.header.grant_count = fan_out.context_.group.get_replica(replica_index).grant_count;
+    request.header.grant_count =
+        std::min(approved_grant_count, fan_out.context_.group.get_replica(replica_index).grant_count);
   }
   if (opcode != Opcode::kProbe) {
     request.runs = fan_out.runs_;
@@ -78,9 +79,15 @@ void ReplicaFanOut::send(ReplicaMask mask, Opcode opcode, ReadMode read_mode) {
 }
 
 void ReplicaFanOut::submit_calls(ReplicaMask mask) {
+  // A retransmission needs the approval too, because it carries a newer grant count (T6).
+  const bool is_write = header_.opcode == Opcode::kWrite || header_.opcode == Opcode::kLockedWrite;
+  if (is_write && !context_.io.get_write_options().approve_transmission())
+    return abort({ErrorCode::kUnavailable, "the submitter of the write has withdrawn it"});
   for (; mask != 0; mask &= mask - 1) {
     const int index = std::countr_zero(mask);
-    context_.group.get_replica(index).connection->submit(*calls_[index]);
+    const MirrorGroup::Replica& replica = context_.group.get_replica(index);
+    calls_[index]->approved_grant_count = replica.grant_count;
+    replica.connection->submit(*calls_[index]);
   }
 }
 
@@ -183,7 +190,7 @@ void ReplicaFanOut::handle_rejection(ReplicaCall& call, const DataReply& reply) 
     case ErrorCode::kRetry:
       mark_coverage("client_grant_count_retry");
       replica.grant_count = std::max(replica.grant_count, reply.header.grant_count);
-      return replica.connection->submit(call);
+      return submit_calls(to_mask(call.replica_index));
     case ErrorCode::kLockBusy:
     case ErrorCode::kLockNotHeld:
       if (call.opcode == Opcode::kProbe) last_refusal_ = decode_rejection(reply, *replica.connection);

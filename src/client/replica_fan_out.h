@@ -59,6 +59,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
 
     ReplicaFanOut& fan_out;
     int replica_index;
+    uint64_t approved_grant_count = 0;  // As of the submission.
     Opcode opcode{};
     ReadMode read_mode{};
     ReplyHeader reply;

@@ -79,6 +79,7 @@ class VolumeAttachment::Io {
   }
   // Otherwise a caller that cancels and retries would wait longer each time.
   ~Io() {
+    end_rate_limit_wait();
     if (!is_rate_limited() || attachment_.environment_.get_time() >= start_time_) return;
     attachment_.operation_limiter_.release_units(1);
     attachment_.byte_limiter_.release_units(size_bytes_);
@@ -95,6 +96,8 @@ class VolumeAttachment::Io {
   bool is_rate_limited() const { return start_time_ > submission_time_; }
   // The timeout starts afterwards: a limit slows IO down and does not fail it.
   Task<> wait_for_rate_limits() {
+    is_waiting_for_rate_limits_ = true;
+    ++attachment_.rate_limited_count_;
     for (double share_count = attachment_.limit_share_count_;;) {
       const bool is_notified = co_await attachment_.throttled_io_.wait(start_time_);
       if (!is_notified || attachment_.is_fenced() || is_unlimited(attachment_.state_.volume())) break;
@@ -102,6 +105,7 @@ class VolumeAttachment::Io {
                                                   attachment_.limit_share_count_ / share_count);
       share_count = attachment_.limit_share_count_;
     }
+    end_rate_limit_wait();
     context.set_deadline(attachment_.io_state_.clock.observe_time() + attachment_.io_state_.io_timeout);
   }
 
@@ -122,11 +126,16 @@ class VolumeAttachment::Io {
   IoContext context;
 
  private:
+  void end_rate_limit_wait() {
+    if (std::exchange(is_waiting_for_rate_limits_, false)) --attachment_.rate_limited_count_;
+  }
+
   VolumeAttachment& attachment_;
   TimePoint submission_time_;
   TimePoint start_time_;
   uint64_t size_bytes_;
   bool is_write_;
+  bool is_waiting_for_rate_limits_ = false;
   IoMetrics& metrics_;
   ChannelUse channel_use_;
   CongestionWindow::Ticket ticket_;
@@ -408,11 +417,12 @@ Task<Result<std::vector<uint64_t>>> VolumeAttachment::list_data_blocks(size_t ma
   co_return blocks;
 }
 
-Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
+Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data, WriteOptions options) {
   prefetch_object(this, sizeof(*this));
   const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kMaxIoSizeBytes, true));
   Io io(*this, now, data.size(), true);
+  io.context.set_write_options(options);
   std::vector<Chunk> chunks;
   for (size_t position = 0; position < data.size(); position += chunks.back().size_bytes) {
     Chunk chunk = locate_chunk(offset_bytes + position, data.size() - position, true);
@@ -432,10 +442,12 @@ Task<Status> VolumeAttachment::write(uint64_t offset_bytes, ByteSpan data) {
   co_return io.complete(co_await run_chunks(io.context, chunks));
 }
 
-Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes,
+                                            WriteOptions options) {
   const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, size_bytes, UINT64_MAX, true));
   Io io(*this, now, 0, true);
+  io.context.set_write_options(options);
   if (io.is_throttled()) co_await io.wait_for_limits();
   std::vector<Chunk> chunks;
   for (const uint64_t end = offset_bytes + size_bytes; offset_bytes < end;) {
@@ -455,7 +467,7 @@ Task<Status> VolumeAttachment::write_zeroes(uint64_t offset_bytes, uint64_t size
 }
 
 Task<Status> VolumeAttachment::compare_and_exchange(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
-                                                    MutableByteSpan current) {
+                                                    MutableByteSpan current, WriteOptions options) {
   TWINBLOCK_CHECK(current.empty() || current.size() == data.size());
   const TimePoint now = io_state_.clock.observe_time();
   TWINBLOCK_CO_RETURN_IF_ERROR(check_request(offset_bytes, data.size(), kBlockSize, true));
@@ -468,11 +480,16 @@ Task<Status> VolumeAttachment::compare_and_exchange(uint64_t offset_bytes, ByteS
         kBlockSize, expected.size(), data.size(), offset_bytes);
   }
   Io io(*this, now, data.size(), true);
+  io.context.set_write_options(options);
   const Buffer stable_expected(expected);
   const Buffer stable_data(data);
   if (io.is_throttled()) co_await io.wait_for_limits();
-  const BlockUpdate update{layout_->locate_blocks(offset_bytes / kBlockSize, 1), offset_bytes % kBlockSize,
-                           stable_expected, stable_data, current};
+  const BlockUpdate update{layout_->locate_blocks(offset_bytes / kBlockSize, 1),
+                           offset_bytes % kBlockSize,
+                           stable_expected,
+                           stable_data,
+                           current,
+                           options.allocates_zeroes};
   Status status = co_await get_channel(update.range).update_block(io.context, update);
   if (needs_complete_fence(io.context, status)) status = co_await wait_for_complete_fence(io.context);
   co_return io.complete(std::move(status));

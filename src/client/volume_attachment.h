@@ -30,15 +30,17 @@ class VolumeAttachment final : public Attachment {
   bool is_preempted() const override { return !access_.can_export_write; }
   bool is_excluded_by_preemption() const override { return is_preempted() && !access_.can_write; }
   void abort_io() override;
+  size_t get_rate_limited_count() const override { return rate_limited_count_; }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
-  Task<Status> write(uint64_t offset_bytes, ByteSpan data) override;
-  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
-  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override {
-    return compare_and_exchange(offset_bytes, expected, data, {});
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data, WriteOptions options = {}) override;
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, WriteOptions options = {}) override;
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                 WriteOptions options = {}) override {
+    return compare_and_exchange(offset_bytes, expected, data, {}, options);
   }
   Task<Status> compare_and_exchange(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
-                                    MutableByteSpan current) override;
+                                    MutableByteSpan current, WriteOptions options = {}) override;
   Task<Status> flush() override;
   Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t max_count) override;
   Task<Status> check_attachment() override;
@@ -100,6 +102,7 @@ class VolumeAttachment final : public Attachment {
   bool is_detaching_ = false;
   FenceProgress fence_progress_ = FenceProgress::kUnknown;
   size_t started_io_count_ = 0;
+  size_t rate_limited_count_ = 0;
   size_t keepalive_count_ = 0;
   bool is_idle_ = true;
   uint32_t limit_share_count_ = 1;

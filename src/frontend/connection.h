@@ -111,6 +111,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   bool has_delivered_replies() const override { return !is_closed() && stream_->has_peer_read_all(); }
   void check_access() override { abort_input_if_access_was_lost(0); }
   void close_if_lost() override;
+  bool has_client_hung_up() const override { return !is_closed() && stream_->has_peer_hung_up(); }
   void abort_input_if_access_was_lost(size_t presented_bytes);
   void open_account(ConnectionBudget& budget);
   bool has_capacity() const;

@@ -78,10 +78,32 @@ ExportRequest::ExportRequest(ExportSession& session, uint64_t tag) : ExportReque
 }
 
 ExportRequest::~ExportRequest() {
+  mark_unsent_writes();
   while (!writes_.empty()) {
     writes_.front().end_sequence = export_.gate_.advance_sequence();
     export_.writes_.abandon_entry(writes_.front());
   }
+}
+
+void ExportRequest::record_reply() {
+  mark_unsent_writes();
+  session_.record_reply(tag_, writes_);
+}
+
+void ExportRequest::mark_unsent_writes() {
+  if (may_have_written_) return;
+  for (const Entry& entry : writes_) export_.writes_.get_record(entry).flags |= WriteRecord::kInvisible;
+}
+
+// F4: a client takes its own close for the failure of its requests. If the connection is still open now,
+// every write that begins after the close orders after this one. On the only session of an exclusive export,
+// such a write needs a new session, which then makes this check apply.
+bool ExportRequest::approve_transmission() {
+  const bool has_other_writers =
+      export_.is_shared() || &export_.sessions_.front() != &export_.sessions_.back();
+  if (has_other_writers && session_.get_transport().has_client_hung_up()) return false;
+  may_have_written_ = true;
+  return true;
 }
 
 Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
@@ -168,6 +190,7 @@ Status ExportRequest::admit_write(const Write& write) {
   if (!is_aborted && status.get_code() != ErrorCode::kFenced) return status;
   const Status range_status = export_.check_range(write.range.offset_bytes, write.range.size_bytes);
   if (!range_status.is_ok()) return is_aborted ? range_status : status;
+  may_have_written_ = true;  // It may repeat a write that was sent.
   record_unstarted_write(write, is_aborted ? WriteRecord::kAborted : 0);
   return status;
 }
@@ -267,10 +290,10 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   const WriteTable::Entries originals = find_originals(write);
   uint8_t flags = 0;
   for (const Entry* original : originals) flags |= get_flags(*original);
-  const uint8_t possible_flags =
-      std::ranges::any_of(originals, std::bind_front(&ExportRequest::is_visible, this))
-          ? unknown_flags | flags
-          : 0;
+  const bool has_visible_original =
+      std::ranges::any_of(originals, std::bind_front(&ExportRequest::is_visible, this));
+  may_have_written_ |= has_visible_original;
+  const uint8_t possible_flags = has_visible_original ? unknown_flags | flags : 0;
   if (possible_flags == kConflictFlags && flags != kConflictFlags) {
     mark_coverage("f5_attachment_assumed");
     flags = kConflictFlags;
@@ -313,12 +336,12 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
 Task<Status> ExportRequest::apply_write(const Write& write) {
   Attachment& attachment = *export_.attachment_;
   const auto [offset_bytes, size_bytes] = write.range;
-  if (write.kind == Kind::kData) return attachment.write(offset_bytes, write.data);
+  if (write.kind == Kind::kData) return attachment.write(offset_bytes, write.data, {this});
   if (write.kind == Kind::kCompareAndWrite) {
-    return attachment.compare_and_write(offset_bytes, write.expected, write.data);
+    return attachment.compare_and_write(offset_bytes, write.expected, write.data, {this});
   }
   return write.allocates_zeroes ? write_zero_chunks(write.range)
-                                : attachment.write_zeroes(offset_bytes, size_bytes);
+                                : attachment.write_zeroes(offset_bytes, size_bytes, {this});
 }
 
 Task<Status> ExportRequest::write_zero_chunks(ByteRange range) {
@@ -327,7 +350,8 @@ Task<Status> ExportRequest::write_zero_chunks(ByteRange range) {
     TWINBLOCK_CO_RETURN_IF_ERROR(check_write(range));
     const size_t chunk_bytes =
         std::min(range.get_end() - offset_bytes, max_chunk_bytes - offset_bytes % kBlockSize);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await export_.attachment_->write(offset_bytes, get_zeros(chunk_bytes)));
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await export_.attachment_->write(offset_bytes, get_zeros(chunk_bytes), WriteOptions{this}));
     offset_bytes += chunk_bytes;
   }
   co_return {};
@@ -360,8 +384,8 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write) {
       const uint64_t offset_bytes = range.offset_bytes + position;
       const size_t size_bytes = std::min(range.size_bytes - position, kBlockSize - offset_bytes % kBlockSize);
       const ByteSpan content = write.get_content(position, size_bytes);
-      tasks.spawn(store_first_error(export_.attachment_->compare_and_write(offset_bytes, content, content),
-                                    first_error));
+      tasks.spawn(store_first_error(
+          export_.attachment_->compare_and_write(offset_bytes, content, content, {this}), first_error));
       position += size_bytes;
     }
     co_await tasks.wait_for_all();
@@ -527,6 +551,7 @@ Result<Entry*> ExportRequest::add_record(const Write& write, uint8_t flags) {
 
 void ExportRequest::record_write_end(Entry& entry, const Operation& operation, const Status& status) {
   entry.end_sequence = export_.gate_.advance_sequence();
+  may_have_written_ |= status.is_ok();
   export_.gate_.report_status(status);
   if (status.get_code() == ErrorCode::kReservationConflict)
     export_.writes_.get_record(entry).flags |= WriteRecord::kAborted;

@@ -8,7 +8,7 @@ namespace twinblock {
 //
 // F4: it is bound to the export and the write access that it found on arrival, however late its data comes.
 // Its owner must destroy its task before the client can see it fail in any other way than by its reply.
-class ExportRequest {
+class ExportRequest final : private WriteGuard {
  public:
   static constexpr size_t kZeroChunkBytes = 1 << 20;
 
@@ -19,13 +19,13 @@ class ExportRequest {
   // Precondition: no operation of `other` is running.
   ExportRequest(ExportRequest&& other) = default;
   // Abandons the writes if record_reply() was not called.
-  ~ExportRequest();
+  ~ExportRequest() override;
 
   Export& get_export() const { return export_; }
   // For a command that arrived before the latest loss of write access. Its writes fail.
   void abort_writes() { access_generation_.reset(); }
   // Call it when the reply is queued for the client.
-  void record_reply() { session_.record_reply(tag_, writes_); }
+  void record_reply();
   // For a write that this session will not start, so that an abort also covers its resend.
   void record_held_write(WriteRecord::Kind kind, const ByteRange& range);
   // The same if its range is unknown. After an abort, every write of `kind` in a resend window then fails.
@@ -57,6 +57,8 @@ class ExportRequest {
     ByteSpan get_content(uint64_t position, size_t size_bytes) const;
   };
 
+  bool approve_transmission() override;
+  void mark_unsent_writes();
   Status check_write(const ByteRange& range) const;
   void record_unstarted_write(const Write& write, uint8_t flags);
   Status admit_write(const Write& write);
@@ -94,6 +96,7 @@ class ExportRequest {
   bool is_parsed_ = false;
   std::optional<uint32_t> access_generation_;
   bool arrived_in_resend_window_ = false;
+  bool may_have_written_ = false;      // This request, or one that it repeats.
   size_t large_comparison_count_ = 0;  // Those in progress. They suspend limit_duration().
   WriteTable::EntryList writes_;
 };

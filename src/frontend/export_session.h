@@ -26,6 +26,8 @@ class ExportSession : public AutoUnlinkHook {
     virtual void check_access() = 0;
     // Ends the session now if the client has closed it. It may take a system call.
     virtual void close_if_lost() {}
+    // Whether the client has ended the session, and can receive no reply. It may take a system call.
+    virtual bool has_client_hung_up() const { return false; }
   };
 
   // A client must resend within this much active time on a new session, or on one that was already open.

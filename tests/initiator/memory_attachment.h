@@ -45,7 +45,8 @@ class MemoryAttachment final : public Attachment {
     std::ranges::copy(get_range(offset_bytes, data.size()), data.begin());
     co_return {};
   }
-  Task<Status> write(uint64_t offset_bytes, ByteSpan data) override {
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data, WriteOptions options) override {
+    if (!options.approve_transmission()) co_return ErrorCode::kUnavailable;
     const Buffer copy(data);
     ++started_write_count;
     co_await sleep_for(environment_, latency);
@@ -53,14 +54,16 @@ class MemoryAttachment final : public Attachment {
     std::ranges::copy(copy, get_range(offset_bytes, copy.size()).begin());
     co_return {};
   }
-  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override {
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, WriteOptions options) override {
+    if (!options.approve_transmission()) co_return ErrorCode::kUnavailable;
     std::ranges::fill(get_range(offset_bytes, size_bytes), std::byte{0});
     co_return {};
   }
-  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override {
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                 WriteOptions options) override {
     TWINBLOCK_CHECK(expected.size() == data.size() && offset_bytes % kBlockSize + data.size() <= kBlockSize);
     if (!std::ranges::equal(expected, get_range(offset_bytes, data.size()))) co_return ErrorCode::kMiscompare;
-    co_return co_await write(offset_bytes, data);
+    co_return co_await write(offset_bytes, data, options);
   }
   Task<Status> flush() override { co_return {}; }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override {

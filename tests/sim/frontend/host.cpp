@@ -39,13 +39,14 @@ Task<Status> Host::read(uint64_t offset_bytes, MutableByteSpan data) {
   return execute_request(request);
 }
 
-Task<Status> Host::write(uint64_t offset_bytes, ByteSpan data) {
+Task<Status> Host::write(uint64_t offset_bytes, ByteSpan data, WriteOptions /*options*/) {
   const RequestPointer request = make_request(OperationKind::kWrite, {offset_bytes, data.size()});
   request->data = data;
   return execute_request(request);
 }
 
-Task<Status> Host::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) {
+Task<Status> Host::compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                     WriteOptions /*options*/) {
   TWINBLOCK_CHECK(has_nvme_commands());
   const RequestPointer request = make_request(OperationKind::kCompareAndWrite, {offset_bytes, data.size()});
   request->expected = expected;
@@ -53,7 +54,7 @@ Task<Status> Host::compare_and_write(uint64_t offset_bytes, ByteSpan expected, B
   return execute_request(request);
 }
 
-Task<Status> Host::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) {
+Task<Status> Host::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, WriteOptions /*options*/) {
   const RequestPointer request = make_request(OperationKind::kDiscard, {offset_bytes, size_bytes});
   if (const RequestPointer merged = plugged_discard_) {
     context_.count_event("front_end.merged_discard");

@@ -1,0 +1,21 @@
+#pragma once
+
+namespace twinblock {
+
+// Lets the caller stop a write whose failure is decided outside this process (F4).
+class WriteGuard {
+ public:
+  virtual ~WriteGuard() = default;
+  // Called before each transmission of a chunk, once its order among the other writes is fixed. If it returns
+  // false, the write fails with kUnavailable. It must not cancel the write.
+  virtual bool approve_transmission() = 0;
+};
+
+struct WriteOptions {
+  WriteGuard* guard = nullptr;    // It must outlive the write.
+  bool allocates_zeroes = false;  // A compare-and-write of zeros with zeros allocates its block.
+
+  bool approve_transmission() const { return guard == nullptr || guard->approve_transmission(); }
+};
+
+}  // namespace twinblock
