@@ -21,6 +21,7 @@
 #include <bit>
 
 #include "base/simulation_hooks.h"
+#include "frontend/task_errors.h"
 #include "io/task_scope.h"
 
 namespace twinblock {
@@ -33,7 +34,6 @@ using Operation = OperationGate::Operation;
 constexpr Duration kTimeoutTick = 250ms;
 // For an answer of the manager that does not decide the result of the write. It covers two slow commits.
 constexpr Duration kOptionalQueryTimeout = 1500ms;
-constexpr size_t kRewriteBatchBlockCount = 256;
 
 ByteSpan get_zeros(size_t size_bytes) {
   static const std::vector<std::byte> kZeros(ExportRequest::kZeroChunkBytes);
@@ -44,12 +44,6 @@ ByteSpan get_zeros(size_t size_bytes) {
 uint32_t hash_bytes(ByteSpan bytes) {
   return static_cast<uint32_t>(
       crc64_jones_norm(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size()));
-}
-
-Task<> store_first_error(Task<Status> task, Status& first_error, WaitQueue* completion = nullptr) {
-  Status status = co_await task;
-  if (first_error.is_ok()) first_error = std::move(status);
-  if (completion != nullptr) completion->notify_one();
 }
 
 }  // namespace
@@ -310,7 +304,9 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   if (is_aborted) {
     status = ErrorCode::kReservationConflict;
   } else if (flags != kConflictFlags) {
-    status = co_await apply_write(write);
+    const bool needs_comparison = export_.is_shared() && has_visible_original;
+    status =
+        co_await (needs_comparison ? apply_shared_resend(write, operation, **entry) : apply_write(write));
     // This write explains every later read of its data, so the originals may take effect at any other time.
     if (status.is_ok() && (possible_flags & WriteRecord::kObserved) == 0) {
       for (const Entry* original : find_originals(write)) {
@@ -319,7 +315,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
       }
     }
   } else if (is_compared) {
-    status = co_await confirm_equal_content(write, operation);
+    status = co_await confirm_equal_content(write, operation, nullptr);
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
@@ -355,64 +351,6 @@ Task<Status> ExportRequest::write_zero_chunks(ByteRange range) {
     offset_bytes += chunk_bytes;
   }
   co_return {};
-}
-
-// Fails with kMiscompare unless `write` would change nothing.
-Task<Status> ExportRequest::compare_content(const Write& write) {
-  if (export_.has_write_conflict()) co_return ErrorCode::kReservationConflict;
-  Buffer stored;
-  for (uint64_t position = 0; position < write.range.size_bytes; position += stored.size()) {
-    stored.resize(std::min(write.range.size_bytes - position, kZeroChunkBytes));
-    TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await export_.attachment_->read(write.range.offset_bytes + position, stored));
-    if (!std::ranges::equal(stored, write.get_content(position, stored.size())))
-      co_return ErrorCode::kMiscompare;
-  }
-  co_return {};
-}
-
-// A read cannot acknowledge a write: it stops no failed write that is still in the network (T6), and needs no
-// write access. An unconditional write could replace another node's data, so each block is a
-// compare-and-write.
-Task<Status> ExportRequest::rewrite_equal_content(const Write& write) {
-  const ByteRange& range = write.range;
-  Status first_error;
-  TaskScope tasks(export_.environment_);
-  for (uint64_t position = 0; position < range.size_bytes && first_error.is_ok();) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(range));
-    for (size_t count = 0; count < kRewriteBatchBlockCount && position < range.size_bytes; ++count) {
-      const uint64_t offset_bytes = range.offset_bytes + position;
-      const size_t size_bytes = std::min(range.size_bytes - position, kBlockSize - offset_bytes % kBlockSize);
-      const ByteSpan content = write.get_content(position, size_bytes);
-      tasks.spawn(store_first_error(
-          export_.attachment_->compare_and_write(offset_bytes, content, content, {this}), first_error));
-      position += size_bytes;
-    }
-    co_await tasks.wait_for_all();
-  }
-  co_return first_error;
-}
-
-// A large comparison takes none: it has no timeout that would end its wait, or that of the others behind it.
-Task<Semaphore::Permit> ExportRequest::acquire_comparison_permit(const Write& write) const {
-  if (write.range.size_bytes > kMaxIoSizeBytes) co_return {};
-  co_return co_await export_.comparison_permits_.acquire(
-      std::min((write.range.size_bytes + kBlockSize - 1) / kBlockSize, kRewriteBatchBlockCount));
-}
-
-// Gigabytes take longer than kRequestTimeout without any stall. No step changes data, so other IO continues
-// beside such a range, and only the timeout of each step applies.
-Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation& operation) {
-  const bool is_large = write.range.size_bytes > kMaxIoSizeBytes;
-  if (is_large) {
-    operation.leave_gate();
-    ++large_comparison_count_;
-  }
-  const Semaphore::Permit permit = co_await acquire_comparison_permit(write);
-  Status status = co_await compare_content(write);
-  if (status.is_ok()) status = co_await rewrite_equal_content(write);
-  if (is_large) --large_comparison_count_;
-  co_return status;
 }
 
 // A resend on one NBD connection can be read before the end of the connection that has its original.

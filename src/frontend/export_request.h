@@ -57,6 +57,8 @@ class ExportRequest final : private WriteGuard {
     ByteSpan get_content(uint64_t position, size_t size_bytes) const;
   };
 
+  struct Differences;
+
   bool approve_transmission() override;
   void mark_unsent_writes();
   Status check_write(const ByteRange& range) const;
@@ -73,8 +75,12 @@ class ExportRequest final : private WriteGuard {
   Task<Status> write_zero_chunks(ByteRange range);
   Task<Semaphore::Permit> acquire_comparison_permit(const Write& write) const;
   Task<Status> compare_content(const Write& write);
-  Task<Status> rewrite_equal_content(const Write& write);
-  Task<Status> confirm_equal_content(const Write& write, OperationGate::Operation& operation);
+  Task<Status> rewrite_equal_content(const Write& write, Differences* differences);
+  Task<Status> confirm_equal_content(const Write& write, OperationGate::Operation& operation,
+                                     Differences* differences);
+  Task<Status> apply_shared_resend(const Write& write, OperationGate::Operation& operation,
+                                   const WriteTable::Entry& entry);
+  Task<Status> write_differences(const Write& write, const Differences& differences);
 
   void close_lost_sessions(const Write& write) const;
   WriteTable::Entries find_originals(const Write& write) const;

@@ -6,7 +6,16 @@ import pytest
 
 from frontend_support import Daemon
 from harness.machine import wait_until
-from pipelined_nbd_support import BLOCK_SIZE, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
+from pipelined_nbd_support import (
+    BLOCK_SIZE,
+    FLUSH,
+    MIB,
+    NEW_BLOCK,
+    OLD_BLOCK,
+    TRIM,
+    PipelinedNbdClient,
+    abandon_write,
+)
 
 
 @pytest.fixture
@@ -60,3 +69,46 @@ def test_resend_does_not_replace_a_write_beside_a_read_only_export(cluster, daem
     if export_name == "volume":  # Otherwise the client of the first write cannot reach the export.
         assert client.write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
+
+
+def test_resend_does_not_replace_the_write_of_a_node_that_attaches_after_its_check(cluster, daemon):
+    data = OLD_BLOCK * 256
+    daemon.attach("volume", mode="shared")
+    abandon_write(daemon.socket_path, data)
+    abandon_write(daemon.socket_path, OLD_BLOCK, MIB)
+    cluster.run("volume", "update", "volume", bandwidth_limit="64K")
+    client = PipelinedNbdClient(daemon.socket_path)
+    # Its query of the manager also makes the limit known to the node.
+    assert client.write_bytes(OLD_BLOCK, MIB) == 0
+    client.send_write(data)
+    assert client.execute_request(FLUSH) == 0
+
+    writer = PipelinedNbdClient(cluster.serve("volume", node="other", mode="shared").socket_path)
+    offset_bytes = len(data) - BLOCK_SIZE
+    assert writer.read_bytes(offset_bytes=offset_bytes) == OLD_BLOCK
+    assert writer.write_bytes(NEW_BLOCK, offset_bytes) == 0
+    cluster.run("volume", "update", "volume", bandwidth_limit="0")
+    error_number, _ = client.receive_reply()
+    assert writer.read_bytes(offset_bytes=offset_bytes) == NEW_BLOCK
+    assert error_number == errno.EIO
+
+
+@pytest.mark.parametrize("is_discard", [False, True])
+def test_only_node_of_a_shared_volume_can_repeat_an_overwritten_write(daemon, is_discard):
+    expected = bytes(4 * BLOCK_SIZE) if is_discard else OLD_BLOCK * 4
+
+    def send_request():
+        client = PipelinedNbdClient(daemon.socket_path)
+        if is_discard:
+            client.send_request(TRIM, 0, len(expected))
+        else:
+            client.send_write(expected)
+        client.wait_for_unread_replies()
+        return client
+
+    daemon.attach("volume", mode="shared")
+    send_request().close()
+    client = PipelinedNbdClient(daemon.socket_path)
+    assert client.write_bytes(NEW_BLOCK + NEW_BLOCK[:512], BLOCK_SIZE) == 0
+    assert send_request().receive_reply()[0] == 0
+    assert client.read_bytes(len(expected)) == expected

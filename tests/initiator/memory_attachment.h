@@ -65,6 +65,11 @@ class MemoryAttachment final : public Attachment {
     if (!std::ranges::equal(expected, get_range(offset_bytes, data.size()))) co_return ErrorCode::kMiscompare;
     co_return co_await write(offset_bytes, data, options);
   }
+  Task<Status> compare_and_exchange(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                    MutableByteSpan current, WriteOptions options) override {
+    std::ranges::copy(get_range(offset_bytes, data.size()).first(current.size()), current.begin());
+    return compare_and_write(offset_bytes, expected, data, options);
+  }
   Task<Status> flush() override { co_return {}; }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override {
     if (environment_.get_time() < manager_return_time)

@@ -1,0 +1,180 @@
+// The steps of a resend (F5) that depend on the stored data. The rules are in export_request.cpp.
+#include "base/simulation_hooks.h"
+#include "frontend/export_request.h"
+#include "frontend/task_errors.h"
+#include "io/task_scope.h"
+
+namespace twinblock {
+namespace {
+
+using Kind = WriteRecord::Kind;
+using Operation = OperationGate::Operation;
+
+constexpr size_t kRewriteBatchBlockCount = 256;
+constexpr size_t kMaxMixedBlockCount = kMaxIoSizeBytes / kBlockSize + 1;
+
+bool has_equal_sector(ByteSpan left, ByteSpan right) {
+  for (size_t position = 0; position < left.size(); position += kSectorSize) {
+    if (std::ranges::equal(left.subspan(position, kSectorSize), right.subspan(position, kSectorSize)))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// The parts of a resend's range that lack its data.
+struct ExportRequest::Differences {
+  struct Part {
+    ByteRange range;
+    Buffer current;  // Only for a mixed block, in which an overwrite may have left sectors of the original.
+  };
+
+  void add_block(const ByteRange& range, ByteSpan mixed_content) {
+    if (!mixed_content.empty()) ++mixed_count;
+    if (mixed_content.empty() && !parts.empty() && parts.back().current.empty() &&
+        parts.back().range.get_end() == range.offset_bytes) {
+      parts.back().range.size_bytes += range.size_bytes;
+    } else {
+      parts.push_back({range, Buffer(mixed_content)});
+    }
+  }
+
+  const WriteTable::Entry& entry;  // Of the resend.
+  std::vector<Part> parts;
+  size_t mixed_count = 0;
+};
+
+// Fails with kMiscompare unless `write` would change nothing.
+Task<Status> ExportRequest::compare_content(const Write& write) {
+  if (export_.has_write_conflict()) co_return ErrorCode::kReservationConflict;
+  Buffer stored;
+  for (uint64_t position = 0; position < write.range.size_bytes; position += stored.size()) {
+    stored.resize(std::min(write.range.size_bytes - position, kZeroChunkBytes));
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await export_.attachment_->read(write.range.offset_bytes + position, stored));
+    if (!std::ranges::equal(stored, write.get_content(position, stored.size())))
+      co_return ErrorCode::kMiscompare;
+  }
+  co_return {};
+}
+
+// A read cannot acknowledge a write: it stops no failed write that is still in the network (T6), and needs no
+// write access. An unconditional write could replace another node's data, so each block is a
+// compare-and-write. A block with other data is added to `differences`, or fails the call if that is null.
+Task<Status> ExportRequest::rewrite_equal_content(const Write& write, Differences* differences) {
+  struct Comparison {
+    ByteRange range;
+    ByteSpan content;
+    Buffer current;
+    Status status;
+  };
+  const ByteRange& range = write.range;
+  for (uint64_t position = 0; position < range.size_bytes;) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(range));
+    std::deque<Comparison> batch;
+    TaskScope tasks(export_.environment_);
+    while (batch.size() < kRewriteBatchBlockCount && position < range.size_bytes) {
+      const uint64_t offset_bytes = range.offset_bytes + position;
+      const size_t size_bytes = std::min(range.size_bytes - position, kBlockSize - offset_bytes % kBlockSize);
+      const ByteSpan content = write.get_content(position, size_bytes);
+      batch.push_back({{offset_bytes, size_bytes}, content, Buffer(differences == nullptr ? 0 : size_bytes)});
+      tasks.spawn(store_first_error(export_.attachment_->compare_and_exchange(offset_bytes, content, content,
+                                                                              batch.back().current, {this}),
+                                    batch.back().status));
+      position += size_bytes;
+    }
+    co_await tasks.wait_for_all();
+    for (const Comparison& block : batch) {
+      if (block.status.is_ok()) continue;
+      if (differences == nullptr || block.status.get_code() != ErrorCode::kMiscompare ||
+          differences->mixed_count >= kMaxMixedBlockCount)
+        co_return block.status;
+      const bool is_mixed = (get_flags(differences->entry) & WriteRecord::kOverwritten) != 0 &&
+                            has_equal_sector(block.current, block.content);
+      differences->add_block(block.range, is_mixed ? ByteSpan(block.current) : ByteSpan());
+    }
+  }
+  co_return {};
+}
+
+// A large comparison takes none: it has no timeout that would end its wait, or that of the others behind it.
+Task<Semaphore::Permit> ExportRequest::acquire_comparison_permit(const Write& write) const {
+  if (write.range.size_bytes > kMaxIoSizeBytes) co_return {};
+  co_return co_await export_.comparison_permits_.acquire(
+      std::min((write.range.size_bytes + kBlockSize - 1) / kBlockSize, kRewriteBatchBlockCount));
+}
+
+// Gigabytes take longer than kRequestTimeout without any stall. No step changes data, so other IO continues
+// beside such a range, and only the timeout of each step applies.
+Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation& operation,
+                                                  Differences* differences) {
+  const bool is_large = write.range.size_bytes > kMaxIoSizeBytes;
+  if (is_large) {
+    operation.leave_gate();
+    ++large_comparison_count_;
+  }
+  const Semaphore::Permit permit = co_await acquire_comparison_permit(write);
+  Status status;
+  if (differences == nullptr) status = co_await compare_content(write);
+  if (status.is_ok()) status = co_await rewrite_equal_content(write, differences);
+  if (is_large) --large_comparison_count_;
+  co_return status;
+}
+
+// For a shared export that has been the only attachment since the original. Another node may attach at any
+// moment, read the original and overwrite it. So the blocks that have the data are only confirmed. In the
+// others, the comparison has stopped the original (T6), so a node that attaches after it never sees it there.
+// They are written once the manager states that none has attached before.
+Task<Status> ExportRequest::apply_shared_resend(const Write& write, Operation& operation,
+                                                const WriteTable::Entry& entry) {
+  Attachment& attachment = *export_.attachment_;
+  Differences differences{entry};
+  if (write.kind == Kind::kCompareAndWrite) {
+    const Status status = co_await attachment.compare_and_write(write.range.offset_bytes, write.expected,
+                                                                write.expected, {this});
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
+    differences.add_block(write.range, {});
+  } else {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await confirm_equal_content(write, operation, &differences));
+  }
+  if (differences.parts.empty()) co_return {};
+  const bool has_left_gate = !operation.is_in_gate();
+  if (has_left_gate) operation.enter_gate();
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await operation.wait_for_start());
+  if (!(co_await export_.refresh_volume_state(Export::kConfirmationTimeout)).is_ok()) {
+    mark_coverage("f5_attachment_assumed");
+    co_return ErrorCode::kMiscompare;
+  }
+  if (get_flags(entry) == kConflictFlags) co_return ErrorCode::kMiscompare;
+  const Status status = co_await write_differences(write, differences);
+  // It has not replaced what other writes stored in the confirmed blocks meanwhile.
+  if (has_left_gate) operation.leave_gate();
+  co_return status;
+}
+
+Task<Status> ExportRequest::write_differences(const Write& write, const Differences& differences) {
+  Status first_error;
+  TaskScope tasks(export_.environment_);
+  for (auto part = differences.parts.begin(); part != differences.parts.end() && first_error.is_ok();) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(write.range));
+    for (size_t count = 0; count < kRewriteBatchBlockCount && part != differences.parts.end();
+         ++count, ++part) {
+      Write part_write = write;
+      part_write.range = part->range;
+      if (!part->current.empty()) {
+        part_write.kind = Kind::kCompareAndWrite;
+        part_write.expected = part->current;
+      }
+      if (part_write.kind != Kind::kZeroes) {
+        part_write.data =
+            write.get_content(part->range.offset_bytes - write.range.offset_bytes, part->range.size_bytes);
+      }
+      tasks.spawn(store_first_error(apply_write(part_write), first_error));
+    }
+    co_await tasks.wait_for_all();
+  }
+  co_return first_error;
+}
+
+}  // namespace twinblock
