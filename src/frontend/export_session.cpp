@@ -5,7 +5,8 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kMinPollInterval = 50ms;
+// A crash abandons the writes that were delivered since the last poll, and each can fail a later equal write.
+constexpr Duration kMinPollInterval = 10ms;
 // A longer interval between two commands may be a stall of the client, the network or this process.
 constexpr Duration kMaxActiveInterval = 1s;
 
@@ -76,11 +77,9 @@ void ExportSession::record_reply(uint64_t tag, WriteTable::EntryList& writes) {
     // Its task was cancelled at the deadline.
     if (entry.end_sequence == WriteTable::kNever) entry.end_sequence = export_->gate_.advance_sequence();
     // All discards of a range are equal, so a record of one that outlived a crash would fail a later one.
-    const WriteRecord& record = export_->writes_.get_record(entry);
-    const bool is_discard = record.kind == WriteRecord::Kind::kZeroes;
-    has_unpolled_discard_ |= is_discard;
-    if (is_discard || (record.flags & WriteRecord::kOverwritten) != 0) schedule_poll();
+    has_unpolled_discard_ |= export_->writes_.get_record(entry).kind == WriteRecord::Kind::kZeroes;
   }
+  if (!writes.empty()) schedule_poll();
   answered_writes_.splice(answered_writes_.end(), writes);
   if (reply_count_ > queue_depth_) confirm_replies(reply_count_ - queue_depth_);
   if (!is_rule_enabled(ProtocolRule::kF5ReplyEvidence)) confirm_all_replies();

@@ -540,6 +540,15 @@ TEST_F(ResendTest, OnlyTheRepliesThatTheClientHasReadAreConfirmed) {
   EXPECT_EQ(write_bytes(*first, old_block, kBlockSize), ErrorCode::kIoError);
 }
 
+TEST_F(ResendTest, DeliveredWriteOfAnIdleClientDoesNotOutliveACrash) {
+  write_bytes(*first, old_block);
+  first->has_read_replies = true;
+  simulation.run_for(20ms);
+  crash_daemon();
+  read_and_overwrite();
+  expect_applied_write();
+}
+
 TEST_F(ResendTest, NextCommandConfirmsADeliveredDiscard) {
   const auto discard_block = [](ExportRequest& request) { return request.write_zeroes(0, kBlockSize); };
   run(execute_request(*first, discard_block));
