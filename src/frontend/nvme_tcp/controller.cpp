@@ -68,14 +68,6 @@ std::string NvmeController::get_subsystem_nqn() const {
 
 bool NvmeController::is_enabled() const { return (state_.configuration() & kConfigurationEnable) != 0; }
 
-void NvmeController::handle_queue_close(uint16_t queue_id, bool has_executing_writes) {
-  if (queue_id == 0) close_queues();
-  // Those writes are cancelled, and on a shared volume F5 would not apply their resends.
-  if (has_executing_writes && export_->is_shared()) {
-    export_->fail("an NVMe connection to a shared volume was lost, and its host may resend writes");
-  }
-}
-
 void NvmeController::close_queues(uint16_t first_queue_id) {
   if (first_queue_id == 0) {
     keep_alive_timer_.cancel();

@@ -37,7 +37,6 @@ class NvmeController {
   void add_queue(uint16_t queue_id, NvmeQueue& queue) { queues_[queue_id] = &queue; }
   void remove_queue(uint16_t queue_id) { queues_.erase(queue_id); }
   void close_queues(uint16_t first_queue_id = 0);
-  void handle_queue_close(uint16_t queue_id, bool has_executing_writes);
 
   // Returns nothing for a command that completes later.
   std::optional<nvme::CommandResult> execute_admin_command(const nvme::Command& command);

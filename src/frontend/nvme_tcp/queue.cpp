@@ -81,7 +81,7 @@ void NvmeQueue::handle_close() {
       if (transfer.request) nvme::record_held_command(*transfer.request, transfer.command, transfer.data);
     }
   }
-  if (controller_ != nullptr) controller_->handle_queue_close(queue_id_, executing_write_count_ > 0);
+  if (controller_ != nullptr && queue_id_ == 0) controller_->close_queues();
 }
 
 size_t NvmeQueue::handle_message(ByteSpan bytes) {
@@ -286,11 +286,8 @@ Task<> NvmeQueue::execute_connect(nvme::Command command, nvme::ConnectData data)
 
 Task<> NvmeQueue::execute_io(nvme::Command command, ExportRequest request, ByteSpan data) {
   const RequestGuard guard(*this, command.sgl_size_bytes);
-  const bool is_write = nvme::is_data_modifying(command);
-  if (is_write) ++executing_write_count_;
   nvme::CommandResult result =
       co_await nvme::execute_io_command(controller_->get_io_context(request), command, data);
-  if (is_write) --executing_write_count_;
   request.record_reply();
   complete_command(command, std::move(result));
 }
@@ -301,10 +298,8 @@ Task<> NvmeQueue::execute_fused(Operation operation) {
   TWINBLOCK_CHECK(write.request.has_value());
   const RequestGuard guard(*this, compare.data.size() + write.data.size());
   if (compare.status == nvme::kSuccess && write.status == nvme::kSuccess) {
-    ++executing_write_count_;
     std::tie(compare.status, write.status) = co_await nvme::execute_compare_and_write(
         *write.request, compare.command, compare.data, write.command, write.data);
-    --executing_write_count_;
   }
   write.request->record_reply();
   const bool has_failed = compare.status != nvme::kSuccess || write.status != nvme::kSuccess;

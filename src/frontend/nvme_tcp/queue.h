@@ -70,8 +70,7 @@ class NvmeQueue final : public Connection {
   bool is_flow_control_disabled_ = false;
   std::map<uint16_t, Operation> operations_;
   std::optional<uint16_t> unpaired_key_;  // The operation whose second fused command comes next.
-  size_t executing_write_count_ = 0;
-  size_t held_command_count_ = 0;  // Deferred to the next process.
+  size_t held_command_count_ = 0;         // Deferred to the next process.
 };
 
 }  // namespace twinblock

@@ -286,14 +286,12 @@ TEST_F(NvmeTest, WriteOfALostConnectionCannotOvertakeTheReconnectedHost) {
       simulation.run_for(1s);
     }
     simulation.run_for(100ms);
-    if (mode == pb::ATTACHMENT_MODE_SHARED) {
-      EXPECT_EQ(get_connect_status(make_options()), nvme::kConnectInvalidParameters);
-      simulation.run_for(10s);
-      EXPECT_TRUE(is_volume_zero());
-      continue;
-    }
     volume->latency = 1ms;
-    EXPECT_EQ(run(connect().io->write(0, zeros)), nvme::kSuccess);
+    const Host host = connect();
+    EXPECT_EQ(run(host.io->write(0, zeros)), nvme::kSuccess);
+    if (mode == pb::ATTACHMENT_MODE_SHARED) {
+      EXPECT_EQ(run(host.io->write(0, block)), nvme::kInternalError);
+    }
     simulation.run_for(10s);
     EXPECT_TRUE(is_volume_zero());
   }
