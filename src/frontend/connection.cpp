@@ -142,7 +142,7 @@ void Connection::record_unread_input(ExportRequest& request, size_t /*unread_byt
 
 void Connection::close() {
   if (is_closed()) return;
-  if (session_) session_->poll_delivery();
+  if (session_) session_->poll_final_delivery();
   if (session_ && !is_disconnected_ && owner_ != nullptr && owner_->loss_callback_)
     owner_->loss_callback_(session_->get_export(), stream_->has_peer_closed() && has_answered_all_requests());
   // F4: an abort covers the resends of unread commands. Only a shared export outlasts another node's write.

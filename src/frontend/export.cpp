@@ -108,6 +108,13 @@ void Export::limit_abandoned_writes() {
     return writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount;
   };
   if (!writes_.has_abandoned_entries()) return;
+  if (is_over_limit()) {
+    // The oldest first, and more than needed, so that the table is not scanned for each lost connection.
+    writes_.remove_abandoned_entries([this](const WriteTable::Entry& entry) {
+      return writes_.get_record(entry).was_delivered != 0 &&
+             writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount / 8 * 7;
+    });
+  }
   if (matched_record_deadline_ && (environment_.get_time() >= *matched_record_deadline_ || is_over_limit())) {
     matched_record_deadline_.reset();
     writes_.remove_abandoned_entries([this](const WriteTable::Entry& entry) {

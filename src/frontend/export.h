@@ -89,7 +89,8 @@ class Export {
   void retain_matched_records() {
     matched_record_deadline_ = environment_.get_time() + kMatchedRecordTimeout;
   }
-  // Removes the matched records at their deadline or at the limit, and fails the export beyond the limit.
+  // Removes the matched records at their deadline. At the limit it removes delivered records, then matched
+  // ones, and then fails the export.
   void limit_abandoned_writes();
   void handle_attachment_change();
   void stop_io(std::string_view cause);

@@ -102,14 +102,27 @@ void ExportSession::confirm_replies(uint64_t last_reply_number) {
 // The reader of the socket may be a proxy. On a shared volume a reply that it drops would be enough to
 // replace another node's write, so only the client's own messages count there.
 void ExportSession::poll_delivery() {
-  if (answered_writes_.empty() || export_->is_shared() || reuses_cookies_) return;
+  if (export_->is_shared() || reuses_cookies_) return;
+  for (WriteTable::Entry* entry : list_delivered_writes()) export_->writes_.remove_entry(*entry);
+}
+
+void ExportSession::poll_final_delivery() {
+  poll_delivery();
+  for (const WriteTable::Entry* entry : list_delivered_writes())
+    export_->writes_.get_record(*entry).was_delivered = 1;
+}
+
+WriteTable::Entries ExportSession::list_delivered_writes() {
+  if (answered_writes_.empty()) return {};
   const std::optional<size_t> undelivered_bytes = transport_.get_undelivered_bytes();
-  if (!undelivered_bytes) return;
+  if (!undelivered_bytes) return {};
   record_reply_ends();
-  while (!answered_writes_.empty() &&
-         answered_writes_.front().reply_end_bytes + *undelivered_bytes <= transport_.get_sent_bytes()) {
-    export_->writes_.remove_entry(answered_writes_.front());
+  WriteTable::Entries entries;
+  for (WriteTable::Entry& entry : answered_writes_) {
+    if (entry.reply_end_bytes + *undelivered_bytes > transport_.get_sent_bytes()) break;
+    entries.push_back(&entry);
   }
+  return entries;
 }
 
 void ExportSession::schedule_poll() {

@@ -56,6 +56,8 @@ class ExportSession : public AutoUnlinkHook {
   }
   // Confirms the replies that the transport has delivered.
   void poll_delivery();
+  // The same at the end of the session. It marks the delivered replies that it cannot confirm.
+  void poll_final_delivery();
   void abandon_writes();
 
   // For a planned restart. The next process has the same write table, in which these writes are abandoned.
@@ -81,6 +83,7 @@ class ExportSession : public AutoUnlinkHook {
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
   void confirm_replies(uint64_t last_reply_number);
   void record_reply_ends();
+  WriteTable::Entries list_delivered_writes();
   void schedule_poll();
   void run_scheduled_poll();
 

@@ -48,7 +48,9 @@ struct WriteRecord {
   Kind kind = Kind::kUnused;
   uint8_t flags = 0;
   Protocol protocol = Protocol::kNbd;
-  uint8_t ends_with_export = 0;  // 1 if its client cannot reach a later export.
+  uint8_t ends_with_export : 1 = 0;  // 1 if its client cannot reach a later export.
+  uint8_t was_delivered : 1 = 0;     // 1 if its reply was read from the socket, perhaps only by a proxy.
+  uint8_t reserved_bits : 6 = 0;
   uint32_t access_generation = 0;
 
   bool operator==(const WriteRecord& other) const = default;

@@ -1,11 +1,12 @@
 """Plain use of a shared export neither fails it nor is taken for an unsafe resend."""
 
+import errno
 import json
 import sys
 from queue import SimpleQueue
 
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
-from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, PipelinedNbdClient
+from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
 
@@ -37,3 +38,20 @@ def test_throttled_writes_are_applied_after_a_controller_reset(cluster):
     assert reader.read_bytes() == bytes(BLOCK_SIZE)
     assert queue.write(0, NEW_BLOCK)[0] == "ok"
     assert reader.read_bytes() == NEW_BLOCK
+
+
+def test_clients_that_exit_without_a_disconnect_do_not_fail_the_export(cluster):
+    """Each leaves 512 unconfirmed writes, as a fio job does. The export keeps 65,536."""
+    server = cluster.serve(cluster.create_volume("volume"), mode="shared")
+    abandon_write(server.socket_path, OLD_BLOCK, 4 * MIB)
+    for client_index in range(130):
+        client = PipelinedNbdClient(server.socket_path)
+        for block_index in range(512):
+            client.send_write(bytes([client_index]) * BLOCK_SIZE, block_index * BLOCK_SIZE)
+        assert [client.receive_reply()[0] for _ in range(512)] == [0] * 512
+        client.close()
+
+    client = PipelinedNbdClient(server.socket_path)
+    assert client.read_bytes(offset_bytes=4 * MIB) == OLD_BLOCK
+    assert client.write_bytes(NEW_BLOCK, 4 * MIB) == 0
+    assert client.write_bytes(OLD_BLOCK, 4 * MIB) == errno.EIO
