@@ -12,6 +12,9 @@ constexpr Duration kCloseTimeout = 30s;
 // For a client to read the errors that end an export.
 constexpr Duration kLastReplyTimeout = 1s;
 constexpr Duration kDrainPollInterval = 1ms;
+// Counted in intervals, so that a pause of this process takes only one.
+constexpr Duration kPeerCloseTimeout = 1s;
+constexpr Duration kPeerClosePollInterval = 100ms;
 
 }  // namespace
 
@@ -220,11 +223,16 @@ void ConnectionSet::close_connections(const Export& exported) {
 }
 
 Task<> ConnectionSet::wait_for_closed_connections(const Export& exported) {
+  // A half-closed connection can stay open for any time. Its client has not seen its requests fail, and
+  // ExportRequest stops the writes of one that has hung up.
+  int remaining_poll_count = kPeerCloseTimeout / kPeerClosePollInterval;
   const auto is_closed = [&](const auto& connection) {
     return connection->get_export() == &exported &&
-           (connection->is_closed() || connection->stream_->has_peer_closed());
+           (connection->is_closed() || (remaining_poll_count > 0 && connection->stream_->has_peer_closed()));
   };
-  while (std::ranges::any_of(connections_, is_closed)) co_await removals_.wait();
+  while (std::ranges::any_of(connections_, is_closed)) {
+    if (!co_await removals_.wait(environment_.get_time() + kPeerClosePollInterval)) --remaining_poll_count;
+  }
 }
 
 void ConnectionSet::begin_drain() {

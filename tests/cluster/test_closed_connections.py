@@ -46,3 +46,15 @@ def test_write_before_a_disconnect_and_a_half_close_is_executed(daemon):
     daemon.process.resume()
     assert client.receive_reply()[0] == 0
     assert PipelinedNbdClient(daemon.socket_path).read_bytes() == NEW_BLOCK
+
+
+def test_half_closed_client_that_reads_no_reply_does_not_block_new_connections(daemon):
+    daemon.attach("volume")
+    client = PipelinedNbdClient(daemon.socket_path)
+    for _ in range(4):
+        client.send_request(READ, 0, 32 * MIB)
+    client.send_request(DISCONNECT)
+    client.socket.shutdown(socket.SHUT_WR)
+    client.wait_for_unread_replies()
+    assert PipelinedNbdClient(daemon.socket_path).write_bytes(NEW_BLOCK) == 0
+    assert [client.receive_reply()[0] for _ in range(4)] == [0] * 4
