@@ -49,7 +49,7 @@ uint32_t hash_bytes(ByteSpan bytes) {
 }  // namespace
 
 uint32_t ExportRequest::Write::compute_checksum(const ByteRange& part) const {
-  if (data.empty()) return 0;
+  if (data.empty()) return allocates_zeroes ? WriteRecord::kAllocatedZeroes : WriteRecord::kDiscardedZeroes;
   const uint32_t data_checksum =
       hash_bytes(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
   return expected.empty() ? data_checksum : data_checksum ^ std::rotl(hash_bytes(expected), 1);
@@ -383,8 +383,10 @@ WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
     }
     if (std::exchange(checksum_range, record.range) != record.range)
       checksum = write.compute_checksum(record.range);
-    if (record.checksum == checksum || (record.flags & WriteRecord::kAnyData) != 0)
-      originals.push_back(entry);
+    const bool is_data_unknown =
+        (record.flags & WriteRecord::kAnyData) != 0 ||
+        (record.kind == Kind::kZeroes && record.checksum == WriteRecord::kUnknownZeroes);
+    if (record.checksum == checksum || is_data_unknown) originals.push_back(entry);
   }
   return originals;
 }

@@ -79,9 +79,10 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write, Difference
       const size_t size_bytes = std::min(range.size_bytes - position, kBlockSize - offset_bytes % kBlockSize);
       const ByteSpan content = write.get_content(position, size_bytes);
       batch.push_back({{offset_bytes, size_bytes}, content, Buffer(differences == nullptr ? 0 : size_bytes)});
-      tasks.spawn(store_first_error(export_.attachment_->compare_and_exchange(offset_bytes, content, content,
-                                                                              batch.back().current, {this}),
-                                    batch.back().status));
+      tasks.spawn(store_first_error(
+          export_.attachment_->compare_and_exchange(offset_bytes, content, content, batch.back().current,
+                                                    {this, write.allocates_zeroes}),
+          batch.back().status));
       position += size_bytes;
     }
     co_await tasks.wait_for_all();

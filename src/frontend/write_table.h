@@ -40,6 +40,8 @@ struct WriteRecord {
     kMatched = 64,       // An equal write has arrived, so it applies only to sessions that may be resending.
     kAnyData = 128,      // Its data is unknown, so every checksum matches.
   };
+  // The checksums of Kind::kZeroes. Earlier releases saved only the first.
+  enum ZeroesChecksum : uint8_t { kUnknownZeroes, kDiscardedZeroes, kAllocatedZeroes };
   static constexpr ByteRange kUnknownRange{};
 
   ByteRange range;

@@ -53,6 +53,11 @@ NvmeController::NvmeController(NvmeServer& server, std::shared_ptr<Export> expor
       state_(std::move(state)),
       client_id_(server.allocate_client_id()),
       keep_alive_expiry_([this] {
+        // After a pause of this process, a Keep Alive that arrived in time is still unread.
+        if (!std::exchange(is_keep_alive_overdue_, true)) {
+          Environment& environment = server_.get_environment();
+          return environment.arm_timer(keep_alive_timer_, environment.get_time() + kKeepAliveGranularity);
+        }
         spdlog::warn("NVMe controller {}: the keep-alive timeout of {} ms expired", get_id(),
                      state_.keep_alive_timeout_ms());
         close_queues();
@@ -80,9 +85,8 @@ void NvmeController::close_queues(uint16_t first_queue_id) {
 void NvmeController::restart_keep_alive_timer() {
   const Duration timeout = std::chrono::milliseconds(state_.keep_alive_timeout_ms());
   Environment& environment = server_.get_environment();
-  environment.arm_timer(keep_alive_timer_, timeout == 0s
-                                               ? kNoDeadline
-                                               : environment.get_time() + timeout + kKeepAliveGranularity);
+  environment.arm_timer(keep_alive_timer_, timeout == 0s ? kNoDeadline : environment.get_time() + timeout);
+  is_keep_alive_overdue_ = false;
 }
 
 std::optional<CommandResult> NvmeController::execute_admin_command(const nvme::Command& command) {

@@ -60,6 +60,7 @@ class NvmeController {
   uint32_t client_id_;
   // A closed queue stays here until its commands have completed, so that its id cannot be reused before.
   std::map<uint16_t, NvmeQueue*> queues_;
+  bool is_keep_alive_overdue_ = false;
   Callback keep_alive_expiry_;
   Timer keep_alive_timer_{keep_alive_expiry_};
 };

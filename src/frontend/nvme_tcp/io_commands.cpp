@@ -140,8 +140,12 @@ bool is_data_modifying(const Command& command) {
 }
 
 void record_held_command(ExportRequest& request, const Command& command, ByteSpan data) {
-  if (!is_data_modifying(command) || command.get_fusion() != kNotFused)
-    return;  // Linux resends no fused pair.
+  // The first command of a pair has its range, and the second may not have arrived.
+  if (command.opcode == kCompare && command.get_fusion() == kFusedFirst) {
+    return request.record_held_write(WriteRecord::Kind::kCompareAndWrite,
+                                     {get_offset_bytes(command), get_size_bytes(command)});
+  }
+  if (!is_data_modifying(command) || command.get_fusion() != kNotFused) return;
   if (command.opcode == kDatasetManagement && data.size() < command.sgl_size_bytes)
     return request.record_unparsed_write(WriteRecord::Kind::kZeroes);
   std::vector<ByteRange> ranges{{get_offset_bytes(command), get_size_bytes(command)}};
