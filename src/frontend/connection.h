@@ -37,6 +37,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   virtual const Export* get_export() const = 0;
   bool is_closed() const { return stream_ == nullptr; }
   std::string get_local_address() const { return is_closed() ? "" : stream_->get_local_address(); }
+  std::optional<int> get_peer_process_id() const { return peer_process_id_; }
   // Precondition: the caller is not a request of this connection.
   void close();
   // The client has stated that it will not resend the requests that have been answered.
@@ -121,6 +122,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   Environment& environment_;
   ConnectionSet* owner_ = nullptr;
   std::unique_ptr<Stream> stream_;
+  std::optional<int> peer_process_id_ = stream_->get_peer_process_id();
   uint64_t sent_bytes_ = 0;
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;

@@ -61,6 +61,13 @@ class Export {
   void close();
   bool has_resize_callback() const { return resize_callback_ != nullptr; }
   void set_resize_callback(std::function<void()> callback) { resize_callback_ = std::move(callback); }
+  // For the connection of an nbd-device, which only the daemon can replace.
+  void set_device_loss_callback(std::function<void()> callback) {
+    device_loss_callback_ = std::move(callback);
+  }
+  void report_lost_device_connection() const {
+    if (device_loss_callback_) device_loss_callback_();
+  }
   // Fails with kInvalidArgument if the range is not sector-aligned, or with kOutOfRange.
   Status check_range(uint64_t offset_bytes, uint64_t size_bytes) const;
 
@@ -103,6 +110,7 @@ class Export {
   std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
   bool was_selected_as_default_ = false;
   std::function<void()> resize_callback_;
+  std::function<void()> device_loss_callback_;
   DefaultNameCallbacks default_name_callbacks_;
   WriteTable writes_;
   OperationGate gate_;

@@ -1,6 +1,7 @@
 #include "frontend/nbd/nbd_connection.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <array>
 
@@ -113,6 +114,9 @@ void NbdConnection::handle_drain_timeout() {
 }
 
 void NbdConnection::handle_close() {
+  // The daemon itself creates the socket pair of a device.
+  if (export_ != nullptr && !is_disconnected() && get_peer_process_id() == getpid())
+    export_->report_lost_device_connection();
   if (export_ != nullptr && !is_disconnected()) export_->report_lost_nbd_connection();
 }
 

@@ -21,6 +21,10 @@ constexpr uint64_t kDeadConnectionTimeoutSeconds = 600;
 // For the kernel to notice that the socket of the previous process is closed.
 constexpr Duration kReconnectTimeout = 60s;
 
+// If a signal interrupts a blocked send, Linux 6.12 sends the rest under another tag, and then drops the
+// socket at the reply. With room for the whole queue, 128 requests of 1.25 MiB, no send blocks.
+constexpr int kKernelSendBufferBytes = 160 << 20;
+
 // These two apply only during a resize.
 constexpr Duration kResizeRequestTimeout = 30s;
 constexpr uint64_t kResizeDeadConnectionTimeoutSeconds = 5;
@@ -43,6 +47,7 @@ class NbdDevice final : public LinuxDevice {
   NbdDevice(UringEnvironment& environment, ConnectionSet& connections, uint64_t instance_id,
             std::optional<uint32_t> index)
       : LinuxDevice(environment, instance_id, index), connections_(connections) {}
+  ~NbdDevice() override { stop_watching_connection(); }
 
   // NBD_ATTR_TIMEOUT stays unset. With it, the kernel would resend a slow request while it is in progress.
   Task<Status> create(std::shared_ptr<Export> exported) override {
@@ -53,25 +58,18 @@ class NbdDevice final : public LinuxDevice {
     attributes.add_integer<uint64_t>(NBD_ATTR_SERVER_FLAGS, get_nbd_transmission_flags(*exported));
     attributes.add_integer<uint64_t>(NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadConnectionTimeoutSeconds);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await connect_socket(NBD_CMD_CONNECT, std::move(attributes), exported));
+    watch_connection(exported);
     co_await shorten_request_timeout();
     co_return {};
   }
 
   Task<Status> recover(std::shared_ptr<Export> exported, bool is_planned_restart) override {
     if (!has_own_identifier()) co_return make_error(ErrorCode::kNotFound, "{} is disconnected", get_path());
-    const TimePoint deadline = environment_.get_time() + kReconnectTimeout;
-    while (true) {
-      const Status status = co_await connect_socket(NBD_CMD_RECONFIGURE, make_device_attributes(), exported);
-      if (status.get_code() != ErrorCode::kBusy) {
-        TWINBLOCK_CO_RETURN_IF_ERROR(status);
-        break;
-      }
-      // A planned restart keeps the socket open, unless a request outlasted the drain timeout.
-      if (is_planned_restart) co_return {};
-      if (environment_.get_time() > deadline) co_return status;
-      co_await sleep_for(environment_, 20ms);
-    }
-    resend_end_time_ = environment_.get_time() + 2 * kRequestTimeout;
+    // A planned restart keeps the socket open, unless a request outlasted the drain timeout.
+    const Status status = co_await replace_socket(exported, is_planned_restart ? 0s : kReconnectTimeout);
+    watch_connection(exported);
+    if (is_planned_restart && status.get_code() == ErrorCode::kBusy) co_return {};
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
     if (exported->is_shared()) exported->fail("the device lost its connection, and would resend writes");
     // The previous process may have died during a resize.
     const Duration request_timeout = co_await read_request_timeout();
@@ -79,7 +77,13 @@ class NbdDevice final : public LinuxDevice {
     co_return exported->get_status();
   }
 
+  Task<> drain() override {
+    stop_watching_connection();
+    co_await reconnections_.wait_for_all();
+  }
+
   Task<Status> remove() override {
+    co_await drain();
     if (!has_own_identifier()) co_return {};
     co_return (co_await run_command(NBD_CMD_DISCONNECT, make_device_attributes())).get_status();
   }
@@ -102,6 +106,35 @@ class NbdDevice final : public LinuxDevice {
   }
 
  private:
+  void watch_connection(const std::shared_ptr<Export>& exported) {
+    watched_export_ = exported;
+    exported->set_device_loss_callback(
+        [this] { reconnections_.spawn(reconnect_device(watched_export_.lock())); });
+  }
+
+  void stop_watching_connection() {
+    if (const std::shared_ptr<Export> exported = watched_export_.lock())
+      exported->set_device_loss_callback({});
+  }
+
+  // The kernel then resends its requests, which F5 checks.
+  Task<> reconnect_device(std::shared_ptr<Export> exported) {
+    if (!exported->get_status().is_ok() || !has_own_identifier()) co_return;
+    spdlog::warn("{} has lost its connection; reconnecting it", get_path());
+    const Status status = co_await replace_socket(exported, kReconnectTimeout);
+    if (!status.is_ok()) spdlog::error("cannot reconnect {}: {}", get_path(), status);
+  }
+
+  Task<Status> replace_socket(std::shared_ptr<Export> exported, Duration timeout) {
+    const TimePoint deadline = environment_.get_time() + timeout;
+    while (true) {
+      const Status status = co_await connect_socket(NBD_CMD_RECONFIGURE, make_device_attributes(), exported);
+      if (status.is_ok()) resend_end_time_ = environment_.get_time() + 2 * kRequestTimeout;
+      if (status.get_code() != ErrorCode::kBusy || environment_.get_time() >= deadline) co_return status;
+      co_await sleep_for(environment_, 20ms);
+    }
+  }
+
   Task<Status> resize(uint64_t size_bytes) {
     const bool needs_timeout = does_resize_wait_for_requests();
     Status status;
@@ -182,6 +215,7 @@ class NbdDevice final : public LinuxDevice {
     FileDescriptor server_end(descriptors[0]);
     {
       const FileDescriptor kernel_end(descriptors[1]);
+      setsockopt(kernel_end.get(), SOL_SOCKET, SO_SNDBUFFORCE, &kKernelSendBufferBytes, sizeof(int));
       NetlinkAttributes item;
       item.add_integer<uint32_t>(NBD_SOCK_FD, kernel_end.get());
       NetlinkAttributes sockets;
@@ -202,6 +236,8 @@ class NbdDevice final : public LinuxDevice {
   ConnectionSet& connections_;
   bool is_resizing_ = false;
   TimePoint resend_end_time_;  // By then the kernel has resent the requests of the previous connection.
+  std::weak_ptr<Export> watched_export_;
+  TaskScope reconnections_{environment_};
 };
 
 }  // namespace
