@@ -67,18 +67,29 @@ void Connection::abort_input_if_access_was_lost(size_t presented_bytes) {
 
 size_t Connection::on_receive(ByteSpan bytes) {
   abort_input_if_access_was_lost(bytes.size());
+  backlog_.record_input();
   size_t offset = 0;
   while (!is_closed() && !is_paused_ && offset < bytes.size()) {
     if (!has_capacity()) {
       pause_receiving();
+      is_paused_at_limit_ = true;
+      backlog_.record_pause();
       break;
     }
     const size_t consumed_bytes = handle_message(bytes.subspan(offset));
     if (consumed_bytes == 0) break;
     offset += consumed_bytes;
     aborted_input_bytes_ -= std::min(aborted_input_bytes_, consumed_bytes);
+    if (backlog_.is_expiring() && offset == bytes.size() && !is_closed() && stream_->get_unread_bytes() == 0)
+      backlog_.record_empty_input(consumed_bytes);
   }
   return offset;
+}
+
+void Connection::report_timeout() {
+  const size_t queue_depth = session_->get_queue_depth();
+  // A client with more requests than it may have is given a second queue.
+  if (is_paused_at_limit_) backlog_.record_timeout(queue_depth - request_count_ % queue_depth);
 }
 
 void Connection::open_account(ConnectionBudget& budget) {
@@ -112,7 +123,7 @@ void Connection::update_state() {
   if (is_closing_) {
     if (request_count_ == 0 && stream_->get_queued_bytes() == 0) environment_.schedule(close_callback_);
   } else if (is_paused_ && has_capacity()) {
-    is_paused_ = false;
+    is_paused_ = is_paused_at_limit_ = false;
     stream_->set_receiving(true);
   }
 }
@@ -161,6 +172,7 @@ void Connection::close() {
   handle_close();
   if (!session_) return;
   if (!requests_.is_empty()) mark_coverage("f4_cancelled_requests");
+  session_->get_export().get_cancelled_requests().prepare_cancellation();
   if (is_rule_enabled(ProtocolRule::kF4CancelOnClose)) requests_.cancel_all();
   if (is_disconnected_) confirm_replies();
   session_->abandon_writes();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "frontend/export_request.h"
+#include "frontend/input_backlog.h"
 #include "io/connection_budget.h"
 #include "io/network.h"
 #include "io/task_scope.h"
@@ -85,7 +86,10 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   // The client has stated that it ends the connection, so it will resend nothing.
   void mark_disconnected() { is_disconnected_ = true; }
   bool is_disconnected() const { return is_disconnected_; }
-  void start_request(Task<> task) { requests_.spawn(std::move(task)); }
+  void start_request(Task<> task) {
+    requests_.spawn(std::move(task));
+    backlog_.record_request();
+  }
   void complete_handshake() { close_timer_.cancel(); }
   // Reads nothing more, and closes once all replies are sent.
   void close_after_replies();
@@ -112,6 +116,8 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   bool has_delivered_replies() const override { return !is_closed() && stream_->has_peer_read_all(); }
   void check_access() override { abort_input_if_access_was_lost(0); }
   void close_if_lost() override;
+  void report_timeout() override;
+  Duration get_wait_time() const override { return backlog_.get_wait_time(); }
   bool has_client_hung_up() const override { return !is_closed() && stream_->has_peer_hung_up(); }
   void abort_input_if_access_was_lost(size_t presented_bytes);
   void open_account(ConnectionBudget& budget);
@@ -127,10 +133,12 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   bool is_paused_ = false;
+  bool is_paused_at_limit_ = false;
   bool is_closing_ = false;
   bool is_draining_ = false;
   bool is_disconnected_ = false;
   std::string deferred_input_;
+  InputBacklog backlog_{environment_};
   std::optional<ConnectionBudget::Account> account_;  // From ConnectionSet::add on.
   std::optional<ExportSession> session_;
   // How much of the stream's input, and of deferred_input_, arrived before the latest loss of write access.

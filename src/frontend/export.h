@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "client/attachment.h"
+#include "frontend/cancelled_requests.h"
 #include "frontend/operation_gate.h"
 #include "frontend/volume_state_query.h"
 #include "frontend/write_table.h"
@@ -54,6 +55,7 @@ class Export {
     default_name_callbacks_ = std::move(callbacks);
   }
   WriteTable& get_write_table() { return writes_; }
+  CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
 
   // Fails all started and future IO. Only the first `cause` is kept.
   void fail(std::string_view cause);
@@ -114,6 +116,7 @@ class Export {
   DefaultNameCallbacks default_name_callbacks_;
   WriteTable writes_;
   OperationGate gate_;
+  CancelledRequests cancelled_requests_{environment_, *attachment_};
   Semaphore comparison_permits_{environment_, kMaxComparedBlockCount};
   VolumeStateQuery state_query_{environment_, *attachment_};
   IntrusiveList<AutoUnlinkHook> sessions_;

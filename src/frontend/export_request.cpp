@@ -107,8 +107,16 @@ Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
   const ByteRange range{offset_bytes, data.size()};
   Operation operation(export_.gate_, OperationGate::Mode::kConcurrent, range);
   Task<Status> task = execute_read(range, data, operation);
-  if (!operation.has_started()) task = limit_duration(std::move(task));
-  co_return co_await task;
+  CancelledRequests::Attempt attempt(export_.cancelled_requests_, range);
+  const Duration elapsed = std::max(session_.get_transport().get_wait_time(), attempt.get_used_time());
+  if (!operation.has_started() || elapsed > 0s) task = limit_duration(std::move(task), elapsed);
+  co_return complete_operation(attempt, co_await task);
+}
+
+Status ExportRequest::complete_operation(CancelledRequests::Attempt& attempt, Status status) const {
+  attempt.mark_complete();
+  if (status.get_code() == ErrorCode::kTimeout) session_.get_transport().report_timeout();
+  return status;
 }
 
 Task<Status> ExportRequest::execute_read(ByteRange range, MutableByteSpan data, Operation& operation) {
@@ -122,18 +130,17 @@ Task<Status> ExportRequest::execute_read(ByteRange range, MutableByteSpan data, 
 
 // G5 for a request of several steps, each of which has a timeout of its own. As in the client, the wait for a
 // volume's limit fails nothing, and a pause of the process does not count: it takes one tick.
-Task<Status> ExportRequest::limit_duration(Task<Status> task) {
+Task<Status> ExportRequest::limit_duration(Task<Status> task, Duration elapsed) {
   Environment& environment = export_.environment_;
   Status status;
   WaitQueue completion(environment);
   TaskScope scope(environment);
   scope.spawn(store_first_error(std::move(task), status, &completion));
-  for (Duration elapsed{}; !scope.is_empty();) {
+  while (!scope.is_empty()) {
     if (elapsed >= OperationGate::kRequestTimeout) co_return ErrorCode::kTimeout;
     co_await completion.wait(environment.get_time() + kTimeoutTick);
-    if (large_comparison_count_ > 0) continue;
-    const pb::VolumeRecord& volume = export_.get_volume();
-    if (volume.iops_limit() == 0 && volume.bytes_per_second_limit() == 0) elapsed += kTimeoutTick;
+    if (large_comparison_count_ == 0 && export_.attachment_->get_rate_limited_count() == 0)
+      elapsed += kTimeoutTick;
   }
   co_return status;
 }
@@ -222,13 +229,15 @@ Task<Status> ExportRequest::execute_write(Write write) {
   const bool is_resend = !find_originals(write).empty();
   Operation operation(
       export_.gate_, is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent, write.range);
-  if (!is_resend && !write.allocates_zeroes && operation.has_started())
-    co_return co_await execute_new_write(write, operation);
+  CancelledRequests::Attempt attempt(export_.cancelled_requests_, write.range);
+  const Duration elapsed = std::max(session_.get_transport().get_wait_time(), attempt.get_used_time());
+  if (!is_resend && !write.allocates_zeroes && operation.has_started() && elapsed == 0s)
+    co_return complete_operation(attempt, co_await execute_new_write(write, operation));
   Task<Status> task = execute_delayed_write(write, operation, is_resend);
   // Gigabytes of zeros take longer without any stall.
   if (!write.allocates_zeroes || write.range.size_bytes <= kMaxIoSizeBytes)
-    task = limit_duration(std::move(task));
-  co_return co_await task;
+    task = limit_duration(std::move(task), elapsed);
+  co_return complete_operation(attempt, co_await task);
 }
 
 Task<Status> ExportRequest::execute_delayed_write(Write write, Operation& operation, bool is_resend) {

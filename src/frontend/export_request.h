@@ -68,7 +68,8 @@ class ExportRequest final : private WriteGuard {
   Task<Status> execute_delayed_write(Write write, OperationGate::Operation& operation, bool is_resend);
   Task<Status> execute_read(ByteRange range, MutableByteSpan data, OperationGate::Operation& operation);
   Task<Status> execute_new_write(const Write& write, const OperationGate::Operation& operation);
-  Task<Status> limit_duration(Task<Status> task);
+  Task<Status> limit_duration(Task<Status> task, Duration elapsed);
+  Status complete_operation(CancelledRequests::Attempt& attempt, Status status) const;
   Task<uint8_t> query_other_attachments(const Write& write);
   Task<Status> execute_resend(const Write& write, OperationGate::Operation& operation);
   Task<Status> apply_write(const Write& write);

@@ -26,6 +26,10 @@ class ExportSession : public AutoUnlinkHook {
     virtual void check_access() = 0;
     // Ends the session now if the client has closed it. It may take a system call.
     virtual void close_if_lost() {}
+    // G5: a request has timed out.
+    virtual void report_timeout() {}
+    // The part of its timeout that the request which is starting has spent unread.
+    virtual Duration get_wait_time() const { return {}; }
     // Whether the client has ended the session, and can receive no reply. It may take a system call.
     virtual bool has_client_hung_up() const { return false; }
   };
@@ -43,6 +47,7 @@ class ExportSession : public AutoUnlinkHook {
   ~ExportSession() { abandon_writes(); }
 
   Export& get_export() const { return *export_; }
+  uint32_t get_queue_depth() const { return queue_depth_; }
   Transport& get_transport() const { return transport_; }
   // Returns whether a reservation has aborted the node's writes since the last call. The caller must then
   // abort the commands that have arrived but have no ExportRequest yet.

@@ -14,6 +14,8 @@ namespace {
 constexpr uint32_t kFetchRequest = _IOWR('u', UBLK_IO_FETCH_REQ, ublksrv_io_cmd);
 constexpr uint32_t kCommitAndFetchRequest = _IOWR('u', UBLK_IO_COMMIT_AND_FETCH_REQ, ublksrv_io_cmd);
 
+constexpr Duration kDrainTimeout = 11s;  // Longer than the IO timeout.
+
 Status map_memory(MutableByteSpan& mapping, size_t size_bytes, int protection, int flags, int descriptor) {
   void* address = mmap(nullptr, size_bytes, protection, flags, descriptor, UBLKSRV_CMD_BUF_OFFSET);
   if (address == MAP_FAILED) return make_system_error(errno, "mmap for a ublk queue");
@@ -68,7 +70,13 @@ Status UblkQueue::start(uint32_t device_index) {
 
 Task<> UblkQueue::drain() {
   poller_.cancel_all();
-  co_await requests_.wait_for_all();
+  // All other exports wait meanwhile, and a volume's limit can delay a request for any time.
+  const TimePoint deadline = environment_.get_time() + kDrainTimeout;
+  const Attachment& attachment = session_.get_export().get_attachment();
+  while (request_count_ > attachment.get_rate_limited_count() && environment_.get_time() < deadline)
+    co_await sleep_for(environment_, 1ms);
+  requests_.cancel_all();
+  request_count_ = 0;
   while (ring_.has_unsubmitted_commands()) co_await sleep_for(environment_, 1ms);
 }
 
@@ -102,6 +110,7 @@ Task<> UblkQueue::execute_request(uint16_t tag, ExportRequest bound_request) {
   const auto request = load_object<ublksrv_io_desc>(descriptors_.subspan(tag * sizeof(ublksrv_io_desc)));
   const uint64_t offset_bytes = request.start_sector * kSectorSize;
   const uint64_t size_bytes = uint64_t{request.nr_sectors} * kSectorSize;
+  ++request_count_;
   MutableByteSpan data;
   Status status = ErrorCode::kInvalidArgument;
   switch (ublksrv_get_op(&request)) {
@@ -123,6 +132,7 @@ Task<> UblkQueue::execute_request(uint16_t tag, ExportRequest bound_request) {
     default:
       break;
   }
+  --request_count_;
   bound_request.record_reply();
   queue_command(kCommitAndFetchRequest, tag,
                 status.is_ok() ? static_cast<int32_t>(data.size()) : -to_error_number(status.get_code()));

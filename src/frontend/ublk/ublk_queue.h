@@ -22,7 +22,8 @@ class UblkQueue final : private ExportSession::Transport {
 
   // Opens /dev/ublkc<device_index> and fetches a request for each tag.
   Status start(uint32_t device_index);
-  // Completes the started requests. The kernel reissues the others to the next process.
+  // Completes the started requests, except those that wait for the volume's limit. The kernel reissues the
+  // others to the next process.
   Task<> drain();
   void mark_device_deleted() { is_device_deleted_ = true; }
 
@@ -40,6 +41,7 @@ class UblkQueue final : private ExportSession::Transport {
   ExportSession session_;
   UblkRing ring_;
   bool is_device_deleted_ = false;
+  size_t request_count_ = 0;
   FileDescriptor character_device_;
   MutableByteSpan descriptors_;
   MutableByteSpan buffers_;

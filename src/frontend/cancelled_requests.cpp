@@ -1,0 +1,31 @@
+#include "frontend/cancelled_requests.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kMaxResendDelay = 20s;  // QEMU waits up to 16 s before it reconnects.
+constexpr size_t kMaxHistoryCount = 1 << 16;
+
+}  // namespace
+
+CancelledRequests::Attempt::Attempt(CancelledRequests& owner, const ByteRange& range)
+    : owner_(owner), key_(range.offset_bytes, range.size_bytes) {
+  if (owner_.histories_.empty()) return;
+  if (start_time_ > owner_.last_cancellation_time_ + kMaxResendDelay) owner_.histories_.clear();
+  if (const auto node = owner_.histories_.extract(key_)) history_ = node.mapped();
+}
+
+CancelledRequests::Attempt::~Attempt() {
+  if (is_complete_ || owner_.is_rate_limited_ || owner_.histories_.size() >= kMaxHistoryCount) return;
+  owner_.last_cancellation_time_ = owner_.environment_.get_time();
+  const Duration duration = owner_.last_cancellation_time_ - start_time_;
+  owner_.histories_[key_] = {history_.total_duration + duration, duration};
+}
+
+// The last attempt gets half of the client's timeout, in which it can still succeed.
+Duration CancelledRequests::Attempt::get_used_time() const {
+  if (history_.total_duration < OperationGate::kRequestTimeout) return {};
+  return std::max<Duration>(OperationGate::kRequestTimeout - history_.last_duration / 2, 0s);
+}
+
+}  // namespace twinblock

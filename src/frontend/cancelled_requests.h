@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "client/attachment.h"
+#include "frontend/operation_gate.h"
+
+namespace twinblock {
+
+// G5 for a client whose own timeout is shorter than the export's: it closes the connection and resends, and
+// would never receive an error. So the attempts at one range share a timeout.
+class CancelledRequests {
+  struct History {
+    Duration total_duration{};
+    Duration last_duration{};
+  };
+
+ public:
+  // One read or write. It counts as cancelled unless mark_complete() is called.
+  class Attempt {
+   public:
+    Attempt(CancelledRequests& owner, const ByteRange& range);
+    Attempt(const Attempt&) = delete;
+    ~Attempt();
+
+    // The part of OperationGate::kRequestTimeout that it must do without.
+    Duration get_used_time() const;
+    void mark_complete() { is_complete_ = true; }
+
+   private:
+    CancelledRequests& owner_;
+    std::pair<uint64_t, uint64_t> key_;
+    TimePoint start_time_ = owner_.environment_.get_time();
+    History history_;
+    bool is_complete_ = false;
+  };
+
+  CancelledRequests(Environment& environment, const Attachment& attachment)
+      : environment_(environment), attachment_(attachment) {}
+
+  // Call it before requests are cancelled.
+  void prepare_cancellation() { is_rate_limited_ = attachment_.get_rate_limited_count() > 0; }
+
+ private:
+  Environment& environment_;
+  const Attachment& attachment_;
+  bool is_rate_limited_ = false;
+  TimePoint last_cancellation_time_;
+  std::map<std::pair<uint64_t, uint64_t>, History> histories_;  // By offset and size.
+};
+
+}  // namespace twinblock

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "io/environment.h"
+
+namespace twinblock {
+
+// G5 for the requests that wait unread behind a connection's limit. Their arrival times are unknown. So when
+// a request times out, up to a full queue of them counts as having waited since the connection stopped
+// reading. Without a timeout the volume makes progress, and the wait fails nothing.
+class InputBacklog {
+ public:
+  explicit InputBacklog(Environment& environment) : environment_(environment) {}
+
+  bool is_expiring() const { return remaining_count_ > 0; }
+  // Of the next request.
+  Duration get_wait_time() const { return is_expiring() ? wait_time_ : Duration(); }
+
+  void record_pause() {
+    if (!is_expiring()) pause_time_ = environment_.get_time();
+  }
+  // Precondition: the connection has not read since record_pause().
+  void record_timeout(size_t max_unread_count) {
+    if (!is_expiring()) remaining_count_ = max_unread_count;
+    wait_time_ = environment_.get_time() - pause_time_;
+  }
+  void record_request() {
+    if (is_expiring()) --remaining_count_;
+  }
+  void record_input() { end_timer_.cancel(); }
+  // A client that was blocked in the send of a large message needs a moment to send its next one.
+  void record_empty_input(size_t last_message_bytes) {
+    if (last_message_bytes < kLargeMessageBytes) remaining_count_ = 0;
+    environment_.arm_timer(end_timer_, environment_.get_time() + kMaxSendDelay);
+  }
+
+ private:
+  static constexpr size_t kLargeMessageBytes = 32 << 10;
+  static constexpr Duration kMaxSendDelay = 100ms;
+
+  Environment& environment_;
+  TimePoint pause_time_;
+  Duration wait_time_{};
+  size_t remaining_count_ = 0;
+  Callback end_callback_{[this] { remaining_count_ = 0; }};
+  Timer end_timer_{end_callback_};
+};
+
+}  // namespace twinblock
