@@ -1,30 +1,32 @@
 """Plain use of a shared export neither fails it nor is taken for an unsafe resend."""
 
 import errno
-import json
-import sys
+import time
 from queue import SimpleQueue
 
-from harness.machine import REPOSITORY_DIRECTORY, wait_until
-from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
+import pytest
 
-sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
+from nvme_queue_support import connect_queues, serve_nvme
+from pipelined_nbd_support import (
+    BLOCK_SIZE,
+    MIB,
+    NEW_BLOCK,
+    OLD_BLOCK,
+    TRIM,
+    WRITE_ZEROES,
+    PipelinedNbdClient,
+    abandon_write,
+)
 
-from queues import HOST_NQN, NvmeQueue  # noqa: E402
+FLAG_NO_HOLE = 2
 
 
 def test_throttled_writes_are_applied_after_a_controller_reset(cluster):
-    def connect_queues():
-        address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
-        admin_queue = NvmeQueue(*address, 0, 0xFFFF)
-        return admin_queue, NvmeQueue(*address, 1, admin_queue.controller_id)
-
     cluster.create_volume("volume")
     reader = PipelinedNbdClient(cluster.serve("volume", node="other", mode="shared").socket_path)
     cluster.run("volume", "update", "volume", bandwidth_limit="16K")
-    server = cluster.serve("volume", mode="shared", nvme_tcp="0", nvme_host_nqn=HOST_NQN, json=True)
-    export = json.loads(wait_until(server.stdout_path.read_text, "the endpoints"))
-    admin_queue, queue = connect_queues()
+    server = serve_nvme(cluster, mode="shared")
+    admin_queue, queue = connect_queues(server)
     queue.inboxes[100] = SimpleQueue()
     # The read takes a minute of the limit. The flush shows that the daemon has started both.
     queue.send_bytes(queue.encode_command(100, 2, queue.encode_range(MIB, MIB), read_size=MIB))
@@ -33,7 +35,7 @@ def test_throttled_writes_are_applied_after_a_controller_reset(cluster):
     queue.close()
     admin_queue.close()
 
-    _, queue = connect_queues()
+    _, queue = connect_queues(server)
     cluster.run("volume", "update", "volume", bandwidth_limit="0")
     assert reader.read_bytes() == bytes(BLOCK_SIZE)
     assert queue.write(0, NEW_BLOCK)[0] == "ok"
@@ -55,3 +57,34 @@ def test_clients_that_exit_without_a_disconnect_do_not_fail_the_export(cluster):
     assert client.read_bytes(offset_bytes=4 * MIB) == OLD_BLOCK
     assert client.write_bytes(NEW_BLOCK, 4 * MIB) == 0
     assert client.write_bytes(OLD_BLOCK, 4 * MIB) == errno.EIO
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_no_hole_allocates_a_range_with_an_unconfirmed_discard(cluster, is_repeated):
+    cluster.create_volume("volume")
+    server, _ = (cluster.serve("volume", node=node, mode="shared") for node in ("first", "second"))
+    client = PipelinedNbdClient(server.socket_path)
+    if is_repeated:
+        assert client.execute_request(WRITE_ZEROES, 0, MIB, flags=FLAG_NO_HOLE) == 0
+    assert client.execute_request(TRIM, 0, BLOCK_SIZE) == 0
+    client.close()
+    client = PipelinedNbdClient(server.socket_path)
+    if not is_repeated:
+        assert client.write_bytes(NEW_BLOCK, BLOCK_SIZE) == 0
+    assert client.execute_request(WRITE_ZEROES, 0, MIB, flags=FLAG_NO_HOLE) == 0
+    assert cluster.run_json("volume", "verify", "volume")["compared_block_count"] == MIB // BLOCK_SIZE
+
+
+def test_keep_alive_that_arrives_during_a_pause_counts(cluster):
+    set_features, keep_alive_feature, keep_alive = 0x09, 0x0F, 0x18
+    cluster.create_volume("volume")
+    server = serve_nvme(cluster, mode="shared")
+    admin_queue, queue = connect_queues(server)
+    assert admin_queue.execute_command(set_features, (keep_alive_feature, 2000, 0))[0] == "ok"
+    server.pause()
+    with admin_queue.open_request() as command_id:
+        admin_queue.send_bytes(admin_queue.encode_command(command_id, keep_alive, (0, 0, 0)))
+        time.sleep(3.2)  # The timeout and its granularity.
+        server.resume()
+        assert admin_queue.wait_for_completion(command_id)[0] == "ok"
+    assert queue.write(0, NEW_BLOCK)[0] == "ok"

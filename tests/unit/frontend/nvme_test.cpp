@@ -451,6 +451,21 @@ TEST_F(NvmeTest, AbortCoversTheResendOfACommandThatNeverStarted) {
   }
 }
 
+TEST_F(NvmeTest, AbortCoversTheResendOfAFusedPairWithoutItsData) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  const nvme::Command compare = make_fused(nvme::kCompare, 0);
+  const nvme::Command write = make_fused(nvme::kWrite, 0);
+  NvmeConnectOptions options = make_options();
+  options.max_capsule_data_bytes = 0;
+  options.keep_alive_timeout_ms = 1000;
+  const Host lost_host = connect(options);
+  lost_host.io->ignore_transfer_requests();
+  EXPECT_EQ(execute_pair(lost_host, compare, zeros, write, block).first, kConnectionLost);
+  ++volume->access_generation;
+  EXPECT_EQ(execute_pair(connect(), compare, zeros, write, block).second, nvme::kReservationConflict);
+  EXPECT_TRUE(is_volume_zero());
+}
+
 TEST_F(NvmeTest, AbortCoversTheResendOfADeallocationWithoutItsRanges) {
   replace_export(pb::ATTACHMENT_MODE_SHARED);
   const nvme::Command command{

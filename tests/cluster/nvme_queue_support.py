@@ -1,0 +1,27 @@
+"""An NVMe/TCP export of its own process, and a controller with one IO queue."""
+
+import json
+import sys
+
+from harness.machine import REPOSITORY_DIRECTORY, wait_until
+
+sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
+
+from queues import HOST_NQN, NvmeQueue  # noqa: E402
+
+
+def serve_nvme(cluster, **options):
+    """The process also has `port` and `subsystem_nqn`."""
+    server = cluster.serve("volume", nvme_tcp="0", nvme_host_nqn=HOST_NQN, json=True, **options)
+    export = json.loads(wait_until(server.stdout_path.read_text, "the endpoints"))
+    server.port, server.subsystem_nqn = (
+        int(export["nvme_address"].rpartition(":")[2]),
+        export["subsystem_nqn"],
+    )
+    return server
+
+
+def connect_queues(server, port=None):
+    """Returns the admin queue and the IO queue."""
+    admin_queue = NvmeQueue(server.port, server.subsystem_nqn, 0, 0xFFFF)
+    return admin_queue, NvmeQueue(port or server.port, server.subsystem_nqn, 1, admin_queue.controller_id)

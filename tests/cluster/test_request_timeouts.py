@@ -1,0 +1,99 @@
+"""Each request of a front end gets its reply within the IO timeout (G5), wherever it waits."""
+
+import errno
+import select
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.known_issue import expect_defect, known_issue
+from pipelined_nbd_support import (
+    BLOCK_SIZE,
+    MIB,
+    OLD_BLOCK,
+    READ,
+    TRIM,
+    WRITE,
+    PipelinedNbdClient,
+    abandon_write,
+)
+
+# Between one IO timeout and two, with room for a busy machine.
+MAX_STALL_SECONDS = 16
+
+
+@pytest.fixture
+def server(cluster):
+    return cluster.serve(cluster.create_volume("volume"))
+
+
+def pause_targets(cluster):
+    cluster.pause(*cluster.list_process_ids("target"))
+    return time.monotonic()
+
+
+def has_reply(client, timeout_seconds):
+    return bool(select.select([client.socket], [], [], timeout_seconds)[0])
+
+
+@pytest.mark.parametrize("command", [READ, WRITE])
+def test_requests_behind_the_limit_of_a_connection_share_one_timeout(cluster, server, command):
+    request_count, size_bytes = 72, 2 * MIB
+
+    def send_requests():
+        for index in range(request_count):
+            client.send_request(
+                command, index * size_bytes, size_bytes, bytes(size_bytes * (command == WRITE))
+            )
+
+    client = PipelinedNbdClient(server.socket_path)
+    start_time = pause_targets(cluster)
+    with ThreadPoolExecutor() as executor:
+        sender = executor.submit(send_requests)
+        error_numbers = [client.receive_reply()[0] for _ in range(request_count)]
+        sender.result()
+    assert time.monotonic() - start_time < MAX_STALL_SECONDS
+    assert error_numbers == [errno.EIO] * request_count
+    cluster.resume(*cluster.list_process_ids("target"))
+    cluster.wait_until_healthy()
+    assert client.write_bytes(OLD_BLOCK) == 0
+
+
+def test_limit_that_is_not_reached_leaves_the_timeout_behind_a_resend(cluster):
+    cluster.run("volume", "update", cluster.create_volume("volume"), iops_limit=1000000)
+    server = cluster.serve("volume")
+    abandon_write(server.socket_path, OLD_BLOCK)
+    writer, reader = (PipelinedNbdClient(server.socket_path) for _ in range(2))
+    pause_targets(cluster)
+    writer.send_write(OLD_BLOCK)
+    assert not has_reply(writer, 1)
+    reader.send_request(READ, 0, BLOCK_SIZE)
+    assert has_reply(reader, MAX_STALL_SECONDS)
+    assert reader.receive_reply()[0] == errno.EIO
+
+
+def test_client_with_a_short_timeout_gets_the_error_of_an_unavailable_volume(cluster, server):
+    start_time = pause_targets(cluster)
+    while True:
+        client = PipelinedNbdClient(server.socket_path)
+        client.send_write(OLD_BLOCK)
+        if has_reply(client, 2):
+            break
+        client.close()
+        assert time.monotonic() - start_time < MAX_STALL_SECONDS
+    assert client.receive_reply()[0] == errno.EIO
+
+
+@known_issue("a resend of gigabytes to a shared export is compared block by block, for more than 10 s")
+def test_large_resent_discard_ends_within_the_timeout(cluster):
+    size_bytes = 1 << 30
+    cluster.run("volume", "update", cluster.create_volume("volume", "1G"), iops_limit=10000)
+    server = cluster.serve("volume", mode="shared")
+    client = PipelinedNbdClient(server.socket_path)
+    assert client.execute_request(TRIM, 0, size_bytes) == 0
+    client.close()
+    client = PipelinedNbdClient(server.socket_path)
+    client.send_request(TRIM, 0, size_bytes)
+    with expect_defect():  # The limit only makes the duration independent of the machine.
+        assert has_reply(client, 10)
