@@ -39,9 +39,10 @@ Connection::RequestGuard::~RequestGuard() {
   connection_.update_state();
 }
 
-void Connection::open_session(std::shared_ptr<Export> exported, WriteRecord::Protocol protocol,
-                              uint32_t queue_depth, uint32_t client_id) {
-  session_.emplace(std::move(exported), static_cast<Transport&>(*this), protocol, queue_depth, client_id);
+ExportSession& Connection::open_session(std::shared_ptr<Export> exported, WriteRecord::Protocol protocol,
+                                        uint32_t queue_depth, uint32_t client_id) {
+  return session_.emplace(std::move(exported), static_cast<Transport&>(*this), protocol, queue_depth,
+                          client_id);
 }
 
 void Connection::restore_session(const pb::ConnectionState& state) {

@@ -79,8 +79,8 @@ class Connection : public StreamHandler, private ExportSession::Transport {
     sent_bytes_ += bytes.size();
   }
   // The parameters are those of ExportSession.
-  void open_session(std::shared_ptr<Export> exported, WriteRecord::Protocol protocol, uint32_t queue_depth,
-                    uint32_t client_id = 0);
+  ExportSession& open_session(std::shared_ptr<Export> exported, WriteRecord::Protocol protocol,
+                              uint32_t queue_depth, uint32_t client_id = 0);
   // Binds the command that handle_message is being given. Precondition: open_session has been called.
   ExportRequest bind_request(uint64_t tag);
   // The client has stated that it ends the connection, so it will resend nothing.

@@ -8,6 +8,7 @@
 #include "client/attachment.h"
 #include "frontend/cancelled_requests.h"
 #include "frontend/operation_gate.h"
+#include "frontend/peer_process.h"
 #include "frontend/volume_state_query.h"
 #include "frontend/write_table.h"
 
@@ -55,6 +56,7 @@ class Export {
     default_name_callbacks_ = std::move(callbacks);
   }
   WriteTable& get_write_table() { return writes_; }
+  ClientProcessWatcher& get_client_processes() { return client_processes_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
 
   // Fails all started and future IO. Only the first `cause` is kept.
@@ -115,6 +117,7 @@ class Export {
   std::function<void()> device_loss_callback_;
   DefaultNameCallbacks default_name_callbacks_;
   WriteTable writes_;
+  ClientProcessWatcher client_processes_{environment_, writes_};
   OperationGate gate_;
   CancelledRequests cancelled_requests_{environment_, *attachment_};
   Semaphore comparison_permits_{environment_, kMaxComparedBlockCount};

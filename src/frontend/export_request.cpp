@@ -226,7 +226,11 @@ Task<Status> ExportRequest::execute_write(Write write) {
   write.checksum = write.compute_checksum(write.range);
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
   close_lost_sessions(write);
-  const bool is_resend = !find_originals(write).empty();
+  bool is_resend = !find_originals(write).empty();
+  if (is_resend) {
+    export_.client_processes_.remove_writes_of_exited_clients();
+    is_resend = !find_originals(write).empty();
+  }
   Operation operation(
       export_.gate_, is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent, write.range);
   CancelledRequests::Attempt attempt(export_.cancelled_requests_, write.range);

@@ -63,7 +63,7 @@ void ExportSession::advance_resend_window() {
 void ExportSession::record_command(uint64_t tag) {
   advance_resend_window();
   if (const Reply& reply = get_last_reply(tag); reply.tag == tag && reply.number != 0) {
-    reuses_cookies_ = protocol_ == WriteRecord::Protocol::kNbd;
+    ignores_delivery_ = protocol_ == WriteRecord::Protocol::kNbd;
     confirm_replies(reply.number);
   }
   if (std::exchange(has_unpolled_discard_, false)) poll_delivery();
@@ -102,7 +102,7 @@ void ExportSession::confirm_replies(uint64_t last_reply_number) {
 // The reader of the socket may be a proxy. On a shared volume a reply that it drops would be enough to
 // replace another node's write, so only the client's own messages count there.
 void ExportSession::poll_delivery() {
-  if (export_->is_shared() || reuses_cookies_) return;
+  if (export_->is_shared() || ignores_delivery_) return;
   for (WriteTable::Entry* entry : list_delivered_writes()) export_->writes_.remove_entry(*entry);
 }
 
@@ -126,7 +126,7 @@ WriteTable::Entries ExportSession::list_delivered_writes() {
 }
 
 void ExportSession::schedule_poll() {
-  if (export_->is_shared() || reuses_cookies_ ||
+  if (export_->is_shared() || ignores_delivery_ ||
       (poll_timer_.is_armed() && poll_interval_ == kMinPollInterval))
     return;
   poll_interval_ = kMinPollInterval;
@@ -147,14 +147,14 @@ void ExportSession::abandon_writes() {
 
 void ExportSession::save_state(pb::SessionState& state) const {
   state.set_access_generation(access_generation_);
-  state.set_reuses_cookies(reuses_cookies_);
+  state.set_reuses_cookies(ignores_delivery_);
   for (const WriteTable::Entry& entry : answered_writes_) state.add_write_indexes(entry.index);
   for (const WriteTable::Entry& entry : held_writes_) state.add_write_indexes(entry.index);
 }
 
 void ExportSession::restore_state(const pb::SessionState& state) {
   access_generation_ = state.access_generation();
-  reuses_cookies_ = state.reuses_cookies();
+  ignores_delivery_ = state.reuses_cookies();
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
   for (const uint32_t index : state.write_indexes()) {

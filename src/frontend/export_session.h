@@ -57,8 +57,10 @@ class ExportSession : public AutoUnlinkHook {
   void confirm_all_replies() { confirm_replies(reply_count_); }
   // The transport has delivered all replies so far.
   void confirm_delivered_replies() {
-    if (!reuses_cookies_) confirm_all_replies();
+    if (!ignores_delivery_) confirm_all_replies();
   }
+  // The reader of the socket may be a proxy, so only the client's own messages confirm a reply.
+  void ignore_delivery() { ignores_delivery_ = true; }
   // Confirms the replies that the transport has delivered.
   void poll_delivery();
   // The same at the end of the session. It marks the delivered replies that it cannot confirm.
@@ -107,8 +109,8 @@ class ExportSession : public AutoUnlinkHook {
   uint32_t remaining_resend_count_ = queue_depth_ + 1;
   TimePoint last_command_time_ = export_->environment_.get_time();  // Updated only within the window.
   uint64_t abandon_sequence_ = export_->writes_.get_abandon_sequence();
-  // Such an NBD client confirms its own replies, so a read of the socket, perhaps by a proxy, does not count.
-  bool reuses_cookies_ = false;
+  // Also set once an NBD client has reused a cookie, because it then confirms its own replies.
+  bool ignores_delivery_ = false;
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
   bool has_unpolled_discard_ = false;

@@ -88,7 +88,12 @@ NbdConnection::NbdConnection(Environment& environment, std::unique_ptr<Stream> s
 // NBD negotiates no queue depth. Of the clients that resend, QEMU has 16 requests outstanding and Linux 128.
 void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
   export_ = std::move(exported);
-  open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount);
+  const std::optional<int> process_id = get_peer_process_id();
+  if (process_id) peer_kind_ = identify_peer_process(*process_id);
+  ExportSession& session =
+      open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount,
+                   peer_kind_ == PeerKind::kQemu ? ClientProcessWatcher::get_client_id(*process_id) : 0);
+  if (peer_kind_ == PeerKind::kUnknown) session.ignore_delivery();
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {
@@ -114,6 +119,7 @@ void NbdConnection::handle_drain_timeout() {
 }
 
 void NbdConnection::handle_close() {
+  if (peer_kind_ == PeerKind::kQemu) export_->get_client_processes().watch_process(*get_peer_process_id());
   // The daemon itself creates the socket pair of a device.
   if (export_ != nullptr && !is_disconnected() && get_peer_process_id() == getpid())
     export_->report_lost_device_connection();

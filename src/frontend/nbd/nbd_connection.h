@@ -43,6 +43,7 @@ class NbdConnection final : public Connection {
   const ExportTable* exports_ = nullptr;
   std::optional<uint32_t> client_flags_;
   std::shared_ptr<Export> export_;
+  PeerKind peer_kind_ = PeerKind::kNbdClient;
   bool is_selecting_export_ = false;
   bool has_written_ = false;
   std::optional<ByteRange> incomplete_write_;  // Its header starts the unread input.

@@ -1,0 +1,111 @@
+"""The evidence by which a front end tells a resend from a new write of the same data (rule F5)."""
+
+import errno
+import subprocess
+import time
+
+import pytest
+
+from frontend_support import Daemon, connect_nbd
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
+from nvme_queue_support import connect_queues, serve_nvme
+from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
+
+
+@pytest.fixture
+def daemon(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    return daemon
+
+
+def read_and_overwrite(server):
+    client = PipelinedNbdClient(server.socket_path)
+    assert client.read_bytes() == OLD_BLOCK
+    assert client.write_bytes(NEW_BLOCK) == 0
+    return client
+
+
+def start_proxy(cluster, listen_address, server_address):
+    proxy = cluster.spawn("proxy", ["socat", "-d", "-d", listen_address, server_address])
+    wait_until(lambda: "listening on" in proxy.stderr_path.read_text(), "the proxy")
+    return proxy
+
+
+@pytest.mark.parametrize("command", ["write -P 1 0 4k", "discard 0 64k"])
+def test_successor_of_a_killed_qemu_can_repeat_its_last_request(cluster, daemon, command):
+    def make_command(*commands):
+        options = [argument for text in commands for argument in ("-c", text)]
+        return ["stdbuf", "-oL", "qemu-io", "-f", "raw", "-d", "unmap", daemon.get_uri("volume"), *options]
+
+    qemu = cluster.spawn("qemu", make_command("read 0 4k", command, "sleep 600000"))
+    wait_until(lambda: qemu.stdout_path.read_text().count("at offset") == 2, "the replies")
+    qemu.kill()
+    result = subprocess.run(
+        make_command("read 0 4k", "write -P 2 0 4k", command), capture_output=True, text=True
+    )
+    assert result.stdout.count("at offset") == 3, result.stdout
+
+
+def test_direct_client_that_has_read_its_reply_can_repeat_the_write(daemon):
+    connect_nbd(daemon.get_uri("volume")).pwrite(OLD_BLOCK, 0)
+    client = read_and_overwrite(daemon)
+    assert client.write_bytes(OLD_BLOCK) == 0
+    assert client.read_bytes() == OLD_BLOCK
+
+
+def test_reply_that_only_an_nbd_proxy_has_read_confirms_nothing(cluster, daemon):
+    proxy_path = cluster.work_directory / "proxy.sock"
+    proxy = start_proxy(cluster, f"UNIX-LISTEN:{proxy_path}", f"UNIX-CONNECT:{daemon.socket_path}")
+    resender = PipelinedNbdClient(proxy_path)
+    resender.send_write(OLD_BLOCK)
+    resender.wait_for_unread_replies()
+    client = read_and_overwrite(daemon)
+    proxy.kill()
+    assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
+    assert client.read_bytes() == NEW_BLOCK
+
+
+@known_issue("a local NVMe/TCP proxy's read of a completion counts as that of the host")
+def test_completion_that_only_an_nvme_proxy_has_read_confirms_nothing(cluster):
+    cluster.create_volume("volume")
+    server = serve_nvme(cluster)
+    proxy = start_proxy(cluster, "TCP-LISTEN:4421,bind=127.0.0.1", f"TCP:127.0.0.1:{server.port}")
+    admin_queue, queue = connect_queues(server, 4421)
+    queue.write(0, OLD_BLOCK)  # The host is taken to lack this completion.
+    client = read_and_overwrite(server)
+    proxy.kill()
+    admin_queue.close()
+    connect_queues(server)[1].write(0, OLD_BLOCK)
+    with expect_defect():
+        assert client.read_bytes() == NEW_BLOCK
+
+
+@known_issue("after a daemon crash, a new write that equals an unconfirmed one fails")
+def test_client_can_repeat_its_last_write_from_before_a_crash(daemon):
+    client = PipelinedNbdClient(daemon.socket_path, reuses_cookie=True)
+    for offset_bytes in (BLOCK_SIZE, 0):
+        assert client.write_bytes(OLD_BLOCK, offset_bytes) == 0
+    daemon.process.kill()
+    daemon.start()
+    error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
+    with expect_defect():
+        assert error_number == 0
+
+
+@known_issue("a resend that follows an equal write and its resend window replaces a newer write")
+def test_late_resend_does_not_replace_a_newer_write(daemon):
+    abandon_write(daemon.socket_path, OLD_BLOCK)
+    client = PipelinedNbdClient(daemon.socket_path)
+    assert client.read_bytes() == OLD_BLOCK
+    for data in (OLD_BLOCK, NEW_BLOCK):
+        assert client.write_bytes(data) == 0
+    resender = PipelinedNbdClient(daemon.socket_path)
+    for _ in range(520):  # A full queue, and 5 s.
+        resender.read_bytes(offset_bytes=MIB)
+        time.sleep(0.01)
+    resender.write_bytes(OLD_BLOCK)
+    data = client.read_bytes()
+    with expect_defect():
+        assert data == NEW_BLOCK
