@@ -1,4 +1,4 @@
-"""The connection of an nbd-device ends while its daemon keeps running."""
+"""Kernel devices whose connection or queue ends with no crash of the daemon."""
 
 from harness.machine import wait_until
 
@@ -30,3 +30,17 @@ def test_daemon_replaces_the_lost_socket_of_a_device(cluster, node):
             f"head -c 4096 /dev/urandom >block; dd if=block of={device} bs=4k oflag=direct\n"
             f"dd if={device} bs=4k count=1 iflag=direct | cmp block"
         )
+
+
+def test_throttled_requests_do_not_delay_a_planned_restart(cluster, node):
+    cluster.run("volume", "update", cluster.create_volume("volume"), bandwidth_limit="256K")
+    device = node.attach_device("volume", "ublk")
+    node.start_job(
+        "dd", f"dd if=/dev/zero of={device} bs=48M count=1 oflag=direct"
+    )  # 3 minutes at that limit.
+    wait_until(lambda: node.read_block_statistics(device)[0] > 0, "the first write")
+    node.run_script("twinblock daemon restart")
+    assert node.read_block_statistics(device)[0] < 48  # Of 96 or more requests.
+    cluster.run("volume", "update", "volume", bandwidth_limit="0")
+    status, log = node.wait_for_job("dd")
+    assert status == 0, log
