@@ -79,16 +79,31 @@ void ReplicaFanOut::send(ReplicaMask mask, Opcode opcode, ReadMode read_mode) {
 }
 
 void ReplicaFanOut::submit_calls(ReplicaMask mask) {
-  // A retransmission needs the approval too, because it carries a newer grant count (T6).
+  WriteGuard* const guard = context_.io.get_write_options().guard;
   const bool is_write = header_.opcode == Opcode::kWrite || header_.opcode == Opcode::kLockedWrite;
-  if (is_write && !context_.io.get_write_options().approve_transmission())
-    return abort({ErrorCode::kUnavailable, "the submitter of the write has withdrawn it"});
+  if (guard != nullptr && is_write && !approve_calls(*guard, mask)) return;
   for (; mask != 0; mask &= mask - 1) {
     const int index = std::countr_zero(mask);
-    const MirrorGroup::Replica& replica = context_.group.get_replica(index);
-    calls_[index]->approved_grant_count = replica.grant_count;
-    replica.connection->submit(*calls_[index]);
+    context_.group.get_replica(index).connection->submit(*calls_[index]);
   }
+}
+
+// The version and the grant counts (T6) fix the order of a write, so no newer count is used after the
+// approval.
+bool ReplicaFanOut::approve_calls(WriteGuard& guard, ReplicaMask mask) {
+  for (int index = 0; guard_ticket_ == 0 && index < context_.members.get_replica_count(); ++index)
+    fixed_grant_counts_[index] = context_.group.get_replica(index).grant_count;
+  const bool is_ready = guard.is_approval_ready(guard_ticket_);
+  if (is_ready && !guard.approve_transmission())
+    abort({ErrorCode::kUnavailable, "the submitter of the write has withdrawn it"});
+  if (!status_.is_ok()) return false;
+  if (!is_ready) send_time_.reset();
+  for (; mask != 0; mask &= mask - 1) {
+    ReplicaCall& call = *calls_[std::countr_zero(mask)];
+    call.approved_grant_count = fixed_grant_counts_[call.replica_index];
+    if (!is_ready) delay_call(call, {ErrorCode::kBusy, "the submitter of the write has not approved it"});
+  }
+  return is_ready;
 }
 
 void ReplicaFanOut::send_write(Opcode opcode) {
@@ -190,6 +205,7 @@ void ReplicaFanOut::handle_rejection(ReplicaCall& call, const DataReply& reply) 
     case ErrorCode::kRetry:
       mark_coverage("client_grant_count_retry");
       replica.grant_count = std::max(replica.grant_count, reply.header.grant_count);
+      guard_ticket_ = 0;
       return submit_calls(to_mask(call.replica_index));
     case ErrorCode::kLockBusy:
     case ErrorCode::kLockNotHeld:

@@ -59,7 +59,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
 
     ReplicaFanOut& fan_out;
     int replica_index;
-    uint64_t approved_grant_count = 0;  // As of the submission.
+    uint64_t approved_grant_count = UINT64_MAX;
     Opcode opcode{};
     ReadMode read_mode{};
     ReplyHeader reply;
@@ -80,6 +80,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
 
   bool is_complete() const { return !status_.is_ok() || (pending_mask_ == 0 && !is_waiting_for_epoch_); }
   void submit_calls(ReplicaMask mask);
+  bool approve_calls(WriteGuard& guard, ReplicaMask mask);
   void send_deferred_writes();
   void handle_reply(ReplicaCall& call, const DataReply& reply);
   void handle_rejection(ReplicaCall& call, const DataReply& reply);
@@ -127,6 +128,8 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   std::coroutine_handle<> handle_;
   Timer timer_{*this};
   std::array<std::optional<ReplicaCall>, kMaxReplicaCount> calls_;
+  std::array<uint64_t, kMaxReplicaCount> fixed_grant_counts_{};
+  uint64_t guard_ticket_ = 0;
 };
 
 // T4: tells every replica, lazily, that all of them hold `runs`.

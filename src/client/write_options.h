@@ -9,6 +9,9 @@ class WriteGuard {
   // Called before each transmission of a chunk, once its order among the other writes is fixed. If it returns
   // false, the write fails with kUnavailable. It must not cancel the write.
   virtual bool approve_transmission() = 0;
+  // Polled before that until it returns true. `ticket` is 0 when the order has just been fixed. If the guard
+  // changes it, the order stays fixed for as long as it keeps that value.
+  virtual bool is_approval_ready(uint64_t& /*ticket*/) { return true; }
 };
 
 struct WriteOptions {

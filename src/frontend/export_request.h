@@ -81,6 +81,9 @@ class ExportRequest final : private WriteGuard {
                                      Differences* differences);
   Task<Status> apply_shared_resend(const Write& write, OperationGate::Operation& operation,
                                    const WriteTable::Entry& entry);
+  Task<Status> compare_and_apply_resend(const Write& write, OperationGate::Operation& operation,
+                                        const WriteTable::Entry& entry);
+  Task<Status> discard_blocks_if_alone(ByteRange range, const WriteTable::Entry& entry);
   Task<Status> write_differences(const Write& write, const Differences& differences);
 
   void close_lost_sessions(const Write& write) const;

@@ -124,11 +124,55 @@ Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation&
 }
 
 // For a shared export that has been the only attachment since the original. Another node may attach at any
-// moment, read the original and overwrite it. So the blocks that have the data are only confirmed. In the
-// others, the comparison has stopped the original (T6), so a node that attaches after it never sees it there.
-// They are written once the manager states that none has attached before.
+// moment, read the original and overwrite it.
 Task<Status> ExportRequest::apply_shared_resend(const Write& write, Operation& operation,
                                                 const WriteTable::Entry& entry) {
+  if (write.kind != Kind::kZeroes || write.allocates_zeroes)
+    co_return co_await compare_and_apply_resend(write, operation, entry);
+  for (uint64_t offset_bytes = write.range.offset_bytes; offset_bytes < write.range.get_end();) {
+    const uint64_t rest_bytes = write.range.get_end() - offset_bytes;
+    const bool is_partial = offset_bytes % kBlockSize != 0 || rest_bytes < kBlockSize;
+    const Write part{Kind::kZeroes,
+                     {offset_bytes, is_partial ? std::min(rest_bytes, kBlockSize - offset_bytes % kBlockSize)
+                                               : rest_bytes - rest_bytes % kBlockSize}};
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_write(part.range));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await (is_partial ? compare_and_apply_resend(part, operation, entry)
+                                                      : discard_blocks_if_alone(part.range, entry)));
+    offset_bytes = part.range.get_end();
+  }
+  co_return {};
+}
+
+// The manager is asked after each chunk has its order, and before it is sent, so the writes of a node that
+// attaches later order after it. Only a discard has few enough chunks for that, and holds no lock meanwhile.
+Task<Status> ExportRequest::discard_blocks_if_alone(ByteRange range, const WriteTable::Entry& entry) {
+  struct QueryGuard final : WriteGuard {
+    QueryGuard(ExportRequest& owner, const WriteTable::Entry& resend) : request(owner), entry(resend) {}
+
+    bool is_approval_ready(uint64_t& ticket) override {
+      VolumeStateQuery& query = request.export_.state_query_;
+      if (ticket == 0) ticket = query.request_state();
+      const std::optional<Status> status = query.get_status(ticket);
+      if (status && !status->is_ok()) mark_coverage("f5_attachment_assumed");
+      has_conflict |= status && (!status->is_ok() || request.get_flags(entry) == kConflictFlags);
+      return status.has_value();
+    }
+    bool approve_transmission() override { return !has_conflict && request.approve_transmission(); }
+
+    ExportRequest& request;
+    const WriteTable::Entry& entry;
+    bool has_conflict = false;
+  } guard(*this, entry);
+  const Status status =
+      co_await export_.attachment_->write_zeroes(range.offset_bytes, range.size_bytes, {&guard});
+  co_return guard.has_conflict ? ErrorCode::kMiscompare : status;
+}
+
+// The blocks that have the data are only confirmed. In the others, the comparison has stopped the original
+// (T6), so a node that attaches after it never sees it there. They are written once the manager states that
+// none has attached before.
+Task<Status> ExportRequest::compare_and_apply_resend(const Write& write, Operation& operation,
+                                                     const WriteTable::Entry& entry) {
   Attachment& attachment = *export_.attachment_;
   Differences differences{entry};
   if (write.kind == Kind::kCompareAndWrite) {

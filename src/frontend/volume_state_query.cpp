@@ -2,9 +2,14 @@
 
 namespace twinblock {
 
-Task<Status> VolumeStateQuery::refresh_state(TimePoint deadline) {
-  const uint64_t query_number = required_count_ = completed_count_ + (queries_.is_empty() ? 1 : 2);
+uint64_t VolumeStateQuery::request_state() {
+  required_count_ = completed_count_ + (queries_.is_empty() ? 1 : 2);
   if (queries_.is_empty()) queries_.spawn(run_queries());
+  return required_count_;
+}
+
+Task<Status> VolumeStateQuery::refresh_state(TimePoint deadline) {
+  const uint64_t query_number = request_state();
   while (completed_count_ < query_number) {
     if (environment_.get_time() >= deadline) co_return ErrorCode::kTimeout;
     co_await completions_.wait(deadline);

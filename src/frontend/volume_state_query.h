@@ -18,6 +18,12 @@ class VolumeStateQuery {
   // Succeeds once the attachment has a state that the manager built after this call. Fails with kTimeout at
   // `deadline`, or with the manager's error.
   Task<Status> refresh_state(TimePoint deadline);
+  // The same without a task. It returns the number of the query, for get_status().
+  uint64_t request_state();
+  // Empty while the query is in progress.
+  std::optional<Status> get_status(uint64_t query_number) const {
+    return completed_count_ < query_number ? std::nullopt : std::optional(last_status_);
+  }
   // The start of the query in progress, or the current time.
   TimePoint get_start_time() const { return queries_.is_empty() ? environment_.get_time() : start_time_; }
 

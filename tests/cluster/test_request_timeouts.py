@@ -85,15 +85,33 @@ def test_client_with_a_short_timeout_gets_the_error_of_an_unavailable_volume(clu
     assert client.receive_reply()[0] == errno.EIO
 
 
-@known_issue("a resend of gigabytes to a shared export is compared block by block, for more than 10 s")
-def test_large_resent_discard_ends_within_the_timeout(cluster):
-    size_bytes = 1 << 30
-    cluster.run("volume", "update", cluster.create_volume("volume", "1G"), iops_limit=10000)
-    server = cluster.serve("volume", mode="shared")
-    client = PipelinedNbdClient(server.socket_path)
-    assert client.execute_request(TRIM, 0, size_bytes) == 0
-    client.close()
-    client = PipelinedNbdClient(server.socket_path)
-    client.send_request(TRIM, 0, size_bytes)
-    with expect_defect():  # The limit only makes the duration independent of the machine.
+def resend_large_discards(start_cluster, node_count):
+    """Returns the client, which awaits the replies."""
+    request_count, size_bytes = 32, 2 << 30
+    cluster = start_cluster(overcommit=16)
+    cluster.create_volume("volume", request_count * size_bytes)
+    servers = [cluster.serve("volume", node=f"node-{index}", mode="shared") for index in range(node_count)]
+    for is_resend in (False, True):
+        client = PipelinedNbdClient(servers[0].socket_path)
+        for index in range(request_count):
+            client.send_request(TRIM, index * size_bytes, size_bytes)
+        if is_resend:
+            return client
+        client.wait_for_unread_replies(request_count)
+        client.close()
+
+
+def test_large_resent_discard_of_the_only_node_ends_within_the_timeout(start_cluster):
+    client = resend_large_discards(start_cluster, 1)
+    assert has_reply(client, MAX_STALL_SECONDS)
+    assert client.receive_reply()[0] == 0
+
+
+@known_issue(
+    "beside another node, a resend of gigabytes is compared block by block for more than 10 s",
+    is_strict=False,
+)
+def test_large_resent_discard_beside_another_node_ends_within_the_timeout(start_cluster):
+    client = resend_large_discards(start_cluster, 2)
+    with expect_defect():
         assert has_reply(client, 10)
