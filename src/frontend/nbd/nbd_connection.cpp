@@ -12,6 +12,7 @@ using nbd::big_uint16_t;
 using nbd::big_uint32_t;
 
 constexpr size_t kMaxOptionSizeBytes = 64 << 10;
+constexpr Duration kSizeQueryTimeout = 500ms;
 
 nbd::ExportDetails get_export_details(const Export& exported) {
   return {.size_bytes = exported.get_size_bytes(), .flags = get_nbd_transmission_flags(exported)};
@@ -198,6 +199,8 @@ Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::strin
   }
   complete_handshake();
   is_selecting_export_ = true;
+  // The connection keeps the size for its life, and a resize reaches this node with a delay.
+  std::ignore = co_await exported->refresh_volume_state(kSizeQueryTimeout);
   co_await get_owner().wait_for_closed_connections(*exported);
   if (!exported->get_status().is_ok()) {
     reject_peer("the requested export has failed or was detached");
@@ -205,7 +208,7 @@ Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::strin
   }
   bind_export(std::move(exported));
   if (option == nbd::kOptionGo) {
-    send_option_reply(option, nbd::kReplyAck);
+    send_export_info(option, *export_);
   } else {
     send(get_object_bytes(get_export_details(*export_)));
     if ((*client_flags_ & nbd::kNoZeroes) == 0) send(std::array<std::byte, nbd::kExportNamePaddingBytes>{});
@@ -225,16 +228,17 @@ void NbdConnection::handle_info_or_go(uint32_t option, ByteSpan payload) {
                       to_bytes("the export is still resuming, does not exist or has failed"));
     return;
   }
-  const nbd::ExportInfo export_info{.details = get_export_details(*exported)};
+  if (option == nbd::kOptionGo) return start_request(select_export(std::move(exported), *name, option));
+  send_export_info(option, *exported);
+}
+
+void NbdConnection::send_export_info(uint32_t option, const Export& exported) {
+  const nbd::ExportInfo export_info{.details = get_export_details(exported)};
   const nbd::BlockSizeInfo block_size_info{
       .minimum_bytes = kSectorSize, .preferred_bytes = kBlockSize, .maximum_bytes = kMaxIoSizeBytes};
   send_option_reply(option, nbd::kReplyInfo, get_object_bytes(export_info));
   send_option_reply(option, nbd::kReplyInfo, get_object_bytes(block_size_info));
-  if (option == nbd::kOptionGo) {
-    start_request(select_export(std::move(exported), *name, option));
-  } else {
-    send_option_reply(option, nbd::kReplyAck);
-  }
+  send_option_reply(option, nbd::kReplyAck);
 }
 
 void NbdConnection::list_exports(ByteSpan payload) {

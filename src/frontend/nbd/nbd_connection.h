@@ -32,6 +32,7 @@ class NbdConnection final : public Connection {
   void handle_export_name(std::string_view name);
   void handle_info_or_go(uint32_t option, ByteSpan payload);
   Task<> select_export(std::shared_ptr<Export> exported, std::string_view name, uint32_t option);
+  void send_export_info(uint32_t option, const Export& exported);
   void bind_export(std::shared_ptr<Export> exported);
   void list_exports(ByteSpan payload);
   void send_option_reply(uint32_t option, nbd::OptionReplyType type, ByteSpan payload = {});
