@@ -41,11 +41,6 @@ Status Export::mark_selected_as_default() {
   return status;
 }
 
-void Export::report_lost_nbd_connection() const {
-  if (was_selected_as_default_ && default_name_callbacks_.restrict_name)
-    default_name_callbacks_.restrict_name();
-}
-
 void Export::fail(std::string_view cause) {
   if (!status_.is_ok()) return;
   stop_io(cause);

@@ -29,7 +29,6 @@ class Export {
 
   struct DefaultNameCallbacks {
     std::function<Status()> save_selection;
-    std::function<void()> restrict_name;
   };
 
   Export(Environment& environment, std::unique_ptr<Attachment> attachment, uint64_t instance_id,
@@ -50,8 +49,6 @@ class Export {
   bool was_selected_as_default() const { return was_selected_as_default_; }
   // Fails, and marks nothing, if the selection cannot be saved.
   Status mark_selected_as_default();
-  // For an NBD connection that ended without NBD_CMD_DISC, whose client may reconnect.
-  void report_lost_nbd_connection() const;
   void set_default_name_callbacks(DefaultNameCallbacks callbacks) {
     default_name_callbacks_ = std::move(callbacks);
   }

@@ -121,7 +121,7 @@ class SeedExecution {
     simulation_.run_for(1s);
     // A daemon starts only once its volumes serve, and a merge may have found damage that needs the operator.
     if (!run_until_idle(kMaxIoLatency) && !wait_for_availability()) return;
-    if (wait_for_io_timeouts()) operator_.replace_destroyed_targets();
+    if (wait_for_idle_clients()) operator_.replace_destroyed_targets();
   }
 
   void wait_for_healing() {
@@ -138,14 +138,6 @@ class SeedExecution {
     if (run_until_idle(120s)) return true;
     context_.report_violation("healing", "a request, attach or detach of a client does not return");
     return false;
-  }
-
-  // Every call must also return while a volume cannot be served.
-  bool wait_for_io_timeouts() {
-    context_.min_nbd_request_timeout = kMaxIoLatency;
-    const bool are_idle = wait_for_idle_clients();
-    context_.min_nbd_request_timeout = {};
-    return are_idle;
   }
 
   bool is_forgotten(const VolumeScenario& volume) {
@@ -169,7 +161,7 @@ class SeedExecution {
   void check_convergence() {
     // IO to a forgotten volume can only fail.
     if (std::ranges::any_of(scenario_.volumes, std::bind_front(&SeedExecution::is_forgotten, this))) {
-      if (!wait_for_io_timeouts()) return;
+      if (!wait_for_idle_clients()) return;
       for (ClientMachine& client : clients_) client.crash();
     }
     if (!wait_for_idle_clients()) return;

@@ -124,7 +124,6 @@ void NbdConnection::handle_close() {
   // The daemon itself creates the socket pair of a device.
   if (export_ != nullptr && !is_disconnected() && get_peer_process_id() == getpid())
     export_->report_lost_device_connection();
-  if (export_ != nullptr && !is_disconnected()) export_->report_lost_nbd_connection();
 }
 
 void NbdConnection::record_unread_input(ExportRequest& request, size_t unread_bytes) {

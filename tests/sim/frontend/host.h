@@ -93,9 +93,10 @@ class Host : public Attachment {
   void abort_io() override;
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
-  Task<Status> write(uint64_t offset_bytes, ByteSpan data) override;
-  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes) override;
-  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data) override;
+  Task<Status> write(uint64_t offset_bytes, ByteSpan data, WriteOptions options) override;
+  Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, WriteOptions options) override;
+  Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data,
+                                 WriteOptions options) override;
   Task<Status> flush() override { co_return Status(); }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override;
 
