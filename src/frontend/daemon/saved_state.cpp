@@ -1,6 +1,7 @@
 #include "frontend/daemon/saved_state.h"
 
 #include <fcntl.h>
+#include <google/protobuf/util/delimited_message_util.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 
@@ -17,6 +18,10 @@ namespace twinblock {
 namespace {
 
 constexpr const char* kStateDescriptorVariable = "TWINBLOCK_RESTART_STATE_FD";
+// Protocol Buffers limits a message to 2 GiB. Above kMaxRestartStateBytes, the unread input of each
+// connection is therefore a message of its own, in a second file.
+constexpr const char* kInputDescriptorVariable = "TWINBLOCK_RESTART_INPUT_FD";
+constexpr size_t kMaxRestartStateBytes = 1 << 30;
 constexpr const char* kStateFileName = "exports.state";
 // For a process that has just been killed to release the lock.
 constexpr Duration kLockTimeout = 10s;
@@ -96,6 +101,38 @@ Result<pb::DaemonState> parse_state(const FileDescriptor& file, std::string_view
   return state;
 }
 
+FileDescriptor take_inherited_file(const char* variable_name) {
+  const char* value = std::getenv(variable_name);
+  FileDescriptor file(value == nullptr ? -1 : static_cast<int>(std::strtol(value, nullptr, 10)));
+  unsetenv(variable_name);
+  return file;
+}
+
+bool pass_file(const char* variable_name, const FileDescriptor& file) {
+  return lseek(file.get(), 0, SEEK_SET) == 0 &&
+         setenv(variable_name, std::to_string(file.get()).c_str(), 1) == 0;
+}
+
+bool move_inputs_to_file(pb::DaemonState& state, const FileDescriptor& file) {
+  for (pb::ConnectionState& connection : *state.mutable_connections()) {
+    pb::ConnectionState input;
+    input.mutable_unread_input()->swap(*connection.mutable_unread_input());
+    if (!google::protobuf::util::SerializeDelimitedToFileDescriptor(input, file.get())) return false;
+  }
+  return pass_file(kInputDescriptorVariable, file);
+}
+
+Status load_inputs(pb::DaemonState& state, const FileDescriptor& file) {
+  google::protobuf::io::FileInputStream stream(file.get());
+  for (pb::ConnectionState& connection : *state.mutable_connections()) {
+    pb::ConnectionState input;
+    if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(&input, &stream, nullptr))
+      return {ErrorCode::kDataLoss, "the unread input of the previous process is damaged"};
+    connection.mutable_unread_input()->swap(*input.mutable_unread_input());
+  }
+  return {};
+}
+
 }  // namespace
 
 std::filesystem::path get_default_state_directory() {
@@ -132,10 +169,11 @@ Status write_state_file(const std::filesystem::path& state_directory, const pb::
 }
 
 Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_directory) {
-  if (const char* variable = std::getenv(kStateDescriptorVariable)) {
-    const FileDescriptor memory(static_cast<int>(std::strtol(variable, nullptr, 10)));
-    unsetenv(kStateDescriptorVariable);
-    return parse_state(memory, "the state of the previous process");
+  if (const FileDescriptor memory = take_inherited_file(kStateDescriptorVariable); memory.is_valid()) {
+    Result<pb::DaemonState> state = parse_state(memory, "the state of the previous process");
+    const FileDescriptor inputs = take_inherited_file(kInputDescriptorVariable);
+    if (state.is_ok() && inputs.is_valid()) TWINBLOCK_RETURN_IF_ERROR(load_inputs(*state, inputs));
+    return state;
   }
   if (state_directory.empty()) return pb::DaemonState();
   const std::filesystem::path path = state_directory / kStateFileName;
@@ -145,13 +183,14 @@ Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_d
   return make_system_error(errno, "open " + path.string());
 }
 
-Status restart_process(const std::filesystem::path& executable, const pb::DaemonState& state) {
+Status restart_process(const std::filesystem::path& executable, pb::DaemonState& state) {
+  const bool is_large = state.ByteSizeLong() > kMaxRestartStateBytes;
+  const FileDescriptor inputs(is_large ? memfd_create("twinblock-restart-input", 0) : -1);
   const FileDescriptor memory(memfd_create("twinblock-restart", 0));
-  if (!memory.is_valid() || !state.SerializeToFileDescriptor(memory.get()) ||
-      lseek(memory.get(), 0, SEEK_SET) != 0) {
+  if ((is_large && !move_inputs_to_file(state, inputs)) || !memory.is_valid() ||
+      !state.SerializeToFileDescriptor(memory.get()) || !pass_file(kStateDescriptorVariable, memory)) {
     return make_system_error(errno, "store the state for the next process");
   }
-  setenv(kStateDescriptorVariable, std::to_string(memory.get()).c_str(), 1);
   set_close_on_exec(state, false);
 
   std::vector<std::string> arguments;

@@ -27,6 +27,6 @@ Status write_state_file(const std::filesystem::path& state_directory, const pb::
 // state. Call it before starting any thread.
 Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_directory);
 // Replaces this process by `executable`, with the same arguments. Returns only if that fails.
-Status restart_process(const std::filesystem::path& executable, const pb::DaemonState& state);
+Status restart_process(const std::filesystem::path& executable, pb::DaemonState& state);
 
 }  // namespace twinblock
