@@ -6,7 +6,8 @@
 
 **Cause.** Held fused commands left no record, because Linux resends none. Other hosts can.
 
-**Fix.** The first command of a held pair leaves the record.
+**Fix.** The first command of a held pair leaves the record. At first that record turned the miscompare of any later pair into an IO error, which the
+simulator found. A miscompare is now returned if the original never started.
 
 **Test.** `NvmeTest.AbortCoversTheResendOfAFusedPairWithoutItsData`.
 

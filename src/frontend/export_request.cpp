@@ -332,8 +332,12 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
-  // A miscompare would state that the original wrote nothing.
-  if (status.get_code() != ErrorCode::kMiscompare || originals.empty()) co_return status;
+  if (status.get_code() != ErrorCode::kMiscompare) co_return status;
+  // A miscompare states that the original wrote nothing either.
+  if (!has_visible_original) {
+    export_.writes_.remove_entry(**entry);
+    co_return status;
+  }
   mark_coverage("f5_resend_refused");
   spdlog::warn(
       "export {}: failed a write of size_bytes={} at offset_bytes={}, because it repeats a write of a lost "

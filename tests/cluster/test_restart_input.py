@@ -8,6 +8,7 @@ from frontend_support import Daemon
 from pipelined_nbd_support import MIB, WRITE, PipelinedNbdClient
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(
     os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 24 << 30, reason="needs 5 GiB of memory"
 )
