@@ -40,6 +40,10 @@ class ConstraintBuilder {
     create_steps(operations);
     resolve_sources();
     require_observed_writes();
+    for (Step& step : steps_) {
+      // It was invoked after the report of its fence, so it cannot explain any observation.
+      if (step.is_optional && step.deadline_ns < step.invoke_ns) disable_step(step);
+    }
     if (!result_.anomaly) link_readers();
     if (!result_.anomaly) analyze_ambiguous_observations();
     for (Step& step : steps_) {

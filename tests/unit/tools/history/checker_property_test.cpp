@@ -77,21 +77,35 @@ History generate_history(std::mt19937_64& random, const GeneratorOptions& option
   return history;
 }
 
+bool may_change_block(const Operation& operation) {
+  return operation.kind != OperationKind::kRead && operation.outcome != Outcome::kMiscompare;
+}
+
+bool is_fenced_before(const History& history, const Operation& operation, int64_t time_ns) {
+  return may_change_block(operation) && std::ranges::any_of(history.fences, [&](const FenceEvent& fence) {
+           return fence.attachment_id == operation.attachment_id && fence.response_ns < time_ns;
+         });
+}
+
 // The definition, with no pruning: tries every order of every subset that includes all completed operations.
-bool has_linearization(const std::vector<Operation>& operations, uint32_t appended, const BlockValue& block) {
+bool has_linearization(const History& history, uint32_t appended, const BlockValue& block) {
+  const std::vector<Operation>& operations = history.operations;
   bool is_complete = true;
   for (size_t index = 0; index < operations.size(); ++index) {
     if ((appended >> index & 1) != 0) continue;
     const Operation& operation = operations[index];
-    const bool is_write = operation.kind != OperationKind::kRead && operation.outcome != Outcome::kMiscompare;
+    const bool is_write = may_change_block(operation);
     is_complete &= operation.outcome == Outcome::kFailed;
-    bool is_allowed = true;
+    bool is_allowed = !is_fenced_before(history, operation, operation.invoke_ns);
     uint32_t excluded = 0;
     for (size_t other_index = 0; other_index < operations.size(); ++other_index) {
       const Operation& other = operations[other_index];
-      if ((appended >> other_index & 1) != 0 || other.response_ns >= operation.invoke_ns) continue;
+      if ((appended >> other_index & 1) != 0) continue;
+      const bool is_fenced = is_fenced_before(history, other, operation.invoke_ns);
+      if (!is_fenced && other.response_ns >= operation.invoke_ns) continue;
       is_allowed &= other.outcome == Outcome::kFailed;
-      if (is_write && (other.sector_mask & operation.sector_mask) != 0) excluded |= 1U << other_index;
+      if (is_fenced || (is_write && (other.sector_mask & operation.sector_mask) != 0))
+        excluded |= 1U << other_index;
     }
     if (operation.kind == OperationKind::kRead || operation.kind == OperationKind::kCompareAndWrite) {
       is_allowed &= matches_block(operation, block) != (operation.outcome == Outcome::kMiscompare);
@@ -99,7 +113,7 @@ bool has_linearization(const std::vector<Operation>& operations, uint32_t append
     if (!is_allowed) continue;
     BlockValue next_block = block;
     if (is_write) apply_write(operation, next_block);
-    if (has_linearization(operations, appended | excluded | 1U << index, next_block)) return true;
+    if (has_linearization(history, appended | excluded | 1U << index, next_block)) return true;
   }
   return is_complete;
 }
@@ -117,7 +131,17 @@ void mutate_history(std::mt19937_64& random, History& history) {
   }
 }
 
-TEST(CheckerPropertyTest, AgreesWithExhaustiveSearchOnSmallHistories) {
+// Fences attachment 1 at a random time. Its later operations fail, but keep their effect on the block.
+void add_fence(std::mt19937_64& random, History& history) {
+  const int64_t fence_ns = history.operations[random() % history.operations.size()].response_ns;
+  history.fences.push_back({.attachment_id = 1, .response_ns = fence_ns});
+  for (Operation& operation : history.operations) {
+    if (operation.attachment_id == 1 && operation.response_ns > fence_ns)
+      operation.outcome = Outcome::kFailed;
+  }
+}
+
+void compare_with_exhaustive_search(bool has_fence) {
   size_t violation_count = 0;
   constexpr uint64_t kSeedCount = 100'000;
   for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
@@ -128,14 +152,22 @@ TEST(CheckerPropertyTest, AgreesWithExhaustiveSearchOnSmallHistories) {
                                                 .has_partial_discards = seed % 3 == 0,
                                                 .weights = {35, 15, 15, 15, 20}});
     for (int count = 0; count < 3; ++count) mutate_history(random, history);
-    const Verdict expected =
-        has_linearization(history.operations, 0, {}) ? Verdict::kOk : Verdict::kViolation;
+    if (has_fence) add_fence(random, history);
+    const Verdict expected = has_linearization(history, 0, {}) ? Verdict::kOk : Verdict::kViolation;
     violation_count += expected == Verdict::kViolation ? 1 : 0;
     const CheckReport report = check_history(history);
     ASSERT_EQ(report.verdict, expected)
         << "seed " << seed << ": " << (report.findings.empty() ? "" : report.findings[0].description);
   }
   EXPECT_GT(violation_count, kSeedCount / 5);
+}
+
+TEST(CheckerPropertyTest, AgreesWithExhaustiveSearchOnSmallHistories) {
+  compare_with_exhaustive_search(false);
+}
+
+TEST(CheckerPropertyTest, AgreesWithExhaustiveSearchOnHistoriesWithAFence) {
+  compare_with_exhaustive_search(true);
 }
 
 TEST(CheckerPropertyTest, AcceptsPartialWritesThatWaitedForALock) {

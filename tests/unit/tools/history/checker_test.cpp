@@ -163,6 +163,24 @@ TEST_F(CheckerTest, RejectsWriteThatTakesEffectAfterFenceOrConflictingAttach) {
   EXPECT_EQ(get_verdict(), Verdict::kViolation);
 }
 
+TEST_F(CheckerTest, RejectsZerosFromADiscardThatWasInvokedAfterItsFence) {
+  add_write(0, 10, 1);
+  add_operation(OperationKind::kDiscard, 30, kNever).outcome = Outcome::kPending;
+  add_read(40, 50, kZeroValue);
+  EXPECT_EQ(get_verdict(), Verdict::kOk);
+  history.fences.push_back({.attachment_id = 1, .invoke_ns = 15, .response_ns = 20});
+  EXPECT_EQ(get_verdict(), Verdict::kViolation);
+}
+
+TEST_F(CheckerTest, RejectsMiscompareFromAWriteThatWasInvokedAfterItsFence) {
+  add_write(0, 10, 1);
+  add_write(30, 35, 2).outcome = Outcome::kFailed;
+  add_compare_and_write(40, 50, 1, 3).outcome = Outcome::kMiscompare;
+  EXPECT_EQ(get_verdict(), Verdict::kOk);
+  history.fences.push_back({.attachment_id = 1, .invoke_ns = 15, .response_ns = 20});
+  EXPECT_EQ(get_verdict(), Verdict::kViolation);
+}
+
 TEST_F(CheckerTest, RejectsAcknowledgedWriteAfterFence) {
   history.fences.push_back({.attachment_id = 1, .invoke_ns = 0, .response_ns = 5});
   add_write(10, 20, 1);
