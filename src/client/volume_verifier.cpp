@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "client/replica_views.h"
 #include "protocol/lost_range_list.h"
 
@@ -39,6 +41,11 @@ std::string_view describe_content(const BlockRun& run) {
 // A move can start at any time, and its destination is not yet one of the volume's copies.
 ReplicaMask select_copies(const Membership& members, uint32_t copy_count) {
   return std::cmp_greater_equal(std::popcount(members.in_sync), copy_count) ? members.in_sync : members.all;
+}
+
+// A syncing copy lacks blocks until its rebuild ends, which is no difference.
+ReplicaMask select_complete_copies(const Membership& members) {
+  return members.in_sync != 0 ? members.in_sync : members.all;
 }
 
 // The states of the copies in one part of a range.
@@ -97,6 +104,7 @@ class VolumeVerifier {
     co_await workers.wait_for_all();
     TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
     std::ranges::sort(report_.differences, {}, &VolumeDifference::offset_bytes);
+    report_.incomplete_group_count = incomplete_groups_.size();
     report_.lost_ranges = lost_ranges_.take_ranges();
     co_return std::move(report_);
   }
@@ -129,13 +137,20 @@ class VolumeVerifier {
     ReplicaSnapshot snapshot;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_copies(range, snapshot));
     const TimePoint grace_end = environment_.get_time() + kUnsettledGracePeriod;
+    const ReplicaMask copies = select_copies(snapshot.members, copy_count_);
+    const ReplicaMask complete_copies = select_complete_copies(snapshot.members);
+    if (std::cmp_less(std::popcount(copies), copy_count_)) incomplete_groups_.insert(range.segment.group_id);
     for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range); scanner.advance();) {
-      const PartSummary part(scanner, select_copies(snapshot.members, copy_count_));
+      PartSummary part(scanner, copies);
       const BlockRange blocks{range.segment, part.highest.first_block, part.highest.block_count};
       if (part.has_data) report_.compared_block_count += blocks.block_count;
       if (is_lost(snapshot, scanner) || part.highest.has_flag(kRunDamaged)) {
         report_.lost_block_count += blocks.block_count;
         lost_ranges_.add_blocks(blocks, layout_, block_count_);
+      }
+      if (!part.is_identical && copies != complete_copies) {
+        incomplete_groups_.insert(range.segment.group_id);
+        part = PartSummary(scanner, complete_copies);
       }
       if (part.is_identical) continue;
       if (part.has_lagging_copy()) {
@@ -152,10 +167,13 @@ class VolumeVerifier {
     for (Duration delay = kMinimumRecheckDelay; range.block_count > 0;) {
       ReplicaSnapshot snapshot;
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_copies(range, snapshot));
+      // The lagging copy may have been removed since the first read.
+      if (std::cmp_less(std::popcount(snapshot.members.in_sync), copy_count_))
+        incomplete_groups_.insert(range.segment.group_id);
       bool must_wait = false;
       for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range);
            !must_wait && scanner.advance();) {
-        const PartSummary part(scanner, select_copies(snapshot.members, copy_count_));
+        const PartSummary part(scanner, select_complete_copies(snapshot.members));
         const bool has_caught_up = part.has_lagging_copy() && part.lowest.version >= expected_version;
         if (!part.is_identical && !has_caught_up) {
           must_wait = part.has_lagging_copy() && part.is_unsettled && environment_.get_time() < grace_end;
@@ -198,6 +216,7 @@ class VolumeVerifier {
   std::vector<BlockRange> remaining_ranges_;
   std::function<void(double)> on_progress_;
   LostRangeList lost_ranges_{layout_.get_group_ids().size()};
+  std::set<GroupId> incomplete_groups_;
   VerificationReport report_;
   Status failure_;
 };

@@ -20,9 +20,12 @@ struct VolumeDifference {
 struct VerificationReport {
   static constexpr size_t kMaxListedDifferenceCount = 100;
 
-  uint64_t compared_block_count = 0;   // Blocks with data on at least one copy.
-  uint64_t differing_block_count = 0;  // Includes blocks that are damaged or suspect on any copy.
-  uint64_t lost_block_count = 0;       // Marked as lost on an in_sync copy (R5).
+  bool are_copies_identical() const { return differing_block_count == 0 && incomplete_group_count == 0; }
+
+  uint64_t compared_block_count = 0;    // Blocks with data on at least one copy.
+  uint64_t differing_block_count = 0;   // Among in_sync copies. Includes blocks that are damaged or suspect.
+  uint64_t lost_block_count = 0;        // Marked as lost on an in_sync copy (R5).
+  uint64_t incomplete_group_count = 0;  // Groups in which a copy is missing, or is syncing and lacks blocks.
   std::vector<pb::LostRange> lost_ranges;
   std::vector<VolumeDifference> differences;
 };

@@ -68,9 +68,10 @@ struct Driver {
     if (!topology.is_ok()) co_return topology.get_status();
     const auto report = co_await verify_volume(environment, mirror, *topology);
     if (!report.is_ok()) co_return report.get_status();
-    if (report->differing_block_count + report->lost_block_count == 0) co_return Status();
-    co_return make_error(ErrorCode::kDataLoss, "{} has {} differing and {} lost blocks", volume.name,
-                         report->differing_block_count, report->lost_block_count);
+    if (report->are_copies_identical() && report->lost_block_count == 0) co_return Status();
+    co_return make_error(
+        ErrorCode::kDataLoss, "{} has {} differing and {} lost blocks, and {} incomplete groups", volume.name,
+        report->differing_block_count, report->lost_block_count, report->incomplete_group_count);
   }
 
   static Task<Status> read_volume(ClientNode& node, history::Recording& recording,

@@ -45,7 +45,7 @@ class Coordinator {
     Report report = create_report(plan_, shared_, *cpu_usage);
     report["compared_bytes"] = comparison->compared_block_count * kBlockSize;
     report["differing_blocks"] = comparison->differing_block_count;
-    report["copies_identical"] = comparison->differing_block_count == 0;
+    report["copies_identical"] = comparison->are_copies_identical();
     report["start_unix_seconds"] = start_unix_seconds_;
     return report;
   }

@@ -100,6 +100,7 @@ class VolumeAdministrator {
     const auto report = co_await verify_volume(environment_, *mirror_client_, std::move(*topology));
     if (!report.is_ok()) co_return report.get_status();
     comparison_.compared_block_count += report->compared_block_count;
+    comparison_.incomplete_group_count += report->incomplete_group_count;
     comparison_.differing_block_count += report->differing_block_count + report->lost_block_count;
     co_return Status();
   }

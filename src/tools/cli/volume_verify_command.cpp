@@ -18,10 +18,11 @@ void print_report(const VerificationReport& report, const GlobalOptions& global)
     nlohmann::ordered_json lost_ranges = nlohmann::ordered_json::array();
     for (const pb::LostRange& range : report.lost_ranges)
       lost_ranges.push_back({{"offset_bytes", range.offset_bytes()}, {"size_bytes", range.size_bytes()}});
-    return print_json({{"identical", report.differing_block_count == 0},
+    return print_json({{"identical", report.are_copies_identical()},
                        {"compared_block_count", report.compared_block_count},
                        {"differing_block_count", report.differing_block_count},
                        {"lost_block_count", report.lost_block_count},
+                       {"incomplete_group_count", report.incomplete_group_count},
                        {"lost_ranges", lost_ranges},
                        {"differences", differences}});
   }
@@ -51,7 +52,13 @@ Status verify_copies(const std::string& name, AdminSession& session, const Globa
   const Result<VerificationReport> report = read_copies(name, session);
   if (!report.is_ok()) return report.get_status();
   print_report(*report, global);
-  if (report->differing_block_count == 0) return {};
+  if (report->are_copies_identical()) return {};
+  if (report->differing_block_count == 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "volume {} is not fully verified: a copy is missing or incomplete in {} groups; repeat "
+                      "the command after `twinblock cluster wait`",
+                      name, report->incomplete_group_count);
+  }
   return make_error(ErrorCode::kDataLoss, "the copies of volume {} differ in {} blocks", name,
                     report->differing_block_count);
 }
