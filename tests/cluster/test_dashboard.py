@@ -172,3 +172,35 @@ def test_many_problems_leave_the_list_visible_on_a_phone(cluster):
         save_screenshot(browser, "phone-many-problems")
         assert len(read_texts(browser, "#problems li")) > 4
         assert browser.find_element(By.ID, "list-rows").location["y"] < screen["height"]
+
+
+def test_peak_search_pages_and_header_stay_correct(cluster):
+    names = [
+        cluster.create_volume(f"volume-{index:02}", size="1M", label="site=Москва") for index in range(51)
+    ]
+    with open_browser(cluster) as browser:
+        browser.get(cluster.run_json("cluster", "dashboard")["url"])
+        wait_for_text(browser, "#health", "ok")
+        # Each navigation adds a sample.
+        script = (
+            "appendSample('iops', 7); return Array(200).fill(0).map((value) => appendSample('iops', value))"
+        )
+        assert set(browser.execute_script(script)) == {7}
+        script = "const now = Date.now; Date.now = () => now() + 121000; return appendSample('iops', 0)"
+        assert browser.execute_script(script) == 0
+
+        follow_link(browser, "Volumes")
+        wait_for_text(browser, "#list-range", "1 to 50 of 51")
+        browser.execute_script("location.hash = formatLocation('volumes', {search: 'москва', offset: 50})")
+        wait_for_text(browser, "#list-range", "51 to 51 of 51")
+        cluster.run("volume", "delete", names[-1])
+        wait_for_text(browser, "#list-range", "1 to 50 of 50")
+
+        cluster.serve(names[0], node="dead-node").kill()
+        wait_for_text(browser, "#summary", "1 attachment · 0 connected nodes")
+        wait_until(lambda: "worst: warning" in browser.title, "the severity in the title")
+        cluster.kill("manager-1")
+        wait_for_text(browser, "#error", "twinblock cluster status")
+        header_text = browser.find_element(By.TAG_NAME, "header").text
+        assert "problem" not in header_text and "leader" not in header_text
+        assert browser.title == "Twinblock: unknown"

@@ -1,6 +1,7 @@
 #include "manager/status/inventory.h"
 
 #include <cstring>
+#include <locale>
 #include <numeric>
 #include <span>
 
@@ -11,8 +12,24 @@ namespace {
 
 constexpr size_t kDefaultTopRowCount = 20;
 
+std::wstring decode_to_upper_case(const std::string& text) {
+  static const std::locale kLocale("C.UTF-8");
+  std::wstring characters(text.size(), 0);
+  std::mbstate_t state{};
+  const char* input_end = nullptr;
+  wchar_t* output_end = nullptr;
+  std::use_facet<std::codecvt<wchar_t, char, std::mbstate_t>>(kLocale).in(
+      state, text.data(), text.data() + text.size(), input_end, characters.data(),
+      characters.data() + characters.size(), output_end);
+  std::use_facet<std::ctype<wchar_t>>(kLocale).toupper(characters.data(), output_end);
+  characters.resize(output_end - characters.data());
+  return characters;
+}
+
+// Ignores case.
 bool contains_text(const std::string& text, const std::string& pattern) {
-  return strcasestr(text.c_str(), pattern.c_str()) != nullptr;
+  if (std::ranges::all_of(pattern, isascii)) return strcasestr(text.c_str(), pattern.c_str()) != nullptr;
+  return decode_to_upper_case(text).find(decode_to_upper_case(pattern)) != std::wstring::npos;
 }
 
 bool has_replica_on(const Volume& volume, const std::string& target_name) {

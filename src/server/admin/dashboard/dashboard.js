@@ -3,7 +3,8 @@
 
 const POLL_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 150;
-const CHART_SAMPLE_COUNT = 120;
+const CHART_WINDOW_MS = 120_000;
+const CHART_WIDTH = 119;
 const CHART_HEIGHT = 40;
 const MAX_PROBLEM_NODE_COUNT = 10;
 const STATE_CLASSES = {
@@ -26,22 +27,28 @@ let shouldMoveFocus = false;
 
 const getStateClass = (state) => STATE_CLASSES[state] ?? "failed";
 
-// Returns the highest sample.
+// Returns the highest sample of the last CHART_WINDOW_MS.
 function appendSample(name, value) {
-  const samples = chartSamples[name];
-  if (samples.push(value) > CHART_SAMPLE_COUNT) samples.shift();
-  const peak = Math.max(...samples);
+  const now = Date.now();
+  const samples = [...chartSamples[name].filter(({ time }) => time <= now && now - time <= CHART_WINDOW_MS), { time: now, value }];
+  chartSamples[name] = samples;
+  const peak = Math.max(...samples.map((sample) => sample.value));
   const points = samples.map(
-    (sample, index) => `${CHART_SAMPLE_COUNT - samples.length + index},${1 + CHART_HEIGHT * (1 - sample / (peak || 1))}`,
+    (sample) => `${CHART_WIDTH * (1 - (now - sample.time) / CHART_WINDOW_MS)},${1 + CHART_HEIGHT * (1 - sample.value / (peak || 1))}`,
   );
   getElement(`${name}-chart`).setAttribute("points", points.join(" "));
   return peak;
 }
 
-function renderHealth(health) {
+// The health covers only the redundancy, so it never appears without the problems.
+function renderHealth({ health, problem_count: problemCount, worst_severity: severity }) {
+  const problemSummary = `${formatQuantity(problemCount, "problem")}, worst: ${severity}`;
   setText("health", health);
   getElement("health").className = `badge ${health}`;
-  document.title = `Twinblock: ${health}`;
+  setText("problem-count", problemSummary);
+  getElement("problem-count").className = `badge ${severity}`;
+  getElement("problem-count").hidden = problemCount === 0;
+  document.title = problemCount === 0 ? `Twinblock: ${health}` : `Twinblock: ${problemSummary} (health ${health})`;
 }
 
 function renderCards(status) {
@@ -130,18 +137,16 @@ function summarizeTarget({ id, state, cause, rack, drives }) {
 }
 
 function renderStatus(status) {
-  renderHealth(status.health);
+  renderHealth(status);
   const upCount = status.targets.filter((target) => target.state === "up").length;
   setText("summary", [
     `leader ${status.leader}`,
     `${upCount} of ${status.targets.length} targets up`,
     formatQuantity(status.volume_count, "volume"),
-    `${formatQuantity(status.attachment_count, "attachment")} on ${formatQuantity(status.node_count, "node")}`,
+    formatQuantity(status.attachment_count, "attachment"),
+    formatQuantity(status.node_count, "connected node"),
   ].join(" · "));
   renderCards(status);
-  setText("problem-count", `${formatQuantity(status.problem_count, "problem")}, worst: ${status.worst_severity}`);
-  getElement("problem-count").className = `badge ${status.worst_severity}`;
-  getElement("problem-count").hidden = status.problem_count === 0;
   updateChildren(getElement("map"), createRacks(status.targets.map(summarizeTarget).sort((left, right) => compareNames(left.id, right.id))));
 }
 
@@ -196,7 +201,9 @@ function renderFailure() {
   setText("data-age", failureMessage && lastSuccessTime ? `The data below is ${formatDuration(ageSeconds)} old.` : "");
   getElement("error").hidden = !failureMessage;
   document.querySelector("main").classList.toggle("stale", Boolean(failureMessage));
-  if (failureMessage) renderHealth("unknown");
+  if (!failureMessage) return;
+  renderHealth({ health: "unknown", problem_count: 0, worst_severity: "none" });
+  setText("summary", "");
 }
 
 // A call discards the replies of earlier ones.

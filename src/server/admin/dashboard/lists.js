@@ -60,6 +60,9 @@ function renderPageLinks(view, parameters, rowCount, totalCount) {
 // Each loader returns the function that renders its view.
 async function loadList(view, parameters) {
   const reply = await fetchJson(view, { ...parameters, limit: PAGE_SIZE });
+  // The list has shrunk to end before this page.
+  const lastPageOffset = Math.max(Math.ceil(reply.total_count / PAGE_SIZE) - 1, 0) * PAGE_SIZE;
+  if (reply[view].length === 0 && Number(parameters.offset) > lastPageOffset) return loadList(view, { ...parameters, offset: lastPageOffset });
   const columns = view === "nodes" ? NODE_COLUMNS : VOLUME_COLUMNS;
   const createRow = (tag, getContent) => createElement("tr", "", ...columns.map((column) => createElement(tag, column.className ?? "", getContent(column))));
   return () => {

@@ -3,6 +3,7 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 const NEW_LINK_ADVICE = 'Run "twinblock cluster dashboard" for a new link.';
+const FAILOVER_ADVICE = 'Check "twinblock cluster status". If another manager leads now, "twinblock cluster dashboard" gives a new link.';
 
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const getElement = (id) => document.getElementById(id);
@@ -94,9 +95,9 @@ async function fetchJson(path, parameters = {}) {
     let cause = "The manager cannot be reached.";
     if (response) cause = `The answer is not from a manager (HTTP status ${response.status}).`;
     if (signal.aborted) cause = `The manager has not answered within ${REQUEST_TIMEOUT_MS / 1000} seconds.`;
-    throw new RequestError(`${cause} Another one may lead now. ${NEW_LINK_ADVICE}`);
+    throw new RequestError(`${cause} ${FAILOVER_ADVICE}`);
   }
   if (response.ok) return body;
-  const advice = [401, 403, 503].includes(response.status) ? ` ${NEW_LINK_ADVICE}` : "";
-  throw new RequestError(`The manager refused the request: ${body.message}.${advice}`, response.status);
+  const advice = { 401: NEW_LINK_ADVICE, 403: NEW_LINK_ADVICE, 503: FAILOVER_ADVICE }[response.status] ?? "";
+  throw new RequestError(`The manager refused the request: ${body.message}. ${advice}`.trim(), response.status);
 }
