@@ -12,6 +12,8 @@ namespace twinblock {
 namespace {
 
 constexpr std::string_view kNameSegment = "{name}";
+// The JSON parser of protobuf has no limit for arrays, and each value costs time in proportion to its depth.
+constexpr int kMaxJsonDepth = 16;
 
 constexpr ApiRoute kRoutes[] = {
     {"GET", "/v1/status", "get_status", nullptr, "getStatus", "Health, problems, targets and load",
@@ -107,18 +109,49 @@ std::string convert_query_to_json(const std::string& query, const google::protob
   return format_json(object);
 }
 
+// Like the parser of protobuf, this accepts both kinds of quotes.
+int measure_json_depth(std::string_view json) {
+  int depth = 0;
+  int max_depth = 0;
+  std::optional<char> open_quote;
+  for (size_t index = 0; index < json.size(); ++index) {
+    const char character = json[index];
+    if (open_quote) {
+      if (character == '\\') ++index;
+      if (character == *open_quote) open_quote.reset();
+    } else if (character == '"' || character == '\'') {
+      open_quote = character;
+    } else if (character == '[' || character == '{') {
+      max_depth = std::max(max_depth, ++depth);
+    } else if (character == ']' || character == '}') {
+      --depth;
+    }
+  }
+  return max_depth;
+}
+
 Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view name,
                                        const HttpRequest& http_request) {
   // A browser cannot send this content type to another origin without asking first, which stops forged
   // requests.
   if (route.method == "POST" && !http_request.content_type.starts_with("application/json"))
     return Status(ErrorCode::kInvalidArgument, "a POST request requires Content-Type: application/json");
+  // An ignored argument, such as volume_id or drive, would widen the effect of the request.
+  if (route.method != "GET" && !http_request.query.empty())
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a {} request takes its arguments in a JSON body, not in the query", route.method);
+  if (route.method == "GET" && !http_request.body.empty() && http_request.body != "{}")
+    return Status(ErrorCode::kInvalidArgument,
+                  "a GET request takes its arguments in the query, not in a body");
   pb::AdminRequest request;
   google::protobuf::Message& arguments = *pb::AdminRequest::GetReflection()->MutableMessage(
       &request, pb::AdminRequest::descriptor()->FindFieldByName(route.command));
   const std::string json = route.method == "GET"
                                ? convert_query_to_json(http_request.query, *arguments.GetDescriptor())
                                : http_request.body;
+  if (measure_json_depth(json) > kMaxJsonDepth)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid request body: it is nested more than {} levels deep", kMaxJsonDepth);
   if (!json.empty()) {
     const auto status = google::protobuf::util::JsonStringToMessage(json, &arguments);
     if (!status.ok())

@@ -15,8 +15,8 @@ Status run_bench(const GlobalOptions& global, const bench::Options& options) {
   if (!config.is_ok()) return config.get_status();
 
   const bench::IntervalCallback print_interval = [](const bench::Report& interval) {
-    fmt::print("{}\n", bench::format_interval(interval));
-    std::fflush(stdout);
+    print_line(bench::format_interval(interval));
+    flush_standard_output();
   };
   const auto result = bench::run_benchmark(*config, *plan, global.is_json ? nullptr : print_interval);
   if (!result.is_ok()) return result.get_status();
@@ -24,7 +24,7 @@ Status run_bench(const GlobalOptions& global, const bench::Options& options) {
   if (global.is_json) {
     print_json(report);
   } else {
-    fmt::print("\n{}\n", bench::format_report(report));
+    print_line("\n" + bench::format_report(report));
   }
   if (report["errors"] != 0) {
     return make_error(ErrorCode::kIoError, "{} operations failed; the first: {}",
@@ -34,6 +34,8 @@ Status run_bench(const GlobalOptions& global, const bench::Options& options) {
     return make_error(ErrorCode::kDataLoss, "the copies differ in {} blocks",
                       report["differing_blocks"].get<uint64_t>());
   }
+  if (report["copies_identical"] == false)
+    return {ErrorCode::kUnavailable, "a copy was missing or incomplete during the comparison"};
   return {};
 }
 

@@ -13,6 +13,7 @@
 #include "base/size.h"
 #include "config/toml_reader.h"
 #include "protocol/names.h"
+#include "tools/cli/output.h"
 
 namespace twinblock {
 namespace {
@@ -61,6 +62,22 @@ void require_decimal_numbers(CLI::App& command) {
     }
   }
   for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_numbers(*subcommand);
+}
+
+// An empty value, as from an unset shell variable, would otherwise select the option's default.
+void require_nonempty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_min() > 0) option->check(make_nonempty_validator());
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) require_nonempty_values(*subcommand);
+}
+
+// Returns the exit status.
+int report_result(const Status& status) {
+  const Status output_status = check_standard_output();
+  if (status.is_ok() && output_status.is_ok()) return 0;
+  write_fatal_message(fmt::format("error: {}\n", status.is_ok() ? output_status : status));
+  return kFailureExitStatus;
 }
 
 size_t compute_edit_distance(std::string_view first, std::string_view second) {
@@ -137,14 +154,11 @@ int CommandLine::run_command(int argument_count, char** arguments) {
   add_global_options(root_);
   for (const auto register_commands : get_registrations()) register_commands(*this);
   require_decimal_numbers(root_);
+  require_nonempty_values(root_);
   try {
     root_.parse(argument_count, arguments);
     configure_logging(log_level_);
-    const Status status = selected_action_(global_options_);
-    if (status.is_ok()) return 0;
-    std::fflush(stdout);
-    write_fatal_message(fmt::format("error: {}\n", status));
-    return kFailureExitStatus;
+    return report_result(selected_action_(global_options_));
   } catch (const CLI::RequiredError& error) {
     // CLI11 reports a mistyped subcommand as a missing one.
     const std::vector<std::string> unknown_arguments = root_.remaining(true);
@@ -154,7 +168,7 @@ int CommandLine::run_command(int argument_count, char** arguments) {
       suggest_command(root_, unknown_arguments.front());
     return kUsageExitStatus;
   } catch (const CLI::ParseError& error) {
-    return root_.exit(error) == 0 ? 0 : kUsageExitStatus;
+    return root_.exit(error) == 0 ? report_result({}) : kUsageExitStatus;
   }
 }
 

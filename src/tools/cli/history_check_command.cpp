@@ -28,15 +28,15 @@ void print_report(const CheckReport& report, bool is_json) {
                                     {"findings", nlohmann::ordered_json::array()}};
   for (const Finding& finding : report.findings) {
     summary["findings"].push_back(format_finding(finding));
-    if (!is_json) fmt::print("{}\n", format_finding(finding));
+    if (!is_json) print_line(format_finding(finding));
   }
   if (is_json) {
     print_json(summary);
     return;
   }
-  fmt::print("{}: {} operations on {} blocks, {} fenced or detached attachments\n",
-             get_verdict_name(report.verdict), report.operation_count, report.block_count,
-             report.fenced_attachment_count);
+  print_line(fmt::format("{}: {} operations on {} blocks, {} fenced or detached attachments",
+                         get_verdict_name(report.verdict), report.operation_count, report.block_count,
+                         report.fenced_attachment_count));
 }
 
 Status run_check(const GlobalOptions& global, CheckCommandOptions options) {

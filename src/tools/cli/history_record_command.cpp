@@ -132,7 +132,8 @@ class RecordingRun {
     };
     if (!is_json) {
       for (const auto& [key, value] : summary.items())
-        fmt::print("{:<20}{}\n", key, value.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
+        print_line(fmt::format("{:<20}{}", key,
+                               value.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)));
       return;
     }
     nlohmann::ordered_json details = summary;

@@ -1,6 +1,7 @@
 #include "tools/cli/output.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,8 +15,8 @@ constexpr int kBarWidth = 24;
 constexpr Duration kRedrawInterval = 100ms;
 constexpr Duration kLineInterval = 10s;
 
-// Unlike fmt::print, this does not throw when the reader of a pipe has exited.
-void print_line(const std::string& line) { std::puts(line.c_str()); }
+// The errno of the last failed write to stdout. The stream itself keeps only a flag.
+int output_error_number = EIO;
 
 std::string format_bar(double completed_fraction, const std::string& detail) {
   completed_fraction = std::clamp(completed_fraction, 0.0, 1.0);
@@ -25,9 +26,25 @@ std::string format_bar(double completed_fraction, const std::string& detail) {
 
 }  // namespace
 
+void print_line(const std::string& line) {
+  if (std::puts(line.c_str()) == EOF) output_error_number = errno;
+}
+
+bool flush_standard_output() {
+  if (std::fflush(stdout) != 0) output_error_number = errno;
+  return std::ferror(stdout) == 0;
+}
+
+Status check_standard_output() {
+  if (flush_standard_output()) return {};
+  pollfd hang_up{.fd = STDOUT_FILENO, .events = 0, .revents = 0};
+  if (poll(&hang_up, 1, 0) == 1 && (hang_up.revents & (POLLERR | POLLHUP)) != 0) return {};
+  return make_system_error(output_error_number, "write the result to the standard output");
+}
+
 void print_json(const nlohmann::ordered_json& value) {
   print_line(value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-  std::fflush(stdout);
+  flush_standard_output();
 }
 
 void print_table(const std::vector<std::vector<std::string>>& rows) {

@@ -5,8 +5,16 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
+
 namespace twinblock {
 
+// Unlike fmt::print, this does not throw if stdout fails.
+void print_line(const std::string& line);
+// Returns false if any write to stdout has failed.
+bool flush_standard_output();
+// Flushes stdout, and fails if output was lost. A reader that has exited, such as `head`, is no error.
+Status check_standard_output();
 // Prints one line to stdout and flushes it. Invalid UTF-8 is replaced.
 void print_json(const nlohmann::ordered_json& value);
 // Prints aligned columns to stdout. The first row is the heading.

@@ -40,7 +40,7 @@ Status run_top(AdminSession& session, const GlobalOptions& global, const TopOpti
       std::fputs(isatty(STDOUT_FILENO) != 0 ? "\033[H\033[J" : "\n", stdout);
     global.is_json ? print_json(convert_reply_to_json(request, *reply)) : print_rows(options.kind, *reply);
     // The reader of a pipe may have exited.
-    if (options.is_once || std::fflush(stdout) != 0 || std::ferror(stdout) != 0) return {};
+    if (options.is_once || !flush_standard_output()) return {};
   }
 }
 

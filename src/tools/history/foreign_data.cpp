@@ -6,33 +6,42 @@
 namespace twinblock::history {
 namespace {
 
-constexpr size_t kMaxListedBlockCount = 1 << 20;
-// A volume with this much content of recorders has passed the check before.
-constexpr size_t kSufficientSectorCount = 256;
+// The size of a first listing, so that a large volume of an application is refused without a complete one.
+constexpr size_t kSampleBlockCount = 1 << 20;
+
+Task<Status> check_blocks(Attachment& attachment, std::vector<uint64_t> blocks) {
+  const pb::VolumeRecord volume = attachment.get_volume_state().volume();
+  std::ranges::sort(blocks);
+  for (std::span rest(blocks); !rest.empty();) {
+    size_t block_count = 1;
+    while (block_count < std::min<size_t>(rest.size(), kStripeUnitBlockCount) &&
+           rest[block_count] == rest.front() + block_count)
+      ++block_count;
+    Buffer data(block_count * kBlockSize);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await attachment.read(rest.front() * kBlockSize, data));
+    for (size_t index = 0; index < block_count * kSectorCount; ++index) {
+      const SectorAddress address{volume.volume_id(), rest.front() * kSectorCount + index};
+      if (identify_sector(address, ByteSpan(data).subspan(index * kSectorSize, kSectorSize)) != kCorruptValue)
+        continue;
+      co_return make_error(
+          ErrorCode::kAlreadyExists,
+          "volume {} has data at offset {} that no recorder wrote; the recorder overwrites its "
+          "volumes, so create a new one",
+          volume.name(), address.sector_index * kSectorSize);
+    }
+    rest = rest.subspan(block_count);
+  }
+  co_return Status();
+}
 
 Task<Status> check_data_blocks(Attachment& attachment) {
-  const pb::VolumeRecord volume = attachment.get_volume_state().volume();
-  const auto blocks = co_await attachment.list_data_blocks(kMaxListedBlockCount);
-  if (!blocks.is_ok()) co_return blocks.get_status();
-  const auto make_refusal = [&](uint64_t offset_bytes) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "volume {} has data at offset {} that no recorder wrote; the recorder overwrites its "
-                      "volumes, so create a new one",
-                      volume.name(), offset_bytes);
-  };
-  Buffer data(kBlockSize);
-  size_t recorded_sector_count = 0;
-  for (const uint64_t block : *blocks) {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await attachment.read(block * kBlockSize, data));
-    for (size_t index = 0; index < kSectorCount; ++index) {
-      const SectorAddress address{volume.volume_id(), block * kSectorCount + index};
-      const uint64_t write_id =
-          identify_sector(address, ByteSpan(data).subspan(index * kSectorSize, kSectorSize));
-      if (write_id == kCorruptValue) co_return make_refusal(address.sector_index * kSectorSize);
-      if (write_id != kZeroValue && ++recorded_sector_count == kSufficientSectorCount) co_return Status();
-    }
+  for (const size_t max_count : {kSampleBlockCount, std::numeric_limits<size_t>::max()}) {
+    const auto blocks = co_await attachment.list_data_blocks(max_count);
+    if (!blocks.is_ok()) co_return blocks.get_status();
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_blocks(attachment, *blocks));
+    if (blocks->size() < max_count) break;
   }
-  co_return blocks->size() < kMaxListedBlockCount ? Status() : make_refusal(blocks->front() * kBlockSize);
+  co_return Status();
 }
 
 }  // namespace

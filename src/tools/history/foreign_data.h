@@ -5,7 +5,7 @@
 namespace twinblock::history {
 
 // Fails with kAlreadyExists if the volume has data that no recorder wrote. It attaches read-only, so it
-// fences nobody. Of a volume with much data it reads only the first blocks.
+// fences nobody. It reads every block that has data.
 Task<Status> check_no_foreign_data(ClientNode& node, std::string volume_name);
 
 }  // namespace twinblock::history

@@ -1,0 +1,81 @@
+"""Commands and API requests fail instead of ignoring an argument, existing data or a failed output."""
+
+import os
+import subprocess
+
+from operations_support import ApiClient, assert_refused
+from recovery_support import check_volume, fill_volume
+
+MIB = 1 << 20
+
+
+def test_recorder_refuses_foreign_data_behind_recorded_data(start_cluster, work_directory):
+    cluster = start_cluster(groups_per_volume=1)
+    cluster.create_volume("data", size="16M")
+    options = {"seconds": 0.3, "hot_blocks": 0, "discard_weight": 0, "sector_discard_weight": 0}
+    write_count = 0
+    while write_count < 200:
+        path = work_directory / f"{next(cluster.name_counter)}.history"
+        write_count += cluster.run_json("history", "record", "data", output=path, blocks=64, **options)[
+            "writes"
+        ]
+    fill_volume(cluster, "data", MIB, offset_bytes=3 * MIB)
+
+    path = work_directory / "refused.history"
+    result = cluster.run("history", "record", "data", output=path, blocks=1024, check=False, **options)
+    assert_refused(result, f"has data at offset {3 * MIB} that no recorder wrote")
+    check_volume(cluster, "data", MIB, offset_bytes=3 * MIB)
+
+
+def test_api_refuses_arguments_in_the_wrong_part_of_a_request(cluster):
+    volume_id = cluster.show_volume(cluster.create_volume("data"))["volume_id"]
+    client = ApiClient(cluster, cluster.directory / "administrator.pem")
+    for method, path, body in [
+        ("DELETE", f"/v1/volumes/data?volume_id={volume_id + 1}", None),
+        ("POST", "/v1/targets/target-1/drain?drive=missing", {}),
+        ("GET", "/v1/volumes", {"label": ["team=other"]}),
+    ]:
+        status_code, reply = client.send_request(method, path, body)
+        assert status_code == 400 and "takes its arguments in" in reply["message"], (method, reply)
+    assert cluster.show_volume("data")["volume_id"] == volume_id
+    assert cluster.get_target_status("target-1")["state"] == "up"
+
+
+def test_empty_option_value_does_not_select_the_default(cluster):
+    cluster.create_volume("data")
+    for command in [
+        "volume delete data --yes --cluster",
+        "drive add target-1 missing.img --config",
+        "target stop target-1 --exec",
+        "detach data --state-directory",
+        "credential issue client node-1 --output-directory",
+    ]:
+        arguments = command.split()
+        assert_refused(cluster.run(*arguments, "", check=False), f"{arguments[-1]}: must not be empty", 2)
+    assert cluster.show_volume("data")["name"] == "data"
+
+
+def run_with_output(cluster, command, output):
+    return subprocess.run(
+        [cluster.binary_path, *command.split()],
+        env={**os.environ, **cluster.get_environment()},
+        stdout=output,
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+
+
+def test_lost_output_fails_the_command_unless_its_reader_has_exited(cluster):
+    cluster.create_volume("data")
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    with open("/dev/full", "w") as full_device, open(write_descriptor, "w") as closed_pipe:
+        for command in [
+            "volume list",
+            "cluster status --json",
+            "volume verify data",
+            "credential token",
+            "top",
+        ]:
+            assert_refused(run_with_output(cluster, command, full_device), "No space left on device")
+            assert run_with_output(cluster, command, closed_pipe).returncode == 0
