@@ -5,8 +5,10 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kDelayPerSegment = 5ms;
-constexpr Duration kMaxDelay = 30s;
+// The size of a report grows with the segments, so this bounds the bytes per second of each drive.
+constexpr Duration kDelayPerSegment = 100ms;
+// Leaves time for the next ping within the documented age of 30 s.
+constexpr Duration kMaxDelay = 25s;
 
 }  // namespace
 
@@ -15,7 +17,7 @@ void VolumeUsageReporter::add_to_report(TargetDrive& drive, TimePoint now, pb::P
   const BlockStore& store = drive.get_store();
   const uint64_t commit_sequence = store.get_statistics().commit_sequence;
   // A checkpoint can lower the sizes without a commit.
-  if (commit_sequence == reported_commit_sequence_ && now < next_report_time_ + kMaxDelay) return;
+  if (commit_sequence == reported_commit_sequence_ && now < last_report_time_ + kMaxDelay) return;
   int64_t segment_count = 0;
   for (const auto& [group_id, replica] : drive.get_replicas()) {
     std::map<VolumeId, uint64_t> bytes_by_volume;
@@ -32,6 +34,7 @@ void VolumeUsageReporter::add_to_report(TargetDrive& drive, TimePoint now, pb::P
     }
   }
   reported_commit_sequence_ = commit_sequence;
+  last_report_time_ = now;
   next_report_time_ = now + std::min(segment_count * kDelayPerSegment, kMaxDelay);
 }
 

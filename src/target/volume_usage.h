@@ -12,6 +12,7 @@ class VolumeUsageReporter {
   void add_to_report(TargetDrive& drive, TimePoint now, pb::PeerReport& report);
 
  private:
+  TimePoint last_report_time_;
   TimePoint next_report_time_;
   uint64_t reported_commit_sequence_ = 0;
 };
