@@ -45,7 +45,8 @@ TEST(ApiRoutes, ThePathOverridesTheBody) {
        .body = R"({"target_name": "target-2", "action": "TARGET_ACTION_REMOVE", "drive": "/dev/a"})"});
   EXPECT_EQ(convert_to_json(request->change_target()),
             Json::parse(R"({"target_name": "target-1", "drive": "/dev/a", "action": "drain",
-                      "incarnation": 0, "deferral_seconds": 0})"));
+                      "incarnation": 0, "deferral_seconds": 0, "additional_target_names": [],
+                      "is_assumed_lost": false, "cancels_only_stop": false})"));
 }
 
 TEST(ApiRoutes, CoverEveryAdministrativeCommand) {
