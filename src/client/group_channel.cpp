@@ -120,7 +120,8 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   if (local_lock.is_update_complete()) co_return Status();
 
   // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
-  Buffer block = io_state_.written_blocks.take_block(update.range);
+  const Epoch salvage_epoch = group_->get_last_salvage_epoch();
+  Buffer block = io_state_.written_blocks.take_block(update.range, salvage_epoch);
   if (block.empty() || !apply_update(update, block)) {
     const ReadKind kind =
         is_rule_enabled(ProtocolRule::kExclusiveRead) ? ReadKind::kGrant : ReadKind::kProbed;
@@ -134,7 +135,7 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   local_lock.merge_waiting_updates(block);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false));
   local_lock.complete_merged_updates();
-  io_state_.written_blocks.add_block(update.range, std::move(block));
+  io_state_.written_blocks.add_block(update.range, std::move(block), salvage_epoch);
   co_return Status();
 }
 

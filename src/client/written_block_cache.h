@@ -16,14 +16,16 @@ namespace twinblock {
 class WrittenBlockCache {
  public:
   // Removes the entry of `block` and returns its bytes, or an empty buffer.
-  Buffer take_block(const BlockRange& block) {
+  Buffer take_block(const BlockRange& block, Epoch salvage_epoch) {
     const auto entry = std::ranges::find(entries_, block, &Entry::block);
-    return entry == entries_.end() ? Buffer() : std::exchange(*entry, {}).data;
+    if (entry == entries_.end()) return {};
+    Entry removed = std::exchange(*entry, {});
+    return removed.salvage_epoch == salvage_epoch ? std::move(removed.data) : Buffer();
   }
-  void add_block(const BlockRange& block, Buffer data) {
+  void add_block(const BlockRange& block, Buffer data, Epoch salvage_epoch) {
     auto entry = std::ranges::find(entries_, BlockRange{}, &Entry::block);
     if (entry == entries_.end()) entry = entries_.begin() + eviction_count_++ % entries_.size();
-    *entry = {block, std::move(data)};
+    *entry = {block, std::move(data), salvage_epoch};
   }
   void invalidate_range(const BlockRange& range) {
     for (Entry& entry : entries_) {
@@ -35,6 +37,7 @@ class WrittenBlockCache {
   struct Entry {
     BlockRange block;
     Buffer data;
+    Epoch salvage_epoch{};  // The group's last. The next may return the block to its previous content (R7).
   };
 
   std::array<Entry, 4> entries_;

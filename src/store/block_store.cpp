@@ -58,6 +58,10 @@ class LogStructuredStore final : public BlockStore {
 
   const DriveIdentity& get_identity() const override { return identity_; }
 
+  uint64_t get_volume_commit_sequence(VolumeId volume_id) const override {
+    return state_.log.get_volume_commit_sequence(volume_id);
+  }
+
   StoreStatistics get_statistics() const override {
     const uint64_t capacity_count = state_.budget.get_capacity_block_count();
     const LatencyHistogram& latencies = state_.log.get_commit_latencies();

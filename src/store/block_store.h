@@ -92,6 +92,8 @@ class BlockStore {
 
   virtual const DriveIdentity& get_identity() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
+  // C5: no durable commit after this one has changed a block of the volume.
+  virtual uint64_t get_volume_commit_sequence(VolumeId volume_id) const = 0;
   virtual void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const = 0;
 
   // T2: stores each block for which is_newer(run, stored), with the flags and applied_epoch of the run. Needs

@@ -12,6 +12,7 @@ constexpr uint64_t kUnsummarizedZoneCount = 32;
 constexpr uint64_t kMinAlignedRecordSize = 24 << 10;
 constexpr uint64_t kLargeBatchBytes = 512 << 10;
 constexpr uint64_t kLargeInlineBatchBytes = 128 << 10;  // Still in the CPU's cache when it is copied.
+constexpr size_t kMaxListedVolumeCount = 65536;
 
 }  // namespace
 
@@ -31,7 +32,7 @@ LogWriter::LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator&
 void LogWriter::start(const LogPosition& position, uint64_t tail_bytes) {
   position_ = position;
   appended_sequence_ = requested_sequence_ = durable_sequence_ = position.record_sequence - 1;
-  durable_commit_sequence_ = position.commit_sequence;
+  unlisted_commit_sequence_ = durable_commit_sequence_ = position.commit_sequence;
   tail_bytes_ = tail_bytes;
   is_last_record_unconfirmed_ = tail_bytes > 0;
 }
@@ -130,8 +131,19 @@ void LogWriter::append(std::span<const LogEntry> entries) {
   Record& record = reserve(entries.size(), 0);
   record.entries.insert(record.entries.end(), entries.begin(), entries.end());
   record.has_change = true;
+  if (volume_commit_sequences_.size() >= kMaxListedVolumeCount) {
+    volume_commit_sequences_.clear();
+    unlisted_commit_sequence_ = position_.commit_sequence + 1;
+  }
+  volume_commit_sequences_[entries.front().segment.volume_id] = position_.commit_sequence + 1;
   appended_sequence_ = record.header.record_sequence;
   request_commit(record);
+}
+
+uint64_t LogWriter::get_volume_commit_sequence(VolumeId volume_id) const {
+  const auto entry = volume_commit_sequences_.find(volume_id);
+  return std::min(durable_commit_sequence_,
+                  entry == volume_commit_sequences_.end() ? unlisted_commit_sequence_ : entry->second);
 }
 
 void LogWriter::append_block(LogEntry& entry, ByteSpan data) {

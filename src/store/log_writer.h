@@ -3,6 +3,7 @@
 // can be torn.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -64,6 +65,8 @@ class LogWriter {
   // A moving average.
   uint64_t get_mean_record_size() const { return mean_record_size_bytes_; }
   uint64_t get_commit_sequence() const { return durable_commit_sequence_; }
+  // See BlockStore.
+  uint64_t get_volume_commit_sequence(VolumeId volume_id) const;
   const LatencyHistogram& get_commit_latencies() const { return commit_latencies_; }
 
  private:
@@ -111,6 +114,9 @@ class LogWriter {
   uint64_t requested_sequence_ = 0;
   uint64_t durable_sequence_ = 0;
   uint64_t durable_commit_sequence_ = 0;
+  // The last commit with an entry of each volume, which need not be durable yet, and a bound for all others.
+  boost::unordered_flat_map<VolumeId, uint64_t> volume_commit_sequences_;
+  uint64_t unlisted_commit_sequence_ = 0;
   uint64_t queued_block_count_ = 0;
   uint64_t tail_bytes_ = 0;
   uint64_t mean_record_size_bytes_ = 0;

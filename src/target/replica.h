@@ -61,6 +61,7 @@ class Replica : public AutoUnlinkHook {
   bool is_member() const { return service_state_ >= ServiceState::kInstalled; }
   Epoch get_installed_epoch() const { return installed_epoch_; }
   const pb::GroupRecord& get_active_record() const { return active_record_; }
+  bool has_served_in_sync() const { return has_served_in_sync_; }
   bool admits_clients() const { return service_state_ >= ServiceState::kServingReads; }
   bool admits_client_writes() const { return service_state_ == ServiceState::kServingWrites; }
   // Precondition of these two: is_serving().

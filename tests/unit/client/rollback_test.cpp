@@ -81,6 +81,41 @@ TEST_P(RollbackModeTest, RefusesAllIoOnRestoredMirrorsUntilANewAttach) {
 
 INSTANTIATE_TEST_SUITE_P(Modes, RollbackModeTest, testing::Values(kExclusive, pb::ATTACHMENT_MODE_SHARED));
 
+TEST_P(RollbackModeTest, AcceptsMirrorsThatLostOnlyAWriteOfAnotherVolume) {
+  create_volume("other", 1 << 20);
+  Client& client = attach(GetParam());
+  Client& other = attach(kExclusive, 10s, "other");
+  pb::AdminRequest request;
+  request.mutable_update_volume()->set_name("other");
+  request.mutable_update_volume()->set_copy_count(3);
+  run_admin(request);
+  wait_until_healthy();
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(other, 0, make_bytes(2)), ErrorCode::kOk);
+  ASSERT_TRUE(read_bytes(client, 0) == make_bytes(1));
+  restart_mirrors({0, 1});
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
+}
+
+TEST_F(RollbackTest, CompareAndWriteSeesTheContentOfAnAcceptedTornBlock) {
+  Client& client = attach(kExclusive);
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  stop_manager_and_take_images();
+  ASSERT_EQ(wait_for(start_io(client.volume->compare_and_write(0, make_bytes(1), make_bytes(2)))),
+            ErrorCode::kOk);
+  for (const int index : {0, 1}) corrupt_block(index, 2);
+  restart_mirrors({});
+  simulation_.run_for(5s);
+  pb::AdminRequest request;
+  request.mutable_confirm_drives()->set_accept_torn_blocks(true);
+  run_admin(request);
+  simulation_.run_for(5s);
+  ASSERT_TRUE(read_bytes(client, 0) == make_bytes(1));
+  EXPECT_EQ(wait_for(start_io(client.volume->compare_and_write(0, make_bytes(2), make_bytes(3)))),
+            ErrorCode::kMiscompare);
+}
+
 TEST_F(RollbackTest, SequencesRevealARollbackWhoseNewestBlockWasOverwritten) {
   Client& reader = attach(kReadOnly);
   Client& writer = attach(kExclusive);
