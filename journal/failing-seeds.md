@@ -190,6 +190,6 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 2115005648 | 5e61788 | healing | Mistake of the simulator. The manager refused to remove the limit of 10 IOPS until a target had registered. The service check ran before the retry 5 s later, and an NVMe host reached its 1 s timeout under the limit. | fixed in 3bb87a3 |
 | 2111022001D | 5e61788 | G2 | Product bug, introduced by 5e61788. A rejoin stored a torn block's unwritten previous content before the torn version. An unwritten block has no `applied_epoch`, so the mirrors took it as proof and rolled back an acknowledged write. | fixed in 02b400a |
 | 2231018487 | 226b61c | G2 | Product bug: reads returned an unacknowledged discard from a replica that served alone in epoch 2; then its drive was rolled back and the metadata restored. After the recovery the outdated mirror served, although the manager detected the rollback, a node reported epoch 2 and the mirror had installed epoch 3: the registration of a rolled-back drive also clears `is_epoch_disputed`. | open |
-| 2216018308 | 226b61c | healing | Product bug. An unacknowledged write (version 19:12) reached the evicted replica and its successor, but not the `in_sync` replica, which crashed. That replica rejoined the automatic salvage while the successor's drive hung, so epoch 22 omitted the successor, and `add_salvage_source` gives a re-added source no `continuous_since_epoch`. Both copies of the write then count as possibly dropped, and the group waits for an operator although all drives are intact. | open: likely fix is to keep the successor's `continuous_since_epoch` across repeated automatic salvage epochs, which acknowledge no write |
-| 2209018596D | 226b61c | healing | Product bug. An automatic salvage proved an unsettled version (1:11) that the evicted replica already held, so `plan_window` stored nothing and `is_salvaged` stayed false. The successor was lost before the serving epoch. The repeated salvage with the confirmed former `in_sync` replica (1:10) treats 1:11 as possibly dropped, and waits for an operator. | open: likely fix is to persist the proof of an equal version (raise its `applied_epoch`); a successor lost before that commit needs a further rule |
+| 2216018308 | 226b61c | healing | Product bug. An unacknowledged write (version 19:12) reached the evicted replica and its successor, but not the `in_sync` replica, which crashed. That replica rejoined the automatic salvage while the successor's drive hung, so epoch 22 omitted the successor, and `add_salvage_source` gives a re-added source no `continuous_since_epoch`. Both copies of the write then count as possibly dropped, and the group waits for an operator although all drives are intact. | fixed; see [the entry](repeated-automatic-salvage.md) |
+| 2209018596D | 226b61c | healing | Product bug. An automatic salvage proved an unsettled version (1:11) that the evicted replica already held, so `plan_window` stored nothing and `is_salvaged` stayed false. The successor was lost before the serving epoch. The repeated salvage with the confirmed former `in_sync` replica (1:10) treats 1:11 as possibly dropped, and waits for an operator. | fixed; see [the entry](repeated-automatic-salvage.md) |
 | 2215007811 | 226b61c | healing | Product bug. A target that a forced recovery had missed returned after a process crash with one failed drive, so it registered without `has_followed_leader`. `get_remaining_proof` treated that as a reboot, and stored `REQUIRED_PROOF_OPERATOR` for the group on its intact, witnessed drive. | open: likely fix is to accept `has_served_since_boot(drive)` in `get_remaining_proof`, as 7112f0c does in `RecoveryEvidence`; this relaxes a check of M5 and needs review |

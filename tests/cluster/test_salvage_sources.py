@@ -2,6 +2,8 @@
 
 import pytest
 
+from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from maintenance_support import (
     VOLUME_BYTES,
@@ -14,7 +16,7 @@ from maintenance_support import (
     wait_for_target_state,
 )
 from operations_support import assert_refused
-from recovery_support import MIB, check_pattern, check_volume, open_volume, write_pattern
+from recovery_support import MIB, check_pattern, check_volume, make_block, open_volume, write_pattern
 
 
 def destroy_last_copy(cluster, target_id):
@@ -130,3 +132,18 @@ def test_salvage_reads_both_drives_of_a_target(start_cluster, shards):
     )
     cluster.run("cluster", "confirm-metadata")
     salvage_without_loss(cluster)
+
+
+@known_issue("a salvage loses the last writes before the crash of the former replica", is_strict=False)
+def test_salvage_keeps_the_last_write_of_a_crashed_replica(start_cluster):
+    cluster, (crashed_id, mirror_id) = start_with_one_group(start_cluster)
+    block_copies(cluster, mirror_id)
+    handle = connect_nbd(cluster.serve("data").get_uri())
+    handle.pwrite(make_block("last", 0), 0)
+    cluster.kill(crashed_id)
+    cluster.wait_until_removed(crashed_id, "data")
+    destroy_last_copy(cluster, mirror_id)
+    start_targets(cluster, crashed_id)
+    lost_ranges = cluster.run_json("volume", "salvage", "data")["lost_ranges"]
+    with expect_defect():
+        assert lost_ranges == []

@@ -93,6 +93,11 @@ bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) 
          source.complete_through_epoch() + 1 < group.epoch();
 }
 
+// A replica that was in_sync until the salvage shows that no higher version was acknowledged or read.
+bool has_complete_source(const pb::GroupRecord& group, RunSpan runs) {
+  return find_last_covered_epoch(group, runs, 0) + 1 >= group.epoch();
+}
+
 using UnmirroredRanges = std::vector<const pb::VersionedRange*>;
 
 UnmirroredRanges select_unmirrored_ranges(const pb::GroupRecord& group, const BlockRange& window) {
@@ -139,7 +144,8 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
     return std::nullopt;
   }
   if (has_continuous_copy(group, runs)) return best_index;
-  if (std::ranges::any_of(runs, [&](const BlockRun& run) { return is_newer(run, best); })) {
+  if (std::ranges::any_of(runs, [&](const BlockRun& run) { return is_newer(run, best); }) &&
+      !(group.is_automatic_salvage() && has_complete_source(group, runs))) {
     mark_coverage("salvage_unconfirmed_write");
     return std::nullopt;
   }

@@ -73,15 +73,17 @@ class AutomaticSalvageTest : public SlowDriveTest {
     SlowDriveTest::SetUp();
     for (StubTarget& target : targets) target.completes_handovers = true;
     ASSERT_TRUE(report_slow_target(*first));
-    StubTarget& successor = get_replica_target(1);
+    successor = &get_replica_target(1);
     second->crash();
     simulation.run_for(5s);
     ASSERT_TRUE(get_group().is_automatic_salvage());
-    successor.crash();
+    successor->crash();
     second->start();
     simulation.run_for(5s);
     ASSERT_THAT(describe_replicas(), testing::ElementsAre(second->name, first->name));
   }
+
+  StubTarget* successor = nullptr;
 };
 
 TEST_F(AutomaticSalvageTest, ReturnedInSyncReplicaCompletesItAlone) {
@@ -109,6 +111,16 @@ TEST_F(AutomaticSalvageTest, RemovedSourceRejoinsOnlyForAnUnprovableBlock) {
   simulation.run_for(5s);
   EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name, first->name));
   EXPECT_EQ(get_group().epoch(), epoch + 1);
+}
+
+TEST_F(AutomaticSalvageTest, OmittedSuccessorRejoinsWithItsProof) {
+  successor->start();
+  simulation.run_for(5s);
+  second->send_heartbeat(parse_message<pb::ShardHeartbeat>(fmt::format(
+      "copies {{ group_id: {} unprovable_epoch: {} }}", get_group().group_id(), get_group().epoch())));
+  simulation.run_for(5s);
+  ASSERT_THAT(describe_replicas(), testing::ElementsAre(second->name, first->name, successor->name));
+  EXPECT_EQ(get_group().replicas(2).salvage_source().continuous_since_epoch(), 2);
 }
 
 }  // namespace

@@ -48,5 +48,21 @@ TEST_F(SalvageHistoryTest, IntervalProvesNothingBeforeAGap) {
   EXPECT_THAT(read_blocks(2, {0, 1}), ElementsAre("lost", "lost"));
 }
 
+// Target 1 has returned to the automatic salvage of target 0, whose successor is lost.
+TEST_F(RecoveryTest, ReturnedInSyncReplicaDisprovesAWriteOfTheEvictedOne) {
+  write({0, 1}, make_write(0, take_version(), 'a'));
+  write({0}, make_write(0, take_version(), 'x'), false);
+  activate_epoch({{1}, {2, 2}});
+  record.set_is_automatic_salvage(true);
+  activate_epoch({{.target_index = 1, .join_epoch = 3, .complete_through_epoch = 2},
+                  {.target_index = 0, .join_epoch = 3, .complete_through_epoch = 1}},
+                 pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(1));
+  EXPECT_EQ(read_block(1, 0), "a");
+  activate_epoch({{1}, {0, 4}});
+  copy_replica(0);
+  EXPECT_EQ(read_block(0, 0), "a");
+}
+
 }  // namespace
 }  // namespace twinblock::test
