@@ -6,7 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
-#include "protocol/shared_target.h"
+#include "protocol/salvage_record.h"
 #include "target/recovery/damaged_blocks.h"
 #include "target/recovery/handover.h"
 #include "target/recovery/salvage.h"
@@ -217,6 +217,17 @@ Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
     co_return transition_to(DamageState::kUnhandled);
   if (damage_state_ == DamageState::kUnhandled) transition_to(DamageState::kResynchronizing);
   if (!is_serving_phase) co_return;
+  if (context.get_own_replica().keeps_suspect_blocks()) {
+    // R10
+    const auto note_suspect_runs = [this](const SegmentId& /*segment*/, RunSpan runs) {
+      if (std::ranges::any_of(runs, [](const BlockRun& run) { return run.has_flag(kRunSuspect); }))
+        transition_to(DamageState::kUnhandled);
+    };
+    if (!drive_.check_result(
+            co_await scan_metadata(shard_.environment, context.store, group_id_, note_suspect_runs)))
+      transition_to(DamageState::kUnhandled);
+    if (damage_state_ == DamageState::kUnhandled) co_return;
+  }
   if (!drive_.check_result(co_await mark_suspect_blocks_lost(context)))
     transition_to(DamageState::kUnhandled);
   if (damage_state_ != DamageState::kUnhandled) transition_to(DamageState::kIntact);

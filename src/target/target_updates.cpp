@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
-#include "protocol/shared_target.h"
+#include "protocol/salvage_record.h"
 #include "target/manager_session.h"
 #include "target/replica.h"
 

@@ -47,9 +47,10 @@ def get_checkpoint_offset(path):
     return struct.unpack("<Q", read_bytes(path, 56, 8))[0] * SECTOR_SIZE
 
 
-def get_map_page_offset(path):
-    """The first leaf follows the headers of the checkpoint page and of its first segment."""
-    return int.from_bytes(read_bytes(path, get_checkpoint_offset(path) + 48, 5), "little") * SECTOR_SIZE
+def get_map_page_offset(path, leaf_index=0):
+    """The leaves follow the headers of the checkpoint page and of its first segment."""
+    entry_offset = get_checkpoint_offset(path) + 48 + 32 * leaf_index
+    return int.from_bytes(read_bytes(path, entry_offset, 5), "little") * SECTOR_SIZE
 
 
 @contextlib.contextmanager

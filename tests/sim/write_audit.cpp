@@ -148,7 +148,13 @@ void WriteAudit::observe_fence(const history::FenceEvent& fence) {
           context_.get_elapsed_time() - write.last_request_time > 3s) {
         continue;
       }
-      add_sample(fenced_samples_, write, active_records_[write.range.segment.group_id].rbegin()->second);
+      // A salvage lists its former and syncing sources as in_sync too. The epoch before it has their true
+      // states.
+      const auto& records = active_records_[write.range.segment.group_id];
+      const auto entry = std::find_if(records.rbegin(), std::prev(records.rend()), [](const auto& candidate) {
+        return candidate.second.phase() != pb::GROUP_PHASE_SALVAGING;
+      });
+      add_sample(fenced_samples_, write, entry->second);
     }
   }
 }

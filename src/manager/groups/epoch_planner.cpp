@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
 #include "manager/groups/disconnected_mirrors.h"
+#include "manager/groups/map_repair.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_sources.h"
 #include "manager/groups/unreadable_blocks.h"
@@ -12,7 +13,7 @@
 #include "manager/metadata/target_list.h"
 #include "protocol/block_run.h"
 #include "protocol/group_record.h"
-#include "protocol/shared_target.h"
+#include "protocol/salvage_record.h"
 
 namespace twinblock::manager {
 namespace {
@@ -54,7 +55,7 @@ class EpochPlanner {
   std::optional<pb::GroupRecord> plan() {
     if (!group_.has_data()) {
       plan_empty_group();
-    } else if (add_in_sync_replicas()) {
+    } else if (find_damaged_last_copy(group_) == nullptr && add_in_sync_replicas()) {
       if (record_.phase() == pb::GROUP_PHASE_SERVING) {
         add_syncing_replicas();
         add_sources_of_unreadable_blocks();
@@ -67,11 +68,16 @@ class EpochPlanner {
       if (members_.empty() && can_continue_salvage()) plan_salvage();
     }
     if (members_.empty()) return std::nullopt;
+    if (record_.phase() == pb::GROUP_PHASE_SALVAGING) {
+      record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
+                                               group_.stored->unmirrored_writes.end());
+    }
     // An older target would take one drive of a target for another.
     if (has_shared_target(record_) &&
         !std::ranges::all_of(members_, &Shard::supports_extended_salvage, &Drive::shard))
       return std::nullopt;
     mark_damaged_sources(group_, record_);
+    protect_suspect_blocks(group_, record_);
     return std::move(record_);
   }
 
@@ -85,8 +91,9 @@ class EpochPlanner {
   bool is_short() const { return std::ssize(members_) < group_.get_copy_count(); }
 
   bool is_target_used(const Drive& drive) const {
-    // R5: an operator's salvage reads every drive of a target.
-    if (record_.phase() == pb::GROUP_PHASE_SALVAGING && !record_.is_automatic_salvage())
+    // R5, R10: such a salvage reads every drive of a target.
+    if (record_.phase() == pb::GROUP_PHASE_SALVAGING &&
+        (!record_.is_automatic_salvage() || is_map_repair(record_)))
       return std::ranges::count(members_, &drive) > 0;
     return std::ranges::any_of(members_, [&](const Drive* member) { return member->target == drive.target; });
   }
@@ -457,8 +464,6 @@ class EpochPlanner {
     record_.set_is_automatic_salvage(group_.get_active().is_automatic_salvage() &&
                                      !(group_.is_salvage_requested && may_salvage(group_)));
     if (!record_.is_automatic_salvage()) record_.set_last_salvage_epoch(record_.epoch());
-    record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
-                                             group_.stored->unmirrored_writes.end());
     for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);
     if (group_.is_salvage_requested && may_salvage(group_)) {
       for (const ReplicaAssignment* assignment : rank_salvage_sources(group_))
@@ -501,8 +506,12 @@ class EpochPlanner {
   void add_salvage_source(const ReplicaAssignment& assignment) {
     if (!assignment.drive->is_reachable()) return;
     pb::Replica* replica = add_replica(*assignment.drive, pb::REPLICA_STATE_IN_SYNC);
-    if (replica != nullptr)
-      *replica->mutable_salvage_source() = describe_salvage_source(group_, assignment, record_.epoch());
+    if (replica == nullptr) return;
+    *replica->mutable_salvage_source() = describe_salvage_source(group_, assignment, record_.epoch());
+    const bool continues_repair = is_map_repair(group_.get_active()) && assignment.replica != nullptr &&
+                                  assignment.replica->has_damaged_map();
+    replica->set_has_damaged_map(record_.is_automatic_salvage() &&
+                                 (continues_repair || &assignment == find_damaged_last_copy(group_)));
   }
 
   const Group& group_;

@@ -15,6 +15,7 @@
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "protocol/group_record.h"
+#include "protocol/salvage_record.h"
 
 namespace twinblock::manager {
 namespace {
@@ -147,8 +148,9 @@ void update_history(const Group& group, const pb::GroupRecord& next, const Repli
     stored.set_complete_incarnation(serving_incarnation);
   } else if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING) {
     if (is_complete_former_replica(group, assignment)) stored.set_complete_through_epoch(next.epoch() - 1);
-    if (next.phase() != pb::GROUP_PHASE_SALVAGING) stored.set_complete_through_epoch(0);
-  } else if (!group.acknowledges_writes() && stored.complete_through_epoch() != 0 &&
+    if (next.phase() != pb::GROUP_PHASE_SALVAGING && !is_map_repair(group.get_active()))
+      stored.set_complete_through_epoch(0);
+  } else if (!group.acknowledges_writes() && !is_map_repair(next) && stored.complete_through_epoch() != 0 &&
              stored.complete_through_epoch() + 1 == group.get_active().epoch()) {
     stored.set_complete_through_epoch(next.epoch() - 1);
   }
@@ -384,7 +386,7 @@ void GroupReconciler::update_plan(Group& group) {
   std::optional<pb::GroupRecord> record = plan_epoch(group, state_, placement_);
   // An install stops the active epoch, so none is sent whose activation would have to wait for more targets.
   if (!record || (!state_.quorum.has_majority && state_.needs_majority(*record))) return;
-  if (record->is_automatic_salvage() && should_delay_salvage(group)) return;
+  if (record->is_automatic_salvage() && !is_map_repair(*record) && should_delay_salvage(group)) return;
   if (group.stored->move_source != nullptr &&
       (find_replica(*record, group.stored->move_source->get_uuid()) == nullptr ||
        find_replica(*record, group.stored->move_destination->get_uuid()) == nullptr ||
@@ -440,7 +442,8 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   spdlog::debug("group {} activates epoch {}", record.group_id(), record.epoch());
   if (record.phase() == pb::GROUP_PHASE_MERGING) mark_coverage("manager_merge");
   if (record.phase() == pb::GROUP_PHASE_SALVAGING) mark_coverage("manager_salvage");
-  if (record.is_automatic_salvage()) mark_coverage("manager_automatic_salvage");
+  if (record.is_automatic_salvage())
+    mark_coverage(is_map_repair(record) ? "manager_map_repair" : "manager_automatic_salvage");
   if (group.health == Health::kUnavailable || has_lost_replica(group) || !is_writable(group.get_active()) ||
       group.has_slow_drive()) {
     group.last_outage_time = state_.get_time();

@@ -6,9 +6,11 @@
 #include "base/simulation_hooks.h"
 #include "io/commit_counters.h"
 #include "manager/groups/drive_space.h"
+#include "manager/groups/map_repair.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
+#include "protocol/salvage_record.h"
 
 namespace twinblock::manager {
 namespace {
@@ -286,6 +288,9 @@ bool is_complete_former_replica(const Group& group, const ReplicaAssignment& ass
 
 std::vector<const ReplicaAssignment*> find_automatic_salvage_sources(const Group& group) {
   if (!may_salvage(group) || group.stored->is_unproven) return {};
+  // An interrupted repair waits for all its sources.
+  if (is_map_repair(group.get_active())) return {};
+  if (auto sources = find_map_repair_sources(group); !sources.empty()) return sources;
   if (const std::optional<HandoverPair> pair = find_handover_pair(group);
       pair && is_handover_complete(group, *pair) && !needs_former_replica(group) &&
       has_physical_space(*pair->evicted->drive, pair->successor->used_bytes))

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manager/groups/replica_trust.h"
+#include "protocol/salvage_record.h"
 
 namespace twinblock::manager {
 namespace {
@@ -33,6 +34,17 @@ uint32_t find_continuous_since_epoch(const Group& group, const ReplicaAssignment
   return group.is_served_alone() && complete_through_epoch + 1 == active_epoch ? active_epoch : 0;
 }
 
+void add_interval(pb::StoredAssignment& stored, uint32_t first_epoch, const pb::GroupRecord& next,
+                  uint64_t incarnation) {
+  auto& intervals = *stored.mutable_received_intervals();
+  if (intervals.size() >= kMaxIntervalCount) intervals.erase(intervals.begin());
+  pb::ReceivedInterval& interval = *intervals.Add();
+  interval.mutable_epochs()->set_first_epoch(first_epoch);
+  interval.mutable_epochs()->set_last_epoch(next.epoch() - 1);
+  interval.set_incarnation(incarnation);
+  interval.set_ends_at_salvage(next.phase() == pb::GROUP_PHASE_SALVAGING);
+}
+
 }  // namespace
 
 void update_received_intervals(const Group& group, const pb::GroupRecord& next,
@@ -40,23 +52,25 @@ void update_received_intervals(const Group& group, const pb::GroupRecord& next,
   auto& intervals = *stored.mutable_received_intervals();
   const bool is_salvaging = group.get_active().phase() == pb::GROUP_PHASE_SALVAGING;
   const bool will_salvage = next.phase() == pb::GROUP_PHASE_SALVAGING;
-  if (assignment.has_lost_commits() || (is_salvaging ? !will_salvage : group.is_eligible(assignment)))
-    return intervals.Clear();
+  const bool is_history_obsolete =
+      is_salvaging ? !will_salvage && !is_map_repair(group.get_active()) : group.is_eligible(assignment);
+  if (assignment.has_lost_commits() || is_history_obsolete) return intervals.Clear();
   for (pb::ReceivedInterval& interval : intervals) {
     interval.mutable_epochs()->set_last_epoch(get_last_epoch(group, interval, next.epoch()));
-    if (stored.is_damaged()) interval.set_ends_at_salvage(false);
+    if (!will_salvage) interval.set_ends_at_salvage(false);
   }
-  if (is_salvaging || !assignment.is_merge_source()) return;
+  if (is_salvaging) return;
+  // After an epoch with one replica, a higher complete_through_epoch would make it a complete source (R9).
+  const uint32_t active_epoch = group.get_active().epoch();
+  if (is_map_repair(next) && group.is_served_alone() && stored.complete_through_epoch() + 1 == active_epoch)
+    add_interval(stored, active_epoch, next, stored.complete_incarnation());
+  // A damaged map hides only its suspect blocks, and stops all writes until the rejoin.
+  if (assignment.replica == nullptr) return;
   const pb::Replica* next_replica = find_replica(next, stored.drive_uuid());
   if (!will_salvage && next_replica != nullptr &&
       next_replica->join_epoch() == assignment.replica->join_epoch())
     return;
-  if (intervals.size() >= kMaxIntervalCount) intervals.erase(intervals.begin());
-  pb::ReceivedInterval& interval = *intervals.Add();
-  interval.mutable_epochs()->set_first_epoch(assignment.replica->join_epoch());
-  interval.mutable_epochs()->set_last_epoch(next.epoch() - 1);
-  interval.set_incarnation(get_serving_incarnation(group, assignment));
-  interval.set_ends_at_salvage(will_salvage);
+  add_interval(stored, assignment.replica->join_epoch(), next, get_serving_incarnation(group, assignment));
 }
 
 std::vector<const ReplicaAssignment*> rank_salvage_sources(const Group& group) {
@@ -89,7 +103,7 @@ pb::SalvageSource describe_salvage_source(const Group& group, const ReplicaAssig
     (*source.add_received_intervals() = interval.epochs())
         .set_last_epoch(get_last_epoch(group, interval, salvage_epoch));
   }
-  if (assignment.stored->is_damaged()) return source;
+  if (assignment.stored->is_damaged() && !is_proven(group, assignment)) return source;
   source.set_continuous_since_epoch(
       find_continuous_since_epoch(group, assignment, source.complete_through_epoch(), salvage_epoch));
   if (assignment.replica == nullptr) return source;

@@ -5,7 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 #include "protocol/group_record.h"
-#include "protocol/shared_target.h"
+#include "protocol/salvage_record.h"
 
 namespace twinblock {
 namespace {

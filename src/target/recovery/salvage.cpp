@@ -9,6 +9,7 @@
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
 #include "protocol/lost_range_list.h"
+#include "protocol/salvage_record.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -40,7 +41,8 @@ bool has_continuous_copy(const pb::GroupRecord& group, RunSpan runs) {
 // repeated.
 bool is_salvaged(const pb::GroupRecord& group, RunSpan runs, int index) {
   const pb::Replica& replica = group.replicas(index);
-  return group.is_automatic_salvage() && replica.salvage_source().continuous_since_epoch() == 0 &&
+  return group.is_automatic_salvage() && !is_map_repair(group) &&
+         replica.salvage_source().continuous_since_epoch() == 0 &&
          replica.salvage_source().complete_through_epoch() != 0 &&
          runs[index].applied_epoch >= replica.join_epoch();
 }
@@ -185,11 +187,15 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
     }
     for (BlockRun& run : runs) run.block_count = end_block - block;
     block = end_block;
+    // R10: it has all other blocks, and marks those that remain suspect when it serves again.
+    const bool restores_only_suspect_blocks = context.get_own_replica().has_damaged_map();
+    if (restores_only_suspect_blocks && !runs[context.replica_index].has_flag(kRunSuspect)) continue;
     if (const std::optional<int> index = find_current_replica(context, runs, unmirrored_version)) {
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
-    } else if (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index)) {
+    } else if (!restores_only_suspect_blocks &&
+               (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index))) {
       // Above all earlier versions, which a replica outside this epoch or a resent write can bring back.
       Version version = make_version(make_token(context.get_epoch(), 0), 0);
       for (const BlockRun& run : runs)

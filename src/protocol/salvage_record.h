@@ -13,4 +13,9 @@ inline bool has_shared_target(const pb::GroupRecord& group) {
   });
 }
 
+// R10
+inline bool is_map_repair(const pb::GroupRecord& group) {
+  return group.is_automatic_salvage() && std::ranges::any_of(group.replicas(), &pb::Replica::has_damaged_map);
+}
+
 }  // namespace twinblock

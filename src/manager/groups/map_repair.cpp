@@ -1,0 +1,56 @@
+#include "manager/groups/map_repair.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "manager/groups/replica_trust.h"
+#include "manager/groups/salvage_request.h"
+#include "manager/groups/salvage_sources.h"
+#include "manager/health/drive_witnesses.h"
+
+namespace twinblock::manager {
+namespace {
+
+bool was_other_drive_complete(const Group& group, const std::string& drive_uuid) {
+  return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& other) {
+    return other.drive->get_uuid() != drive_uuid &&
+           (group.is_eligible(other) || other.stored->complete_through_epoch() != 0);
+  });
+}
+
+}  // namespace
+
+void protect_suspect_blocks(const Group& group, pb::GroupRecord& next) {
+  if (next.phase() != pb::GROUP_PHASE_SERVING || group.get_active().phase() == pb::GROUP_PHASE_SALVAGING ||
+      std::ranges::count_if(next.replicas(), is_in_sync) != 1)
+    return;
+  pb::Replica& replica = *next.mutable_replicas(*find_lock_owner(next));
+  replica.set_keeps_suspect_blocks(was_other_drive_complete(group, replica.drive_uuid()));
+}
+
+const ReplicaAssignment* find_damaged_last_copy(const Group& group) {
+  const auto is_eligible = std::bind_front(&Group::is_eligible, &group);
+  if (group.get_active().phase() != pb::GROUP_PHASE_SERVING ||
+      std::ranges::count_if(group.assignments, is_eligible) != 1)
+    return nullptr;
+  const ReplicaAssignment& copy = *std::ranges::find_if(group.assignments, is_eligible);
+  // Without a witness it merges first (E6), and reports the damage again in the next serving epoch.
+  const bool is_repair_due = copy.stored->is_damaged() && copy.drive->is_reachable() &&
+                             is_witnessed(*copy.drive, get_serving_incarnation(group, copy)) &&
+                             was_other_drive_complete(group, copy.drive->get_uuid());
+  return is_repair_due ? &copy : nullptr;
+}
+
+std::vector<const ReplicaAssignment*> find_map_repair_sources(const Group& group) {
+  const ReplicaAssignment* copy = find_damaged_last_copy(group);
+  if (copy == nullptr || !list_absent_sources(group).empty()) return {};
+  std::vector<const ReplicaAssignment*> sources{copy};
+  for (const bool is_member : {true, false}) {
+    for (const ReplicaAssignment* source : rank_salvage_sources(group)) {
+      if (source != copy && (source->replica != nullptr) == is_member) sources.push_back(source);
+    }
+  }
+  return sources;
+}
+
+}  // namespace twinblock::manager

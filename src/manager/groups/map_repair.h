@@ -1,0 +1,18 @@
+// R10: the only complete replica of a group has a damaged map page. An automatic salvage restores the blocks
+// of that page from the other drives, before the replica may mark any as lost.
+#pragma once
+
+#include <vector>
+
+#include "manager/state/group.h"
+
+namespace twinblock::manager {
+
+// Sets Replica.keeps_suspect_blocks in the planned record, if such a repair could follow it.
+void protect_suspect_blocks(const Group& group, pb::GroupRecord& next);
+// Returns the replica that awaits the repair, or null.
+const ReplicaAssignment* find_damaged_last_copy(const Group& group);
+// That replica first. Empty while a drive that may prove a block is absent.
+std::vector<const ReplicaAssignment*> find_map_repair_sources(const Group& group);
+
+}  // namespace twinblock::manager
