@@ -1,7 +1,6 @@
 """Backups of the manager and reboots of single targets, for the tests of lost or outdated metadata."""
 
 import shutil
-import signal
 
 from harness.machine import wait_until
 from library_support import READ_ONLY
@@ -56,11 +55,6 @@ def kill_simultaneously(cluster, *process_ids):
     """No process reacts to the exit of another."""
     cluster.pause(*process_ids)
     cluster.kill(*process_ids)
-
-
-def terminate_process(cluster, process_id):
-    cluster.send_signal(signal.SIGTERM, [process_id])
-    cluster.wait_for_exit([process_id])
 
 
 def erase_target_counters(cluster, target_id):

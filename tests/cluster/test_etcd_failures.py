@@ -7,7 +7,10 @@ import tomllib
 
 import pytest
 
+from drive_support import read_block
+from frontend_support import connect_nbd
 from harness.history import History
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import get_stall_limit_seconds, wait_until
 
 
@@ -46,47 +49,56 @@ def test_standby_takes_over_when_an_etcd_member_freezes_with_the_leader(start_cl
     assert cluster.get_leader() != old_leader and elapsed_seconds < get_stall_limit_seconds(3)
 
 
+def count_terms(cluster):
+    return sum(cluster.read_log(name).count("begins term") for name in cluster.list_process_ids("manager"))
+
+
+def delay_etcd_syncs(cluster, delay_ms):
+    """Returns the processes that cause the delay."""
+    command = ["strace", "-f", "--output=/dev/null", "-e", "trace=fdatasync"]
+    command += ["-e", f"inject=fdatasync:delay_enter={delay_ms * 1000}", "-p"]
+    return [
+        cluster.spawn("strace", [*command, cluster.get_pid(name)])
+        for name in cluster.list_process_ids("etcd")
+    ]
+
+
 def test_target_and_manager_fail_over_with_300_ms_per_etcd_sync(start_cluster):
     cluster = start_cluster(managers=3, targets=4)
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("writer")
 
-    def count_terms():
-        return sum(
-            cluster.read_log(name).count("begins term") for name in cluster.list_process_ids("manager")
-        )
-
     def is_etcd_reported_slow():
         return any("etcd is slow" in problem["description"] for problem in cluster.get_status()["problems"])
 
-    expected_term_count = count_terms()
-    command = [
-        "strace",
-        "-f",
-        "--output=/dev/null",
-        "-e",
-        "trace=fdatasync",
-        "-e",
-        "inject=fdatasync:delay_enter=300000",
-        "-p",
-    ]
-    tracers = [
-        cluster.spawn("strace", [*command, cluster.get_pid(name)])
-        for name in cluster.list_process_ids("etcd")
-    ]
+    expected_term_count = count_terms(cluster)
+    tracers = delay_etcd_syncs(cluster, 300)
     wait_until(is_etcd_reported_slow, "the report of the slow etcd")
     target_id = cluster.get_replica_targets("data")[0]
     cluster.kill(target_id)
     cluster.wait_until_removed(target_id, "data")
     cluster.wait_until_healthy()
-    assert count_terms() == expected_term_count
+    assert count_terms(cluster) == expected_term_count
 
     cluster.kill(cluster.get_leader())
     cluster.run("volume", "update", "data", iops_limit=0)
-    assert count_terms() == expected_term_count + 1
+    assert count_terms(cluster) == expected_term_count + 1
 
     for tracer in tracers:
         tracer.terminate()
     wait_until(lambda: not is_etcd_reported_slow(), "the end of the report")
     recorder.stop_without_errors()
     history.check()
+
+
+@known_issue("a very slow etcd loses the leader")
+def test_leader_stays_and_fails_a_target_over_with_10_s_per_etcd_sync(start_cluster):
+    cluster = start_cluster(managers=3, targets=3)
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    leader_id, target_id = cluster.get_leader(), cluster.get_replica_targets("data")[0]
+    tracers = delay_etcd_syncs(cluster, 10_000)
+    wait_until(lambda: all("attached" in tracer.stderr_path.read_text() for tracer in tracers), "strace")
+    cluster.kill(target_id)
+    data = read_block(handle, 0)
+    with expect_defect():
+        assert data is not None and " ended: " not in cluster.read_log(leader_id)

@@ -1,4 +1,6 @@
 // Cloned and moved drives neither displace their originals nor serve in their place.
+#include <gtest/gtest-spi.h>
+
 #include "unit/manager/witness_fixture.h"
 
 namespace twinblock::manager {
@@ -47,6 +49,24 @@ TEST_F(WitnessTest, ClonesAtTheAddressesOfAllSilentMirrorsWaitForTheOriginals) {
   for (StubTarget* original : {first, second}) get_process(*original).resume();
   EXPECT_TRUE(complete_copies());
   expect_serving(*first);
+}
+
+using KnownIssueOfClones = WitnessTest;
+
+// The originals still answer reads, so a new epoch on the clones is a split brain.
+TEST_F(KnownIssueOfClones, ClonesWithTheAddressesAndHardwareIdsOfAllSilentMirrorsGetNoEpoch) {
+  start_copies();
+  const uint32_t epoch = get_group().epoch();
+  for (StubTarget* original : {first, second}) get_process(*original).pause();
+  simulation.run_for(20s);
+  for (const StubTarget* original : {first, second}) {
+    StubTarget& clone = clone_target(*original);
+    clone.address = original->address;
+    clone.start();
+  }
+  simulation.run_for(90s);
+  const uint32_t later_epoch = get_group().epoch();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_epoch, epoch), "later_epoch");
 }
 
 TEST_F(WitnessTest, CloneAtTheAddressOfTheOnlyReplicaNeedsAConfirmation) {

@@ -1,0 +1,131 @@
+"""Drives that went back to earlier content, in combination with another fault."""
+
+import os
+import shutil
+
+from drive_support import SECTOR_SIZE, find_offset, read_bytes
+from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
+from maintenance_support import start_with_one_group
+from metadata_support import (
+    attempt_read,
+    back_up_manager,
+    kill_simultaneously,
+    restore_drive_image,
+    restore_manager,
+    save_drive_image,
+    start_processes,
+    wait_for_running_targets,
+    write_block,
+)
+from recovery_support import make_block
+
+OLD_BLOCK, NEW_BLOCK = make_block("data", 0), make_block("new", 0)
+
+
+def erase_log_record_header(path, block):
+    """The header precedes the block, and repeats the salt of the superblock (docs/store-format.md)."""
+    content = read_bytes(path, 0, find_offset(path, block))
+    with open(path, "r+b") as drive:
+        os.pwrite(drive.fileno(), bytes(SECTOR_SIZE), content.rindex(content[24:32]) - 8)
+
+
+@known_issue("every copy of a write is restored from an image, and no witness survives")
+def test_restored_mirrors_without_witnesses_return_no_old_data(start_cluster, open_node):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=2)
+    handle = connect_nbd((server := cluster.serve("data")).get_uri())
+    cluster.kill("manager-1")
+    for target_id in target_ids:
+        save_drive_image(cluster, target_id)
+    handle.pwrite(NEW_BLOCK, 0)
+    server.kill()
+    cluster.kill(*target_ids)
+    for target_id in target_ids:
+        restore_drive_image(cluster, target_id)
+    cluster.start()
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result != OLD_BLOCK
+
+
+@known_issue("both members are restored without a witness, and the copy on a former replica is ignored")
+def test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data(start_cluster, open_node):
+    cluster, (former_id, mirror_id) = start_with_one_group(start_cluster, targets=3)
+    handle = connect_nbd((server := cluster.serve("data", source_host="127.5.0.1")).get_uri())
+    handle.pwrite(OLD_BLOCK, 0)
+    cluster.network.cut(["127.5.0.1"], [cluster.get_host(mirror_id)])
+    cookie = handle.aio_pwrite(NEW_BLOCK, 0)
+    wait_until(lambda: find_offset(cluster.get_drive_path(former_id), NEW_BLOCK), "the half-written block")
+    server.pause()
+    cluster.kill(former_id)
+    cluster.wait_until_removed(former_id, "data")
+    cluster.wait_until_healthy()
+    member_ids = cluster.get_replica_targets("data")
+    cluster.kill("manager-1")
+    for target_id in member_ids:
+        save_drive_image(cluster, target_id)
+    cluster.network.heal()
+    server.resume()
+    wait_until(lambda: handle.poll(50) >= 0 and handle.aio_command_completed(cookie), "the acknowledgement")
+    server.kill()
+    cluster.kill(*member_ids)
+    for target_id in member_ids:
+        restore_drive_image(cluster, target_id)
+    cluster.start()
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result != OLD_BLOCK
+
+
+@known_issue("a confirmation returns old data after the last commit was zeroed", is_strict=False)
+def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_cluster, open_node):
+    """The write must still be the last log record at the power loss, which a late pause misses."""
+    cluster, (damaged_id, lost_id) = start_with_one_group(start_cluster, targets=3)
+    handle = connect_nbd((server := cluster.serve("data")).get_uri())
+    cluster.kill("manager-1")
+    handle.pwrite(NEW_BLOCK, 0)
+    cluster.kill(*cluster.list_process_ids("target"))
+    server.kill()
+    cluster.erase_commit_counters()
+    erase_log_record_header(cluster.get_drive_path(damaged_id), NEW_BLOCK)
+    start_processes(cluster, *(set(cluster.list_process_ids()) - {lost_id}))
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "confirm-drives")
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result != OLD_BLOCK
+
+
+@known_issue("the metadata and all targets that it lists are restored while newer targets are absent")
+def test_restored_metadata_with_all_its_targets_returns_no_old_data(start_cluster, open_node):
+    cluster, old_ids = start_with_one_group(start_cluster, targets=2)
+    cluster.kill("manager-1")
+    shutil.copytree(cluster.directory / "manager-1", cluster.work_directory / "backup")
+    for target_id in old_ids:
+        save_drive_image(cluster, target_id)
+    cluster.start(targets=4)
+    wait_for_running_targets(cluster, 4)
+    for target_id in old_ids:
+        cluster.run("target", "drain", target_id)
+    write_block(cluster, "new")
+    kill_simultaneously(cluster, *cluster.list_process_ids())
+    restore_manager(cluster)
+    for target_id in old_ids:
+        restore_drive_image(cluster, target_id)
+    start_processes(cluster, "manager-1", *old_ids)
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result != OLD_BLOCK
+
+
+@known_issue("one absent target after a site reboot needs an operator, even after a clean stop")
+def test_cleanly_stopped_site_serves_after_a_reboot_without_one_target(start_cluster, open_node):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=3)
+    cluster.run("cluster", "down", cluster.directory)
+    cluster.erase_commit_counters()
+    start_processes(cluster, "manager-1", *target_ids)
+    wait_for_running_targets(cluster, 2)
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result == OLD_BLOCK
