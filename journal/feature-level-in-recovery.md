@@ -11,8 +11,13 @@ Any such target set the level to 1. That was meant for a blank target to which a
 
 ## Fix
 
-If a replica or a deletion was stored at level 2, the recovery is refused and names the outdated target. The level can still fall
-in a cluster that has stored neither since its upgrade.
+If a target with replicas has stored level 2, the recovery is refused and names the outdated target. The level can still fall in a
+cluster that has never had a volume.
+
+## Failed attempt
+
+Requiring a replica record that was written at level 2 passed the first test and failed the tester's script, whose groups had had no
+epoch since the upgrade.
 
 ## Test
 

@@ -10,7 +10,6 @@ from harness.machine import wait_until
 from maintenance_support import start_with_one_group
 from metadata_support import (
     attempt_read,
-    back_up_manager,
     kill_simultaneously,
     restore_drive_image,
     restore_manager,

@@ -143,14 +143,17 @@ def test_recovery_on_a_backup_restores_no_cancelled_drain_and_no_removed_target(
 def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recovery(stopped_cluster):
     cluster, previous_binary_path = stopped_cluster, RELEASE_DIRECTORIES["1.0.0"] / "twinblock"
     cluster.binary_path = previous_binary_path
+    cluster.start(targets=2)
+    cluster.create_volume("data", "1M")
     cluster.start(targets=3)
     cluster.kill(*cluster.list_process_ids())
     cluster.binary_path = TWINBLOCK
     start_processes(cluster, "manager-1", "target-1", "target-2")
+    cluster.wait_until_healthy()
     # With the client file, the command keeps the target's directory.
     cluster.run("target", "remove", "target-3", cluster=cluster.directory / "client.toml")
     wait_until(lambda: cluster.get_status()["feature_level"] == 2, "feature level 2")
-    cluster.create_volume("data", "1M")
+    cluster.run("credential", "revoke", 12345)  # Waits until the targets have stored the level.
     cluster.kill("manager-1")
     erase_metadata(cluster)
     config_path = cluster.directory / "target-3/config.toml"

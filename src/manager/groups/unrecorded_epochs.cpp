@@ -42,8 +42,8 @@ bool is_unreported_replica(const ReplicaAssignment& assignment) {
 pb::RequiredProof get_remaining_proof(const pb::RegisterShard& registration, const pb::DriveInventory& drive,
                                       bool is_listed_target) {
   if (!is_listed_target) return pb::REQUIRED_PROOF_MISSED_DRIVES;
-  return registration.has_followed_leader() && !has_lost_commits(drive) ? pb::REQUIRED_PROOF_REPLICAS
-                                                                        : pb::REQUIRED_PROOF_OPERATOR;
+  const bool has_counters = registration.has_followed_leader() || has_served_since_boot(drive);
+  return has_counters && !has_lost_commits(drive) ? pb::REQUIRED_PROOF_REPLICAS : pb::REQUIRED_PROOF_OPERATOR;
 }
 
 // The result is stored, because the target will have followed this leader when it registers again.

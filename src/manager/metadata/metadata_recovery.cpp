@@ -5,6 +5,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/command_log.h"
+#include "manager/metadata/diverged_groups.h"
 #include "manager/metadata/metadata_builder.h"
 #include "manager/metadata/recovery_evidence.h"
 #include "manager/target_set.h"
@@ -71,6 +72,7 @@ class MetadataRecovery final : public TermHandler {
                                                   context_.environment.get_random());
       Status status = check_credentials(peer, evidence);
       if (status.is_ok()) status = evidence.check_single_history();
+      if (status.is_ok()) status = check_for_diverged_groups(shards_);
       if (status.is_ok()) status = evidence.check_target_releases();
       if (status.is_ok()) status = build_target_set().check_request(request);
       if (status.is_ok() && !request.recover_metadata().allow_missing_targets())

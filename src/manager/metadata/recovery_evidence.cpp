@@ -36,8 +36,12 @@ std::set<std::string> list_targets_without_last_vote(const ShardInventories& sha
   return names;
 }
 
-// Whether the host has the counter of an incarnation that installed an epoch on `drive`. Unlike
-// has_followed_leader, this does not depend on the other drives of the shard.
+bool covers_record(const pb::UnprovenGroup& entry, const pb::GroupRecord& record) {
+  return entry.group_id() == record.group_id() && entry.epoch() >= record.epoch();
+}
+
+}  // namespace
+
 bool has_served_since_boot(const pb::DriveInventory& drive) {
   return std::ranges::any_of(drive.replicas(), [&](const pb::ReplicaReport& report) {
     const pb::Replica* replica = find_replica(report.active_record(), drive.report().drive_uuid());
@@ -47,12 +51,6 @@ bool has_served_since_boot(const pb::DriveInventory& drive) {
            });
   });
 }
-
-bool covers_record(const pb::UnprovenGroup& entry, const pb::GroupRecord& record) {
-  return entry.group_id() == record.group_id() && entry.epoch() >= record.epoch();
-}
-
-}  // namespace
 
 bool has_lost_commits(const pb::DriveInventory& drive) {
   if (std::ranges::any_of(drive.history().starts(), &pb::IncarnationStart::follows_lost_commits)) return true;
@@ -70,8 +68,10 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
     : voted_revision_(find_last_voted_revision(shards)) {
   for (const auto& [id, shard] : shards) TWINBLOCK_CHECK(shard.volumes.has_value());
   choose_history(shards);
+  bool is_level_proven = !history_holders_.empty();
   for (const auto& [id, shard] : shards) {
     for (const pb::DriveInventory& drive : shard.registration.drives()) {
+      is_level_proven |= shard.registration.metadata_term_id() != 0 && !drive.replicas().empty();
       if (is_readable(drive))
         drive_checksums_[shard.peer.name].insert(compute_drive_checksum(drive.report().drive_uuid()));
     }
@@ -85,7 +85,7 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
     if (shard.protocol_version < kMaxControlProtocolVersion) outdated_target_names_.insert(shard.peer.name);
   }
   // A manager without metadata gives a blank target level 2, which proves nothing about the cluster.
-  if (!outdated_target_names_.empty() && history_holders_.empty()) feature_level_ = FeatureLevel::kLevel1;
+  if (!outdated_target_names_.empty() && !is_level_proven) feature_level_ = FeatureLevel::kLevel1;
   for (const pb::ListedTarget& target : target_list_.targets()) {
     pb::ListedTarget missed;
     missed.set_name(target.name());

@@ -82,6 +82,9 @@ class RecoveryEvidence {
 
 // Whether the inventory of the drive describes its content.
 bool is_readable(const pb::DriveInventory& drive);
+// Whether the host has the counter of an incarnation that installed an epoch on `drive`. Unlike
+// has_followed_leader, this does not depend on the other drives of the shard.
+bool has_served_since_boot(const pb::DriveInventory& drive);
 // According to the counters of its host.
 bool has_lost_commits(const pb::DriveInventory& drive);
 

@@ -1,4 +1,6 @@
 // M5: a metadata recovery that misses drives leads neither to old data nor to an old volume record.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata/target_list.h"
 #include "unit/manager/manager_fixture.h"
 
@@ -52,6 +54,31 @@ class ForcedRecoveryTest : public MirrorFixture {
     extent.set_group_ids(0, extent.group_ids(0) + 1);
     *record.add_extents() = extent;
   }
+  // `first` and one other target miss many recoveries, and salvage the group in one of their own. Its epochs
+  // are then below those of the other targets, which return.
+  void salvage_on_minority(bool has_majority_salvaged) {
+    StubTarget& replacement = replace_first_replica();
+    std::vector<StubTarget*> minority{first};
+    std::vector<StubTarget*> majority{second, &replacement};
+    for (StubTarget& target : targets) {
+      if (&target != first && target.count_replicas() == 0)
+        (minority.size() < 2 ? minority : majority).push_back(&target);
+    }
+    for (int count = 0; count < 40; ++count) {
+      force_recovery(minority);
+      crash_manager(0);
+    }
+    for (StubTarget* target : {second, &replacement}) {
+      pb::GroupRecord& record = *target->drives[0].replicas.begin()->second.mutable_active_record();
+      if (has_majority_salvaged) record.set_last_salvage_epoch(record.epoch());
+    }
+    start_targets(minority);
+    force_recovery(majority);
+    expect_admin("salvage_volume { name: 'v' }");
+    ASSERT_TRUE(complete_copies());
+    start_targets(majority);
+    ASSERT_FALSE(managers[0].manager->is_leader());
+  }
   void expect_second_recovery_to_restore_limit() {
     EXPECT_FALSE(managers[0].manager->is_leader());
     expect_admin("recover_metadata {}");
@@ -79,6 +106,31 @@ TEST_F(ForcedRecoveryTest, MissedReplicasWithWitnessesNeedNoOperator) {
   start_targets({second, &replacement});
   EXPECT_TRUE(complete_copies());
   EXPECT_EQ(show_volume("v").groups(1).last_salvage_epoch(), 0);
+}
+
+TEST_F(ForcedRecoveryTest, MissedReplicaWithAWitnessNeedsNoOperatorBesideAFailedDrive) {
+  StubTarget& replacement = replace_first_replica();
+  force_recovery({second, &replacement});
+  second->drives.push_back({.uuid = "failed-drive", .health = pb::DRIVE_HEALTH_FAILED});
+  second->has_followed_leader = false;
+  start_targets({second, &replacement});
+  EXPECT_TRUE(complete_copies());
+}
+
+TEST_F(ForcedRecoveryTest, MissedDrivesWithHigherEpochsDoNotReplaceTheWritesAfterASalvage) {
+  salvage_on_minority(false);
+  EXPECT_THAT(
+      run_admin("recover_metadata {}").get_status().get_message(),
+      testing::AllOf(testing::HasSubstr("would replace its later writes"), testing::HasSubstr(second->name),
+                     testing::Not(testing::HasSubstr(first->name))));
+}
+
+using KnownIssueOfForcedRecovery = ForcedRecoveryTest;
+
+TEST_F(KnownIssueOfForcedRecovery, MissedDrivesWithASalvageOfTheirOwnDoNotReplaceLaterWrites) {
+  salvage_on_minority(true);
+  const bool is_refused = !run_admin("recover_metadata {}").is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST_F(ForcedRecoveryTest, RefusalNamesTheRisksThatAllowMissingTargetsAccepts) {
