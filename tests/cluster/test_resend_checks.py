@@ -112,3 +112,25 @@ def test_only_node_of_a_shared_volume_can_repeat_an_overwritten_write(daemon, is
     assert client.write_bytes(NEW_BLOCK + NEW_BLOCK[:512], BLOCK_SIZE) == 0
     assert send_request().receive_reply()[0] == 0
     assert client.read_bytes(len(expected)) == expected
+
+
+def test_resend_does_not_replace_the_write_of_a_node_whose_fence_is_incomplete(cluster):
+    cluster.create_volume("volume")
+    server = cluster.serve("volume", node="first", mode="shared")
+    other = cluster.serve("volume", node="other", mode="shared", source_host="127.4.0.2")
+    writer = PipelinedNbdClient(other.socket_path)
+    cluster.network.cut([cluster.get_host("manager-1")], ["127.3.0.0/24", "127.4.0.2"], one_way=True)
+    fence = cluster.spawn("fence", [cluster.binary_path, "volume", "fence", "volume", "--node", "other"])
+    wait_until(lambda: len(cluster.show_volume("volume")["attachments"]) == 1, "the start of the fence")
+    # It sends the first node a state without the other attachment.
+    cluster.spawn("update", [cluster.binary_path, "volume", "update", "volume", "--iops-limit", "1000000"])
+    wait_until(lambda: cluster.show_volume("volume")["iops_limit"], "the update")
+    abandon_write(server.socket_path, OLD_BLOCK)
+    assert writer.read_bytes() == OLD_BLOCK
+    assert writer.write_bytes(NEW_BLOCK) == 0
+    cluster.network.heal()
+    assert fence.wait() == 0
+
+    client = PipelinedNbdClient(server.socket_path)
+    assert client.write_bytes(OLD_BLOCK) == errno.EIO
+    assert client.read_bytes() == NEW_BLOCK

@@ -291,6 +291,7 @@ Attachment& ClusterState::index_attachment(Volume& volume, const pb::AttachmentR
   const AttachmentId id{record.attachment_id()};
   Attachment& attachment = attachments[id] =
       Attachment{.id = id, .volume = &volume, .mode = record.mode(), .last_session_contact_time = get_time()};
+  attachment.peer_fence_version = volume.stored->fence_version();
   volume.attachments.push_back(&attachment);
   return attachment;
 }

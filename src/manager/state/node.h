@@ -37,6 +37,7 @@ struct Attachment {
   uint32_t limit_share_count = 0;  // The last that was queued for its node's session.
   // F7. The state version of the last change of its access, until its node confirms it. Otherwise 0.
   uint64_t unconfirmed_access_version = 0;
+  uint64_t peer_fence_version = 0;  // Of the last fence that may end another attachment of the volume.
 };
 
 // One registration of a client node.

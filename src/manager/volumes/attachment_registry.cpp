@@ -260,6 +260,7 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment, FenceKind kin
   unheard_attachments_.erase(id);
   state_.attachments.erase(id);
   reconciler_.start_fence(volume, is_reader ? FenceKind::kReader : kind);
+  for (Attachment* peer : volume.attachments) peer->peer_fence_version = volume.stored->fence_version();
   outbox_.notify_attachment_count(volume);
 }
 

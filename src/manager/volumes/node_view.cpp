@@ -4,7 +4,11 @@ namespace twinblock::manager {
 
 NodeViewBuilder::NodeViewBuilder(const Volume& volume)
     : has_limits_(volume.has_limits()), common_state_(volume.get_state()) {
-  common_state_.set_total_attachment_count(common_state_.attachments_size());
+  // F5: a removed attachment can write until its fence is complete, so the last one is not alone before that.
+  const bool has_unfenced_peer =
+      volume.attachments.size() == 1 &&
+      volume.completed_fence_version < volume.attachments.front()->peer_fence_version;
+  common_state_.set_total_attachment_count(common_state_.attachments_size() + (has_unfenced_peer ? 1 : 0));
   common_state_.clear_attachments();
   if (common_state_.has_reservation()) common_state_.mutable_reservation()->clear_registrants();
   for (const pb::AttachmentRecord& record : volume.get_state().attachments())
