@@ -8,15 +8,18 @@ constexpr size_t kMaxHistoryCount = 1 << 16;
 
 }  // namespace
 
-CancelledRequests::Attempt::Attempt(CancelledRequests& owner, const ByteRange& range)
-    : owner_(owner), key_(range.offset_bytes, range.size_bytes) {
-  if (owner_.histories_.empty()) return;
+CancelledRequests::Attempt::Attempt(CancelledRequests& owner, WriteRecord::Protocol protocol,
+                                    const ByteRange& range, uint32_t checksum)
+    : owner_(owner),
+      key_(range.offset_bytes, range.size_bytes, checksum),
+      is_tracked_(protocol == WriteRecord::Protocol::kNbd) {
+  if (!is_tracked_ || owner_.histories_.empty()) return;
   if (start_time_ > owner_.last_cancellation_time_ + kMaxResendDelay) owner_.histories_.clear();
   if (const auto node = owner_.histories_.extract(key_)) history_ = node.mapped();
 }
 
 CancelledRequests::Attempt::~Attempt() {
-  if (is_complete_ || owner_.is_rate_limited_ || owner_.histories_.size() >= kMaxHistoryCount) return;
+  if (!is_tracked_ || owner_.is_rate_limited_ || owner_.histories_.size() >= kMaxHistoryCount) return;
   owner_.last_cancellation_time_ = owner_.environment_.get_time();
   const Duration duration = owner_.last_cancellation_time_ - start_time_;
   owner_.histories_[key_] = {history_.total_duration + duration, duration};

@@ -7,9 +7,11 @@
 
 namespace twinblock {
 
-// G5 for a client whose own timeout is shorter than the export's: it closes the connection and resends, and
-// would never receive an error. So the attempts at one range share a timeout.
+// G5 for an NBD client whose own timeout is shorter than the export's: it closes the connection and resends,
+// and would never receive an error. So the attempts at one range share a timeout. An NVMe host limits its
+// retries itself.
 class CancelledRequests {
+  using Key = std::tuple<uint64_t, uint64_t, uint32_t>;  // Offset, size and checksum.
   struct History {
     Duration total_duration{};
     Duration last_duration{};
@@ -19,20 +21,22 @@ class CancelledRequests {
   // One read or write. It counts as cancelled unless mark_complete() is called.
   class Attempt {
    public:
-    Attempt(CancelledRequests& owner, const ByteRange& range);
+    // `checksum` is 0 for a read.
+    Attempt(CancelledRequests& owner, WriteRecord::Protocol protocol, const ByteRange& range,
+            uint32_t checksum);
     Attempt(const Attempt&) = delete;
     ~Attempt();
 
     // The part of OperationGate::kRequestTimeout that it must do without.
     Duration get_used_time() const;
-    void mark_complete() { is_complete_ = true; }
+    void mark_complete() { is_tracked_ = false; }
 
    private:
     CancelledRequests& owner_;
-    std::pair<uint64_t, uint64_t> key_;
+    Key key_;
     TimePoint start_time_ = owner_.environment_.get_time();
     History history_;
-    bool is_complete_ = false;
+    bool is_tracked_;
   };
 
   CancelledRequests(Environment& environment, const Attachment& attachment)
@@ -46,7 +50,7 @@ class CancelledRequests {
   const Attachment& attachment_;
   bool is_rate_limited_ = false;
   TimePoint last_cancellation_time_;
-  std::map<std::pair<uint64_t, uint64_t>, History> histories_;  // By offset and size.
+  std::map<Key, History> histories_;
 };
 
 }  // namespace twinblock

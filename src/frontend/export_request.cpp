@@ -107,7 +107,7 @@ Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
   const ByteRange range{offset_bytes, data.size()};
   Operation operation(export_.gate_, OperationGate::Mode::kConcurrent, range);
   Task<Status> task = execute_read(range, data, operation);
-  CancelledRequests::Attempt attempt(export_.cancelled_requests_, range);
+  CancelledRequests::Attempt attempt(export_.cancelled_requests_, session_.protocol_, range, 0);
   const Duration elapsed = std::max(session_.get_transport().get_wait_time(), attempt.get_used_time());
   if (!operation.has_started() || elapsed > 0s) task = limit_duration(std::move(task), elapsed);
   co_return complete_operation(attempt, co_await task);
@@ -233,7 +233,8 @@ Task<Status> ExportRequest::execute_write(Write write) {
   }
   Operation operation(
       export_.gate_, is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent, write.range);
-  CancelledRequests::Attempt attempt(export_.cancelled_requests_, write.range);
+  CancelledRequests::Attempt attempt(export_.cancelled_requests_, session_.protocol_, write.range,
+                                     write.checksum);
   const Duration elapsed = std::max(session_.get_transport().get_wait_time(), attempt.get_used_time());
   if (!is_resend && !write.allocates_zeroes && operation.has_started() && elapsed == 0s)
     co_return complete_operation(attempt, co_await execute_new_write(write, operation));
