@@ -198,12 +198,15 @@ Task<Status> Host::execute_request(RequestPointer request) {
   if (request->kind != OperationKind::kRead) note_overlaps(request);
   std::optional<Status> status;
   const Duration submission_time = context_.get_elapsed_time();
+  Duration latency{};
   while (!status && can_resend(*request)) {
     if (!co_await wait_until_connected()) break;
     if (!request->connections.empty()) target_.observer.exclude_time_since(submission_time);
     const TimePoint start_time = target_.observer.get_daemon_time();
     status = co_await transmit_request(request);
-    if (status) check_continuity(*request, *status, target_.observer.get_daemon_time() - start_time);
+    // G5: the transmissions of an NBD request share one timeout.
+    latency = (has_nvme_commands() ? 0s : latency) + (target_.observer.get_daemon_time() - start_time);
+    if (status) check_continuity(*request, *status, latency);
   }
   if (!status) {
     co_await wait_for_daemon_close(request);
