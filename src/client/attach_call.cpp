@@ -15,6 +15,14 @@ constexpr Duration kPreemptionLifetime = 5s;
 // timeout.
 constexpr Duration kMaxCommitTime = 20s;
 
+// The caller takes a refused resume as the end of its old attachment, so it waits for a leader that can
+// decide. A corrupt TLS record gives the same error as a refused credential.
+bool should_retry_resume(ErrorCode code, int retry_count) {
+  constexpr int kMaxDenialRetryCount = 5;
+  return code == ErrorCode::kUnavailable ||
+         (code == ErrorCode::kPermissionDenied && retry_count < kMaxDenialRetryCount);
+}
+
 // Returns false at `deadline`, or if the leader refuses it because its metadata may be stale. Such a leader
 // has executed no request.
 Task<bool> deliver_cancellation(Environment& environment, ManagerConnection& manager,
@@ -74,17 +82,15 @@ void AttachCall::confirm_preemption(const pb::AttachReply& reply) {
 Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest request, Duration timeout) {
   const TimePoint deadline = environment_.get_time() + timeout;
   request_ = std::move(request);
-  request_.set_idempotency_key(environment_.get_random()());
+  if (request_.idempotency_key() == 0) request_.set_idempotency_key(environment_.get_random()());
   if (is_rule_enabled(ProtocolRule::kConfirmPreemption)) request_.set_last_preemptible_attachment_id(0);
   needs_cancellation_ = is_rule_enabled(ProtocolRule::kCancelAttach);
   auto reply = co_await send_request(deadline);
-  // The caller takes a refused resume as the end of its old attachment, so it waits for a leader that can
-  // decide.
-  for (bool is_first_refusal = true;
-       request_.resume_kind() != pb::RESUME_KIND_NONE && reply.get_code() == ErrorCode::kUnavailable &&
+  for (int retry_count = 0;
+       request_.resume_kind() != pb::RESUME_KIND_NONE && should_retry_resume(reply.get_code(), retry_count) &&
        environment_.get_time() + kRetryDelay < deadline;
-       is_first_refusal = false) {
-    if (is_first_refusal)
+       ++retry_count) {
+    if (retry_count == 0)
       spdlog::warn("cannot resume volume {} yet: {}", request_.volume_name(), reply.get_status());
     co_await sleep_for(environment_, kRetryDelay);
     reply = co_await send_request(deadline);

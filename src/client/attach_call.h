@@ -23,7 +23,7 @@ class AttachCall {
   AttachCall& operator=(const AttachCall&) = delete;
   ~AttachCall();
 
-  // Call once. Sets the idempotency key and the timeout of `request`.
+  // Call once. Sets the timeout of `request`, and its idempotency key if that is 0.
   Task<Result<pb::AttachReply>> request_attachment(pb::AttachRequest request, Duration timeout);
 
  private:

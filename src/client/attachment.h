@@ -33,6 +33,8 @@ class Attachment {
   // It may lack the registrants, and the attachments of other nodes.
   virtual const pb::VolumeState& get_volume_state() const = 0;
   virtual bool is_fenced() const = 0;
+  // F1: its IO waits, because the fence of the attachment that it resumes is incomplete.
+  virtual bool is_awaiting_fence() const { return false; }
   // Called after a resize, a reservation change or the fence. It must not destroy the attachment.
   virtual void set_change_callback(std::function<void()> callback) = 0;
   // Rises when a reservation takes write access away or this node's key is preempted. An operation is bound

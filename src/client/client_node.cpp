@@ -51,6 +51,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) override {
     return detach(attachment_id, volume_id, kMaxManagerCallTimeout);
   }
+  Task<Status> check_manager(Duration timeout) override;
   Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) override;
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) override {
     manager_message_count_ += 2;
@@ -124,6 +125,8 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   request.set_expected_attachment_id(to_integer(options.expected_attachment_id));
   request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
   if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
+  request.set_idempotency_key(options.resume_key);
+  request.set_node_awaits_fence(options.returns_before_fence);
 
   DeltaLog log;
   delta_logs_.push_back(log);
@@ -149,13 +152,23 @@ Task<Result<std::unique_ptr<Attachment>>> Node::attach(AttachOptions options) {
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume", options.volume_name));
   auto attachment = co_await create_attachment(options);
   if (!attachment.is_ok()) co_return attachment.get_status();
-  co_await (*attachment)->contact_all_groups();
+  if (options.returns_before_fence) {
+    (*attachment)->start_resumption(options.resumed_attachment_id);
+  } else {
+    co_await (*attachment)->contact_all_groups();
+  }
   co_return std::unique_ptr<Attachment>(std::move(*attachment));
 }
 
 Task<Result<pb::ControlMessage>> Node::call_manager(pb::ControlMessage request, Duration timeout) {
   manager_message_count_ += 2;
   return manager_.call(std::move(request), environment_.get_time() + timeout);
+}
+
+// Every release answers the detach of attachment 0, which does not exist, and changes nothing.
+Task<Status> Node::check_manager(Duration timeout) {
+  const Status status = co_await detach(AttachmentId{}, VolumeId{}, timeout);
+  co_return status.get_code() == ErrorCode::kNotFound ? Status() : status;
 }
 
 Task<Result<pb::AttachmentList>> Node::list_attachments(pb::AttachmentQuery query, Duration timeout) {

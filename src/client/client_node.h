@@ -27,6 +27,10 @@ struct AttachOptions {
   // F3: an attachment of an earlier process, to be fenced and replaced atomically. Attaching fails with
   // kFenced if someone else has fenced it.
   AttachmentId resumed_attachment_id{};
+  // If nonzero, a resume with the same key gets the same attachment, also in another process.
+  uint64_t resume_key = 0;
+  // A resume, or its refusal, does not wait for the fence. The attachment's IO does, within `io_timeout`.
+  bool returns_before_fence = false;
   AttachmentId expected_attachment_id{};  // See pb::AttachRequest.
 };
 
@@ -45,6 +49,8 @@ class ClientNode {
   virtual Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) = 0;
   // As Attachment::detach(), for an attachment of this node that has no object. It may have ended already.
   virtual Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) = 0;
+  // Succeeds if a leader executes a request of this node.
+  virtual Task<Status> check_manager(Duration timeout) = 0;
   virtual Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) = 0;
   // Needs the credential of an administrator.
   virtual Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) = 0;

@@ -85,10 +85,14 @@ class VolumeAttachment::Io {
     attachment_.byte_limiter_.release_units(size_bytes_);
   }
 
-  bool is_throttled() const { return !ticket_.is_admitted(); }
+  bool is_throttled() const { return !ticket_.is_admitted() || attachment_.is_awaiting_fence(); }
   // An IO that expires here fails in its first step, which sends nothing.
   Task<> wait_for_limits() {
     if (is_rate_limited()) co_await wait_for_rate_limits();
+    while (attachment_.is_awaiting_fence() && !context.has_expired())
+      co_await attachment_.fence_notification_.wait(context.get_deadline());
+    // F1: a later pause of this process must not extend the expired deadline.
+    if (attachment_.is_awaiting_fence()) context.set_deadline(submission_time_ - std::chrono::years(1));
     while (is_throttled() && !context.has_expired())
       co_await ticket_.wait_for_admission(context.get_deadline());
   }
@@ -260,6 +264,22 @@ void VolumeAttachment::fence(std::string_view reason) {
   if (is_detaching_) return;
   spdlog::warn("{}; all of its IO fails", io_state_.requester.fence_status);
   environment_.schedule(change_notification_);
+}
+
+void VolumeAttachment::start_resumption(AttachmentId resumed_id) {
+  is_awaiting_fence_ =
+      mode_ != pb::ATTACHMENT_MODE_READ_ONLY && is_rule_enabled(ProtocolRule::kF1WaitBeforeAttach);
+  io_state_.background_tasks.spawn(run_resumption(resumed_id));
+}
+
+Task<> VolumeAttachment::run_resumption(AttachmentId resumed_id) {
+  while (is_awaiting_fence()) {
+    if ((co_await node_.detach(resumed_id, get_volume_id(), kMaxManagerCallTimeout)).is_ok()) break;
+    co_await sleep_for(environment_, kFenceQueryDelay);
+  }
+  is_awaiting_fence_ = false;
+  fence_notification_.notify_all();
+  for (size_t index = 0; index < channels_.size() && !is_fenced(); ++index) send_keepalive();
 }
 
 // The manager answers the detach of a fenced attachment once that fence is complete.

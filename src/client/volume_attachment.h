@@ -23,6 +23,7 @@ class VolumeAttachment final : public Attachment {
   pb::AttachmentMode get_mode() const override { return mode_; }
   const pb::VolumeState& get_volume_state() const override { return state_; }
   bool is_fenced() const override { return !io_state_.requester.fence_status.is_ok(); }
+  bool is_awaiting_fence() const override { return is_awaiting_fence_ && !is_fenced(); }
   void set_change_callback(std::function<void()> callback) override {
     change_callback_ = std::move(callback);
   }
@@ -65,6 +66,8 @@ class VolumeAttachment final : public Attachment {
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
   Task<> contact_all_groups();
+  // Holds the IO of a writable attachment until `resumed_id` is fenced, and then contacts the groups.
+  void start_resumption(AttachmentId resumed_id);
   // F2: probes the replicas of one group, a different one on each call.
   void send_keepalive();
 
@@ -77,6 +80,7 @@ class VolumeAttachment final : public Attachment {
   void set_access(const WriteAccess& access);
   void notify_change();
   void stop_io(std::string_view reason);
+  Task<> run_resumption(AttachmentId resumed_id);
   Task<> track_fence();
   Task<Status> wait_for_complete_fence(const IoContext& io);
   Status check_usable() const;
@@ -100,6 +104,7 @@ class VolumeAttachment final : public Attachment {
   Duration manager_timeout_;  // Of a detach or a reservation command.
   uint64_t size_bytes_ = 0;
   bool is_detaching_ = false;
+  bool is_awaiting_fence_ = false;
   FenceProgress fence_progress_ = FenceProgress::kUnknown;
   size_t started_io_count_ = 0;
   size_t rate_limited_count_ = 0;

@@ -45,6 +45,7 @@ void Export::fail(std::string_view cause) {
   if (!status_.is_ok()) return;
   stop_io(cause);
   spdlog::error("export {} fails all IO until it is attached again: {}", get_name(), cause);
+  if (failure_callback_) failure_callback_();
 }
 
 void Export::close() {

@@ -60,6 +60,7 @@ class Export {
   void fail(std::string_view cause);
   // The same for an export that is about to be detached, which is no error.
   void close();
+  void set_failure_callback(std::function<void()> callback) { failure_callback_ = std::move(callback); }
   bool has_resize_callback() const { return resize_callback_ != nullptr; }
   void set_resize_callback(std::function<void()> callback) { resize_callback_ = std::move(callback); }
   // For the connection of an nbd-device, which only the daemon can replace.
@@ -110,6 +111,7 @@ class Export {
   Status status_;
   std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
   bool was_selected_as_default_ = false;
+  std::function<void()> failure_callback_;
   std::function<void()> resize_callback_;
   std::function<void()> device_loss_callback_;
   DefaultNameCallbacks default_name_callbacks_;

@@ -23,12 +23,14 @@ class KernelDevice {
   virtual Task<Status> create(std::shared_ptr<Export> exported) = 0;
   // Continues the device of an earlier process. Fails with kNotFound if it no longer exists.
   virtual Task<Status> recover(std::shared_ptr<Export> exported, bool is_planned_restart) = 0;
+  // Makes recover() fail the writes that the kernel holds. A device on a Connection aborts with that.
+  virtual void abort_queued_writes() {}
   // Fails the IO that the kernel holds. Succeeds if the device no longer exists.
   virtual Task<Status> remove() = 0;
   // Starts no further request, and completes the started ones. A device on a Connection drains with that.
   virtual Task<> drain() { co_return; }
   virtual Task<> update_size(std::shared_ptr<Export> exported) = 0;
-  // Whether a file system or another exclusive user has the device open.
+  // Whether a file system, a loop device or another exclusive user has the device open.
   virtual Task<bool> is_in_use() const = 0;
   // The size that the kernel knows.
   virtual uint64_t read_size_bytes() const = 0;

@@ -1,11 +1,12 @@
 """A restarted daemon serves its available volumes while another one is unavailable."""
 
+import time
+
 import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
 from harness.machine import wait_until
-from operations_support import assert_refused
 
 BLOCK = b"x" * 4096
 
@@ -47,11 +48,15 @@ def test_unavailable_volume_does_not_delay_the_other_exports(start_cluster, rest
     check_export(available_name)
     export = daemon.get_exports()[unavailable_name]
     assert export["state"] == "resuming"
-    with pytest.raises(nbd.Error):
-        connect_nbd(daemon.get_uri(unavailable_name))
-    assert_refused(daemon.run("daemon", "restart", check=False), "waits for its volume")
-    assert_refused(daemon.run("detach", unavailable_name, check=False), "waits for its volume")
+    handle = connect_nbd(daemon.get_uri(unavailable_name))
+    daemon.run("daemon", "restart")
+    start_time = time.monotonic()
+    with pytest.raises(nbd.Error, match="EIO"):
+        handle.pwrite(bytes(len(BLOCK)), 0)
+    assert 9 < time.monotonic() - start_time < 15
+    check_export(available_name)
 
     cluster.resume(*target_ids)
     wait_until(lambda: daemon.get_exports()[unavailable_name]["state"] == "ok", "the resumption")
+    assert handle.pread(4096, 0) == BLOCK
     check_export(unavailable_name)

@@ -51,7 +51,7 @@ class ControlConnection final : public Connection {
     const RequestGuard guard(*this, 0);
     pb::DaemonReply reply;
     const Status status = request.format_version() == kDaemonRequestVersion
-                              ? co_await handler_(request, reply)
+                              ? co_await handler_(*this, request, reply)
                               : make_error(ErrorCode::kUnsupportedVersion,
                                            "the request has format version {}, but the daemon reads {}",
                                            request.format_version(), kDaemonRequestVersion);

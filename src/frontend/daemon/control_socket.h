@@ -11,7 +11,8 @@ namespace twinblock {
 constexpr uint32_t kDaemonRequestVersion = 1;
 
 // Adds the exports that the request concerns to the reply.
-using DaemonRequestHandler = std::function<Task<Status>(const pb::DaemonRequest&, pb::DaemonReply&)>;
+using DaemonRequestHandler =
+    std::function<Task<Status>(const Connection&, const pb::DaemonRequest&, pb::DaemonReply&)>;
 
 std::unique_ptr<Connection> make_control_connection(Environment& environment, std::unique_ptr<Stream> stream,
                                                     DaemonRequestHandler handler);

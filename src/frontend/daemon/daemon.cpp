@@ -138,7 +138,8 @@ Status Daemon::check_resumed_exports(const std::set<std::string>& replaced_names
 
 Task<> Daemon::attach_initial_export(pb::DaemonAttachRequest request, Status& first_error) {
   apply_default_frontends(request);
-  const Status status = co_await registry_.attach(request, ExportRegistry::Origin::kCommandLine);
+  const Status status =
+      co_await registry_.attach(request, ExportRegistry::Origin::kCommandLine, [] { return false; });
   if (status.is_ok() || !first_error.is_ok()) co_return;
   first_error = make_error(status.get_code(), "cannot attach volume {}: {}", request.volume_name(), status);
 }
@@ -151,14 +152,14 @@ Task<Status> Daemon::stop() {
   co_return status.is_ok() ? save_status : status;
 }
 
-Status Daemon::approve_restart() {
-  if (is_restart_approved_) return {};
+Task<Status> Daemon::approve_restart() {
+  if (is_restart_approved_) co_return {};
   Status status = registry_.check_resumed();
   if (status.is_ok()) status = save_state();
-  if (status.is_ok() && options_.check_next_process) status = options_.check_next_process();
-  if (!status.is_ok()) return make_error(status.get_code(), "the restart is refused: {}", status);
+  if (status.is_ok() && options_.check_next_process) status = co_await options_.check_next_process();
+  if (!status.is_ok()) co_return make_error(status.get_code(), "the restart is refused: {}", status);
   is_restart_approved_ = true;
-  return {};
+  co_return {};
 }
 
 Task<pb::DaemonState> Daemon::suspend() {
@@ -269,11 +270,12 @@ void Daemon::close_nbd_listener(bool keeps_exports) {
   owned_socket_id_ = 0;
 }
 
-Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply) {
+Task<Status> Daemon::handle_request(const Connection& connection, const pb::DaemonRequest& request,
+                                    pb::DaemonReply& reply) {
   reply.set_node_name(options_.node_name);
   switch (request.command_case()) {
     case pb::DaemonRequest::kAttach:
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await handle_attach(request.attach()));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await handle_attach(connection, request.attach()));
       *reply.add_exports() = describe_export(request.attach().volume_name());
       co_return {};
     case pb::DaemonRequest::kDetach:
@@ -282,7 +284,7 @@ Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::Daemon
       reply = describe_exports();
       co_return {};
     case pb::DaemonRequest::kRestart:
-      TWINBLOCK_CO_RETURN_IF_ERROR(approve_restart());
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await approve_restart());
       options_.request_restart();
       control_listener_.reset();  // The next reply on this socket comes from the new process.
       co_return {};
@@ -291,7 +293,7 @@ Task<Status> Daemon::handle_request(const pb::DaemonRequest& request, pb::Daemon
   }
 }
 
-Task<Status> Daemon::handle_attach(pb::DaemonAttachRequest request) {
+Task<Status> Daemon::handle_attach(const Connection& connection, pb::DaemonAttachRequest request) {
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume", request.volume_name()));
   apply_default_frontends(request);
   const auto& frontends = request.frontends();
@@ -300,7 +302,8 @@ Task<Status> Daemon::handle_attach(pb::DaemonAttachRequest request) {
     co_return make_error(ErrorCode::kInvalidArgument, "an export cannot have both ublk and nbd-device");
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_listeners({frontends.begin(), frontends.end()}));
-  co_return co_await registry_.attach(std::move(request), ExportRegistry::Origin::kControlSocket);
+  co_return co_await registry_.attach(std::move(request), ExportRegistry::Origin::kControlSocket,
+                                      [&connection] { return connection.is_closed(); });
 }
 
 pb::DaemonReply Daemon::describe_exports() const {

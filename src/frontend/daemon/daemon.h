@@ -21,7 +21,7 @@ struct DaemonOptions {
   std::vector<pb::DaemonAttachRequest> initial_exports;
   // For a request that names none. If empty, they follow from the addresses above, or from the kernel.
   google::protobuf::RepeatedField<int> default_frontends;
-  std::function<Status()> check_next_process;  // Its executable and configuration, before a restart.
+  std::function<Task<Status>()> check_next_process;  // Its executable and configuration, before a restart.
   // Called for an approved restart request. The owner must then call Daemon::suspend.
   std::function<void()> request_restart;
 };
@@ -40,8 +40,8 @@ class Daemon {
   Task<Status> start(pb::DaemonState previous_state);
   // Removes the devices and detaches all volumes. Precondition: start() has completed or was cancelled.
   Task<Status> stop();
-  // Fails if the next process could not save its state, and so would drop the exports. A success is final.
-  Status approve_restart();
+  // Fails if the next process could not continue the exports. A success is final.
+  Task<Status> approve_restart();
   // Completes all started IO and keeps the attachments. Returns the state for the next process.
   Task<pb::DaemonState> suspend();
   pb::DaemonReply describe_exports() const;
@@ -60,8 +60,9 @@ class Daemon {
   Task<> close_listeners();
   void close_nbd_listener(bool keeps_exports);
 
-  Task<Status> handle_request(const pb::DaemonRequest& request, pb::DaemonReply& reply);
-  Task<Status> handle_attach(pb::DaemonAttachRequest request);
+  Task<Status> handle_request(const Connection& connection, const pb::DaemonRequest& request,
+                              pb::DaemonReply& reply);
+  Task<Status> handle_attach(const Connection& connection, pb::DaemonAttachRequest request);
   pb::ExportDescription describe_export(const std::string& volume_name) const;
 
   Environment& environment_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "frontend/daemon/cancellable_task.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/nvme_tcp/identify.h"
 
@@ -15,6 +16,10 @@ constexpr Duration kResumeTimeout = 24h;
 constexpr Duration kDrainTimeout = 15s;
 // How much longer than the first export the others may delay the start of the daemon.
 constexpr Duration kResumeSpreadTimeout = 1s;
+// How long a start or a stop waits for the fence of an earlier process's attachment.
+constexpr Duration kFenceTimeout = 5s;
+constexpr Duration kResumePollInterval = 2ms;
+constexpr Duration kSaveRetryDelay = 1s;
 constexpr uint64_t kMaxInstanceId = (1ULL << 48) - 1;
 
 Status make_changing_error(std::string_view volume_name) {
@@ -22,12 +27,19 @@ Status make_changing_error(std::string_view volume_name) {
 }
 
 Status make_resuming_error(std::string_view volume_name) {
-  return make_error(ErrorCode::kBusy,
-                    "export {} waits for its volume to become available; see `twinblock cluster status`",
-                    volume_name);
+  return make_error(
+      ErrorCode::kBusy,
+      "export {} is resuming, and waits for a manager or the state directory; see the daemon's log",
+      volume_name);
 }
 
+Task<> release_export(std::shared_ptr<Export> exported) { std::ignore = co_await exported->detach(); }
+
 }  // namespace
+
+bool ExportRegistry::Entry::is_waiting() const {
+  return is_resuming || (exported != nullptr && exported->get_attachment().is_awaiting_fence());
+}
 
 std::string ExportRegistry::Entry::get_failure() const {
   if (!record.failure().empty() || exported == nullptr || exported->get_status().is_ok())
@@ -42,8 +54,8 @@ ExportRegistry::ExportRegistry(Environment& environment, DaemonPlatform& platfor
       node_(node),
       save_state_(std::move(save_state)),
       nbd_connections_(environment),
-      nvme_server_(environment, nvme_exports_, std::move(allowed_host_nqn)),
-      resizes_(environment) {
+      nvme_server_(environment, nvme_exports_, std::move(allowed_host_nqn)) {
+  nvme_server_.set_use_callback(std::bind_front(&ExportRegistry::record_nvme_use, this));
   nbd_connections_.set_loss_callback([this](const Export& exported, bool was_closed_while_idle) {
     record_nbd_client_loss(exported.get_name(), was_closed_while_idle ? pb::NBD_CLIENT_LOSS_CLOSED_WHILE_IDLE
                                                                       : pb::NBD_CLIENT_LOSS_INTERRUPTED);
@@ -54,6 +66,15 @@ ExportRegistry::ExportRegistry(Environment& environment, DaemonPlatform& platfor
 void ExportRegistry::record_nbd_client_loss(const std::string& volume_name, pb::NbdClientLoss loss) {
   pb::ExportRecord& record = entries_.at(volume_name).record;
   record.set_nbd_client_loss(std::max(record.nbd_client_loss(), loss));
+}
+
+void ExportRegistry::record_nvme_use(const NvmeController& controller, bool is_in_use) {
+  const auto position = entries_.find(controller.get_state().volume_name());
+  if (position == entries_.end() || position->second.exported != controller.get_export()) return;
+  pb::ExportRecord& record = position->second.record;
+  if (is_in_use == (record.nvme_controller_id() == controller.get_id())) return;
+  record.set_nvme_controller_id(is_in_use ? controller.get_id() : 0);
+  std::ignore = save_state_();
 }
 
 std::vector<pb::ExportRecord> ExportRegistry::get_records() const {
@@ -78,7 +99,7 @@ pb::ExportDescription ExportRegistry::describe_export(const std::string& volume_
   description.set_volume_name(volume_name);
   description.set_mode(entry.record.mode());
   description.set_failure(entry.get_failure());
-  description.set_is_resuming(entry.is_resuming);
+  description.set_is_resuming(entry.is_waiting());
   if (entry.exported != nullptr) description.set_size_bytes(entry.exported->get_size_bytes());
   if (entry.device != nullptr && entry.device->get_index())
     description.set_device_path(entry.device->get_path());
@@ -88,7 +109,8 @@ pb::ExportDescription ExportRegistry::describe_export(const std::string& volume_
   return description;
 }
 
-Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request, Origin origin) {
+Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request, Origin origin,
+                                    std::function<bool()> is_abandoned) {
   const auto [position, is_new] = entries_.try_emplace(request.volume_name());
   Entry& entry = position->second;
   if (entry.is_changing) co_return make_changing_error(request.volume_name());
@@ -98,20 +120,26 @@ Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request, Origin orig
   if (entry.is_resuming) co_return make_resuming_error(request.volume_name());
   entry.is_changing = true;
   if (!is_new) {
-    if (const Status status = co_await close_export(entry); !status.is_ok()) {
+    const Status status = co_await close_export(entry);
+    if (!status.is_ok())
       spdlog::warn("cannot detach the failed export {}: {}", request.volume_name(), status);
+    // That has used up the timeout.
+    if (status.get_code() == ErrorCode::kUnavailable || status.get_code() == ErrorCode::kTimeout) {
+      entry.is_changing = false;
+      co_return status;
     }
   }
-  entry.record.Clear();
+  const pb::ExportRecord failed_record = std::exchange(entry.record, {});
   entry.record.set_volume_name(request.volume_name());
   entry.record.set_mode(request.mode());
   *entry.record.mutable_frontends() = request.frontends();
   entry.record.set_is_from_command_line(origin == Origin::kCommandLine);
   entry.record.set_instance_id(1 + platform_.draw_random_value() % kMaxInstanceId);
-  Status status = co_await open_export(entry, request.preempt());
+  Status status = co_await open_export(entry, request.preempt(), std::move(is_abandoned));
   if (!status.is_ok()) {
     std::ignore = co_await close_export(entry);
-    entries_.erase(position);
+    entry = {.record = failed_record};
+    if (is_new) entries_.erase(position);
     std::ignore = save_state_();
     co_return status;
   }
@@ -120,24 +148,19 @@ Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request, Origin orig
   co_return {};
 }
 
-Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options) {
-  options.volume_name = entry.record.volume_name();
-  options.mode = entry.record.mode();
-  const bool is_new_export = entry.record.attachment_id() == 0;
-  Result<std::unique_ptr<Attachment>> attachment = co_await node_.attach(std::move(options));
-  if (!attachment.is_ok()) co_return attachment.get_status();
-  entry.record.set_attachment_id(to_integer((*attachment)->get_id()));
-  const pb::VolumeState& volume = (*attachment)->get_volume_state();
+// Takes `attachment` only if it succeeds.
+Status ExportRegistry::create_export(Entry& entry, std::unique_ptr<Attachment>& attachment,
+                                     bool is_new_export) {
+  entry.record.set_attachment_id(to_integer(attachment->get_id()));
+  const pb::VolumeState& volume = attachment->get_volume_state();
   entry.record.set_volume_id(volume.volume().volume_id());
   entry.record.set_volume_uuid(volume.volume().uuid());
   Result<std::unique_ptr<WriteRecordStorage>> storage = platform_.open_write_records(entry.record);
+  if (!storage.is_ok()) return storage.get_status();
   entry.record.clear_write_records();
-  if (!storage.is_ok()) {
-    std::ignore = co_await (*attachment)->detach();
-    co_return storage.get_status();
-  }
-  entry.exported = std::make_shared<Export>(environment_, std::move(*attachment), entry.record.instance_id(),
+  entry.exported = std::make_shared<Export>(environment_, std::move(attachment), entry.record.instance_id(),
                                             std::move(*storage));
+  entry.exported->set_failure_callback([this] { std::ignore = save_state_(); });
   if (entry.record.was_selected_as_default()) std::ignore = entry.exported->mark_selected_as_default();
   entry.exported->set_default_name_callbacks({save_state_});
   if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
@@ -150,7 +173,7 @@ Task<Status> ExportRegistry::open_attachment(Entry& entry, AttachOptions options
     remove_unreachable_writes(entry.record, *entry.exported);
     entry.exported->get_write_table().inherit_entries(volume.attach_count());
   }
-  co_return save_state_();
+  return {};
 }
 
 // Only an NBD client can get from one export to the next, and only by the volume's name or the empty one.
@@ -163,8 +186,18 @@ void ExportRegistry::remove_unreachable_writes(const pb::ExportRecord& record, E
   });
 }
 
-Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt) {
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_attachment(entry, {.preempt = preempt}));
+Task<Status> ExportRegistry::open_export(Entry& entry, bool preempt, std::function<bool()> is_abandoned) {
+  const AttachOptions options{
+      .volume_name = entry.record.volume_name(), .mode = entry.record.mode(), .preempt = preempt};
+  auto attachment =
+      co_await run_cancellable_task(environment_, node_.attach(options), std::move(is_abandoned));
+  if (!attachment) co_return {ErrorCode::kUnavailable, "the attach command has closed its connection"};
+  if (!attachment->is_ok()) co_return attachment->get_status();
+  if (const Status status = create_export(entry, **attachment, true); !status.is_ok()) {
+    std::ignore = co_await (**attachment)->detach();
+    co_return status;
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(save_state_());
   entry.device = platform_.make_device(entry.record, nbd_connections_);
   if (entry.device != nullptr) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await entry.device->create(entry.exported));
@@ -203,11 +236,24 @@ void ExportRegistry::update_default_export() {
 void ExportRegistry::handle_resize(Entry& entry) {
   nvme_server_.report_events();
   if (entry.device != nullptr && entry.device->read_size_bytes() != entry.exported->get_size_bytes()) {
-    resizes_.spawn(entry.device->update_size(entry.exported));
+    if (entry.resizes == nullptr) entry.resizes = std::make_unique<TaskScope>(environment_);
+    entry.resizes->spawn(entry.device->update_size(entry.exported));
   }
 }
 
 Task<Status> ExportRegistry::close_export(Entry& entry) {
+  Status status = co_await close_frontends(entry);
+  if (const std::shared_ptr<Export> exported = std::move(entry.exported)) {
+    if (Status detach_status = co_await exported->detach(); status.is_ok()) status = std::move(detach_status);
+  }
+  co_return status;
+}
+
+Task<Status> ExportRegistry::close_frontends(Entry& entry) {
+  // Nobody reads these sockets, and the removal of an nbd-device waits for a sender that is blocked on one.
+  if (const auto held = held_connections_.extract(entry.record.volume_name())) {
+    for (const pb::ConnectionState& connection : held.mapped()) platform_.adopt_socket(connection).reset();
+  }
   const bool has_failed = !entry.get_failure().empty();
   entry.record.set_failure(has_failed ? entry.get_failure() : "the volume was being detached");
   nbd_exports_.erase(entry.record.nbd_export_name());
@@ -220,7 +266,7 @@ Task<Status> ExportRegistry::close_export(Entry& entry) {
   }
   Status status;
   if (entry.device != nullptr) {
-    co_await resizes_.wait_for_all();
+    if (entry.resizes != nullptr) co_await entry.resizes->wait_for_all();
     status = co_await entry.device->remove();
     entry.device.reset();
   }
@@ -228,12 +274,11 @@ Task<Status> ExportRegistry::close_export(Entry& entry) {
   co_await release_nbd_name(entry, has_failed);
   entry.record.clear_nbd_export_name();
   update_default_export();
-  if (const std::shared_ptr<Export> exported = std::move(entry.exported)) {
+  if (const std::shared_ptr<Export>& exported = entry.exported) {
     nbd_connections_.close_connections(*exported);
     nvme_server_.get_connections().close_connections(*exported);
     remove_unreachable_writes(entry.record, *exported);
     if (!exported->get_write_table().has_abandoned_entries()) platform_.remove_write_records(entry.record);
-    if (Status detach_status = co_await exported->detach(); status.is_ok()) status = std::move(detach_status);
   }
   co_return status;
 }
@@ -266,6 +311,33 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   }
 }
 
+Status ExportRegistry::check_nvme_host(const Entry& entry) {
+  if (entry.exported == nullptr) return {};
+  const std::string& name = entry.record.volume_name();
+  if (nvme_server_.get_connections().has_open_connection(*entry.exported)) {
+    return make_error(ErrorCode::kBusy,
+                      "volume {} is in use: run `nvme disconnect --nqn {}`, or pass --force", name,
+                      nvme::get_subsystem_nqn(*entry.exported));
+  }
+  if (entry.record.nvme_controller_id() == 0 || find_working_export(nvme_exports_, name) == nullptr)
+    return {};
+  return make_error(ErrorCode::kBusy,
+                    "volume {} is in use: its NVMe host has lost the connection without a shutdown, and may "
+                    "reconnect. If that host has stopped, pass --force",
+                    name);
+}
+
+// F1: the fence of an export that did not resume may still be incomplete.
+Task<Status> ExportRegistry::confirm_detach(const pb::ExportRecord& record) {
+  const TimePoint stop_deadline = environment_.get_time() + kFenceTimeout;
+  const std::optional<Status> status = co_await run_cancellable_task(
+      environment_, node_.detach_by_id(AttachmentId{record.attachment_id()}, VolumeId{record.volume_id()}),
+      [this, stop_deadline] { return is_stopping_ && environment_.get_time() >= stop_deadline; });
+  co_return status.value_or(make_error(ErrorCode::kTimeout,
+                                       "no manager has confirmed the fence of attachment {} within {} s",
+                                       record.attachment_id(), kFenceTimeout / 1s));
+}
+
 Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
   const auto position = entries_.find(volume_name);
   if (position == entries_.end()) {
@@ -273,12 +345,7 @@ Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
   }
   Entry& entry = position->second;
   if (entry.is_resuming) co_return make_resuming_error(volume_name);
-  if (!force && entry.exported != nullptr &&
-      nvme_server_.get_connections().has_open_connection(*entry.exported)) {
-    co_return make_error(ErrorCode::kBusy,
-                         "volume {} is in use: run `nvme disconnect --nqn {}`, or pass --force", volume_name,
-                         nvme::get_subsystem_nqn(*entry.exported));
-  }
+  if (!force) TWINBLOCK_CO_RETURN_IF_ERROR(check_nvme_host(entry));
   if (std::exchange(entry.is_changing, true)) co_return make_changing_error(volume_name);
   if (!force && entry.device != nullptr && co_await entry.device->is_in_use()) {
     entry.is_changing = false;
@@ -287,12 +354,8 @@ Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
   }
   const bool has_attachment = entry.exported != nullptr;
   Status status = co_await close_export(entry);
-  // F1: the fence of an export that did not resume may still be incomplete. A stop does not wait for it,
-  // because it must also end a start that is waiting for a manager.
-  if (status.is_ok() && !has_attachment && !is_stopping_) {
-    status = co_await node_.detach_by_id(AttachmentId{entry.record.attachment_id()},
-                                         VolumeId{entry.record.volume_id()});
-  }
+  if (status.is_ok() && !has_attachment && entry.record.attachment_id() != 0)
+    status = co_await confirm_detach(entry.record);
   entries_.erase(position);
   TWINBLOCK_CO_RETURN_IF_ERROR(save_state_());
   if (status.is_ok()) spdlog::info("detached volume {}", volume_name);
@@ -331,9 +394,17 @@ Task<> ExportRegistry::resume(const pb::DaemonState& state, TimePoint deadline) 
   resume_connections("");  // NVMe discovery controllers have no volume.
   for (auto& [name, entry] : entries_) resumptions_.spawn(resume_export(entry, state.is_drained()));
   if (!resumptions_.is_empty()) co_await resumption_ends_.wait(deadline);
-  deadline = std::min(deadline, environment_.get_time() + kResumeSpreadTimeout);
-  while (!resumptions_.is_empty() && environment_.get_time() < deadline)
-    co_await resumption_ends_.wait(deadline);
+  deadline = std::min(deadline, environment_.get_time() + kFenceTimeout);
+  const auto is_waiting = [](const auto& entry) { return entry.second.is_waiting(); };
+  const auto is_serving = [](const auto& entry) {
+    return entry.second.exported && !entry.second.is_waiting();
+  };
+  while ((std::ranges::any_of(entries_, is_waiting) || !releases_.is_empty()) &&
+         environment_.get_time() < deadline) {
+    if (std::ranges::any_of(entries_, is_serving))
+      deadline = std::min(deadline, environment_.get_time() + kResumeSpreadTimeout);
+    co_await sleep_for(environment_, kResumePollInterval);
+  }
 }
 
 Status ExportRegistry::check_resumed() const {
@@ -390,7 +461,8 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
     if (entry.record.failure().empty()) entry.record.set_failure(std::string(status.get_message()));
     spdlog::error("export {} fails all IO until it is attached again: {}", entry.record.volume_name(),
                   entry.record.failure());
-    std::ignore = co_await close_export(entry);
+    std::ignore = co_await close_frontends(entry);
+    if (entry.exported != nullptr) releases_.spawn(release_export(std::move(entry.exported)));
   }
   entry.is_resuming = false;
   std::ignore = save_state_();
@@ -402,17 +474,43 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
   resumption_ends_.notify_all();
 }
 
+Task<Status> ExportRegistry::resume_attachment(Entry& entry) {
+  const pb::ExportRecord& record = entry.record;
+  AttachOptions options{.volume_name = record.volume_name(),
+                        .mode = record.mode(),
+                        .attach_timeout = kResumeTimeout,
+                        .resumed_attachment_id = AttachmentId{record.attachment_id()},
+                        .resume_key = (record.instance_id() << 16) + record.attachment_id(),
+                        .returns_before_fence = true};
+  Result<std::unique_ptr<Attachment>> attachment = co_await node_.attach(options);
+  // Release 1.0.0 saved no volume_id, without which confirm_detach() waits for no fence.
+  if (attachment.get_code() == ErrorCode::kFenced && record.volume_id() == 0) {
+    options.returns_before_fence = false;
+    attachment = co_await node_.attach(options);
+  }
+  if (!attachment.is_ok()) co_return attachment.get_status();
+  // Until its id is saved, a later process gets the same attachment, so this one must not use it (F3).
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Status status = entry.exported == nullptr ? create_export(entry, *attachment, false) : Status();
+    if (status.is_ok()) status = save_state_();
+    if (!record.failure().empty()) co_return ErrorCode::kFenced;
+    if (status.is_ok()) co_return {};
+    if (is_first_attempt) spdlog::error("cannot resume volume {} yet: {}", record.volume_name(), status);
+    co_await sleep_for(environment_, kSaveRetryDelay);
+  }
+}
+
 Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restart) {
-  const AttachmentId previous_id{entry.record.attachment_id()};
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await open_attachment(
-      entry, {.attach_timeout = kResumeTimeout, .resumed_attachment_id = previous_id}));
-  if (!entry.record.failure().empty()) co_return ErrorCode::kFenced;
+  const bool is_generation_known = entry.record.volume_id() != 0;  // Release 1.0.0 saved neither.
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await resume_attachment(entry));
   if (entry.device == nullptr) co_return {};
   // F4. A connection aborts its unread commands instead, but ublk does not mark the requests that it
   // reissues.
   if (entry.exported->is_shared() && contains_frontend(entry.record.frontends(), pb::FRONTEND_UBLK) &&
       entry.exported->get_attachment().get_access_generation() > entry.record.access_generation()) {
-    co_return {ErrorCode::kFenced, "a reservation aborted the node's writes during the restart"};
+    if (is_generation_known)
+      co_return {ErrorCode::kFenced, "a reservation aborted the node's writes during the restart"};
+    entry.device->abort_queued_writes();
   }
   const Status status = co_await entry.device->recover(entry.exported, is_planned_restart);
   co_return status.get_code() == ErrorCode::kNotFound ? co_await entry.device->create(entry.exported)
@@ -438,7 +536,9 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
     entry.exported->set_resize_callback({});
     entry.record.set_access_generation(entry.exported->get_attachment().get_access_generation());
   }
-  co_await resizes_.wait_for_all();
+  for (auto& [name, entry] : entries_) {
+    if (entry.resizes != nullptr) co_await entry.resizes->wait_for_all();
+  }
   const std::array connection_sets{&nbd_connections_, &nvme_server_.get_connections()};
   for (ConnectionSet* connections : connection_sets) connections->begin_drain();
   TaskScope drains(environment_);

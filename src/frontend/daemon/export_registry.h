@@ -33,17 +33,17 @@ class ExportRegistry {
   pb::ExportDescription describe_export(const std::string& volume_name) const;
   bool has_export(const std::string& volume_name) const { return entries_.contains(volume_name); }
 
-  Task<Status> attach(pb::DaemonAttachRequest request, Origin origin);
+  // `is_abandoned` ends the wait for the manager.
+  Task<Status> attach(pb::DaemonAttachRequest request, Origin origin, std::function<bool()> is_abandoned);
   // Fails with kBusy if the export's device is mounted or an NVMe host is connected, unless `force` is set.
   Task<Status> detach(std::string volume_name, bool force);
   Task<Status> detach_all();
 
-  // Continues the exports and connections of the previous process. Returns once all exports have resumed or
-  // failed, shortly after the first one has, or at `deadline`. The others, whose volumes are unavailable,
-  // continue in the background.
+  // Continues the exports and connections of the previous process. Returns once all exports serve or have
+  // failed, shortly after a manager's first answer, or at `deadline`. The others continue in the background.
   Task<> resume(const pb::DaemonState& state, TimePoint deadline);
+  // These concern the wait for a manager. An export that then waits for its volume counts as resumed.
   Task<> wait_until_resumed() { return resumptions_.wait_for_all(); }
-  // Fails with kBusy while an export is resuming.
   Status check_resumed() const;
   // Completes all started IO, and adds the open connections to `state`. The registry is unusable afterwards.
   // Precondition: no export is resuming.
@@ -56,15 +56,22 @@ class ExportRegistry {
     std::unique_ptr<KernelDevice> device;
     bool is_changing = false;
     bool is_resuming = false;
+    std::unique_ptr<TaskScope> resizes;  // Null until the first resize.
 
     std::string get_failure() const;
+    bool is_waiting() const;
   };
 
-  Task<Status> open_attachment(Entry& entry, AttachOptions options);
-  Task<Status> open_export(Entry& entry, bool preempt);
+  Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
+  Task<Status> open_export(Entry& entry, bool preempt, std::function<bool()> is_abandoned);
   Task<> resume_export(Entry& entry, bool is_planned_restart);
+  Task<Status> resume_attachment(Entry& entry);
   Task<Status> recover_export(Entry& entry, bool is_planned_restart);
+  Task<Status> close_frontends(Entry& entry);
   Task<Status> close_export(Entry& entry);
+  Task<Status> confirm_detach(const pb::ExportRecord& record);
+  Status check_nvme_host(const Entry& entry);
+  void record_nvme_use(const NvmeController& controller, bool is_in_use);
   Task<> detach_and_record_error(std::string volume_name, Status& first_error);
   Task<> release_nbd_name(Entry& entry, bool has_failed);
   void record_nbd_client_loss(const std::string& volume_name, pb::NbdClientLoss loss);
@@ -91,7 +98,7 @@ class ExportRegistry {
   // Those of the previous process, by volume name, until their export has resumed or failed.
   std::map<std::string, std::vector<pb::ConnectionState>> held_connections_;
   WaitQueue resumption_ends_{environment_};
-  TaskScope resizes_;
+  TaskScope releases_{environment_};  // Of the attachments of exports that failed to resume.
   TaskScope resumptions_{environment_};
 };
 

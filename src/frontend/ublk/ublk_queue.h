@@ -25,6 +25,8 @@ class UblkQueue final : private ExportSession::Transport {
   // Completes the started requests, except those that wait for the volume's limit. The kernel reissues the
   // others to the next process.
   Task<> drain();
+  // Meanwhile, each write that arrives fails with a reservation conflict.
+  void set_aborting_writes(bool is_aborting) { is_aborting_writes_ = is_aborting; }
   void mark_device_deleted() { is_device_deleted_ = true; }
 
  private:
@@ -41,6 +43,7 @@ class UblkQueue final : private ExportSession::Transport {
   ExportSession session_;
   UblkRing ring_;
   bool is_device_deleted_ = false;
+  bool is_aborting_writes_ = false;
   size_t request_count_ = 0;
   FileDescriptor character_device_;
   MutableByteSpan descriptors_;

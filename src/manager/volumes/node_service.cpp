@@ -243,8 +243,10 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
       (request.timeout_ms() == 0 ? kRequestTimeout : std::chrono::milliseconds(request.timeout_ms()));
   const auto result = co_await decide_attach(session_id, request,
                                              std::min(deadline, environment.get_time() + kConflictTimeout));
-  // The node takes a refused resume as the report of its fence, and has no attachment left to detach.
-  if (result.get_code() == ErrorCode::kFenced) {
+  const bool node_awaits_fence =
+      request.node_awaits_fence() && request.resume_kind() == pb::RESUME_KIND_REPLACE;
+  // Any other node takes a refused resume as the report of its fence, and has no attachment left to detach.
+  if (result.get_code() == ErrorCode::kFenced && !node_awaits_fence) {
     const auto volume = state_.find_volume_by_name(request.volume_name());
     if (volume.is_ok()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_fence(*volume, deadline));
   }
@@ -260,6 +262,7 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
     reply.mutable_attach_reply()->set_has_preempted(true);
     co_return reply;
   }
+  if (node_awaits_fence) co_return make_attach_reply(*result->attachment);
   const uint64_t attachment_id = to_integer(result->attachment->id);
   const std::shared_ptr<Volume> volume = result->attachment->volume->shared_from_this();
 

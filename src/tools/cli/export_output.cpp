@@ -77,15 +77,20 @@ void print_exports(const GlobalOptions& global, const pb::DaemonReply& reply) {
   }
 }
 
-void print_endpoints(const GlobalOptions& global, const pb::DaemonReply& reply) {
+std::string format_endpoint_list(const GlobalOptions& global, const pb::DaemonReply& reply) {
+  std::string text;
   for (const pb::ExportDescription& description : reply.exports()) {
     if (global.is_json) {
-      print_json(to_json(description));
+      text += to_json(description).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
     } else {
-      for (const std::string& endpoint : format_endpoints(description)) fmt::print("{}\n", endpoint);
+      for (const std::string& endpoint : format_endpoints(description)) text += endpoint + '\n';
     }
   }
-  std::fflush(stdout);
+  return text;
+}
+
+void print_endpoints(const GlobalOptions& global, const pb::DaemonReply& reply) {
+  std::fputs(format_endpoint_list(global, reply).c_str(), stdout);
 }
 
 }  // namespace twinblock

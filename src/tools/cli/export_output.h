@@ -10,5 +10,6 @@ namespace twinblock {
 void print_exports(const GlobalOptions& global, const pb::DaemonReply& reply);
 // Prints the device, the NBD URI and the `nvme connect` command of each export, and flushes stdout.
 void print_endpoints(const GlobalOptions& global, const pb::DaemonReply& reply);
+std::string format_endpoint_list(const GlobalOptions& global, const pb::DaemonReply& reply);
 
 }  // namespace twinblock

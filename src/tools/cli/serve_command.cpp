@@ -15,6 +15,7 @@
 #include "server/transport/cluster_transport.h"
 #include "tools/cli/export_options.h"
 #include "tools/cli/export_output.h"
+#include "tools/cli/restart_check.h"
 
 namespace twinblock {
 namespace {
@@ -57,7 +58,7 @@ class DaemonRunner {
       while (!is_stopping_ && !(start_status_ && (is_restarting_ || !start_status_->is_ok()))) {
         co_await events_.wait();
         if (start_status_ && start_status_->is_ok() && std::exchange(is_restart_requested_, false))
-          decide_restart();
+          co_await decide_restart();
       }
     }
     if (start_status_ && !start_status_->is_ok()) {
@@ -82,8 +83,8 @@ class DaemonRunner {
     events_.notify_all();
   }
 
-  void decide_restart() {
-    const Status status = daemon_.approve_restart();
+  Task<> decide_restart() {
+    const Status status = co_await daemon_.approve_restart();
     is_restarting_ = status.is_ok();
     if (!is_restarting_) spdlog::error("{}", status);
   }
@@ -107,11 +108,19 @@ class DaemonRunner {
   bool is_restarting_ = false;
 };
 
+// A blocked reader must stop neither the event loop nor the exit, which would flush a stdio buffer.
+void print_in_background(std::string text) {
+  std::thread([text = std::move(text)] {
+    std::ignore = write(STDOUT_FILENO, text.data(), text.size());
+  }).detach();
+}
+
 ServeOutcome run_event_loop(const GlobalOptions& global, const ServeOptions& options,
-                            const ClusterConfig& cluster, const SignalReceiver& signals,
+                            const RestartCheck& restart_check, const SignalReceiver& signals,
                             pb::DaemonState& previous_state) {
   // Memory reclaim must not make this thread wait for the devices that it serves. Only root may ask for that.
   prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);
+  const ClusterConfig& cluster = restart_check.current_config.cluster;
   const auto runtime = create_cluster_runtime(cluster);
   if (!runtime.is_ok()) return runtime.get_status();
   UringEnvironment& environment = *runtime->environment;
@@ -124,9 +133,12 @@ ServeOutcome run_event_loop(const GlobalOptions& global, const ServeOptions& opt
       {.node_name = options.daemon.node_name, .manager_addresses = cluster.manager_addresses});
   const auto collector =
       (*metrics_server)->add_collector(environment, [&](MetricsSink& sink) { node->collect_metrics(sink); });
-  Daemon daemon(environment, *platform, *node, options.daemon);
+  DaemonOptions daemon_options = options.daemon;
+  daemon_options.check_next_process = [&] { return restart_check.check_next_process(environment); };
+  Daemon daemon(environment, *platform, *node, std::move(daemon_options));
   DaemonRunner runner(environment, daemon, signals, [&] {
-    if (!options.volume_names.empty()) print_endpoints(global, daemon.describe_exports());
+    if (!options.volume_names.empty())
+      print_in_background(format_endpoint_list(global, daemon.describe_exports()));
     notify_service_manager("READY=1");
   });
   return run_task(environment, runner.run(previous_state));
@@ -149,24 +161,6 @@ void check_usage(const ServeOptions& options) {
   }
 }
 
-// A restart with a file that the next process rejects, or with another identity, would end the exports.
-Status check_next_process(const std::filesystem::path& executable, const std::string& cluster_path,
-                          const std::string& requested_node_name, const NodeConfig& current) {
-  if (access(executable.c_str(), X_OK) != 0)
-    return make_system_error(errno, "execute " + executable.string());
-  const Result<NodeConfig> next = load_node_config(cluster_path, requested_node_name);
-  if (!next.is_ok()) return next.get_status();
-  const Credential& credential = next->cluster.credential;
-  const Credential& expected = current.cluster.credential;
-  if (credential.identity.role == expected.identity.role &&
-      credential.identity.name == expected.identity.name && credential.cluster_id == expected.cluster_id)
-    return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the credential has another role, name or cluster than at the start; install one for "
-                    "node {} of cluster {}",
-                    current.node_name, expected.cluster_id);
-}
-
 Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   DaemonOptions& daemon = options.daemon;
   if (options.volume_names.empty() && daemon.state_directory.empty()) {
@@ -187,9 +181,12 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   }
   // Resolved now: after an upgrade, the link names the deleted file.
   const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe");
-  daemon.check_next_process = [&] {
-    return check_next_process(executable, global.cluster_path, requested_node_name, *config);
-  };
+  const RestartCheck restart_check{.executable = executable,
+                                   .cluster_path = global.cluster_path,
+                                   .requested_node_name = requested_node_name,
+                                   .current_config = *config,
+                                   .nbd_socket_path = daemon.nbd_socket_path,
+                                   .listen_addresses = {daemon.nvme_address, options.metrics_address}};
   daemon.request_restart = [] { kill(getpid(), kRestartSignal); };
 
   // NVMe/TCP alone needs no state: each start has a new subsystem NQN, which an old host cannot reach.
@@ -208,7 +205,7 @@ Status run_serve(const GlobalOptions& global, ServeOptions& options) {
   // ublk recovers a device only once the thread that served it has exited, and exec keeps the main thread.
   ServeOutcome outcome = std::nullopt;
   std::thread([&] {
-    outcome = run_event_loop(global, options, config->cluster, signals, *previous_state);
+    outcome = run_event_loop(global, options, restart_check, signals, *previous_state);
   }).join();
   if (outcome.is_ok() && outcome->has_value()) return restart_process(executable, **outcome);
   if (has_socket_state) remove_socket_state_directory(daemon.state_directory);

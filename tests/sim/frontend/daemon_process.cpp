@@ -55,6 +55,7 @@ void DaemonProcess::remove_sockets_and_state() {
 }
 
 void DaemonProcess::destroy_daemon() {
+  manager_check_.cancel_all();
   daemon_.reset();
   node_.reset();
 }
@@ -75,6 +76,7 @@ Task<> DaemonProcess::run_start(pb::DaemonState previous_state) {
     node_ = create_client_node(process_, process_.get_networks(),
                                {options_.node_name, list_manager_addresses(context_.scenario)});
     daemon_ = std::make_unique<Daemon>(process_, static_cast<DaemonPlatform&>(*this), *node_, options_);
+    if (previous_state.is_drained()) manager_check_.spawn(wait_for_manager());
     start_status_ = co_await daemon_->start(previous_state);
     if (!start_status_.is_ok() && previous_state.exports().empty()) std::ignore = co_await daemon_->stop();
   }
@@ -83,6 +85,15 @@ Task<> DaemonProcess::run_start(pb::DaemonState previous_state) {
   state_ = State::kReady;
   if (!previous_state.is_drained()) check_read_only_exports();
   callbacks_.on_ready(start_ns);
+}
+
+// A leader executes a node's requests in order, and a resume that stale metadata refused is repeated after 1
+// s.
+Task<> DaemonProcess::wait_for_manager() {
+  for (int success_count = 0; success_count < 2;) {
+    success_count = (co_await node_->check_manager(1h)).is_ok() ? success_count + 1 : 0;
+    co_await sleep_for(process_, 1100ms);
+  }
 }
 
 void DaemonProcess::check_read_only_exports() {

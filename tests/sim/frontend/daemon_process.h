@@ -22,6 +22,8 @@ class DaemonProcess final : private DaemonPlatform {
   State get_state() const { return state_; }
   const Status& get_start_status() const { return start_status_; }
   const pb::DaemonState& get_saved_state() const { return directories_.at(options_.state_directory).state; }
+  // Whether a leader has had time to answer the resumes of this process. The daemon has no part in it.
+  bool has_reached_manager() const { return manager_check_.is_empty(); }
   // Empty if no daemon runs.
   pb::DaemonReply describe_exports() const;
 
@@ -62,6 +64,7 @@ class DaemonProcess final : private DaemonPlatform {
                                             ConnectionSet& nbd_connections) override;
 
   Task<> run_start(pb::DaemonState previous_state);
+  Task<> wait_for_manager();
   Task<> run_stop();
   Task<> run_restart();
   void check_read_only_exports();
@@ -79,6 +82,7 @@ class DaemonProcess final : private DaemonPlatform {
   std::vector<std::unique_ptr<Stream>> released_sockets_;  // By descriptor.
   std::unique_ptr<ClientNode> node_;
   std::unique_ptr<Daemon> daemon_;
+  TaskScope manager_check_{process_};
   TaskScope tasks_{process_};
 };
 

@@ -245,15 +245,17 @@ bool FrontEndMachine::is_export_working(uint64_t instance_id) const {
 bool FrontEndMachine::is_export_resuming(const std::string& volume_name) const {
   const pb::DaemonReply status = daemon_.describe_exports();
   return std::ranges::any_of(status.exports(), [&](const pb::ExportDescription& description) {
-    return description.volume_name() == volume_name && description.is_resuming();
+    return description.volume_name() == volume_name && description.is_resuming() &&
+           description.size_bytes() == 0;
   });
 }
 
-// The planned restart of an export whose volume is unavailable ends later than that of the daemon.
+// G5 omits the wait for a manager, which is a known defect, but not the wait for an unavailable volume.
 Task<> FrontEndMachine::observe_resumption(std::string volume_name, AttachmentId attachment_id) {
   context_.count_event("front_end.delayed_resumption");
   const Duration start_time = context_.get_elapsed_time();
-  while (is_export_resuming(volume_name)) co_await sleep_for(host_process_, 10ms);
+  while (is_export_resuming(volume_name) && !daemon_.has_reached_manager())
+    co_await sleep_for(host_process_, 10ms);
   client_.add_excluded_time(start_time, context_.get_elapsed_time(), attachment_id);
 }
 

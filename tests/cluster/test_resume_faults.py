@@ -1,0 +1,141 @@
+"""A second fault while the node daemon resumes its exports."""
+
+import contextlib
+import re
+import select
+import socket
+import threading
+
+import pytest
+
+from frontend_support import Daemon, connect_nbd, run_program
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
+from operations_support import issue_credential, write_client_config
+
+BLOCK = b"x" * 4096
+
+
+@pytest.fixture
+def daemon(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    connect_nbd(daemon.get_uri("volume")).pwrite(BLOCK, 0)
+    return daemon
+
+
+def spawn_again(daemon):
+    """Does not wait for the control socket."""
+    daemon.process = daemon.cluster.spawn(daemon.node, daemon.process.popen.args)
+
+
+def assert_export_resumes(daemon):
+    wait_until(lambda: daemon.get_exports()["volume"]["state"] != "resuming", "the resumption")
+    assert daemon.get_exports()["volume"]["state"] == "ok"
+    assert connect_nbd(daemon.get_uri("volume")).pread(len(BLOCK), 0) == BLOCK
+
+
+def test_crash_before_the_new_attachment_is_saved_fails_no_export(cluster, daemon):
+    def get_attachments():
+        return cluster.show_volume("volume")["attachments"]
+
+    daemon.process.kill()
+    old_attachments = get_attachments()
+    blocked_path = daemon.state_directory / "exports.state.tmp"
+    blocked_path.mkdir()
+    spawn_again(daemon)
+    wait_until(lambda: get_attachments() != old_attachments, "the new attachment")
+    daemon.process.kill()
+    blocked_path.rmdir()
+    daemon.start()
+    assert_export_resumes(daemon)
+    assert len(get_attachments()) == 1
+
+
+def test_start_with_a_full_state_directory_fails_no_export(cluster, exit_stack):
+    state_directory = cluster.work_directory / "node-1"
+    state_directory.mkdir()
+    run_program("mount", "-t", "tmpfs", "-o", "size=1M,mode=700", "tmpfs", state_directory)
+    exit_stack.callback(run_program, "umount", "--lazy", state_directory)
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    connect_nbd(daemon.get_uri("volume")).pwrite(BLOCK, 0)
+    daemon.process.kill()
+    with pytest.raises(OSError):
+        (state_directory / "filler").write_bytes(bytes(1 << 20))
+    spawn_again(daemon)
+    wait_until(lambda: "No space left" in daemon.process.stderr_path.read_text(), "the failed save")
+    (state_directory / "filler").unlink()
+    wait_until(
+        lambda: daemon.process.assert_running()
+        or daemon.run("daemon", "status", check=False).returncode == 0,
+        "the control socket",
+    )
+    assert_export_resumes(daemon)
+
+
+def test_stop_without_a_manager_reports_no_detach(cluster, daemon):
+    daemon.process.kill()
+    cluster.pause(*cluster.list_process_ids("manager"))
+    spawn_again(daemon)
+    wait_until(lambda: f"pid={daemon.process.pid}," in run_program("ss", "-Htnp"), "a connection attempt")
+    assert daemon.process.terminate() == 1
+    log = daemon.process.stderr_path.read_text()
+    assert "no manager has confirmed the fence" in log and "detached volume" not in log
+
+
+class CorruptingProxy(threading.Thread):
+    """Flips a bit in the server's first segment of one connection, after `fault_request` has been set."""
+
+    def __init__(self, server_address):
+        super().__init__(daemon=True)
+        self.listener, self.server_address = socket.create_server(("127.0.0.1", 0)), server_address
+        self.fault_request = threading.Event()
+        self.start()
+
+    def run(self):
+        while True:
+            threading.Thread(target=self.forward_bytes, args=self.listener.accept()[:1], daemon=True).start()
+
+    def forward_bytes(self, client):
+        with client, contextlib.suppress(OSError), socket.create_connection(self.server_address) as server:
+            has_fault = self.fault_request.is_set()
+            self.fault_request.clear()
+            while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 16):
+                if has_fault and source is server:
+                    data, has_fault = data[:-1] + bytes([data[-1] ^ 1]), False
+                (client if source is server else server).sendall(data)
+
+
+def test_corrupt_tls_record_fails_no_resuming_export(start_cluster):
+    cluster = start_cluster(managers=1)
+    config_path = write_client_config(cluster, issue_credential(cluster, "client", "node-1"))
+    address = re.search(r"(127\.1\.0\.1):(\d+)", config_path.read_text())
+    proxy = CorruptingProxy((address[1], int(address[2])))
+    proxy_address = f"127.0.0.1:{proxy.listener.getsockname()[1]}"
+    config_path.write_text(config_path.read_text().replace(address[0], proxy_address))
+    daemon = Daemon(cluster, extra_arguments=["--cluster", config_path])
+    daemon.attach(cluster.create_volume("volume"))
+    connect_nbd(daemon.get_uri("volume")).pwrite(BLOCK, 0)
+    daemon.process.kill()
+    proxy.fault_request.set()
+    daemon.start()
+    assert not proxy.fault_request.is_set()
+    assert_export_resumes(daemon)
+
+
+@known_issue("after a daemon crash, IO has no timeout until a manager answers")
+def test_io_after_a_crash_without_a_manager_ends_within_its_timeout(cluster, daemon):
+    options = (
+        f"driver=nbd,server.type=unix,server.path={daemon.socket_path},export=volume,reconnect-delay=600"
+    )
+    relay_path = cluster.work_directory / "qemu.sock"
+    cluster.spawn("qemu", ["qemu-nbd", "--socket", relay_path, "--image-opts", options])
+    wait_until(relay_path.exists, "the socket of qemu-nbd")
+    handle = connect_nbd(f"nbd+unix:///?socket={relay_path}")
+    daemon.process.kill()
+    cluster.pause(*cluster.list_process_ids("manager"))
+    handle.aio_zero(len(BLOCK), 0)
+    daemon.start()  # It takes the 10 s of the timeout.
+    with expect_defect():
+        assert select.select([handle.aio_get_fd()], [], [], 1)[0]

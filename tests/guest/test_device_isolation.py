@@ -1,0 +1,76 @@
+"""One kernel device's failure, resize or user beside the daemon's commands."""
+
+import shutil
+
+import pytest
+
+from harness.machine import wait_until
+from harness.releases import RELEASE_DIRECTORIES
+
+
+def test_restart_beside_a_failed_nbd_device_keeps_the_others_working(cluster, node):
+    failed, healthy = (
+        node.attach_device(cluster.create_volume(name), "nbd-device") for name in ("failed", "healthy")
+    )
+    node.awaited_write_count = 10
+    # The queued writes exceed the buffer of the device's socket.
+    node.start_endless_writer(failed, 32 << 20, "retries", "--bs=1M --iodepth=4 --ignore_error=,EIO")
+    cluster.run("volume", "fence", "failed", node=node.name)
+    wait_until(lambda: "fenced" in node.run_script("twinblock daemon status"), "the failure")
+    node.run_script("twinblock daemon restart")
+    wait_until(
+        lambda: node.run_script("twinblock detach failed --force && echo detached || true") == "detached",
+        "the detach",
+    )
+    node.run_script(f"dd if={healthy} of=/dev/null count=1 iflag=direct")
+
+    # A loop device, as of `mount -o offset=N`, does not claim its backing device.
+    node.run_script(
+        f"""
+        loop_device=$(losetup --find --show --offset 1048576 {healthy})
+        if twinblock detach healthy; then exit 1; fi
+        losetup --detach $loop_device
+        twinblock detach healthy
+        """
+    )
+
+
+@pytest.mark.extended
+def test_pending_resize_of_one_device_does_not_delay_the_detach_of_another(cluster, node):
+    device = node.attach_device(cluster.create_volume("limited"), "nbd-device")
+    node.attach_device(cluster.create_volume("other"), "ublk")
+    cluster.run("volume", "update", "limited", bandwidth_limit="1M")
+    options = "--direct=1 --ioengine=libaio --rw=randread --bs=1M --iodepth=16 --time_based --runtime=1h"
+    node.start_job("load", f"fio --name=load --filename={device} {options}")
+    wait_until(lambda: node.read_block_statistics(device)[1] >= 15, "the requests")
+    cluster.run("volume", "resize", "limited", size="512M")
+    wait_until(lambda: "512 MiB" in node.run_script("twinblock daemon status"), "the resize")
+    node.run_script("timeout 45 twinblock detach other")
+    assert int(node.run_script(f"cat /sys/block/$(basename {device})/size")) == 256 << 11
+
+
+@pytest.mark.extended
+@pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")
+def test_upgrade_keeps_a_shared_ublk_device_whose_volume_was_once_reserved(cluster, start_nodes):
+    node, other = start_nodes(2)
+    shutil.copy(RELEASE_DIRECTORIES["1.0.0"] / "twinblock", node.exchange_directory / "previous")
+    node.run_script(
+        """
+        kill $(cat daemon.pid)
+        flock /run/twinblock rm -r /run/twinblock
+        install /mnt/previous /run/bin/twinblock
+        """
+    )
+    node.start_daemon()
+    device = node.attach_device(cluster.create_volume("volume"), "ublk", "shared")
+    other_device = other.attach_device("volume", "nvme-tcp", "shared")
+    other.run_script(
+        f"""
+        nvme resv-register {other_device} --nrkey 2
+        nvme resv-acquire {other_device} --crkey 2 --rtype 1
+        nvme resv-release {other_device} --crkey 2 --rtype 1
+        """
+    )
+    write_command = f"dd if=/dev/urandom of={device} bs=4k count=4 oflag=direct conv=nocreat"
+    node.run_script(f"until {write_command}; do sleep 0.1; done")
+    node.run_script(f"install /mnt/twinblock /run/bin/twinblock; twinblock daemon restart; {write_command}")
