@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "base/version.h"
 #include "client/attach_call.h"
+#include "client/shard_probe.h"
 #include "client/slow_replica_reporter.h"
 #include "client/volume_attachment.h"
 #include "protocol/manager_connection.h"
@@ -108,6 +109,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   TimePoint next_report_time_;
   TimePoint load_report_time_ = environment_.get_time();
   SlowReplicaReporter slow_replicas_;
+  ShardProbes probes_{connections_};
   uint64_t tick_count_ = 0;
   uint64_t session_count_ = 0;
   uint64_t manager_message_count_ = 0;
@@ -261,9 +263,11 @@ void Node::apply_delta(const pb::TopologyDelta& delta) {
     if (entry != attachments_.end()) entry->second->set_limit_share_count(share.share_count());
   }
   for (const pb::GroupRecord& group : delta.groups()) groups_.update_group(group);
+  for (const pb::Replica& shard : delta.probed_shards()) probes_.request_probe(shard);
 }
 
 void Node::run_tick() {
+  probes_.run_tick();
   connections_.run_tick();
   report_unreachable_targets();
   report_activity();

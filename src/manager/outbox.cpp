@@ -231,6 +231,14 @@ pb::ControlMessage Outbox::take_delta(Node& node, std::map<VolumeId, NodeViewBui
   for (const AttachmentId id : std::exchange(node.fenced_attachments, {})) {
     delta.add_fenced_attachment_ids(to_integer(id));
   }
+  for (const SessionId id : std::exchange(node.probed_shards, {})) {
+    const auto entry = state_.shards.find(id);
+    if (entry == state_.shards.end()) continue;
+    pb::Replica& shard = *delta.add_probed_shards();
+    shard.set_target_name(entry->second.target->get_name());
+    shard.set_address(entry->second.address);
+    shard.set_incarnation(entry->second.incarnation);
+  }
   if (node.known_revocation_count < state_.revoked_serials->get_count())
     take_revocations(*state_.revoked_serials, node, *delta.mutable_revocations());
   add_body_fields(message, pb::ControlMessage::kTopologyDeltaFieldNumber, std::move(fields));

@@ -1,7 +1,5 @@
 #include "target/prober.h"
 
-#include <array>
-
 #include "protocol/data_message.h"
 #include "protocol/slowness.h"
 
@@ -13,8 +11,6 @@ constexpr Duration kShardProbeInterval = 10ms;
 constexpr Duration kDriveProbeInterval = 100ms;
 constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kUnansweredTime = 1250ms;
-// Larger than a jumbo frame, so that a path which drops full packets drops the probe.
-constexpr std::array<std::byte, 10 << 10> kPadding{};
 
 class ProbeConnection final : private StreamHandler {
  public:
@@ -28,7 +24,7 @@ class ProbeConnection final : private StreamHandler {
     if (is_closed_) co_return false;
     send_message(*stream_,
                  RequestHeader{.protocol_version = kOldestDataProtocolVersion, .opcode = Opcode::kProbe}, {},
-                 kPadding);
+                 kProbePadding);
     const bool is_in_time = co_await replies_.wait(deadline);
     co_return is_in_time && !is_closed_;
   }

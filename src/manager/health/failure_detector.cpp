@@ -243,6 +243,7 @@ void FailureDetector::check_unreachable_reports() {
   for (auto& [name, target] : state_.targets) {
     std::erase_if(target.unreachable_reports,
                   [&](const auto& report) { return now - report.second > kReportLifetime; });
+    if (target.unreachable_reports.size() >= kMinReporterCount) target.failed_nodes_time = now;
     const bool was_suspected = target.is_suspected;
     target.is_suspected =
         (target.unreachable_reports.size() >= kMinReporterCount || is_corroborated(target) ||

@@ -7,6 +7,7 @@
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_load.h"
+#include "manager/health/node_probes.h"
 #include "manager/health/peer_probes.h"
 #include "protocol/slowness.h"
 
@@ -36,6 +37,7 @@ constexpr int kSlowCommitFactor = 10;
 constexpr Duration kSlowCommitTime = 30s;
 
 constexpr Duration kMinProbationTime = 8s;
+constexpr Duration kMaxReportGap = 2s;  // A node's reports pause when it replaces a silent connection.
 constexpr uint32_t kMaxProbationExponent = 7;
 
 int count_slow_windows(const Drive& drive) { return std::popcount(drive.slowness.slow_windows); }
@@ -166,6 +168,7 @@ void SlowDriveDetector::close_window() {
   check_reachability(suspects);
   panel_.request_probes(suspects);
   probe_disconnected_mirrors(state_, outbox_);
+  request_node_probes(state_, outbox_);
 }
 
 bool SlowDriveDetector::is_outlier(const Drive& drive, pb::EvictionCause cause) const {
@@ -228,7 +231,8 @@ void SlowDriveDetector::check_probation(Drive& drive) {
       panel_.is_complete() ? ProbeVerdict::kHealthy : ProbeVerdict::kInconclusive;
   const bool is_healthy =
       std::max(panel_.get_link_verdict(drive), panel_.get_drive_verdict(drive)) <= worst_verdict &&
-      drive.target->unreachable_reports.size() < kMinReporterCount && !is_reported_by_most_nodes(drive);
+      state_.get_time() - drive.target->failed_nodes_time >= kMaxReportGap &&
+      !is_reported_by_most_nodes(drive);
   drive.slowness = {.healthy_duration =
                         is_healthy ? drive.slowness.healthy_duration + kLatencyWindow : Duration()};
   if (drive.slowness.healthy_duration == kLatencyWindow) {

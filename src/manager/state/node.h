@@ -58,6 +58,7 @@ struct Node {
   boost::container::flat_set<VolumeId> changed_volumes;
   std::vector<AttachmentId> fenced_attachments;
   boost::container::flat_set<AttachmentId> changed_limit_shares;
+  boost::container::flat_set<SessionId> probed_shards;
   size_t known_revocation_count = 0;
   TimePoint rate_limit_time;
 };

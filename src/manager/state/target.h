@@ -84,6 +84,7 @@ struct Target {
   std::map<std::string, TimePoint> unreachable_reports;  // By reporter.
   TimePoint last_unreachable_time;  // When a node or an agent last reported a failed connection with it.
   TimePoint failed_probe_time;      // When no prober could last reach it.
+  TimePoint failed_nodes_time;      // When several nodes could last not reach it.
   bool is_suspected = false;        // The reports suffice to exclude it, or have done so.
   FailureHistory unreachable_history;
   TimePoint excluded_until;

@@ -1,0 +1,26 @@
+"""A target that stays cut from the nodes, while the other targets reach it."""
+
+import time
+
+import pytest
+
+from harness.history import History
+from test_partitions import get_epochs
+
+FIRST_EXCLUSION_SECONDS = 8
+
+
+@pytest.mark.slow
+def test_target_rejoins_only_when_the_nodes_reach_it(start_cluster):
+    cluster = start_cluster(targets=3)
+    history = History(cluster, cluster.create_volume("data", "4M", copies=3))
+    recorder = history.start_recorder("writer", nodes=3)
+    cluster.network.cut([cluster.get_host("target-1")], [recorder.host])
+    cluster.wait_until_removed("target-1", "data")
+    epochs = get_epochs(cluster, "data")
+    time.sleep(FIRST_EXCLUSION_SECONDS + 4)
+    assert get_epochs(cluster, "data") == epochs
+    cluster.network.heal()
+    cluster.wait_until_healthy()
+    recorder.stop_without_errors()
+    history.check()
