@@ -190,15 +190,15 @@ class SeedExecution {
 
   // The requests that have failed since `start_ns`, and include a block that may be unreadable.
   uint64_t count_explained_failures(int64_t start_ns) const {
-    std::set<int64_t> invoke_times;
+    std::set<int64_t> response_times;  // Commands that arrive together share their invoke_ns.
     for (const history::Operation& operation : context_.get_operations()) {
       if (operation.outcome != history::Outcome::kFailed || operation.response_ns < start_ns) continue;
       const BlockRange* block = damage_.find_block(operation);
       if (block != nullptr &&
           (oracle_.may_be_unreadable(*block) || oracle_.may_be_refused(operation, block->segment.group_id)))
-        invoke_times.insert(operation.invoke_ns);
+        response_times.insert(operation.response_ns);
     }
-    return invoke_times.size();
+    return response_times.size();
   }
 
   // Returns the number of requests that failed in one burst of every client, for a reason that time should
