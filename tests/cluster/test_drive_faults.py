@@ -6,6 +6,7 @@ import re
 import struct
 import subprocess
 import time
+import tomllib
 import zlib
 
 import nbd
@@ -13,6 +14,7 @@ import pytest
 
 from harness.history import History
 from harness.machine import wait_until
+from operations_support import get_problems, scrape_metrics
 from recovery_support import (
     BLOCK_SIZE,
     MIB,
@@ -48,6 +50,11 @@ def corrupt_block(cluster, target_id, block):
     assert corrupt_pattern(cluster.get_drive_path(target_id), f"filled:{block};".encode()) > 0
 
 
+def get_scrubbed_bytes(cluster, target_id):
+    address = tomllib.loads((cluster.directory / target_id / "config.toml").read_text())["metrics_listen"]
+    return sum(sample.value for sample in scrape_metrics(address)["twinblock_target_scrubbed_bytes_total"])
+
+
 def compute_crc32c(data):
     checksum = 0xFFFFFFFF
     for byte in data:
@@ -71,6 +78,10 @@ def test_corrupt_data_is_restored_or_reported(start_cluster):
         corrupt_block(cluster, "target-2", block + 1)
     check_volume(cluster, "filled", FILL_BYTES)
     wait_until(lambda: cluster.run("volume", "verify", "filled", check=False).returncode == 0, "the restore")
+    # So much damage starts a scrub, which could repair block 7 between its two corruptions.
+    for target_id in ("target-1", "target-2"):
+        wait_until(lambda: get_scrubbed_bytes(cluster, target_id) > FILL_BYTES, "a scrub pass")
+    wait_until(lambda: "drive_corrupted" not in get_problems(cluster), "the end of the scrub")
 
     for target_id in ("target-1", "target-2"):
         corrupt_block(cluster, target_id, 7)
