@@ -40,3 +40,22 @@ def test_lost_blocks_are_listed_through_restarts_until_they_are_overwritten(star
         wait_for_lost_blocks(cluster, len(lost_blocks) - 1)
         write_pattern(handle, "data", MIB)
     wait_for_lost_blocks(cluster, 0)
+
+
+def test_salvage_lists_its_lost_blocks_and_a_resize_adds_none(start_cluster):
+    cluster = start_cluster(targets=5, groups_per_volume=1)
+    block_count = MIB // BLOCK_SIZE + 1
+    fill_volume(cluster, cluster.create_volume("data", block_count * BLOCK_SIZE), MIB)
+    target_ids = cluster.get_replica_targets("data")
+    cluster.pause(*target_ids)
+    cluster.kill(*target_ids)
+    arguments = [f"--assume-lost={target_id}" for target_id in target_ids]
+    wait_until(
+        lambda: cluster.run("volume", "salvage", "data", *arguments, check=False).returncode == 0,
+        "the salvage",
+    )
+    wait_for_lost_blocks(cluster, block_count)
+    cluster.run("volume", "resize", "data", size="2M")
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, block_count - 1) is None
+        assert read_block(handle, block_count) == bytes(BLOCK_SIZE)

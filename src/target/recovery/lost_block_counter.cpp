@@ -38,8 +38,7 @@ Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
     if (!(co_await store_.read(range, ReadMode::kMetadata, metadata)).is_ok()) co_return;
     const VolumeLayout* layout = agent_.volumes.find_layout(segment.volume_id);
     if (layout == nullptr) co_return;
-    const bool is_in_layout =
-        std::ranges::count(layout->list_segments(segment.group_id), segment, &BlockRange::segment) > 0;
+    const bool is_in_layout = layout->find_segment(segment).has_value();
     for (const BlockRun& run : metadata.runs) {
       if (!run.has_flag(kRunLost)) continue;
       has_lost_run = true;

@@ -33,8 +33,6 @@ struct RecoveryCounters {
   uint64_t scrubbed_bytes = 0;
   uint64_t repaired_block_count = 0;
   uint64_t unreadable_block_count = 0;
-  uint64_t lost_block_count =
-      0;  // The unreadable ones that no replica can repair, because their version is unknown.
 };
 
 // The recovery agent of one shard. Repairs have their own connections, so they never wait behind a copy.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
@@ -206,6 +207,30 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
   return plan;
 }
 
+// The padding beyond the end of the volume was never written. It gets zeros in place of marks, which a resize
+// would expose.
+Task<Status> store_lost_runs(ReplicaContext& context, SegmentId segment, RunSpan lost_runs) {
+  const VolumeLayout* layout = context.agent.volumes.find_layout(segment.volume_id);
+  if (layout == nullptr || lost_runs.empty()) co_return Status();
+  const uint64_t block_count = context.agent.volumes.get_size_bytes(segment.volume_id) / kBlockSize;
+  const auto is_in_volume = [&](uint32_t block) {
+    return layout->get_volume_block(segment, block) < block_count;
+  };
+  RunList runs;
+  for (BlockRun run : lost_runs) {
+    const auto blocks = std::views::iota(run.first_block, run.get_end_block());
+    const uint32_t padding_count = blocks.end() - std::ranges::partition_point(blocks, is_in_volume);
+    run.block_count -= padding_count;
+    if (run.block_count > 0) runs.push_back(run);
+    if (padding_count == 0) continue;
+    runs.push_back({.first_block = run.get_end_block(),
+                    .block_count = padding_count,
+                    .version = run.version,
+                    .flags = kRunZero | kRunUnsettled});
+  }
+  co_return co_await context.store_dataless_runs(segment, runs);
+}
+
 // Salvages a prefix of `window`, and returns its length.
 Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window,
                                       LostRangeList& lost_ranges) {
@@ -223,7 +248,7 @@ Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window
     co_return make_error(ErrorCode::kDataLoss, "no source proves {}",
                          describe_block(get_run_range(window.segment, plan.lost_runs.front())));
   }
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.lost_runs));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_lost_runs(context, window.segment, to_span(plan.lost_runs)));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(window.segment, plan.dataless_runs));
   // Only adjacent blocks share a fetch: a block in between may be stale on that source.
   RunList damaged_runs;
@@ -307,10 +332,9 @@ Task<Status> mark_suspect_blocks_lost(ReplicaContext& context) {
                       to_integer(range.segment.volume_id), range.segment.index, run.first_block,
                       run.get_end_block());
         context.agent.counters.unreadable_block_count += run.block_count;
-        context.agent.counters.lost_block_count += run.block_count;
         lost_runs.push_back(make_lost_run(run, version));
       }
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, lost_runs));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_lost_runs(context, range.segment, to_span(lost_runs)));
       remove_prefix(range, metadata.covered_block_count);
       co_await sleep_for(context.agent.environment, 0s);
     }
