@@ -9,6 +9,7 @@ from maintenance_support import (
     VOLUME_BYTES,
     block_copies,
     list_replicas,
+    prepare_stop,
     start_targets,
     start_with_one_group,
     terminate_targets,
@@ -147,3 +148,16 @@ def test_salvage_keeps_the_last_write_of_a_crashed_replica(start_cluster):
     lost_ranges = cluster.run_json("volume", "salvage", "data")["lost_ranges"]
     with expect_defect():
         assert lost_ranges == []
+
+
+@known_issue("a salvage reads at most five drives of a group")
+def test_salvage_connects_five_replacements(start_cluster):
+    cluster, (stopped_id, mirror_id) = start_with_one_group(start_cluster, targets=7)
+    block_copies(cluster, mirror_id)
+    prepare_stop(cluster, stopped_id)
+    for _ in range(4):
+        prepare_stop(cluster, list_replicas(cluster, "syncing")[0]["target"])
+    destroy_last_copy(cluster, mirror_id)
+    lost_ranges = cluster.run_json("volume", "salvage", "data")["lost_ranges"]
+    with expect_defect():
+        assert sum(lost_range["size_bytes"] for lost_range in lost_ranges) < VOLUME_BYTES
