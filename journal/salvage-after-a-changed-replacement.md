@@ -15,6 +15,8 @@
   `test_deferral_ends_when_the_replacement_is_lost`,
   `tests/cluster/test_salvage_sources.py::test_salvage_connects_successive_replacements`, and `SalvageHistoryTest`. The
   oracle of the simulator now follows such chains too.
+- **Simulator:** With the intervals withheld, `--destroy-data --faults target_loss,target_crash,planned_stop,blank_only_copy`
+  failed 2 of its first 144 seeds. Both pass with the fix.
 - **Cost:** Optional fields in the metadata and the salvage record. A restart of the replacement starts the rebuild during a
   planned stop. Such a salvage is refused while a connected target runs an older release. A record still has at most five
   sources, so a longer chain of different drives proves nothing.

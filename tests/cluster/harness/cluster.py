@@ -27,6 +27,15 @@ def format_flags(options):
     return flags
 
 
+def is_listening(pid, socket_path):
+    """The path exists from bind() on, but refuses connections until listen() sets the flag __SO_ACCEPTCON."""
+    with contextlib.suppress(FileNotFoundError), open(f"/proc/{pid}/net/unix") as sockets:
+        return any(
+            fields[3] == "00010000" and fields[-1] == str(socket_path) for fields in map(str.split, sockets)
+        )
+    return False
+
+
 class Cluster:
     def __init__(self, work_directory, network):
         self.work_directory = work_directory
@@ -117,7 +126,7 @@ class Cluster:
         socket_path = self.work_directory / f"nbd-{next(self.name_counter)}.sock"
         command = [self.binary_path, "serve", *volume_names, "--nbd", socket_path, *format_flags(options)]
         server = self.spawn("serve", command, source_host)
-        wait_until(lambda: server.assert_running() or socket_path.exists(), "the NBD socket")
+        wait_until(lambda: server.assert_running() or is_listening(server.pid, socket_path), "the NBD socket")
         server.socket_path = socket_path
         server.get_uri = lambda name=volume_names[0]: f"nbd+unix:///{name}?socket={socket_path}"
         return server
