@@ -63,7 +63,7 @@ void ExportSession::advance_resend_window() {
 void ExportSession::record_command(uint64_t tag) {
   advance_resend_window();
   if (const Reply& reply = get_last_reply(tag); reply.tag == tag && reply.number != 0) {
-    ignores_delivery_ = protocol_ == WriteRecord::Protocol::kNbd;
+    ignores_delivery_ = protocol_ == WriteRecord::Protocol::kNbd && !trusts_delivery_;
     confirm_replies(reply.number);
   }
   if (std::exchange(has_unpolled_discard_, false)) poll_delivery();
@@ -154,7 +154,7 @@ void ExportSession::save_state(pb::SessionState& state) const {
 
 void ExportSession::restore_state(const pb::SessionState& state) {
   access_generation_ = state.access_generation();
-  ignores_delivery_ = state.reuses_cookies();
+  ignores_delivery_ = state.reuses_cookies() && !trusts_delivery_;
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
   for (const uint32_t index : state.write_indexes()) {

@@ -61,6 +61,8 @@ class ExportSession : public AutoUnlinkHook {
   }
   // The reader of the socket may be a proxy, so only the client's own messages confirm a reply.
   void ignore_delivery() { ignores_delivery_ = true; }
+  // The reader is known to be the client. Linux's nbd driver reuses a cookie now and then, by chance.
+  void trust_delivery() { trusts_delivery_ = true; }
   // Confirms the replies that the transport has delivered.
   void poll_delivery();
   // The same at the end of the session. It marks the delivered replies that it cannot confirm.
@@ -111,6 +113,7 @@ class ExportSession : public AutoUnlinkHook {
   uint64_t abandon_sequence_ = export_->writes_.get_abandon_sequence();
   // Also set once an NBD client has reused a cookie, because it then confirms its own replies.
   bool ignores_delivery_ = false;
+  bool trusts_delivery_ = false;
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
   bool has_unpolled_discard_ = false;

@@ -33,17 +33,22 @@ def start_proxy(cluster, listen_address, server_address):
     return proxy
 
 
+def make_qemu_command(daemon, *commands):
+    options = [argument for command in commands for argument in ("-c", command)]
+    return ["stdbuf", "-oL", "qemu-io", "-f", "raw", "-d", "unmap", daemon.get_uri("volume"), *options]
+
+
+def start_idle_qemu(cluster, daemon, last_command):
+    qemu = cluster.spawn("qemu", make_qemu_command(daemon, "read 0 4k", last_command, "sleep 600000"))
+    wait_until(lambda: qemu.stdout_path.read_text().count("at offset") == 2, "the replies")
+    return qemu
+
+
 @pytest.mark.parametrize("command", ["write -P 1 0 4k", "discard 0 64k"])
 def test_successor_of_a_killed_qemu_can_repeat_its_last_request(cluster, daemon, command):
-    def make_command(*commands):
-        options = [argument for text in commands for argument in ("-c", text)]
-        return ["stdbuf", "-oL", "qemu-io", "-f", "raw", "-d", "unmap", daemon.get_uri("volume"), *options]
-
-    qemu = cluster.spawn("qemu", make_command("read 0 4k", command, "sleep 600000"))
-    wait_until(lambda: qemu.stdout_path.read_text().count("at offset") == 2, "the replies")
-    qemu.kill()
+    start_idle_qemu(cluster, daemon, command).kill()
     result = subprocess.run(
-        make_command("read 0 4k", "write -P 2 0 4k", command), capture_output=True, text=True
+        make_qemu_command(daemon, "read 0 4k", "write -P 2 0 4k", command), capture_output=True, text=True
     )
     assert result.stdout.count("at offset") == 3, result.stdout
 
@@ -53,6 +58,19 @@ def test_direct_client_that_has_read_its_reply_can_repeat_the_write(daemon):
     client = read_and_overwrite(daemon)
     assert client.write_bytes(OLD_BLOCK) == 0
     assert client.read_bytes() == OLD_BLOCK
+
+
+@pytest.mark.parametrize("reuses_cookie", [False, True])
+def test_delivered_write_of_an_idle_client_does_not_outlive_a_crash(daemon, reuses_cookie):
+    record_size, kind_offset = 32, 24
+    client = PipelinedNbdClient(daemon.socket_path, reuses_cookie=reuses_cookie)
+    for offset_bytes in (BLOCK_SIZE, 0):
+        assert client.write_bytes(OLD_BLOCK, offset_bytes) == 0
+    (path,) = daemon.state_directory.glob("*.writes")
+    wait_until(lambda: not any(path.read_bytes()[kind_offset::record_size]), "the removal of the records")
+    daemon.process.kill()
+    daemon.start()
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
 
 
 def test_reply_that_only_an_nbd_proxy_has_read_confirms_nothing(cluster, daemon):
@@ -83,10 +101,8 @@ def test_completion_that_only_an_nvme_proxy_has_read_confirms_nothing(cluster):
 
 
 @known_issue("after a daemon crash, a new write that equals an unconfirmed one fails")
-def test_client_can_repeat_its_last_write_from_before_a_crash(daemon):
-    client = PipelinedNbdClient(daemon.socket_path, reuses_cookie=True)
-    for offset_bytes in (BLOCK_SIZE, 0):
-        assert client.write_bytes(OLD_BLOCK, offset_bytes) == 0
+def test_last_write_of_qemu_from_before_a_crash_can_be_repeated(cluster, daemon):
+    start_idle_qemu(cluster, daemon, f"write -P {OLD_BLOCK[0]} 0 4k")
     daemon.process.kill()
     daemon.start()
     error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)

@@ -95,6 +95,7 @@ void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
       open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount,
                    peer_kind_ == PeerKind::kQemu ? ClientProcessWatcher::get_client_id(*process_id) : 0);
   if (peer_kind_ == PeerKind::kUnknown) session.ignore_delivery();
+  if (process_id && peer_kind_ == PeerKind::kNbdClient) session.trust_delivery();
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {
