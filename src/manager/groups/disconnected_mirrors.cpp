@@ -1,7 +1,5 @@
 #include "manager/groups/disconnected_mirrors.h"
 
-#include "manager/groups/deferred_copies.h"
-
 namespace twinblock::manager {
 
 std::optional<MirrorExchange> plan_mirror_exchange(const Group& group,
@@ -38,13 +36,24 @@ bool is_cut_from_source(const Group& group, const Drive& drive, TimePoint now) {
   });
 }
 
+bool may_mirrors_be_isolated(const Group& group, const Drive& drive) {
+  bool has_mirror = false;
+  for (const ReplicaAssignment& mirror : group.assignments) {
+    if (mirror.drive == &drive || !mirror.is_running() || !group.is_eligible(mirror)) continue;
+    const Target& target = *mirror.drive->target;
+    if (!target.peer_report_times.contains(drive.target->get_name()) || !target.connected_peers.empty())
+      return false;
+    has_mirror = true;
+  }
+  return has_mirror;
+}
+
 bool continues_former_replica(const Group& group, const ReplicaAssignment& assignment) {
   if (!assignment.is_running() || is_in_sync(*assignment.replica)) return false;
   return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& former) {
     const uint32_t complete_epoch = former.stored->complete_through_epoch();
     return (former.replica == nullptr || !is_in_sync(*former.replica)) && complete_epoch != 0 &&
-           assignment.replica->join_epoch() <= complete_epoch + 1 &&
-           (former.drive->is_reachable() || is_expected_back(*former.drive));
+           assignment.replica->join_epoch() <= complete_epoch + 1;
   });
 }
 

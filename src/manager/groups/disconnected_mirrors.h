@@ -22,8 +22,11 @@ std::optional<MirrorExchange> plan_mirror_exchange(const Group& group,
 // Whether the target of `drive` is cut from a running in_sync replica on another target.
 bool is_cut_from_source(const Group& group, const Drive& drive, TimePoint now);
 
-// Whether this syncing replica has received every write since a complete replica left that is still running
-// or in a planned stop. A salvage needs both if the in_sync replica is lost.
+// Whether every other complete replica is cut from `drive`, and has passed no probe with a further target.
+bool may_mirrors_be_isolated(const Group& group, const Drive& drive);
+
+// Whether this syncing replica has received every write since a complete replica left. A salvage needs both
+// if the in_sync replica is lost.
 bool continues_former_replica(const Group& group, const ReplicaAssignment& assignment);
 
 }  // namespace twinblock::manager

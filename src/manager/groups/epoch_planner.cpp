@@ -83,9 +83,18 @@ class EpochPlanner {
 
  private:
   Availability get_availability(const Drive& drive) const {
-    const bool is_only_reported = drive.availability == Availability::kExcluded &&
-                                  !drive.stored->is_stopping() && state_.get_time() >= drive.excluded_until;
-    return ignores_node_reports_ && is_only_reported ? Availability::kQuarantined : drive.availability;
+    return ignores_node_reports_ && is_only_reported(drive) ? Availability::kQuarantined : drive.availability;
+  }
+
+  bool is_only_reported(const Drive& drive) const {
+    return drive.availability == Availability::kExcluded && !drive.stored->is_stopping() &&
+           state_.get_time() >= drive.excluded_until;
+  }
+
+  // The nodes reach this complete replica, so it stays until its mirror can supply a copy.
+  bool is_exclusion_deferred(const Drive& drive) const {
+    return is_only_reported(drive) && drive.target->unreachable_reports.empty() &&
+           may_mirrors_be_isolated(group_, drive);
   }
 
   bool is_short() const { return std::ssize(members_) < group_.get_copy_count(); }
@@ -133,7 +142,7 @@ class EpochPlanner {
     std::vector<const ReplicaAssignment*> assignments = current_assignments_;
     std::erase_if(assignments, [&](const ReplicaAssignment* assignment) {
       return get_trust(group_, *assignment) == Trust::kNone ||
-             get_availability(*assignment->drive) < minimum ||
+             (get_availability(*assignment->drive) < minimum && !is_exclusion_deferred(*assignment->drive)) ||
              (must_be_running && (!assignment->is_running() || group_.is_out_of_space(*assignment)));
     });
     return assignments;
@@ -307,7 +316,8 @@ class EpochPlanner {
   // One for each epoch, because the replacement may be the only one.
   void remove_slow_replica(std::vector<const ReplicaAssignment*>& assignments) const {
     const auto slow = std::ranges::find_if(assignments, [&](const ReplicaAssignment* assignment) {
-      return assignment->drive->stored->is_slow() && assignments.size() > 1 && can_replace(*assignment);
+      return assignment->drive->stored->is_slow() && assignments.size() > 1 && can_replace(*assignment) &&
+             !may_mirrors_be_isolated(group_, *assignment->drive);
     });
     if (slow != assignments.end()) assignments.erase(slow);
   }

@@ -414,8 +414,13 @@ TEST_F(FailoverTest, ReplacementThatCannotReachSourceIsExchanged) {
   StubTarget& replacement = get_replica_target(1);
   replacement.unreachable_targets = {second->name};
   simulation.run_for(7s);
-  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
-  EXPECT_NE(get_replica_target(1).name, replacement.name);
+  // It has the only second copy of the new writes, so it leaves after its successor's copy.
+  ASSERT_THAT(describe_replicas(),
+              ElementsAre(second->name, replacement.name + " syncing", EndsWith("syncing")));
+  StubTarget& successor = get_replica_target(2);
+  successor.completes_copies = true;
+  simulation.run_for(1s);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, successor.name));
 }
 
 TEST_F(FailoverTest, CutOffOrPausedManagerChangesNothing) {

@@ -38,6 +38,19 @@ TEST_F(PartialCutTest, BothMirrorsStayWithoutProbeResults) {
   EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
 }
 
+TEST_F(PartialCutTest, BothMirrorsStayIfBothAreIsolated) {
+  start(6);
+  enable_probes();
+  cut_mirrors(*second, *first);
+  for (const StubTarget& peer : targets) {
+    cut_direction(peer, *first);
+    cut_direction(peer, *second);
+  }
+  const uint32_t epoch = get_group().epoch();
+  simulation.run_for(60s);
+  EXPECT_EQ(get_group().epoch(), epoch);
+}
+
 TEST_F(PartialCutTest, MirrorThatCannotSendToTheReplacementLeaves) {
   start(3);
   enable_probes();
