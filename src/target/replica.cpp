@@ -25,10 +25,12 @@ std::vector<int> list_other_in_sync_replicas(const ReplicaContext& context) {
 
 bool is_own_replica_in_sync(const ReplicaContext& context) { return is_in_sync(context.get_own_replica()); }
 
-// R7: the manager expects this replica to supply every write that another has lost with the end of its log.
+// E6 and R7: the manager expects this replica to supply every write that another may have lost.
 bool does_merge_rely_on_own_map(const ReplicaContext& context) {
   return !context.get_own_replica().has_damaged_map() &&
-         std::ranges::any_of(context.group.replicas(), has_unknown_tail);
+         std::ranges::any_of(context.group.replicas(), [](const pb::Replica& replica) {
+           return has_unknown_tail(replica) || replica.is_unproven();
+         });
 }
 
 ServiceState get_serving_state(const pb::GroupRecord& record) {

@@ -3,11 +3,20 @@
 import os
 import shutil
 
-from drive_support import SECTOR_SIZE, find_offset, read_bytes
+import pytest
+
+from drive_support import (
+    SECTOR_SIZE,
+    find_offset,
+    flip_bit,
+    get_checkpoint_offset,
+    get_map_page_offset,
+    read_bytes,
+)
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from maintenance_support import start_with_one_group
+from maintenance_support import start_with_one_group, wait_for_problem
 from metadata_support import (
     attempt_read,
     kill_simultaneously,
@@ -18,7 +27,7 @@ from metadata_support import (
     wait_for_running_targets,
     write_block,
 )
-from recovery_support import make_block
+from recovery_support import BLOCK_SIZE, MIB, make_block
 
 OLD_BLOCK, NEW_BLOCK = make_block("data", 0), make_block("new", 0)
 
@@ -28,6 +37,37 @@ def erase_log_record_header(path, block):
     content = read_bytes(path, 0, find_offset(path, block))
     with open(path, "r+b") as drive:
         os.pwrite(drive.fileno(), bytes(SECTOR_SIZE), content.rindex(content[24:32]) - 8)
+
+
+@pytest.mark.parametrize("has_witness, is_restored", [(True, True), (False, True), (False, False)])
+def test_replica_with_a_damaged_map_page_takes_no_data_from_an_unproven_mirror(
+    start_cluster, has_witness, is_restored
+):
+    cluster, (damaged_id, mirror_id) = start_with_one_group(start_cluster, targets=2)
+    handle = connect_nbd((server := cluster.serve("data")).get_uri())
+    cluster.kill("manager-1")
+    save_drive_image(cluster, mirror_id)
+    handle.pwrite(NEW_BLOCK, 0)
+    path = cluster.get_drive_path(damaged_id)
+    # The second checkpoint began after the write.
+    checkpoint_offsets = set()
+    while len(checkpoint_offsets) < 3:
+        checkpoint_offsets.add(get_checkpoint_offset(path))
+        handle.pwrite(b"x" * MIB, 3 * MIB)
+    server.kill()
+    cluster.kill(damaged_id, mirror_id)
+    flip_bit(path, get_map_page_offset(path) + 24)
+    if is_restored:
+        restore_drive_image(cluster, mirror_id)
+    if not has_witness:
+        cluster.erase_commit_counters()
+    cluster.start()
+    wait_for_problem(cluster, wait_cause="unproven_replica")
+    if is_restored:
+        return
+    cluster.run("cluster", "confirm-drives")
+    cluster.wait_until_healthy()
+    assert connect_nbd(cluster.serve("data", mode="read-only").get_uri()).pread(BLOCK_SIZE, 0) == NEW_BLOCK
 
 
 @known_issue("every copy of a write is restored from an image, and no witness survives")

@@ -132,11 +132,9 @@ std::optional<uint64_t> DamageLog::find_witnessed_incarnation(const Event& event
   return stored.incarnation();
 }
 
-void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk,
-                              const TargetNode* clone_target) {
+void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk) {
   Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
   event.disk = &disk;
-  event.clone_target = clone_target;
   for (const auto& [group_id, records] : records_) event.epochs[group_id] = records.rbegin()->first;
   for (const auto& [key, value] : cluster_.metadata.content) {
     if (!key.starts_with("group/")) continue;

@@ -41,10 +41,8 @@ class DamageLog {
   // Returns a copy of `disk` from before `change`.
   std::shared_ptr<Disk> damage_disk(DamageKind kind, Disk& disk, const std::function<void()>& change);
   void replace_metadata(MetadataContent content);
-  // Records that a drive has changed from `previous_disk` to `disk`. If one of them is a clone,
-  // `clone_target` is its target.
-  void record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk,
-                     const TargetNode* clone_target = nullptr);
+  // Records that a drive has changed from `previous_disk` to `disk`.
+  void record_damage(DamageKind kind, const Disk& previous_disk, const Disk& disk);
   // Call it after a clean stop. Does nothing unless the metadata has the seals of the target's last
   // incarnation.
   void record_seal(const TargetNode& target);
@@ -113,7 +111,6 @@ class DamageLog {
     std::map<GroupId, Epoch> epochs;
     std::map<const TargetNode*, uint64_t> start_counts;
     const Disk* disk = nullptr;
-    const TargetNode* clone_target = nullptr;  // Set for a switch between a clone and its original.
     bool has_lost_commits = false;
     // The incarnation whose commit sequence in the metadata exposes the loss.
     std::optional<uint64_t> witnessed_incarnation;
@@ -128,7 +125,7 @@ class DamageLog {
     std::optional<DriveImage> durable_image;  // Without the unsynced writes. Read on demand.
   };
   // Ordered by how much a copy can mislead.
-  enum class CopyState : uint8_t { kCurrent, kDamaged, kLostWithWitness, kReverted };
+  enum class CopyState : uint8_t { kCurrent, kDamaged, kDamagedMap, kLostWithWitness, kReverted };
 
   const TargetNode& get_target(const pb::Replica& replica) const;
   void add_to_working_set(const pb::VolumeRecord& volume);

@@ -38,19 +38,16 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
     return image.can_open && image.is_intact(block) && !is_durable_version_damaged(disk, block)
                ? CopyState::kCurrent
                : CopyState::kDamaged;
-  const pb::Replica* replica = find_serving_replica(group_id, drive_uuid);
   bool has_reverted = false;
   bool is_witnessed = false;
   for (const Event* event : list_open_events(group_id, drive_uuid)) {
-    // A clone that has not served the group does not make its original an old image.
-    const bool is_unused_clone =
-        event->clone_target != nullptr && replica != nullptr && event->clone_target != &get_target(*replica);
-    if (!event->has_lost_commits || is_unused_clone) continue;
+    if (!event->has_lost_commits) continue;
     has_reverted |= can_revert(event->kind);
     is_witnessed = has_witness(*event, group_id);
   }
   if (is_witnessed) return CopyState::kLostWithWitness;
-  return has_reverted ? CopyState::kReverted : CopyState::kDamaged;
+  if (has_reverted) return CopyState::kReverted;
+  return image.can_open && !image.find_version(block) ? CopyState::kDamagedMap : CopyState::kDamaged;
 }
 
 // A clone is a copy only while the manager uses it. One that lacks the write hides nothing (E7).
@@ -138,6 +135,8 @@ bool DamageLog::is_excluded_case(const BlockRange& block, const std::set<std::st
     const CopyState state = get_copy_state(replica.drive_uuid(), block);
     // The witness of another drive only makes the group wait, and the operator's command ends that wait.
     if (is_operator_deciding && state != CopyState::kCurrent) return false;
+    // E6: no power loss explains it, so the other members need a proof.
+    if (state == CopyState::kDamagedMap && is_in_sync(replica)) return true;
     const bool has_version =
         state == CopyState::kCurrent ||
         (state == CopyState::kDamaged && has_witnessed_version(replica.drive_uuid(), block));

@@ -141,6 +141,7 @@ class FaultInjector {
   void restore_disks(TargetNode& target, const DiskSnapshots& snapshots);
   void roll_back_drive();
   void roll_back_last_commits();
+  void roll_back_beside_damaged_maps();
   void erase_only_copy();
   void erase_disk(Disk& disk);
   void erase_drive();

@@ -66,6 +66,21 @@ void FaultInjector::roll_back_last_commits() {
   }
 }
 
+// No manager hears of the lost commits, which have reached the map pages of the mirrors.
+void FaultInjector::roll_back_beside_damaged_maps() {
+  if (context_.scenario.damage_scope != DamageScope::kAnyTarget || !provoke_trigger(Trigger::kWrite)) return;
+  TargetNode& restored_target = *focused_target_;
+  for (Node& manager : cluster_.managers) stop_node(manager, false, {}, 4s + draw_fault_duration());
+  const DiskSnapshots snapshots = clone_disks();
+  start_bursts();
+  run_for(4s);
+  stop_node(restored_target, true, [&] { restore_disks(restored_target, snapshots); });
+  for (TargetNode& target : cluster_.targets) {
+    if (&target != &restored_target)
+      stop_node(target, draw_boolean(random_), [&] { corrupt_map_page(target); });
+  }
+}
+
 void FaultInjector::erase_disk(Disk& disk) {
   spdlog::info("FAULT {} is replaced with a blank drive", disk.get_path());
   damage_disk(DamageKind::kErasure, disk, [&disk] { disk.erase_content(); });
@@ -107,7 +122,7 @@ void FaultInjector::record_copy_loss(const DriveCopy& copy) {
                copy.disk->get_path());
   const bool has_old_image = damage_.get_drive_uuid(*copy.original) == damage_.get_drive_uuid(*copy.disk);
   damage_.record_damage(has_old_image ? DamageKind::kRestore : DamageKind::kErasure, *copy.disk,
-                        *copy.original, copy.host);
+                        *copy.original);
   oracle_.inspect_groups();
 }
 
@@ -122,7 +137,7 @@ void FaultInjector::observe_metadata() {
       context_.report_violation("clone",
                                 "a clone has displaced its running original " + copy.disk->get_path());
     if (damage_.get_drive_uuid(*copy.original) == drive_uuid)
-      damage_.record_damage(DamageKind::kRestore, *copy.original, *copy.disk, copy.host);
+      damage_.record_damage(DamageKind::kRestore, *copy.original, *copy.disk);
     if (copy.host->extra_disk != copy.disk) record_copy_loss(copy);
   }
 }

@@ -75,8 +75,11 @@ bool are_merge_sources_complete(const Group& group) {
     if (!member.is_merge_source() || !member.drive->is_reachable()) continue;
     // A record cannot name two drives of one target.
     if (!targets.insert(member.drive->target).second) return false;
+    // It cannot supply the writes of the damaged page to a member that was restored.
+    const bool has_damaged_map = member.stored->is_damaged() ||
+                                 (member.replica->has_damaged_map() && !member.stored->is_copy_complete());
     if (agrees_with_witness(*member.drive, get_serving_incarnation(group, member)) &&
-        !may_be_remote_clone(group, member))
+        !may_be_remote_clone(group, member) && !has_damaged_map)
       ++source_count;
     has_known_tail |= !has_unknown_tail(group, member) && !member.stored->is_damaged();
     has_proven_source |= is_in_sync(*member.replica) ? is_complete_only_by_confirmation(group, member)

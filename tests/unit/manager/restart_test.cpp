@@ -188,6 +188,10 @@ TEST_F(RestartTest, NewLeaderRestartsAMergeWithADamagedReplica) {
   for (StubTarget* target : other_targets) target->start();
   start_manager_process(0);
   simulation.run_for(10s);
+  // E6: beside a damaged map, the mirror needs a proof.
+  EXPECT_EQ(get_group().epoch(), merge_epoch);
+  expect_admin("confirm_drives {}");
+  simulation.run_for(10s);
   EXPECT_GT(get_group().epoch(), merge_epoch);
   EXPECT_TRUE(get_group().replicas(0).has_damaged_map());
 }
