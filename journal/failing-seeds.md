@@ -47,12 +47,12 @@ below: they pass with c4c13fd and with automatic salvage avoiding full drives, b
 
 ## Disputed withdrawals
 
-A second reader found that two corrections do not follow from the literal definition of the excluded case. Both stand.
+A second reader found that two corrections do not follow from the literal definition of the excluded case. The first stands.
 
 | Commit | Objection | Reason to keep it |
 |---|---|---|
 | 0d1c127 | A former replica holds the write intact, although unsettled. | The drives equal those after a plain site power loss, which must need no operator. |
-| a39a8ff | The counter of the replica with the damaged map page survives. | That counter cannot expose the mirror's rollback. Waiting instead is possible, and was not built. |
+| a39a8ff | The counter of the replica with the damaged map page survives. | None: the group now [waits](damaged-map-beside-restored-mirror.md), and the correction is reverted. |
 
 ## Causes
 
@@ -112,7 +112,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 728010639 | 2a55612 | healing | Product bug: a target restarted with one failed drive, so a forced recovery treated its other, witnessed drive as rebooted, and that drive's group needed an operator. | fixed in 7112f0c |
 | 731031359 | 2a55612 | healing | Product bug: a drive that was rejected as a duplicate stored a revision of the current term, and its clone carried it to another target, so current metadata counted as stale. | fixed in f77bf2d |
 | 705015297D | 2a55612 | G2 | Product bug. A confirmed drive with a zeroed commit served alone, and its rolled-back mirror dropped the only copy of the write. | fixed in 26c5fda |
-| 9301222D (--faults cloned_drive lagging_clone moved_drive power_loss manager_crash blank_drive map_page_rot target_crash) | 2a55612 | G2 | Mistake of the simulator: a lagging clone registered but never served, and its original then counted as a restored drive with a witness. The injector therefore allowed the excluded case: a damaged map page beside a mirror restored without a witness. | fixed in a39a8ff |
+| 9301222D (--faults cloned_drive lagging_clone moved_drive power_loss manager_crash blank_drive map_page_rot target_crash) | 2a55612 | G2 | Mistake of the simulator: a lagging clone registered but never served, and its original then counted as a restored drive with a witness. The injector therefore allowed the excluded case: a damaged map page beside a mirror restored without a witness. | hidden by a39a8ff, then [fixed](damaged-map-beside-restored-mirror.md) |
 | 9305531 (focused faults) | 2a55612 | G4 | Product bug: two transient read errors hit a read and its only retry, and the last copy of an intact block stayed marked as damaged. | mitigated in 0b70241 by four retries |
 | 809022235D | 6d93495 | G2 | Product bug: one of two voters served alone, returned an unmirrored write and was rolled back. A metadata recovery took the other two targets as a majority that proved the evicted mirror. | fixed in 1fb408a |
 | 810014564D | 6d93495 | G2 | The excluded case, and a mistake of the simulator: both replicas that acknowledged a resent write were rolled back without a witness. The injector counted the unsettled first attempt on a former replica as a copy. | withdrawn since 0d1c127 |
@@ -189,7 +189,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 2114010627 | 5e61788 | G2 | Product bug, since 5e61788: a rejoin stored a torn block's previous content (never written, so without applied_epoch) before its version. In between, the source took that replica as a proof, and rolled back an acknowledged write. | fixed in 02b400a |
 | 2115005648 | 5e61788 | healing | Mistake of the simulator. The manager refused to remove the limit of 10 IOPS until a target had registered. The service check ran before the retry 5 s later, and an NVMe host reached its 1 s timeout under the limit. | fixed in 3bb87a3 |
 | 2111022001D | 5e61788 | G2 | Product bug, introduced by 5e61788. A rejoin stored a torn block's unwritten previous content before the torn version. An unwritten block has no `applied_epoch`, so the mirrors took it as proof and rolled back an acknowledged write. | fixed in 02b400a |
-| 2231018487 | 226b61c | G2 | Product bug: reads returned an unacknowledged discard from a replica that served alone in epoch 2; then its drive was rolled back and the metadata restored. After the recovery the outdated mirror served, although the manager detected the rollback, a node reported epoch 2 and the mirror had installed epoch 3: the registration of a rolled-back drive also clears `is_epoch_disputed`. | open |
+| 2231018487 | 226b61c | G2 | Product bug: reads returned an unacknowledged discard from a replica that served alone in epoch 2; then its drive was rolled back and the metadata restored. After the recovery the outdated mirror served, although the manager detected the rollback, a node reported epoch 2 and the mirror had installed epoch 3: the registration of a rolled-back drive also clears `is_epoch_disputed`. | [fixed](dispute-with-rolled-back-replica.md) |
 | 2216018308 | 226b61c | healing | Product bug. An unacknowledged write (version 19:12) reached the evicted replica and its successor, but not the `in_sync` replica, which crashed. That replica rejoined the automatic salvage while the successor's drive hung, so epoch 22 omitted the successor, and `add_salvage_source` gives a re-added source no `continuous_since_epoch`. Both copies of the write then count as possibly dropped, and the group waits for an operator although all drives are intact. | fixed; see [the entry](repeated-automatic-salvage.md) |
 | 2209018596D | 226b61c | healing | Product bug. An automatic salvage proved an unsettled version (1:11) that the evicted replica already held, so `plan_window` stored nothing and `is_salvaged` stayed false. The successor was lost before the serving epoch. The repeated salvage with the confirmed former `in_sync` replica (1:10) treats 1:11 as possibly dropped, and waits for an operator. | fixed; see [the entry](repeated-automatic-salvage.md) |
-| 2215007811 | 226b61c | healing | Product bug. A target that a forced recovery had missed returned after a process crash with one failed drive, so it registered without `has_followed_leader`. `get_remaining_proof` treated that as a reboot, and stored `REQUIRED_PROOF_OPERATOR` for the group on its intact, witnessed drive. | open: likely fix is to accept `has_served_since_boot(drive)` in `get_remaining_proof`, as 7112f0c does in `RecoveryEvidence`; this relaxes a check of M5 and needs review |
+| 2215007811 | 226b61c | healing | Product bug. A target that a forced recovery had missed returned after a process crash with one failed drive, so it registered without `has_followed_leader`. `get_remaining_proof` treated that as a reboot, and stored `REQUIRED_PROOF_OPERATOR` for the group on its intact, witnessed drive. | [fixed](missed-drive-beside-failed-drive.md) |
