@@ -9,6 +9,8 @@
 
 The guest test is the same bug. At 7ba0b0d it failed with 100 ms added to each sync of the manager: writes to many sectors failed together, no refusal
 was logged, and the manager had made 120 commits. Its form from before 59f06eb failed in the same way on a busy machine, with no added delay.
+With the fix, that form still failed at its 20th crash, for the reason that 59f06eb gave: a logged refusal at sector 0, which the test had read while
+fio had two writes to it in flight. So it was not restored.
 
 **Fix.** A resend excludes only the IO that overlaps it. One query runs at a time, and its answer serves every resend that had started before it was
 sent. A resend now waits 1.5 s, not 0.5 s, for an answer that does not decide its result, because without that answer its original
