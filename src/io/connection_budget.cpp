@@ -1,5 +1,8 @@
 #include "io/connection_budget.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace twinblock {
 namespace {
 
@@ -15,6 +18,7 @@ ConnectionBudget::Account::Account(ConnectionBudget& budget, Callbacks callbacks
 
 ConnectionBudget::Account::~Account() {
   budget_.total_bytes_ -= usage_.get_total_bytes();
+  budget_.partial_request_bytes_ -= partial_request_bytes_;
   --budget_.account_count_;
 }
 
@@ -24,6 +28,29 @@ void ConnectionBudget::Account::update_usage() {
   budget_.total_bytes_ = budget_.total_bytes_ - usage_.get_total_bytes() + usage.get_total_bytes();
   usage_ = usage;
   if (budget_.total_bytes_ >= kSoftLimitBytes) budget_.arm_sweep_timer();
+}
+
+void ConnectionBudget::Account::set_partial_request_bytes(size_t size_bytes) {
+  if (size_bytes == partial_request_bytes_) return;
+  if (partial_request_bytes_ == 0) partial_request_sequence_ = ++budget_.last_partial_request_sequence_;
+  budget_.partial_request_bytes_ = budget_.partial_request_bytes_ - partial_request_bytes_ + size_bytes;
+  partial_request_bytes_ = size_bytes;
+  if (budget_.partial_request_bytes_ > kPartialRequestLimitBytes)
+    budget_.environment_.schedule(budget_.partial_limit_callback_);
+}
+
+void ConnectionBudget::close_oldest_partial_requests() {
+  while (partial_request_bytes_ > kPartialRequestLimitBytes) {
+    Account& oldest = *std::ranges::min_element(accounts_, {}, [](const Account& account) {
+      return std::pair(account.partial_request_bytes_ == 0, account.partial_request_sequence_);
+    });
+    const size_t size_bytes = std::exchange(oldest.partial_request_bytes_, 0);
+    partial_request_bytes_ -= size_bytes;
+    oldest.callbacks_.close_connection(make_error(
+        ErrorCode::kTimeout,
+        "the peer left a request unfinished after {} bytes while all unfinished requests held over {} MiB",
+        size_bytes, kPartialRequestLimitBytes >> 20));
+  }
 }
 
 void ConnectionBudget::arm_sweep_timer() {

@@ -12,12 +12,15 @@ namespace twinblock {
 // - From kSoftLimitBytes on, a connection starts a request only while it is below an equal share of that
 //   limit, and a connection whose peer reads nothing for kStallTimeout is closed.
 // - From kHardLimitBytes on, no connection starts a request.
+// - Partly received requests have their own total, because pausing them could deadlock. Above
+//   kPartialRequestLimitBytes, the connections with the oldest ones are closed.
 //
 // Below the soft limit a peer may stay paused for any time, because it costs the others nothing.
 class ConnectionBudget {
  public:
   static constexpr size_t kSoftLimitBytes = 128 << 20;
   static constexpr size_t kHardLimitBytes = 1 << 30;
+  static constexpr size_t kPartialRequestLimitBytes = 512 << 20;
   static constexpr Duration kStallTimeout = 5s;
 
   struct Usage {
@@ -44,6 +47,8 @@ class ConnectionBudget {
 
     // Call it when the usage has grown, and when the send queue has drained.
     void update_usage();
+    // The received part of the next request. 0 ends that request.
+    void set_partial_request_bytes(size_t size_bytes);
     // Whether the connection may start a request.
     bool has_capacity() const {
       return budget_.total_bytes_ < kSoftLimitBytes ||
@@ -62,6 +67,8 @@ class ConnectionBudget {
     ConnectionBudget& budget_;
     Callbacks callbacks_;
     Usage usage_;
+    size_t partial_request_bytes_ = 0;
+    uint64_t partial_request_sequence_ = 0;
     // Counted in sweeps and not in time, so that a pause of this process closes no connection.
     int stalled_sweep_count_ = 0;
   };
@@ -71,11 +78,15 @@ class ConnectionBudget {
  private:
   void arm_sweep_timer();
   void sweep_accounts();
+  void close_oldest_partial_requests();
 
   Environment& environment_;
   IntrusiveList<Account> accounts_;
   size_t account_count_ = 0;
   size_t total_bytes_ = 0;
+  size_t partial_request_bytes_ = 0;
+  uint64_t last_partial_request_sequence_ = 0;
+  Callback partial_limit_callback_{[this] { close_oldest_partial_requests(); }};
   Callback sweep_callback_{[this] { sweep_accounts(); }};
   Timer sweep_timer_{sweep_callback_};
 };

@@ -97,6 +97,7 @@ size_t ControlChannel::on_receive(ByteSpan bytes) {
       break;
     }
     const ByteSpan body = bytes.subspan(offset + sizeof(uint32_t));
+    if (account_) account_->set_partial_request_bytes(std::min<size_t>(body.size(), size_bytes));
     if (body.size() < size_bytes) break;
     // A registration has thousands of small submessages, which an arena allocates and frees in bulk.
     google::protobuf::Arena arena;
@@ -114,6 +115,7 @@ size_t ControlChannel::on_receive(ByteSpan bytes) {
       stream_->set_receiving(false);
       break;
     }
+    if (account_) account_->set_partial_request_bytes(0);
     offset += sizeof(uint32_t) + size_bytes;
     received_bytes_ += sizeof(uint32_t) + size_bytes;
 

@@ -50,6 +50,19 @@ TEST_F(ConnectionBudgetTest, ClosesAStalledPeerOnlyFromTheSoftLimitOn) {
   EXPECT_FALSE(light.is_closed);
 }
 
+TEST_F(ConnectionBudgetTest, ClosesTheOldestPartialRequestAboveTheirLimit) {
+  heavy.account.set_partial_request_bytes(1);
+  light.account.set_partial_request_bytes(1);
+  heavy.account.set_partial_request_bytes(0);
+  heavy.account.set_partial_request_bytes(ConnectionBudget::kPartialRequestLimitBytes - 1);
+  run_for(60s);
+  EXPECT_FALSE(light.is_closed);
+  light.account.set_partial_request_bytes(2);
+  run_for(100ms);
+  EXPECT_TRUE(light.is_closed);
+  EXPECT_FALSE(heavy.is_closed);
+}
+
 TEST_F(ConnectionBudgetTest, KeepsASlowReaderAlsoAcrossAPauseOfTheProcess) {
   heavy.set_usage({.reply_bytes = 2 * ConnectionBudget::kSoftLimitBytes});
   environment.advance_time(60s);
