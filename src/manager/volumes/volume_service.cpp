@@ -50,6 +50,11 @@ Status validate_node_names(const google::protobuf::RepeatedPtrField<std::string>
 }
 
 Status validate_update(const Volume& volume, const pb::UpdateVolume& request) {
+  if (request.has_expected_size_bytes() &&
+      request.expected_size_bytes() != volume.get_record().size_bytes()) {
+    return make_error(ErrorCode::kMiscompare, "volume {} has {} bytes, but expected_size_bytes is {}",
+                      volume.get_name(), volume.get_record().size_bytes(), request.expected_size_bytes());
+  }
   if (request.has_size_bytes()) {
     TWINBLOCK_RETURN_IF_ERROR(validate_size(request.size_bytes()));
     if (request.size_bytes() < volume.get_record().size_bytes()) {

@@ -179,20 +179,34 @@ void warn_about_unknown_nodes(AdminSession& session, const std::vector<std::stri
         "node {} is unknown: it is not connected, and no credential is listed for it; check the name", name);
 }
 
-// The request gets the resulting size, so a resend cannot grow the volume twice.
-Status add_current_size(AdminSession& session, pb::UpdateVolume& update) {
-  pb::AdminRequest request;
-  request.mutable_show_volume()->set_name(update.name());
-  const Result<pb::AdminReply> reply = session.send_request(request);
-  if (!reply.is_ok()) return reply.get_status();
-  update.set_volume_id(reply->volume().volume().volume_id());
-  update.set_size_bytes(update.size_bytes() + reply->volume().volume().size_bytes());
-  return {};
+// The request gets the resulting size, so a resend cannot grow the volume twice. It is computed again if
+// another resize came first.
+Result<pb::AdminReply> grow_volume(AdminSession& session, pb::AdminRequest request) {
+  pb::UpdateVolume& update = *request.mutable_update_volume();
+  const uint64_t growth_bytes = update.size_bytes();
+  pb::AdminRequest query;
+  query.mutable_show_volume()->set_name(update.name());
+  for (;;) {
+    const Result<pb::AdminReply> current = session.send_request(query);
+    if (!current.is_ok()) return current.get_status();
+    const pb::VolumeRecord& volume = current->volume().volume();
+    if (update.volume_id() == 0) update.set_volume_id(volume.volume_id());
+    update.set_expected_size_bytes(volume.size_bytes());
+    update.set_size_bytes(volume.size_bytes() + growth_bytes);
+    Result<pb::AdminReply> reply = session.send_request(request, kLongAdminTimeout);
+    if (reply.get_code() != ErrorCode::kMiscompare) return reply;
+  }
 }
 
-Status prepare_request(AdminSession& session, const VolumeOptions& options, pb::AdminRequest& request) {
+Result<pb::AdminReply> execute_request(AdminSession& session, const VolumeOptions& options,
+                                       const pb::AdminRequest& request) {
+  if (request.has_salvage_volume()) return salvage_volume(session, request);
+  return options.is_size_relative ? grow_volume(session, request)
+                                  : session.send_request(request, kLongAdminTimeout);
+}
+
+Status prepare_request(AdminSession& session, const VolumeOptions& options, const pb::AdminRequest& request) {
   if (!options.allowed_nodes.empty()) warn_about_unknown_nodes(session, options.allowed_nodes);
-  if (options.is_size_relative) return add_current_size(session, *request.mutable_update_volume());
   if (request.has_delete_volume() && !options.is_confirmed)
     return confirm_on_terminal(fmt::format("Delete volume {} and all its data?", options.name));
   return {};
@@ -210,21 +224,19 @@ class VolumeCommands {
   CLI::App& add_command(const std::string& name, const std::string& description,
                         RequestBuilder build_request) {
     const CLI::App& group = command_line_.get_group("volume");
-    CLI::App& command = add_admin_command(
-        command_line_, "volume " + name, description,
-        [options = options_, &group, name, build_request](AdminSession& session,
-                                                          const GlobalOptions& global) -> Status {
-          pb::AdminRequest request;
-          build_request(*options, *group.get_subcommand(name), request);
-          TWINBLOCK_RETURN_IF_ERROR(prepare_request(session, *options, request));
-          const Result<pb::AdminReply> reply = request.has_salvage_volume()
-                                                   ? salvage_volume(session, request)
-                                                   : session.send_request(request, kLongAdminTimeout);
-          if (!reply.is_ok()) return reply.get_status();
-          global.is_json ? print_json(convert_reply_to_json(request, *reply))
-                         : print_reply(*options, request, *reply);
-          return {};
-        });
+    CLI::App& command =
+        add_admin_command(command_line_, "volume " + name, description,
+                          [options = options_, &group, name, build_request](
+                              AdminSession& session, const GlobalOptions& global) -> Status {
+                            pb::AdminRequest request;
+                            build_request(*options, *group.get_subcommand(name), request);
+                            TWINBLOCK_RETURN_IF_ERROR(prepare_request(session, *options, request));
+                            const Result<pb::AdminReply> reply = execute_request(session, *options, request);
+                            if (!reply.is_ok()) return reply.get_status();
+                            global.is_json ? print_json(convert_reply_to_json(request, *reply))
+                                           : print_reply(*options, request, *reply);
+                            return {};
+                          });
     if (name != "list")
       command.add_option("NAME", options_->name, "Volume name")
           ->required()
