@@ -1,10 +1,12 @@
 #include "tools/cli/maintenance.h"
 
 #include <csignal>
+#include <future>
 
 #include "base/address.h"
 #include "base/quoted_text.h"
 #include "protocol/status_states.h"
+#include "tools/cli/manager_exit_monitor.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/local_etcd.h"
 #include "tools/local_cluster/process_control.h"
@@ -25,7 +27,7 @@ struct ServerProcess {
 };
 
 // The values come from the cluster, so they reach the shell as variables and never as command text.
-Status run_shell_command(const std::string& command, const ServerProcess& process) {
+Status run_shell_command(AdminSession& session, const std::string& command, const ServerProcess& process) {
   const Result<HostAndPort> address = parse_address(process.address);
   if (!address.is_ok())
     return make_error(ErrorCode::kUnavailable, "the address of {} is unknown", process.id);
@@ -33,15 +35,19 @@ Status run_shell_command(const std::string& command, const ServerProcess& proces
   setenv("TWINBLOCK_ID", process.id.c_str(), 1);
   setenv("TWINBLOCK_HOST", address->host.c_str(), 1);
   // Standard output is reserved for the result.
-  // NOLINTNEXTLINE(bugprone-command-processor): `command` is the shell command of --exec.
-  if (std::system(("exec >&2\n" + command).c_str()) == 0) return {};
+  std::future<int> exit_status = std::async(std::launch::async, [&command] {
+    // NOLINTNEXTLINE(bugprone-command-processor): `command` is the shell command of --exec.
+    return std::system(("exec >&2\n" + command).c_str());
+  });
+  while (exit_status.wait_for(0s) != std::future_status::ready) session.sleep_for(kProbeInterval);
+  if (exit_status.get() == 0) return {};
   return make_error(ErrorCode::kIoError, "the --exec command failed for {}", process.id);
 }
 
 Status restart_process(AdminSession& session, const MaintenanceOptions& options,
                        const ServerProcess& process) {
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, process.id));
-  if (!options.shell_command.empty()) return run_shell_command(options.shell_command, process);
+  if (!options.shell_command.empty()) return run_shell_command(session, options.shell_command, process);
   const LocalProcess local = *find_local_process(session.get_config().local_directory, process.id);
   TWINBLOCK_RETURN_IF_ERROR(stop_processes({local}, SIGINT));
   return local.kind == ProcessKind::kEtcd ? start_local_etcd({local}) : start_processes({local}, false);
@@ -77,23 +83,32 @@ Status make_restart_error(const std::string& id) {
                     "{} did not restart: the same process still runs; check the --exec command", id);
 }
 
-// Empty unless the manager has answered. Release 1.0.0 has the id 0.
-std::optional<uint64_t> find_process_id(AdminSession& session, const std::string& manager_name) {
+// 0 if the manager has not answered, or runs release 1.0.0.
+uint64_t find_process_id(AdminSession& session, const std::string& manager_name) {
   for (const pb::ManagerLink& link : session.get_connection().list_links()) {
     if (link.manager_name() == manager_name) return link.process_id();
   }
-  return std::nullopt;
+  return 0;
 }
 
 Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
                        const ServerProcess& process) {
-  const Environment& environment = session.get_environment();
+  UringEnvironment& environment = session.get_environment();
   const TimePoint deadline = environment.get_time() + options.timeout.value_or(kReturnTimeout);
-  const std::optional<uint64_t> old_id = find_process_id(session, process.id);
+  const uint64_t old_id = find_process_id(session, process.id);
+  std::optional<ManagerExitMonitor> exit_monitor;
+  if (old_id == 0) {
+    auto stream = run_task(environment, session.get_networks().control.connect(
+                                            process.address, environment.get_time() + kAdminTimeout));
+    if (!stream.is_ok()) return stream.get_status();
+    exit_monitor.emplace(environment, std::move(*stream));
+  }
   TWINBLOCK_RETURN_IF_ERROR(restart_process(session, options, process));
   for (TimePoint exit_deadline = environment.get_time() + kExitTimeout;; session.sleep_for(kProbeInterval)) {
+    const bool has_exited =
+        exit_monitor ? exit_monitor->has_exited() : find_process_id(session, process.id) != old_id;
     const bool is_running = std::ranges::count(probe_managers(session), process.id, &ManagerProbe::name) > 0;
-    if (is_running && (old_id == 0 || find_process_id(session, process.id) != old_id)) return {};
+    if (is_running && has_exited) return {};
     const TimePoint now = environment.get_time();
     if (!is_running) exit_deadline = now + kExitTimeout;
     if (now < std::min(deadline, exit_deadline)) continue;
@@ -310,10 +325,11 @@ Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& option
   const std::optional<LocalProcess> local =
       find_local_process(session.get_config().local_directory, options.target_name);
   if (options.shell_command.empty() && !local) return false;
-  TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
-      session, options,
-      options.shell_command.empty() ? stop_processes({*local}, SIGINT)
-                                    : run_shell_command(options.shell_command, describe_target(*target))));
+  TWINBLOCK_RETURN_IF_ERROR(
+      resume_on_failure(session, options,
+                        options.shell_command.empty()
+                            ? stop_processes({*local}, SIGINT)
+                            : run_shell_command(session, options.shell_command, describe_target(*target))));
   return true;
 }
 
@@ -334,7 +350,7 @@ Status restart_target(AdminSession& session, const MaintenanceOptions& options) 
 
 Status reload_target(AdminSession& session, const pb::TargetStatus& target,
                      const std::string& shell_command) {
-  if (!shell_command.empty()) return run_shell_command(shell_command, describe_target(target));
+  if (!shell_command.empty()) return run_shell_command(session, shell_command, describe_target(target));
   const auto local = find_local_process(session.get_config().local_directory, target.id());
   if (!local || !local->is_running)
     return make_error(ErrorCode::kUnavailable, "{} is not running; start it", target.id());
