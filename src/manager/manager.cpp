@@ -10,6 +10,7 @@
 #include "manager/metadata/metadata_adoption.h"
 #include "manager/metadata/metadata_builder.h"
 #include "manager/metadata/metadata_recovery.h"
+#include "manager/pending_audits.h"
 #include "manager/status/manager_problems.h"
 
 namespace twinblock::manager {
@@ -78,6 +79,11 @@ class ManagerServer final : public Manager, private SessionTable {
     while (!call->reply) co_await call->completion.wait();
     if (call->reply->has_error()) co_return decode_error(call->reply->error());
     co_return std::move(*call->reply->mutable_admin_reply());
+  }
+
+  void prepare_exit() override {
+    is_exiting_ = true;
+    pending_audits_.record_interruptions();
   }
 
   void collect_metrics(MetricsSink& sink) const override {
@@ -288,6 +294,7 @@ class ManagerServer final : public Manager, private SessionTable {
     }
     if (!handler_) return {};
     if (message.attach_request().preempt()) {
+      if (is_exiting_) return {};
       callback = audit_preemption(peer, message.attach_request().volume_name(), std::move(callback));
     } else if (message.request_id() != 0) {
       callback = audit_refusals(peer, std::move(callback));
@@ -354,10 +361,11 @@ class ManagerServer final : public Manager, private SessionTable {
                                  ReplyCallback callback) {
     pb::AdminRequest request;
     request.mutable_preempt_volume()->set_name(volume_name);
-    return [this, peer, request, callback = std::move(callback)](pb::ControlMessage reply) {
+    return [this, id = pending_audits_.add_change(peer, request),
+            callback = std::move(callback)](pb::ControlMessage reply) {
       // Otherwise nothing has changed, and the node repeats the request.
-      if (reply.attach_reply().last_preemptible_attachment_id() == 0)
-        record_audit_event(peer, request, reply.has_error() ? decode_error(reply.error()) : Status());
+      if (reply.attach_reply().last_preemptible_attachment_id() != 0) pending_audits_.discard_change(id);
+      pending_audits_.record_result(id, reply.has_error() ? decode_error(reply.error()) : Status());
       callback(std::move(reply));
     };
   }
@@ -371,7 +379,7 @@ class ManagerServer final : public Manager, private SessionTable {
     };
   }
 
-  void dispatch_admin_request(const PeerIdentity& peer, pb::AdminRequest request, ReplyCallback callback) {
+  Status admit_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request) override {
     Status status = check_revocation(peer);
     if (status.is_ok()) status = authorize_admin_request(peer, request);
     if (!status.is_ok()) {
@@ -382,10 +390,17 @@ class ManagerServer final : public Manager, private SessionTable {
                    ? make_error(ErrorCode::kNotLeader, "{}; {}", problem->description(), problem->action())
                    : make_error(ErrorCode::kNotLeader, "manager {} is not the leader", options_.manager_name);
     }
+    return status;
+  }
+
+  void dispatch_admin_request(const PeerIdentity& peer, pb::AdminRequest request, ReplyCallback callback) {
+    if (is_exiting_) return;
+    const Status status = admit_admin_request(peer, request);
     if (!status.is_ok()) return callback(make_error_reply(status));
     if (!is_query(request)) {
-      callback = [this, peer, request, callback = std::move(callback)](pb::ControlMessage reply) {
-        record_audit_event(peer, request, reply.has_error() ? decode_error(reply.error()) : Status());
+      callback = [this, id = pending_audits_.add_change(peer, request),
+                  callback = std::move(callback)](pb::ControlMessage reply) {
+        pending_audits_.record_result(id, reply.has_error() ? decode_error(reply.error()) : Status());
         callback(std::move(reply));
       };
     }
@@ -456,6 +471,7 @@ class ManagerServer final : public Manager, private SessionTable {
         while (!is_term_over_) co_await term_end_.wait();
       }
       term_ = 0;
+      pending_audits_.record_interruptions();
       if (std::exchange(handler_, nullptr)) broadcast_leadership();
       fail_local_calls();
       if (has_term_failed_)
@@ -553,6 +569,8 @@ class ManagerServer final : public Manager, private SessionTable {
   std::vector<std::weak_ptr<LocalCall>> local_calls_;
   std::map<Role, TrafficCounters> traffic_;  // Bytes are added when a session ends.
   uint64_t refusal_count_ = 0;
+  PendingAudits pending_audits_{std::bind_front(&ManagerServer::record_audit_event, this)};
+  bool is_exiting_ = false;
 
   Status refusal_;  // Set while the metadata belongs to another cluster. Every peer is told.
   uint64_t term_ = 0;

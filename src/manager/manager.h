@@ -40,8 +40,12 @@ class Manager {
   virtual ~Manager() = default;
 
   virtual bool is_leader() const = 0;
+  // Fails as execute_admin_request() does before any execution, and audits a refusal.
+  virtual Status admit_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request) = 0;
   // Authorizes and executes a request as if `peer` had sent it. Fails with kNotLeader on a standby.
   virtual Task<Result<pb::AdminReply>> execute_admin_request(PeerIdentity peer, pb::AdminRequest request) = 0;
+  // Audits the changes that have no result yet, and starts no further ones.
+  virtual void prepare_exit() = 0;
   virtual void collect_metrics(MetricsSink& sink) const = 0;
 };
 

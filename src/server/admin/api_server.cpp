@@ -61,6 +61,7 @@ int get_http_status(ErrorCode code) {
       return 404;
     case ErrorCode::kAlreadyExists:
     case ErrorCode::kBusy:
+    case ErrorCode::kMiscompare:
       return 409;
     case ErrorCode::kNotLeader:
     case ErrorCode::kUnavailable:
@@ -130,22 +131,36 @@ void ApiServer::handle_request(const HttpRequest& request, HttpResponder respond
   }
   const Result<PeerIdentity> peer = authenticate_peer(request);
   if (!peer.is_ok()) return respond(make_error_response(peer.get_status(), 401));
-  Result<pb::AdminRequest> decoded = decode_api_request(request);
-  if (!decoded.is_ok()) return respond(make_error_response(decoded.get_status()));
-  decoded->set_idempotency_key(derive_idempotency_key(*peer, request.idempotency_key));
-  const bool is_allowed = request.method == "GET" || !request.client_certificate.empty();
-  environment_.post([this, peer, decoded, is_allowed, respond] {
-    tasks_.spawn(execute_request(*peer, *decoded, is_allowed, respond));
+  // The body is parsed only after the manager has authorized the operation.
+  HttpRequest head = request;
+  head.body.clear();
+  const Result<pb::AdminRequest> operation = decode_api_request(head);
+  if (!operation.is_ok()) return respond(make_error_response(operation.get_status()));
+  environment_.post([this, peer, operation, request, respond] {
+    tasks_.spawn(execute_request(*peer, *operation, request, respond));
   });
 }
 
-Task<> ApiServer::execute_request(PeerIdentity peer, pb::AdminRequest request, bool is_allowed,
+Status ApiServer::authorize_request(const PeerIdentity& peer, const pb::AdminRequest& request,
+                                    const HttpRequest& http_request) {
+  if (http_request.method == "GET" || !http_request.client_certificate.empty())
+    return manager_.admit_admin_request(peer, request);
+  Status refusal(ErrorCode::kPermissionDenied, "a bearer token allows GET requests only");
+  audit_log_.append_entry(peer, request, refusal);
+  return refusal;
+}
+
+Task<> ApiServer::execute_request(PeerIdentity peer, pb::AdminRequest request, HttpRequest http_request,
                                   HttpResponder respond) {
-  if (!is_allowed) {
-    const Status refusal(ErrorCode::kPermissionDenied, "a bearer token allows GET requests only");
-    audit_log_.append_entry(peer, request, refusal);
-    co_return respond(make_error_response(refusal));
+  if (const Status status = authorize_request(peer, request, http_request); !status.is_ok())
+    co_return respond(make_error_response(status));
+  if (!http_request.body.empty()) {
+    Result<pb::AdminRequest> decoded = request;
+    co_await environment_.run_blocking([&] { decoded = decode_api_request(http_request); });
+    if (!decoded.is_ok()) co_return respond(make_error_response(decoded.get_status()));
+    request = std::move(*decoded);
   }
+  request.set_idempotency_key(derive_idempotency_key(peer, http_request.idempotency_key));
   if (request.idempotency_key() == 0) request.set_idempotency_key(environment_.get_random()());
   Result<pb::AdminReply> reply = co_await manager_.execute_admin_request(peer, request);
   respond([request, reply = std::move(reply)] {

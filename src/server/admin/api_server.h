@@ -25,7 +25,11 @@ class ApiServer {
   // These two run on the thread of the HTTP server.
   void handle_request(const HttpRequest& request, HttpResponder respond);
   Result<PeerIdentity> authenticate_peer(const HttpRequest& request) const;
-  Task<> execute_request(PeerIdentity peer, pb::AdminRequest request, bool is_allowed, HttpResponder respond);
+  Status authorize_request(const PeerIdentity& peer, const pb::AdminRequest& request,
+                           const HttpRequest& http_request);
+  // `request` lacks the arguments in the body of `http_request`.
+  Task<> execute_request(PeerIdentity peer, pb::AdminRequest request, HttpRequest http_request,
+                         HttpResponder respond);
 
   UringEnvironment& environment_;
   const ManagerConfig& config_;

@@ -66,6 +66,7 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
                config.listen_address);
   notify_service_manager(kListeningNotification);
   announce_stop(run_task(environment, signals.wait_for_signal(environment)));
+  (*manager)->prepare_exit();
   environment.run(audit_log.flush_entries());
   return {};
 }
