@@ -5,8 +5,8 @@
 namespace twinblock {
 namespace {
 
-// The size of a report grows with the segments, so this bounds the bytes per second of each drive.
-constexpr Duration kDelayPerSegment = 100ms;
+// Keeps the reports of a written drive well below its share of the heartbeats.
+constexpr Duration kDelayPerReportByte = 15ms;
 // Leaves time for the next ping within the documented age of 30 s.
 constexpr Duration kMaxDelay = 25s;
 
@@ -18,12 +18,11 @@ void VolumeUsageReporter::add_to_report(TargetDrive& drive, TimePoint now, pb::P
   const uint64_t commit_sequence = store.get_statistics().commit_sequence;
   // A checkpoint can lower the sizes without a commit.
   if (commit_sequence == reported_commit_sequence_ && now < last_report_time_ + kMaxDelay) return;
-  int64_t segment_count = 0;
+  int64_t report_bytes = 0;
   for (const auto& [group_id, replica] : drive.get_replicas()) {
     std::map<VolumeId, uint64_t> bytes_by_volume;
     for (const SegmentId& segment : store.list_segments(group_id)) {
       bytes_by_volume[segment.volume_id] += store.get_used_bytes(segment);
-      ++segment_count;
     }
     pb::VolumeUsage& usage = *report.add_volume_usages();
     usage.set_drive_uuid(store.get_identity().drive_uuid);
@@ -32,10 +31,11 @@ void VolumeUsageReporter::add_to_report(TargetDrive& drive, TimePoint now, pb::P
       usage.add_volume_ids(to_integer(volume_id));
       usage.add_used_bytes(used_bytes);
     }
+    report_bytes += static_cast<int64_t>(usage.ByteSizeLong());
   }
   reported_commit_sequence_ = commit_sequence;
   last_report_time_ = now;
-  next_report_time_ = now + std::min(segment_count * kDelayPerSegment, kMaxDelay);
+  next_report_time_ = now + std::min(report_bytes * kDelayPerReportByte, kMaxDelay);
 }
 
 }  // namespace twinblock

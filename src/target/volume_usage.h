@@ -5,7 +5,7 @@
 
 namespace twinblock {
 
-// Reports the data of each volume on one drive, after a change. A drive with many segments reports less
+// Reports the data of each volume on one drive, after a change. A drive with many volumes reports less
 // often.
 class VolumeUsageReporter {
  public:
