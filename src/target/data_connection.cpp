@@ -53,6 +53,7 @@ DataConnection::DataConnection(ShardContext& shard, DataServer& server, uint64_t
 void DataConnection::close() {
   if (stream_ == nullptr) return;
   stream_.reset();
+  reply_account_.set_partial_request_bytes(0);
   is_paused_ = false;
   lock_tasks_.cancel_all();
   queued_tasks_.cancel_all();
@@ -114,6 +115,8 @@ size_t DataConnection::on_receive(ByteSpan bytes) {
   size_t consumed_bytes = 0;
   while (consumed_bytes < bytes.size()) {
     if (!can_receive()) {
+      // An overload must close no connection.
+      reply_account_.set_partial_request_bytes(0);
       is_paused_ = true;
       stream_->set_receiving(false);
       server_.schedule_busy_notices();
@@ -126,6 +129,7 @@ size_t DataConnection::on_receive(ByteSpan bytes) {
       close();
       return bytes.size();
     }
+    reply_account_.set_partial_request_bytes(*is_complete ? 0 : bytes.size() - consumed_bytes);
     if (!*is_complete) break;
     if (accepts_version_2(request.header)) reply_protocol_version_ = kDataProtocolVersion;
     handle_request(request);
