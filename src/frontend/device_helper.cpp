@@ -17,12 +17,14 @@
 namespace twinblock {
 namespace {
 
-Result<pid_t> spawn_helper(const pb::DeviceCall& call, const FileDescriptor& output) {
+Result<pid_t> spawn_helper(const pb::DeviceCall& call, const FileDescriptor& input,
+                           const FileDescriptor& output) {
   std::string name(kDeviceHelperName);
   std::string encoded_call = boost::algorithm::hex(call.SerializeAsString());
   const std::array<char*, 3> arguments{name.data(), encoded_call.data(), nullptr};
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
+  if (input.is_valid()) posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
   for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO})
     posix_spawn_file_actions_adddup2(&actions, output.get(), descriptor);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
@@ -43,8 +45,7 @@ Status execute_call(const pb::DeviceCall& call) {
       return make_system_error(errno, "write " + path);
     }
     case pb::DeviceCall::kUblkCommand:
-      return execute_ublk_command(call.ublk_command().opcode(), call.ublk_command().device_index(),
-                                  call.daemon_process_id());
+      return execute_ublk_command(call.ublk_command().opcode(), call.ublk_command().device_index());
     case pb::DeviceCall::kNbdAttributes:
       return reconfigure_nbd_device(to_bytes(call.nbd_attributes()));
     case pb::DeviceCall::kExclusiveOpenPath: {
@@ -58,7 +59,7 @@ Status execute_call(const pb::DeviceCall& call) {
 
 }  // namespace
 
-Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call) {
+Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call, FileDescriptor input) {
   call.set_daemon_process_id(getpid());
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) co_return make_system_error(errno, "pipe2");
@@ -66,7 +67,7 @@ Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall ca
   Result<pid_t> process_id = ErrorCode::kUnavailable;
   {
     const FileDescriptor child_end(descriptors[1]);
-    co_await environment.run_blocking([&] { process_id = spawn_helper(call, child_end); });
+    co_await environment.run_blocking([&] { process_id = spawn_helper(call, input, child_end); });
   }
   if (!process_id.is_ok()) co_return process_id.get_status();
 

@@ -15,8 +15,9 @@ namespace twinblock {
 // argv[0] of the child. main() must then return run_device_helper(argv[1]).
 constexpr std::string_view kDeviceHelperName = "twinblock-device-helper";
 
-// Cancellation does not end the child.
-Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call);
+// Cancellation does not end the child. A valid `input` becomes its standard input.
+Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call,
+                                FileDescriptor input = {});
 // Returns the exit status, which is an ErrorCode.
 int run_device_helper(const std::string& encoded_call);
 

@@ -1,9 +1,11 @@
 """One kernel device's failure, resize or user beside the daemon's commands."""
 
 import shutil
+import struct
 
 import pytest
 
+from frontend_support import connect_nbd
 from harness.machine import wait_until
 from harness.releases import RELEASE_DIRECTORIES
 
@@ -74,3 +76,12 @@ def test_upgrade_keeps_a_shared_ublk_device_whose_volume_was_once_reserved(clust
     write_command = f"dd if=/dev/urandom of={device} bs=4k count=4 oflag=direct conv=nocreat"
     node.run_script(f"until {write_command}; do sleep 0.1; done")
     node.run_script(f"install /mnt/twinblock /run/bin/twinblock; twinblock daemon restart; {write_command}")
+
+
+def test_new_ublk_device_has_its_partitions(cluster, node):
+    server = cluster.serve(cluster.create_volume("volume"))
+    partition_entry = struct.pack("<4xB3xII", 0x83, 2048, 4096)
+    connect_nbd(server.get_uri()).pwrite(bytes(446) + partition_entry + bytes(48) + b"\x55\xaa", 0)
+    assert server.terminate() == 0
+    device = node.attach_device("volume", "ublk")
+    assert node.run_script(f"blockdev --getsz {device}p1") == "4096"

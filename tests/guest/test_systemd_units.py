@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from systemd_node import NODE_UNIT, SystemdNode
 
@@ -95,12 +96,11 @@ def test_reload_rotates_the_credential_and_keeps_the_devices(image, cluster, nod
     assert node.get_unit_property(NODE_UNIT, "NRestarts") == "0"
 
 
-@pytest.mark.extended
-def test_exports_resume_after_a_crash_during_a_partition_scan(cluster, node):
+def interrupt_partition_scan(cluster, node, killed_processes):
     devices = start_writers(cluster, node)
     cluster.run("volume", "update", cluster.create_volume("scanned"), bandwidth_limit="4K")
     node.start_job("attach", "twinblock attach scanned --frontend ublk")
-    # The kernel never ends the interrupted scan, so its task stays blocked.
+    # The kernel never ends a scan whose helper was killed, so its task stays blocked.
     node.run_script(
         """
         sysctl kernel.hung_task_panic=0
@@ -108,7 +108,7 @@ def test_exports_resume_after_a_crash_during_a_partition_scan(cluster, node):
         """
     )
     cluster.pause(*cluster.get_replica_targets("scanned"))
-    node.signal_daemon("KILL")
+    node.run_script(f"systemctl kill --signal KILL --kill-whom {killed_processes} {NODE_UNIT}")
     cluster.resume(*cluster.list_process_ids("target"))
     assert node.wait_for_job("attach")[0] != 0
     cluster.run("volume", "update", "scanned", bandwidth_limit="0")
@@ -116,7 +116,27 @@ def test_exports_resume_after_a_crash_during_a_partition_scan(cluster, node):
     node.wait_for_automatic_restart()
     assert_writers_continue(node, devices)
     # The interrupted export has a new device.
-    node.run_script("dd if=/dev/ublkb2 of=/dev/null count=1 iflag=direct; twinblock detach scanned")
+    device = wait_until(
+        lambda: node.run_script("twinblock daemon status | awk '/^scanned .* ok / { print $NF }'"),
+        "the device",
+    )
+    node.run_script(f"dd if={device} of=/dev/null count=1 iflag=direct; twinblock detach scanned")
+
+
+@pytest.mark.extended
+def test_crash_during_a_partition_scan_leaves_no_blocked_device(cluster, node):
+    interrupt_partition_scan(cluster, node, "main")
+    assert node.run_script("ls /sys/block | grep ublk") == "ublkb0"
+    node.run_script("sync")
+
+
+@pytest.mark.extended
+@known_issue("a ublk device stays blocked if its helper is killed during the partition scan")
+def test_kill_of_all_processes_during_a_partition_scan_leaves_no_blocked_device(cluster, node):
+    interrupt_partition_scan(cluster, node, "all")
+    devices = node.run_script("ls /sys/block | grep ublk")
+    with expect_defect():
+        assert devices == "ublkb0"
 
 
 def start_slow_request(cluster, node, device):
@@ -153,6 +173,7 @@ def test_exports_resume_after_a_crash_during_an_nbd_resize(image, cluster, node)
 
 
 @pytest.mark.extended
+@known_issue("a crash during the resize of an nbd-device stalls all others for about 40 s")
 def test_other_exports_resume_if_the_interrupted_resize_holds_the_netlink_lock(cluster, node):
     devices = start_writers(cluster, node)
     device = node.attach_device(cluster.create_volume("resized"), "nbd-device")
@@ -177,6 +198,9 @@ def test_other_exports_resume_if_the_interrupted_resize_holds_the_netlink_lock(c
 
     node.wait_for_automatic_restart()
     assert_writers_continue(node, devices)
-    node.wait_for_job("zero")
+    status, _ = node.wait_for_job("zero")
     node.wait_for_size(device, 384 << 20)
     node.run_script(f"dd if={device} of=/dev/null count=1 iflag=direct")
+    # The netlink lock is released only when that request fails, at its timeout.
+    with expect_defect():
+        assert status == 0

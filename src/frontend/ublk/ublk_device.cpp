@@ -4,11 +4,15 @@
 #include <linux/ublk_cmd.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <bit>
+#include <filesystem>
 
 #include "base/file_descriptor.h"
 #include "frontend/device_helper.h"
+#include "frontend/nbd/nbd_connection.h"
+#include "frontend/ublk/partition_scan.h"
 #include "frontend/ublk/ublk_queue.h"
 
 namespace twinblock {
@@ -26,6 +30,7 @@ constexpr uint32_t kDeleteDeviceAsynchronously = _IOR('u', 0x14, ublksrv_ctrl_cm
 constexpr uint32_t kAnyIndex = UINT32_MAX;
 // For the kernel to notice that the previous process has gone.
 constexpr Duration kQuiesceTimeout = 60s;
+constexpr Duration kInterruptedStartTimeout = 5s;
 constexpr Duration kQuiescePollInterval = 10ms;
 
 ublk_params make_parameters(const Export& exported) {
@@ -37,7 +42,7 @@ ublk_params make_parameters(const Export& exported) {
                     .physical_bs_shift = kBlockShift,
                     .io_opt_shift = kBlockShift,
                     .io_min_shift = kBlockShift,
-                    .max_sectors = UblkQueue::kMaxRequestBytes / kSectorSize,
+                    .max_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
                     .dev_sectors = exported.get_size_bytes() / kSectorSize},
           .discard = {.discard_granularity = kBlockSize,
                       .max_discard_sectors = kMaxDiscardSectorCount,
@@ -47,7 +52,7 @@ ublk_params make_parameters(const Export& exported) {
 
 // Returns a negative errno value on failure. The kernel may write to `payload`.
 Task<int> submit_control_command(UringEnvironment& environment, uint32_t opcode, uint32_t device_index,
-                                 ByteSpan payload, pid_t server_process_id) {
+                                 ByteSpan payload) {
   const FileDescriptor control(open(kUblkControlPath, O_RDWR | O_CLOEXEC));
   if (!control.is_valid()) co_return -errno;
   UblkRing ring(environment);
@@ -56,13 +61,21 @@ Task<int> submit_control_command(UringEnvironment& environment, uint32_t opcode,
                                  .queue_id = UINT16_MAX,
                                  .len = static_cast<uint16_t>(payload.size()),
                                  .addr = reinterpret_cast<uintptr_t>(payload.data()),
-                                 .data = {static_cast<uint64_t>(server_process_id)}};
+                                 .data = {static_cast<uint64_t>(getpid())}};
   ring.queue_command(control, opcode, 0, get_object_bytes(command));
   if (const int result = ring.submit_commands(); result < 0) co_return result;
   while (true) {
     if (const auto completion = ring.take_completion()) co_return completion->result;
     co_await ring.wait_for_completion();
   }
+}
+
+std::vector<uint32_t> list_device_indexes() {
+  std::vector<uint32_t> indexes;
+  std::error_code ignored_error;
+  for (const auto& device : std::filesystem::directory_iterator("/sys/class/ublk-char", ignored_error))
+    indexes.push_back(std::stoul(device.path().filename().string().substr(std::string_view("ublkc").size())));
+  return indexes;
 }
 
 class UblkDevice final : public LinuxDevice {
@@ -73,9 +86,11 @@ class UblkDevice final : public LinuxDevice {
   Task<Status> create(std::shared_ptr<Export> exported) override {
     index_.reset();
     is_starting_ = true;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await remove());
+    index_.reset();
     information_ = {.nr_hw_queues = 1,
-                    .queue_depth = UblkQueue::kDepth,
-                    .max_io_buf_bytes = UblkQueue::kMaxRequestBytes,
+                    .queue_depth = UblkChannel::kDepth,
+                    .max_io_buf_bytes = UblkChannel::kMaxRequestBytes,
                     .dev_id = kAnyIndex,
                     .flags = UBLK_F_USER_RECOVERY | UBLK_F_USER_RECOVERY_REISSUE,
                     .ublksrv_flags = instance_id_};
@@ -84,8 +99,8 @@ class UblkDevice final : public LinuxDevice {
     parameters_ = make_parameters(*exported);
     TWINBLOCK_CO_RETURN_IF_ERROR(
         co_await run_command("configure", kSetParameters, get_object_bytes(parameters_)));
-    TWINBLOCK_CO_RETURN_IF_ERROR(start_queue(std::move(exported)));
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command_in_helper(kStartDevice));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await start_device_in_helper(exported));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await recover(std::move(exported), false));
     is_starting_ = false;
     co_await shorten_request_timeout();
     co_return {};
@@ -116,6 +131,7 @@ class UblkDevice final : public LinuxDevice {
   void abort_queued_writes() override { aborts_queued_writes_ = true; }
 
   Task<Status> remove() override {
+    if (!index_) co_await find_interrupted_device();
     Status status = co_await read_information();
     if (status.is_ok()) status = co_await run_command_in_helper(kDeleteDeviceAsynchronously);
     if (status.is_ok() && queue_ != nullptr) queue_->mark_device_deleted();
@@ -134,6 +150,31 @@ class UblkDevice final : public LinuxDevice {
 
  private:
   std::string get_name() const override { return fmt::format("ublkb{}", index_.value_or(0)); }
+
+  Task<Status> start_device_in_helper(std::shared_ptr<Export> exported) {
+    std::array<int, 2> descriptors{};
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()) != 0)
+      co_return make_system_error(errno, "socketpair");
+    ConnectionSet connections(environment_);
+    connections.add(std::make_unique<NbdConnection>(
+        environment_, environment_.adopt_socket(FileDescriptor(descriptors[0])), std::move(exported)));
+    co_return co_await run_command_in_helper(kStartDevice, FileDescriptor(descriptors[1]));
+  }
+
+  // Sets index_ to a device that a crashed process started and did not save. One that does not quiesce lost
+  // its helper too, and any command that takes its mutex would block.
+  Task<> find_interrupted_device() {
+    is_starting_ = true;
+    const TimePoint deadline = environment_.get_time() + kInterruptedStartTimeout;
+    for (const uint32_t index : list_device_indexes()) {
+      index_ = index;
+      while ((co_await read_information()).is_ok() && environment_.get_time() < deadline) {
+        if (information_.state == UBLK_S_DEV_QUIESCED) co_return;
+        co_await sleep_for(environment_, kQuiescePollInterval);
+      }
+    }
+    index_.reset();
+  }
 
   Status start_queue(std::shared_ptr<Export> exported) {
     queue_ = std::make_unique<UblkQueue>(environment_, std::move(exported));
@@ -159,15 +200,15 @@ class UblkDevice final : public LinuxDevice {
   }
 
   // For the commands that wait for IO: a start reads the partition table, and a deletion writes dirty pages.
-  Task<Status> run_command_in_helper(uint32_t opcode) {
+  Task<Status> run_command_in_helper(uint32_t opcode, FileDescriptor input = {}) {
     pb::DeviceCall call;
     call.mutable_ublk_command()->set_opcode(opcode);
     call.mutable_ublk_command()->set_device_index(information_.dev_id);
-    return call_device_helper(environment_, std::move(call));
+    return call_device_helper(environment_, std::move(call), std::move(input));
   }
 
   Task<int> submit_command(uint32_t opcode, ByteSpan payload) {
-    return submit_control_command(environment_, opcode, index_.value_or(kAnyIndex), payload, getpid());
+    return submit_control_command(environment_, opcode, index_.value_or(kAnyIndex), payload);
   }
 
   ublksrv_ctrl_dev_info information_{};
@@ -178,11 +219,16 @@ class UblkDevice final : public LinuxDevice {
 
 }  // namespace
 
-Status execute_ublk_command(uint32_t opcode, uint32_t device_index, pid_t server_process_id) {
+Status execute_ublk_command(uint32_t opcode, uint32_t device_index) {
   const auto environment = create_uring_environment();
   if (!environment.is_ok()) return environment.get_status();
-  const int result = run_task(
-      **environment, submit_control_command(**environment, opcode, device_index, {}, server_process_id));
+  UblkChannel channel(**environment);
+  TaskScope reads(**environment);
+  if (opcode == kStartDevice) {
+    TWINBLOCK_RETURN_IF_ERROR(channel.open_device(device_index));
+    reads.spawn(forward_reads(channel, STDIN_FILENO));
+  }
+  const int result = run_task(**environment, submit_control_command(**environment, opcode, device_index, {}));
   if (result >= 0) return {};
   return make_system_error(
       -result, fmt::format("{} /dev/ublkb{}", opcode == kStartDevice ? "start" : "delete", device_index));

@@ -11,6 +11,7 @@ std::unique_ptr<KernelDevice> make_ublk_device(UringEnvironment& environment, ui
                                                std::optional<uint32_t> index);
 
 // Executes a control command that has no payload, and blocks. For the device helper.
-Status execute_ublk_command(uint32_t opcode, uint32_t device_index, pid_t server_process_id);
+// A start needs an NBD connection to the export on standard input; see partition_scan.h.
+Status execute_ublk_command(uint32_t opcode, uint32_t device_index);
 
 }  // namespace twinblock

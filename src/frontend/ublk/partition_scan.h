@@ -1,0 +1,13 @@
+// The start of a ublk device holds the device's mutex while it reads the partition table. If the server dies
+// meanwhile, nothing can recover or delete the device. So the device helper is the first server: it forwards
+// those reads to the daemon over NBD, and fails them if the daemon has died.
+#pragma once
+
+#include "frontend/ublk/ublk_channel.h"
+
+namespace twinblock {
+
+// Runs until it is cancelled. It leaves all other requests for the driver to reissue to the daemon.
+Task<> forward_reads(UblkChannel& channel, int nbd_socket);
+
+}  // namespace twinblock
