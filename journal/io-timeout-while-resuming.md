@@ -8,6 +8,7 @@ no request, and refused a detach or restart.
 **Fix.** The manager answers at once if the node awaits the fence itself. The attachment holds each IO until that fence is complete or the IO's timeout has
 passed, so F1 holds as before. The export is otherwise a running one. The simulator's G5 check counts this time again.
 A wrapper around the attachment was rejected: its wait and the IO would each have had a timeout.
+The first version reported the resumed attachment as an unfenced peer, so safe resends failed. `test_devices_recover_from_each_restart` showed that.
 
 **Test.** `test_unavailable_volume_does_not_delay_the_other_exports`.
 

@@ -262,7 +262,11 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
     reply.mutable_attach_reply()->set_has_preempted(true);
     co_return reply;
   }
-  if (node_awaits_fence) co_return make_attach_reply(*result->attachment);
+  if (node_awaits_fence) {
+    // F5: its IO starts after that fence, so the attachment that it resumes is no peer.
+    result->attachment->peer_fence_version = 0;
+    co_return make_attach_reply(*result->attachment);
+  }
   const uint64_t attachment_id = to_integer(result->attachment->id);
   const std::shared_ptr<Volume> volume = result->attachment->volume->shared_from_this();
 

@@ -9,7 +9,7 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kManagerTimeout = 5s;  // Longer than a failover.
+constexpr Duration kManagerTimeout = 10s;  // That of a connection attempt.
 
 Status check_identity(const NodeConfig& current, const NodeConfig& next) {
   const Credential& credential = next.cluster.credential;
@@ -44,6 +44,16 @@ Status check_listen_address(Network& network, const std::string& address) {
   return network.listen(format_address({parsed->host, 0}), {}).get_status();
 }
 
+// It has its own event loop, because the daemon's IO would delay each step of the handshake.
+Status call_manager(const NodeConfig& config) {
+  const Result<ClusterRuntime> runtime = create_cluster_runtime(config.cluster);
+  if (!runtime.is_ok()) return runtime.get_status();
+  const std::unique_ptr<ClientNode> node = create_client_node(
+      *runtime->environment, runtime->transport->get_networks(),
+      {.node_name = config.node_name, .manager_addresses = config.cluster.manager_addresses});
+  return run_task(*runtime->environment, node->check_manager(kManagerTimeout));
+}
+
 }  // namespace
 
 Task<Status> RestartCheck::check_next_process(UringEnvironment& environment) const {
@@ -57,12 +67,8 @@ Task<Status> RestartCheck::check_next_process(UringEnvironment& environment) con
     if (!address.empty())
       TWINBLOCK_CO_RETURN_IF_ERROR(check_listen_address(environment.get_network(), address));
   }
-  const auto transport = ClusterTransport::create(environment, next->cluster);
-  if (!transport.is_ok()) co_return transport.get_status();
-  const std::unique_ptr<ClientNode> node = create_client_node(
-      environment, (*transport)->get_networks(),
-      {.node_name = next->node_name, .manager_addresses = next->cluster.manager_addresses});
-  const Status status = co_await node->check_manager(kManagerTimeout);
+  Status status;
+  co_await environment.run_blocking([&] { status = call_manager(*next); });
   if (status.is_ok()) co_return {};
   co_return make_error(status.get_code(), "no manager accepts the configuration and the credential: {}",
                        status);
