@@ -20,6 +20,7 @@ class CongestionWindow {
 
     bool is_admitted() const { return running_count_ > 0; }
     void try_admit(TimePoint now) {
+      window_.stop_growth_if_congested(now);
       if (window_.running_count_ < window_.limit_) admit(now);
     }
     // Returns at the admission or at `deadline`.
@@ -51,8 +52,14 @@ class CongestionWindow {
  private:
   static constexpr Duration kCongestionTime = 2s;
   static constexpr size_t kNoLimit = SIZE_MAX;
+  static constexpr size_t kMinInitialLimit = 4;
 
   bool is_congested(TimePoint time) const { return time < busy_time_ + kCongestionTime; }
+  // Until the first completion, a slow drive could collect a backlog that times out before it runs.
+  void stop_growth_if_congested(TimePoint now) {
+    if (is_congested(now) && limit_ == kNoLimit && running_count_ >= kMinInitialLimit)
+      limit_ = running_count_;
+  }
   void finish_io(const Ticket& ticket) {
     --running_count_;
     if (limit_ != kNoLimit || is_congested(ticket.start_time_)) adapt_limit(ticket);
