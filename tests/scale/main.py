@@ -15,13 +15,14 @@ def main():
     parser.add_argument("--nodes", type=int, default=1200)
     parser.add_argument("--targets", type=int, default=160)
     parser.add_argument("--volumes", type=int, default=30_000)
+    parser.add_argument("--no-encrypt", action="store_true", help="send block data in plain text")
     options = parser.parse_args()
     if options.nodes < 8 or options.targets < 6 or options.volumes < options.nodes:
         parser.error("the scenario needs at least 8 nodes, 6 targets and one volume per node")
 
     with create_work_directory() as work_directory, enter_network_namespace() as network:
         cluster = Cluster(work_directory, network)
-        scenario = Scenario(cluster, options.nodes, options.targets, options.volumes)
+        scenario = Scenario(cluster, options.nodes, options.targets, options.volumes, options.no_encrypt)
         try:
             scenario.run()
         finally:

@@ -40,8 +40,8 @@ def read_reports(driver):
 
 
 class Scenario:
-    def __init__(self, cluster, node_count, target_count, volume_count):
-        self.cluster = cluster
+    def __init__(self, cluster, node_count, target_count, volume_count, is_plain_text=False):
+        self.cluster, self.is_plain_text = cluster, is_plain_text
         self.node_count, self.target_count, self.volume_count = node_count, target_count, volume_count
         self.plan_path = cluster.work_directory / "plan.json"
         self.drivers = []
@@ -106,7 +106,9 @@ class Scenario:
 
     def create_volumes(self):
         options = {"drives": 10, "drive_size": "4TB", "managers": 3, "shards": 1, "overcommit": 1.5}
-        self.cluster.start(targets=self.target_count, racks=RACK_COUNT, **options)
+        self.cluster.start(
+            targets=self.target_count, racks=RACK_COUNT, no_encrypt=self.is_plain_text, **options
+        )
         start = time.monotonic()
         driver = self.start_driver(
             "create", "--volumes", self.volume_count, "--fault-targets", *FAULT_TARGETS

@@ -1,0 +1,31 @@
+# The managers' traffic grew with the load
+
+The full scale test added 144 to 166 bytes of manager traffic per write, against a goal of 40, and stalled shared volumes for over 3 s
+with no fault. Release 1.0.0 met both goals. A tester, a model, confirmed both.
+
+The figures below are from the phase at rest of `scripts/test-scale --nodes 120 --targets 16 --volumes 3000`, with 27,000 writes per
+second, on a 32-core machine that also ran compilers.
+
+## Traffic
+
+| Sender | Added by the load, before | After | Content |
+|---|---|---|---|
+| 16 targets | 290 and 294 KB/s | 16 KB/s; 38 KB/s with 360 nodes | The usage of every volume on each written drive |
+| Nodes | About 290 KB/s | Unchanged | One record per second for each active attachment, for `top` |
+
+**Cause.** A drive waited 5 ms per stored segment between its usage reports, so each sent about 2 KB/s at any write rate. The full test
+has ten times the drives, and only 1.5 times the writes.
+
+**Fix.** A drive waits 15 ms per byte of its last report, and at most 25 s. Waiting 100 ms per segment was tried first, and left 86 KB/s,
+because a drive with few stored segments still lists all its replicas.
+
+**Cost.** `used_bytes` is more often near its documented age of 30 s.
+
+**Test.** `test_load_on_many_volumes_adds_little_traffic_from_targets`.
+
+## The stall
+
+It does not occur at a tenth of the size, although each shared volume has the same 64 nodes. The longest stall there follows the load of
+the machine, from 0.02 s to 1 s, and is about twice that of exclusive volumes, whose writes take fewer round trips. Targets and nodes took
+10 cores with encryption and 7 without, in two alternating runs each, with similar stalls. So the full test probably saturates its 32 cores
+with encryption, which release 1.0.0 did not use. That is not proved: it needs a full run with `--no-encrypt` on an idle machine.
