@@ -39,7 +39,13 @@ class VirtualMachine:
     def __init__(self, image: GuestImage, exchange_directory: Path, extra_arguments: Sequence[str] = ()):
         self.exchange_directory = exchange_directory
         self._script_count = 0
+        self._image = image
+        self._extra_arguments = extra_arguments
         exchange_directory.mkdir(parents=True)
+        self._start_qemu()
+
+    def _start_qemu(self) -> None:
+        image, exchange_directory = self._image, self.exchange_directory
         self._control_socket, guest_socket = socket.socketpair()
         self._replies = self._control_socket.makefile("r")
         options = {
@@ -64,14 +70,22 @@ class VirtualMachine:
         command += ["-virtfs", f"local,path={exchange_directory},mount_tag=exchange,security_model=none"]
         with guest_socket:
             self._process = subprocess.Popen(
-                [*command, *extra_arguments],
+                [*command, *self._extra_arguments],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[guest_socket.fileno()],
             )
 
     def wait_until_booted(self) -> None:
-        self._read_exit_status(BOOT_TIMEOUT_SECONDS)
+        try:
+            self._read_exit_status(BOOT_TIMEOUT_SECONDS)
+        except AssertionError:
+            # Under emulation the kernel occasionally has a double fault before it starts any process.
+            if "Run /init" in (self.exchange_directory / "console.log").read_text(errors="replace"):
+                raise
+            self.destroy()
+            self._start_qemu()
+            self._read_exit_status(BOOT_TIMEOUT_SECONDS)
 
     def run_script(self, script: str) -> str:
         """Returns the script's stdout and stderr. Raises AssertionError if the exit status is not 0."""
