@@ -12,7 +12,8 @@ its volume.
 
 ## Fix
 
-The store remembers each volume's last commit, and an `in_sync` replica returns that.
+The store remembers each volume's last commit, and an `in_sync` replica returns that. A node keeps these sequences
+for each volume.
 
 ## Rejected
 

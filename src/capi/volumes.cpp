@@ -160,6 +160,8 @@ Task<Status> detach_all_volumes(twinblock_node& node) {
   Status last_error;
   TaskScope tasks(node.loop->get_environment());
   for (twinblock_volume& volume : node.volumes) tasks.spawn(detach_and_keep_error(volume, last_error));
+  if (Status status = co_await node.loop->get_node().wait_for_cancellations(); !status.is_ok())
+    last_error = std::move(status);
   co_await tasks.wait_for_all();
   node.volumes.clear();  // Only now, because a callback of one volume may submit to another.
   co_return last_error;

@@ -85,7 +85,8 @@ class Attachment {
   // Announces detach(). Until then the attachment stays at the manager even after abort_io(), and a
   // reservation report still succeeds unless someone has fenced it.
   virtual void begin_detach() {}
-  // Refuses new IO, waits for started IO, and returns once the targets reject the attachment.
+  // Refuses new IO, waits for started IO, and returns once the targets reject the attachment. IO that would
+  // make it exceed the attach timeout fails.
   virtual Task<Status> detach() = 0;
 };
 

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kSelfFencingPause = 8s;   // F2
 constexpr Duration kReleaseRetryDelay = 1s;  // A manager with stale metadata refuses at once.
+constexpr Duration kCancellationPollInterval = 5ms;
 constexpr Duration kManagerSilenceLimit = 1500ms;
 // Every 1.5 s, against the 8 s of F2. More frequent probes outnumber the IO of a node with many attachments.
 constexpr uint64_t kTicksPerKeepalive = 6;
@@ -48,6 +49,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   ~Node() override { TWINBLOCK_CHECK(attachments_.empty()); }
 
   Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) override;
+  Task<Status> wait_for_cancellations() override;
 
   Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) override {
     return detach(attachment_id, volume_id, kMaxManagerCallTimeout);
@@ -117,6 +119,8 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   IoMetrics write_metrics_;
   ManagerConnection manager_;
   TaskScope tasks_;
+  Duration cancellation_timeout_{};
+  TaskScope cancellations_{environment_};
 };
 
 Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const AttachOptions& options) {
@@ -133,9 +137,12 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   DeltaLog log;
   delta_logs_.push_back(log);
   const uint64_t first_session = std::max<uint64_t>(session_count_, 1);
-  AttachCall call(environment_, manager_, tasks_, manager_message_count_);
+  AttachCall call(environment_, manager_, cancellations_, manager_message_count_);
   const auto reply = co_await call.request_attachment(std::move(request), options.attach_timeout);
-  if (!reply.is_ok()) co_return reply.get_status();
+  if (!reply.is_ok()) {
+    cancellation_timeout_ = std::min(options.attach_timeout, kMaxManagerCallTimeout);
+    co_return reply.get_status();
+  }
 
   NodeServices& services = *this;
   auto attachment = std::make_unique<VolumeAttachment>(services, options, *reply);
@@ -152,14 +159,28 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
 Task<Result<std::unique_ptr<Attachment>>> Node::attach(AttachOptions options) {
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", name_));
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume", options.volume_name));
+  const TimePoint deadline = environment_.get_time() + options.attach_timeout;
   auto attachment = co_await create_attachment(options);
   if (!attachment.is_ok()) co_return attachment.get_status();
   if (options.returns_before_fence) {
     (*attachment)->start_resumption(options.resumed_attachment_id);
   } else {
-    co_await (*attachment)->contact_all_groups();
+    co_await (*attachment)->contact_all_groups(deadline);
   }
   co_return std::unique_ptr<Attachment>(std::move(*attachment));
+}
+
+Task<Status> Node::wait_for_cancellations() {
+  const TimePoint deadline = environment_.get_time() + cancellation_timeout_;
+  while (!cancellations_.is_empty()) {
+    if (environment_.get_time() >= deadline) {
+      co_return Status(ErrorCode::kTimeout,
+                       "no manager has cancelled a failed attach request, so its attachment may exist; see "
+                       "`twinblock volume show`");
+    }
+    co_await sleep_for(environment_, kCancellationPollInterval);
+  }
+  co_return Status();
 }
 
 Task<Result<pb::ControlMessage>> Node::call_manager(pb::ControlMessage request, Duration timeout) {
@@ -296,7 +317,7 @@ void Node::report_activity() {
   pb::ControlMessage message;
   const TimePoint now = environment_.get_time();
   for (const auto& [id, attachment] : attachments_) {
-    attachment->run_load_tick(now);
+    attachment->run_tick(now);
     if (!attachment->update_activity(now)) continue;
     pb::AttachmentActivity& activity = *message.mutable_activity_report()->add_attachments();
     activity.set_attachment_id(to_integer(id));

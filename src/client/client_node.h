@@ -47,6 +47,8 @@ class ClientNode {
   virtual ~ClientNode() = default;
 
   virtual Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) = 0;
+  // Waits, for the timeout of the last failed attach, until the manager has cancelled all failed ones.
+  virtual Task<Status> wait_for_cancellations() = 0;
   // As Attachment::detach(), for an attachment of this node that has no object. It may have ended already.
   virtual Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) = 0;
   // Succeeds if a leader executes a request of this node.

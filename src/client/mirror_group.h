@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <vector>
@@ -57,7 +58,8 @@ class MirrorGroup {
   struct Replica {
     TargetConnection* connection = nullptr;
     uint64_t grant_count = 0;  // T6: the highest received in this epoch.
-    ReplicaHistory history;
+    ReplicaHistory history;    // Without commit_sequence, which each volume has for this epoch:
+    boost::unordered_flat_map<VolumeId, uint64_t> commit_sequences;
     ReplicaLag lag;
     ReadLatency reads;
   };

@@ -10,9 +10,9 @@ namespace twinblock {
 // Spaces operations to an average rate, after a burst of 100 ms worth.
 class RateLimiter {
  public:
-  // A rate of 0 is unlimited.
+  // Cancels all reservations. A rate of 0 is unlimited.
   void set_rate(double units_per_second) {
-    if (units_per_second != units_per_second_) next_start_time_ = {};
+    next_start_time_ = {};
     units_per_second_ = units_per_second;
   }
 

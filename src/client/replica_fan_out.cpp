@@ -155,8 +155,10 @@ void ReplicaFanOut::handle_reply(ReplicaCall& call, const DataReply& reply) {
   replica.grant_count = std::max(replica.grant_count, reply.header.grant_count);
   if (is_waiting_for_epoch_) return delay_call(call, {});
   if (send_time_) measure_reply(call);
-  if (views_ != nullptr || !runs_.empty())
-    replica.history.commit_sequence = std::max(replica.history.commit_sequence, reply.header.commit_sequence);
+  if (views_ != nullptr || !runs_.empty()) {
+    uint64_t& commit_sequence = replica.commit_sequences[header_.range.segment.volume_id];
+    commit_sequence = std::max(commit_sequence, reply.header.commit_sequence);
+  }
   if (views_ != nullptr) {
     if (Status status = store_view(call, reply); !status.is_ok()) return delay_call(call, std::move(status));
   }

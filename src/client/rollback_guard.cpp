@@ -57,7 +57,6 @@ void RollbackGuard::accept_epoch() {
   const auto previous_replicas = std::exchange(known_replicas_, {});
   for (int index = 0; index < members.get_replica_count(); ++index) {
     known_replicas_.push_back({group_.get_replica(index).history, has_replica(members.in_sync, index)});
-    known_replicas_.back().history.commit_sequence = 0;  // on_epoch_end() decides whether this epoch counts.
     for (const KnownReplica& previous : previous_replicas)
       known_replicas_.back().history.merge(previous.history);
   }
@@ -71,7 +70,11 @@ void RollbackGuard::on_epoch_end() {
   // Without writes, all that the epoch has returned precedes its install record, which the manager checks.
   if (!group_.get_membership().is_writable) return;
   for (KnownReplica& known : known_replicas_) {
-    if (const auto index = find_member(known)) known.history.merge(group_.get_replica(*index).history);
+    const std::optional<int> index = find_member(known);
+    if (!index) continue;
+    ReplicaHistory history = group_.get_replica(*index).history;
+    history.commit_sequence = group_.get_replica(*index).commit_sequences[volume_id_];
+    known.history.merge(history);
   }
 }
 

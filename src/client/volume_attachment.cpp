@@ -9,10 +9,8 @@
 namespace twinblock {
 namespace {
 
-// Chunks of the large IOs of one attachment that are in flight at once. It keeps them from filling the
-// connections ahead of other IO.
-constexpr uint64_t kChunkWindowSize = 16;
-// While the node also has small IO, whose replies would queue behind them (journal/library-patterns.md).
+// Chunks in flight while the node also has small IO, whose replies would queue behind them
+// (journal/library-patterns.md).
 constexpr uint64_t kSharedReadWindowSize = 2;
 constexpr uint64_t kSharedWriteWindowSize = 4;
 constexpr size_t kMaxSmallIoBytes = 32 << 10;
@@ -25,10 +23,6 @@ constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
 bool needs_complete_fence(const IoContext& io, const Status& status) {
   return status.get_code() == ErrorCode::kFenced && io.has_sent_write() &&
          is_rule_enabled(ProtocolRule::kC4FencedStatus);
-}
-
-bool is_unlimited(const pb::VolumeRecord& volume) {
-  return volume.iops_limit() == 0 && volume.bytes_per_second_limit() == 0;
 }
 
 }  // namespace
@@ -68,19 +62,20 @@ class VolumeAttachment::Io {
                 now + attachment.io_state_.io_timeout),
         attachment_(attachment),
         submission_time_(now),
-        start_time_(std::max(attachment.operation_limiter_.reserve_units(now, 1),
-                             attachment.byte_limiter_.reserve_units(now, size_bytes))),
         size_bytes_(size_bytes),
         is_write_(is_write),
         metrics_(attachment.node_.get_io_metrics(is_write)),
         channel_use_(attachment),
         ticket_(attachment.congestion_window_) {
+    reserve_start_time(now);
     if (!is_rate_limited()) ticket_.try_admit(now);
   }
   // Otherwise a caller that cancels and retries would wait longer each time.
   ~Io() {
     end_rate_limit_wait();
-    if (!is_rate_limited() || attachment_.environment_.get_time() >= start_time_) return;
+    if (!is_rate_limited() || attachment_.environment_.get_time() >= start_time_ ||
+        limit_change_count_ != attachment_.limit_change_count_)
+      return;
     attachment_.operation_limiter_.release_units(1);
     attachment_.byte_limiter_.release_units(size_bytes_);
   }
@@ -104,9 +99,14 @@ class VolumeAttachment::Io {
     ++attachment_.rate_limited_count_;
     for (double share_count = attachment_.limit_share_count_;;) {
       const bool is_notified = co_await attachment_.throttled_io_.wait(start_time_);
-      if (!is_notified || attachment_.is_fenced() || is_unlimited(attachment_.state_.volume())) break;
-      start_time_ = RateLimiter::scale_start_time(attachment_.environment_.get_time(), start_time_,
-                                                  attachment_.limit_share_count_ / share_count);
+      if (!is_notified || attachment_.is_fenced()) break;
+      const TimePoint now = attachment_.environment_.get_time();
+      if (limit_change_count_ != attachment_.limit_change_count_) {
+        reserve_start_time(now);
+      } else {
+        start_time_ =
+            RateLimiter::scale_start_time(now, start_time_, attachment_.limit_share_count_ / share_count);
+      }
       share_count = attachment_.limit_share_count_;
     }
     end_rate_limit_wait();
@@ -130,6 +130,11 @@ class VolumeAttachment::Io {
   IoContext context;
 
  private:
+  void reserve_start_time(TimePoint now) {
+    start_time_ = std::max(attachment_.operation_limiter_.reserve_units(now, 1),
+                           attachment_.byte_limiter_.reserve_units(now, size_bytes_));
+    limit_change_count_ = attachment_.limit_change_count_;
+  }
   void end_rate_limit_wait() {
     if (std::exchange(is_waiting_for_rate_limits_, false)) --attachment_.rate_limited_count_;
   }
@@ -138,6 +143,7 @@ class VolumeAttachment::Io {
   TimePoint submission_time_;
   TimePoint start_time_;
   uint64_t size_bytes_;
+  uint32_t limit_change_count_ = 0;
   bool is_write_;
   bool is_waiting_for_rate_limits_ = false;
   IoMetrics& metrics_;
@@ -150,9 +156,8 @@ VolumeAttachment::VolumeAttachment(NodeServices& node, const AttachOptions& opti
     : node_(node),
       environment_(node.get_clock().get_environment()),
       mode_(options.mode),
-      manager_timeout_(std::min(options.attach_timeout, kMaxManagerCallTimeout)),
+      attach_timeout_(options.attach_timeout),
       congestion_window_(environment_, node.get_busy_time(), options.io_timeout),
-      chunk_window_(environment_, kChunkWindowSize),
       fence_notification_(environment_),
       idle_notification_(environment_),
       io_state_(node.get_clock(), options.io_timeout) {
@@ -181,6 +186,14 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
                            state.reservation().type() != state_.reservation().type() ||
                            state.reservation().generation() != state_.reservation().generation();
   if (has_changed) environment_.schedule(change_notification_);
+  if (volume.iops_limit() != state_.volume().iops_limit() ||
+      volume.bytes_per_second_limit() != state_.volume().bytes_per_second_limit()) {
+    operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()));
+    byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()));
+    // The waiting IO reserves its units again, in its order.
+    ++limit_change_count_;
+    throttled_io_.notify_all();
+  }
   state_ = state;
   if (is_fenced()) return;
 
@@ -192,10 +205,6 @@ void VolumeAttachment::update_state(const pb::VolumeState& state) {
       channel = std::make_unique<GroupChannel>(io_state_, node_.get_groups().acquire_group(group_id),
                                                get_volume_id());
   }
-  operation_limiter_.set_rate(static_cast<double>(volume.iops_limit()));
-  byte_limiter_.set_rate(static_cast<double>(volume.bytes_per_second_limit()));
-  // A front end's timeout runs again once the volume has no limit, so no IO may still wait for one.
-  if (is_unlimited(volume)) throttled_io_.notify_all();
   // A manager of release 1.0.0 lists all attachments, and sends no LimitShare.
   if (state.total_attachment_count() == 0) set_limit_share_count(state.attachments_size());
 
@@ -297,8 +306,8 @@ Task<Status> VolumeAttachment::wait_for_complete_fence(const IoContext& io) {
     fence_progress_ = FenceProgress::kAwaited;
     io_state_.background_tasks.spawn(track_fence());
   }
-  while (fence_progress_ == FenceProgress::kAwaited) {
-    if (io.has_expired()) {
+  while (fence_progress_ == FenceProgress::kAwaited || fence_progress_ == FenceProgress::kTimedOut) {
+    if (io.has_expired() || fence_progress_ == FenceProgress::kTimedOut) {
       mark_coverage("c4_fence_unconfirmed");
       co_return make_error(
           ErrorCode::kTimeout,
@@ -366,9 +375,11 @@ Task<Status> VolumeAttachment::start_chunk(const IoContext& io, const Chunk& chu
                               {.range = chunk.range, .offset_bytes = chunk.offset_bytes, .data = chunk.data});
 }
 
-Task<> VolumeAttachment::run_chunk(const IoContext& io, const Chunk& chunk, Semaphore::Permit /*permit*/,
-                                   Status& first_error, WaitQueue& completions) {
+Task<> VolumeAttachment::run_chunk(const IoContext& io, const Chunk& chunk,
+                                   std::unique_ptr<ChunkWindow::Slot> /*slot*/, Status& first_error,
+                                   WaitQueue& completions) {
   Status status = co_await start_chunk(io, chunk);
+  if (status.get_code() != ErrorCode::kTimeout) chunk_window_.record_progress(chunk.range.segment.group_id);
   if (first_error.is_ok()) first_error = std::move(status);
   completions.notify_one();
 }
@@ -379,7 +390,7 @@ uint64_t VolumeAttachment::get_window_cost(const Chunk& chunk) const {
       std::max(node_.get_io_metrics(false).last_small_io_time, node_.get_io_metrics(true).last_small_io_time);
   const bool is_large = std::max(chunk.output.size(), chunk.data.size()) > kMaxSmallIoBytes;
   if (!is_large || small_io_time + kSmallIoWindow < environment_.get_time()) return 1;
-  return kChunkWindowSize / (chunk.output.empty() ? kSharedWriteWindowSize : kSharedReadWindowSize);
+  return ChunkWindow::kSize / (chunk.output.empty() ? kSharedWriteWindowSize : kSharedReadWindowSize);
 }
 
 // The first failure cancels the other chunks, so nothing is sent after it has been reported (T6).
@@ -388,9 +399,9 @@ Task<Status> VolumeAttachment::run_chunks(const IoContext& io, const std::vector
   WaitQueue completions(environment_);
   TaskScope tasks(environment_);
   for (auto chunk = chunks.begin(); chunk != chunks.end() && first_error.is_ok();) {
-    if (Semaphore::Permit permit =
-            co_await chunk_window_.acquire(get_window_cost(*chunk), io.get_deadline())) {
-      tasks.spawn(run_chunk(io, *chunk++, std::move(permit), first_error, completions));
+    if (auto slot = co_await chunk_window_.acquire_slot(chunk->range.segment.group_id,
+                                                        get_window_cost(*chunk), io.get_deadline())) {
+      tasks.spawn(run_chunk(io, *chunk++, std::move(slot), first_error, completions));
     } else if (io.has_expired() && first_error.is_ok()) {
       first_error = {ErrorCode::kTimeout, "IO timed out behind earlier IO"};
     }
@@ -534,7 +545,7 @@ Task<Status> VolumeAttachment::check_attachment() {
 }
 
 Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::ReservationRequest request) {
-  const TimePoint deadline = environment_.get_time() + manager_timeout_;
+  const TimePoint deadline = environment_.get_time() + std::min(attach_timeout_, kMaxManagerCallTimeout);
   const Semaphore::Permit permit = co_await reservation_permits_.acquire(1, deadline);
   if (!permit) co_return Status(ErrorCode::kTimeout, "the reservation command timed out behind earlier ones");
   if (!is_detaching_ || request.action() != pb::RESERVATION_ACTION_REPORT)
@@ -553,33 +564,45 @@ Task<Result<pb::Reservation>> VolumeAttachment::change_reservation(pb::Reservati
 
 Task<Status> VolumeAttachment::detach() {
   is_detaching_ = true;
-  while (started_io_count_ > 0) co_await idle_notification_.wait();
+  // The last quarter of the time is for the manager. A pause of this process fails no IO.
+  const Duration reserved_time = attach_timeout_ / 4;
+  const IoContext drain(io_state_.requester, io_state_.clock,
+                        io_state_.clock.observe_time() + attach_timeout_ - reserved_time);
+  while (started_io_count_ > 0 && !drain.has_expired())
+    co_await idle_notification_.wait(drain.get_deadline());
+  const Duration timeout =
+      reserved_time + std::max<Duration>(drain.get_deadline() - environment_.get_time(), 0s);
   // Unlocks that are still in flight are abandoned: the fence drops the locks.
   fence("is detached");
-  Status status = co_await node_.detach(get_id(), get_volume_id(), manager_timeout_);
+  Status status = co_await node_.detach(get_id(), get_volume_id(), std::min(timeout, kMaxManagerCallTimeout));
+  if (fence_progress_ < FenceProgress::kComplete)
+    fence_progress_ = status.is_ok() ? FenceProgress::kComplete : FenceProgress::kTimedOut;
+  fence_notification_.notify_all();
+  while (started_io_count_ > 0) co_await idle_notification_.wait();
   // Otherwise the volume could stay busy for as long as this node lives.
   if (status.get_code() == ErrorCode::kTimeout || status.get_code() == ErrorCode::kUnavailable)
     node_.start_release(get_id(), get_volume_id());
   co_return status;
 }
 
-Task<> VolumeAttachment::contact_group(GroupChannel& channel) {
-  const IoContext io(io_state_.requester, io_state_.clock, io_state_.clock.observe_time() + kContactTimeout);
+Task<> VolumeAttachment::contact_group(GroupChannel& channel, TimePoint deadline) {
+  const IoContext io(io_state_.requester, io_state_.clock,
+                     std::min(deadline, io_state_.clock.observe_time() + kContactTimeout));
   // A failure surfaces in the first IO to that group.
   static_cast<void>(co_await channel.contact_replicas(io, get_volume_id()));
 }
 
-Task<> VolumeAttachment::contact_all_groups() {
+Task<> VolumeAttachment::contact_all_groups(TimePoint deadline) {
   const ChannelUse channel_use(*this);
   TaskScope tasks(environment_);
-  for (const auto& [group_id, channel] : channels_) tasks.spawn(contact_group(*channel));
+  for (const auto& [group_id, channel] : channels_) tasks.spawn(contact_group(*channel, deadline));
   co_await tasks.wait_for_all();
 }
 
 void VolumeAttachment::send_keepalive() {
   if (channels_.empty()) return;
   GroupChannel& channel = *channels_.nth(keepalive_count_++ % channels_.size())->second;
-  io_state_.background_tasks.spawn(contact_group(channel));
+  io_state_.background_tasks.spawn(contact_group(channel, kNoDeadline));
 }
 
 }  // namespace twinblock

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "client/chunk_window.h"
 #include "client/client_node.h"
 #include "client/congestion_window.h"
 #include "client/group_channel.h"
@@ -50,7 +51,10 @@ class VolumeAttachment final : public Attachment {
   Task<Status> detach() override;
 
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
-  void run_load_tick(TimePoint now) { load_meter_.run_tick(now, started_io_count_ > 0); }
+  void run_tick(TimePoint now) {
+    load_meter_.run_tick(now, started_io_count_ > 0);
+    chunk_window_.run_tick();
+  }
   void add_load_to_report(pb::PeerReport& report) {
     load_meter_.add_to_report(get_id(), get_volume_id(), report);
   }
@@ -65,7 +69,7 @@ class VolumeAttachment final : public Attachment {
   // Fails all started and future IO (C2).
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
-  Task<> contact_all_groups();
+  Task<> contact_all_groups(TimePoint deadline);
   // Holds the IO of a writable attachment until `resumed_id` is fenced, and then contacts the groups.
   void start_resumption(AttachmentId resumed_id);
   // F2: probes the replicas of one group, a different one on each call.
@@ -75,7 +79,7 @@ class VolumeAttachment final : public Attachment {
   class ChannelUse;
   class Io;
   struct Chunk;
-  enum class FenceProgress : uint8_t { kUnknown, kAwaited, kComplete, kAborted };
+  enum class FenceProgress : uint8_t { kUnknown, kAwaited, kComplete, kAborted, kTimedOut };
 
   void set_access(const WriteAccess& access);
   void notify_change();
@@ -93,15 +97,15 @@ class VolumeAttachment final : public Attachment {
   Task<Status> start_chunk(const IoContext& io, const Chunk& chunk);
   uint64_t get_window_cost(const Chunk& chunk) const;
   Task<Status> run_chunks(const IoContext& io, const std::vector<Chunk>& chunks);
-  Task<> run_chunk(const IoContext& io, const Chunk& chunk, Semaphore::Permit permit, Status& first_error,
-                   WaitQueue& completions);
-  Task<> contact_group(GroupChannel& channel);
+  Task<> run_chunk(const IoContext& io, const Chunk& chunk, std::unique_ptr<ChunkWindow::Slot> slot,
+                   Status& first_error, WaitQueue& completions);
+  Task<> contact_group(GroupChannel& channel, TimePoint deadline);
   void release_groups();
 
   NodeServices& node_;
   Environment& environment_;
   pb::AttachmentMode mode_;
-  Duration manager_timeout_;  // Of a detach or a reservation command.
+  Duration attach_timeout_;  // Also of a detach or a reservation command.
   uint64_t size_bytes_ = 0;
   bool is_detaching_ = false;
   bool is_awaiting_fence_ = false;
@@ -111,12 +115,13 @@ class VolumeAttachment final : public Attachment {
   size_t keepalive_count_ = 0;
   bool is_idle_ = true;
   uint32_t limit_share_count_ = 1;
+  uint32_t limit_change_count_ = 0;
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
   CongestionWindow congestion_window_;
-  Semaphore chunk_window_;
+  ChunkWindow chunk_window_{environment_};
   WaitQueue fence_notification_;
-  WaitQueue throttled_io_{environment_};  // Notified by a fence and by a new limit share.
+  WaitQueue throttled_io_{environment_};  // Notified by a fence and by a new limit or share.
   WaitQueue idle_notification_;
   std::optional<VolumeLayout> layout_;
   boost::container::small_flat_map<GroupId, std::unique_ptr<GroupChannel>, kTypicalGroupCount> channels_;

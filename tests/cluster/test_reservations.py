@@ -1,13 +1,15 @@
 """Takeovers of a node's key (rule F6), and the writes before and after a preemption or a release (F7)."""
 
 import contextlib
+import errno
+import socket
 import struct
 import sys
 import threading
 
 import pytest
 
-from frontend_support import Daemon
+from frontend_support import Daemon, connect_nbd
 from harness.machine import REPOSITORY_DIRECTORY
 from library_support import ACQUIRE, PREEMPT, PREEMPT_AND_ABORT, REGISTER, RELEASE, REPLACE, WRITE_EXCLUSIVE
 
@@ -112,6 +114,22 @@ def test_preempted_export_refuses_writes_until_it_registers(cluster, attach_volu
     assert survivor.read_block() == NEW_BLOCK
     host.change_reservation(REGISTER, other_key=1)
     assert host.write_data(b"2" * 4096) == "ok"
+
+
+def test_preempted_export_refuses_a_write_that_arrives_with_the_nbd_handshake(cluster, attach_volume):
+    host, survivor = NvmeHost(cluster, "a"), attach_volume("b")
+    host.change_reservation(REGISTER, other_key=1)
+    survivor.change_reservation(REGISTER, other_key=2)
+    survivor.change_reservation(PREEMPT_AND_ABORT, 2, 1)
+    # The first selection of a name is saved, which interrupts the parsing.
+    reader = connect_nbd(host.daemon.get_uri("data"))
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(str(host.daemon.socket_path))
+        handshake = struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"data")
+        connection.sendall(handshake + struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, 4096) + OLD_BLOCK)
+        (error_number,) = struct.unpack(">32xI8x", connection.makefile("rb").read(44))
+    assert error_number == errno.EPERM
+    assert reader.pread(4096, 0) == bytes(4096)
 
 
 def test_export_that_reaches_no_manager_learns_its_preemption(cluster, attach_volume, monkeypatch):

@@ -98,6 +98,31 @@ TEST_P(RollbackModeTest, AcceptsMirrorsThatLostOnlyAWriteOfAnotherVolume) {
   EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
 }
 
+TEST_F(RollbackTest, RefusesOnlyTheVolumeThatLostAWriteInAGroupOfSeveral) {
+  std::map<uint32_t, std::string> names_by_group;
+  std::string name;
+  pb::GroupRecord group;
+  do {
+    ASSERT_LT(names_by_group.size(), 1000);
+    name = fmt::format("volume-{}", names_by_group.size());
+    create_volume(name, 1 << 20);
+    group = show_volume(name).groups(0);
+  } while (names_by_group.try_emplace(group.group_id(), name).second);
+  mirrors_.clear();
+  for (Target& target : targets_) {
+    if (std::ranges::count(group.replicas(), target.process.get_name(), &pb::Replica::target_name) > 0)
+      mirrors_.push_back(&target);
+  }
+  Client& client = attach(kExclusive, 10s, names_by_group.at(group.group_id()));
+  const auto other = simulation_.run_task(client.node->attach({.volume_name = name}));
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  stop_manager_and_take_images();
+  ASSERT_EQ(wait_for(start_io((*other)->write(0, make_bytes(2)))), ErrorCode::kOk);
+  restart_mirrors({0, 1});
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
+  EXPECT_EQ(wait_for(start_io((*other)->write(0, make_bytes(3)))), ErrorCode::kDataLoss);
+}
+
 TEST_F(RollbackTest, CompareAndWriteSeesTheContentOfAnAcceptedTornBlock) {
   Client& client = attach(kExclusive);
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
