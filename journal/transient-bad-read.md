@@ -26,5 +26,5 @@ reads a damaged checkpoint page twice.
 ## Cost and limits
 
 One CRC32C for each evacuated block, and a checkpoint record that earlier releases ignore. The next attempt waits 100
-times as long as the last took, so bad sectors use 1% of a drive's time each. A block is still lost if its zone is
-evacuated while five reads in a row fail, or if a salvage runs meanwhile.
+times as long as the last took, so bad sectors use 1% of a drive's time each. A block is still lost if a
+salvage runs meanwhile.

@@ -11,7 +11,7 @@ Four unreadable blocks in a row counted as a failed drive.
 
 ## Fix
 
-After an unreadable block the store reads its superblocks, and fails only if both are unreadable. A drive with many bad
+After an unreadable block the store reads its superblocks, and fails if both are unreadable. A drive with many bad
 blocks is listed as `drive_corrupted`.
 
 ## Tests
@@ -20,5 +20,6 @@ blocks is listed as `drive_corrupted`.
 
 ## Cost and limits
 
-One more read for each unreadable block. A dying drive stays in service longer. Over 32 KiB of bad sectors in a zone of
+One more read for each unreadable block. A dying drive stays in service until
+[other checks](drive-that-cannot-be-repaired.md) remove it. Over 32 KiB of bad sectors in a zone of
 the log tail or the checkpoint still prevent an opening.

@@ -99,7 +99,9 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
   auto fullest = candidates.end();
   for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
     if ((excess_garbage_count <= 0 && missing_count <= 0) || candidate->live_count > max_live_count) break;
-    if (zones.get_zone(candidate->zone).state != ZoneState::kLog) continue;
+    const ZoneAllocator::Zone& zone = zones.get_zone(candidate->zone);
+    const TimePoint retry_time = zone.evacuation_retry_time;
+    if (zone.state != ZoneState::kLog || state_.environment.get_time() < retry_time) continue;
     // Moving a zone that is mostly live to a free one gains little, so it goes into the garbage of others.
     while (candidate->live_count > slots_per_zone / 2 && fullest > candidate + 1 &&
            zones.get_hole_count() < selected_count + candidate->live_count) {
@@ -122,6 +124,8 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
     zones.mark_evacuating(candidate->zone);
     selected_count += candidate->live_count;
     budget.reserved_slot_count = selected_count;
+    // It will probably fail again, so other zones must provide the space.
+    if (retry_time != TimePoint()) continue;
     excess_garbage_count -= slots_per_zone - candidate->live_count;
     missing_count -= slots_per_zone - (selected_count <= zones.get_hole_count() ? 0 : candidate->live_count);
     mark_coverage("store_evacuation");

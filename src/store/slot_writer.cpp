@@ -33,8 +33,8 @@ void SlotWriter::add_page(Sector sector, ByteSpan bytes) {
   ++state_.counters.written_page_count;
 }
 
-void SlotWriter::add_copy(const MapEntry& source, Sector destination) {
-  copies_.push_back({source.get_sector(), destination, source.checksum});
+void SlotWriter::add_copy(const MapEntry& source, Sector destination, Sector page_sector) {
+  copies_.push_back({source.get_sector(), destination, page_sector, source.checksum});
   ++state_.counters.evacuated_block_count;
 }
 
@@ -107,10 +107,12 @@ Task<> SlotWriter::copy_blocks(std::span<const Copy> copies) {
 }
 
 Task<> SlotWriter::copy_damaged_block(Copy copy) {
-  Buffer block = co_await state_.drive.reread_block(copy.source, copy.checksum);
+  const TimePoint start = state_.environment.get_time();
+  const Buffer block = co_await state_.drive.reread_block(copy.source, copy.checksum);
   if (block.empty()) {
-    block.resize(kBlockSize);
-    std::ranges::fill(block, std::byte{});
+    failed_copies_[copy.page_sector].push_back(
+        {copy.source, copy.destination, state_.environment.get_time() - start});
+    co_return;
   }
   add_write(copy.destination, block);
   co_await flush_writes();

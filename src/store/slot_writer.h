@@ -1,6 +1,7 @@
 // Writes the slots of a checkpoint in batches. A failure is recorded in the drive.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "store/scheduler/pacer.h"
@@ -9,14 +10,23 @@ namespace twinblock::store {
 
 class SlotWriter {
  public:
+  struct FailedCopy {
+    Sector source;
+    Sector destination;
+    Duration read_time;
+  };
+  using FailedCopies = std::map<Sector, std::vector<FailedCopy>>;  // By the sector of their map page.
+
   SlotWriter(StoreState& state, Pacer& pacer) : state_(state), pacer_(pacer) {}
 
   // The space budget guarantees a slot. If there is none, the store fails and the result is sector 0.
   Sector allocate_slot(SlotUse use);
   // Pads `bytes` with zeros to a slot.
   void add_page(Sector sector, ByteSpan bytes);
-  // Reads the block again if it fails its checksum. If it still does, a later read detects the damage.
-  void add_copy(const MapEntry& source, Sector destination);
+  // Reads the block again if it fails its checksum. If it still does, the copy has failed, and the map page
+  // at `page_sector` must not refer to `destination`.
+  void add_copy(const MapEntry& source, Sector destination, Sector page_sector);
+  FailedCopies take_failed_copies() { return std::exchange(failed_copies_, {}); }
 
   bool is_empty() const { return page_sectors_.empty() && copies_.empty(); }
   bool is_page_batch_full() const { return page_sectors_.size() >= get_batch_size(); }
@@ -29,6 +39,7 @@ class SlotWriter {
   struct Copy {
     Sector source;
     Sector destination;
+    Sector page_sector;
     uint32_t checksum;
   };
 
@@ -45,6 +56,7 @@ class SlotWriter {
   Buffer pages_;
   std::vector<Copy> copies_;
   std::vector<Copy> damaged_copies_;  // Their first read has failed the checksum.
+  FailedCopies failed_copies_;
   std::vector<DriveWrite> writes_;
 };
 

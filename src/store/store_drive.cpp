@@ -11,6 +11,11 @@ namespace twinblock::store {
 constexpr uint32_t kMaxReadRetryCount = 4;
 constexpr Duration kMaxReadRetryTime = 100ms;
 
+constexpr uint32_t kProbeCount = 8;
+constexpr uint32_t kMinReadableProbeCount = 2;
+// One bad area must not cover the probes of a nearly empty store.
+constexpr uint64_t kMinProbedRangeBytes = 16 << 20;
+
 struct StoreDrive::ReadBatch {
   ReadBatch(Environment& environment, size_t size_bytes) : data(size_bytes), completion(environment) {}
 
@@ -42,7 +47,7 @@ Task<Buffer> StoreDrive::read_blocks(SectorList sectors, CachePolicy policy) {
 Task<Status> StoreDrive::retry_read(uint64_t offset_bytes, MutableByteSpan block) {
   const TimePoint deadline = environment_.get_time() + kMaxReadRetryTime;
   for (uint32_t retry_count = 1;; ++retry_count) {
-    Status status = co_await drive_.read_uncached(offset_bytes, block);
+    Status status = co_await track_io(drive_.read_uncached(offset_bytes, block));
     if (status.is_ok() || retry_count == kMaxReadRetryCount || environment_.get_time() >= deadline)
       co_return status;
   }
@@ -65,23 +70,35 @@ Task<Buffer> StoreDrive::reread_block(Sector sector, uint32_t checksum, size_t c
   co_return Buffer();
 }
 
-// Tells bad sectors, however many, from a failed drive, whose data must not be recorded as damaged.
 Task<bool> StoreDrive::is_superblock_readable() {
   Buffer block(kBlockSize);
   for (size_t copy = 0; copy < Superblock::kCopyCount && failure_.is_ok(); ++copy) {
-    if ((co_await drive_.read_uncached(copy * kBlockSize, block)).is_ok()) co_return true;
+    if ((co_await read_uncached(copy * kBlockSize, block)).is_ok()) co_return true;
+  }
+  co_return false;
+}
+
+Task<bool> StoreDrive::has_readable_zones() {
+  const uint64_t range_bytes =
+      std::min(std::max(get_used_limit_(), kMinProbedRangeBytes), drive_.get_size_bytes());
+  const uint64_t stride_block_count = range_bytes / kBlockSize / (kProbeCount + 1);
+  Buffer block(kBlockSize);
+  for (uint32_t index = 1, readable_count = 0; index <= kProbeCount && failure_.is_ok(); ++index) {
+    const Status status = co_await read_uncached(index * stride_block_count * kBlockSize, block);
+    if (status.is_ok() && ++readable_count == kMinReadableProbeCount) co_return true;
   }
   co_return false;
 }
 
 Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data,
                                    CachePolicy policy) {
-  const OutstandingIo io(*this);
+  std::optional<OutstandingIo> io(std::in_place, *this);
   ++counters_.read_count;
   counters_.read_bytes += data.size();
   Task<Status> read = policy == CachePolicy::kBypass ? drive_.read_uncached(get_offset_bytes(sector), data)
                                                      : drive_.read(get_offset_bytes(sector), data);
   if (!(co_await read).is_ok()) {
+    io.reset();  // A series of slow retries is not one hung IO.
     // Each block is retried alone, so that a bad sector or a transient error does not damage its neighbours.
     for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
       const MutableByteSpan block = data.subspan(offset, kBlockSize);
@@ -90,7 +107,10 @@ Task<> StoreDrive::read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sect
       spdlog::warn("drive {}: cannot read offset {}: {}", get_path(), get_offset_bytes(sector) + offset,
                    status);
       std::ranges::fill(block, std::byte{});
-      if (!co_await is_superblock_readable()) {
+      // The data of a failed drive must not be recorded as damaged: it may be readable after a restart.
+      bool is_usable = co_await is_superblock_readable();
+      if (is_usable) is_usable = co_await has_readable_zones();
+      if (!is_usable) {
         std::ignore = record_result(status);
         std::ranges::fill(data, std::byte{});
         break;

@@ -1,5 +1,5 @@
 // The drive as an open store uses it: counts the IO, and fails for good after a failed write or once
-// even its superblocks are unreadable.
+// nearly all of it is unreadable.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -24,8 +24,14 @@ class StoreDrive {
     uint64_t written_bytes = 0;
   };
 
-  StoreDrive(Environment& environment, Drive& drive, std::function<void()> on_failure)
-      : environment_(environment), drive_(drive), on_failure_(std::move(on_failure)), reads_(environment) {}
+  // `get_used_limit` returns the offset in bytes from which the drive has never been used.
+  StoreDrive(Environment& environment, Drive& drive, std::function<uint64_t()> get_used_limit,
+             std::function<void()> on_failure)
+      : environment_(environment),
+        drive_(drive),
+        get_used_limit_(std::move(get_used_limit)),
+        on_failure_(std::move(on_failure)),
+        reads_(environment) {}
 
   const std::string& get_path() const { return drive_.get_path(); }
   const Counters& get_counters() const { return counters_; }
@@ -64,12 +70,14 @@ class StoreDrive {
 
   Task<Status> retry_read(uint64_t offset_bytes, MutableByteSpan block);
   Task<bool> is_superblock_readable();
+  Task<bool> has_readable_zones();
   Task<> read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data,
                          CachePolicy policy);
   Task<Status> track_io(Task<Status> io);
 
   Environment& environment_;
   Drive& drive_;
+  std::function<uint64_t()> get_used_limit_;
   std::function<void()> on_failure_;
   Counters counters_;
   Status failure_;

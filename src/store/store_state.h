@@ -25,7 +25,9 @@ struct StoreState {
       : environment(shard),
         superblock(loaded),
         geometry(loaded.geometry),
-        drive(shard, device, [this] { notify_failure(); }),
+        drive(
+            shard, device, [this] { return geometry.get_zone_offset(zones.get_zone_limit()); },
+            [this] { notify_failure(); }),
         zones(shard, drive, geometry),
         pages(drive, geometry, options.cache_size_bytes,
               [this](const BlockRange& range) { report_damage(range); }),

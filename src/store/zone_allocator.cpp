@@ -164,6 +164,17 @@ void ZoneAllocator::mark_evacuating(uint32_t zone) {
   evacuating_zones_[zone] = true;
 }
 
+void ZoneAllocator::cancel_incomplete_evacuations() {
+  for (const auto& [sector, retry_time] : std::exchange(retained_blocks_, {})) {
+    const uint32_t index = geometry_.get_zone(sector);
+    Zone& zone = zones_[index];
+    if (std::exchange(zone.state, ZoneState::kLog) == ZoneState::kEvacuating) zone.used_slots = {};
+    evacuating_zones_[index] = false;
+    zone.evacuation_retry_time = std::max(zone.evacuation_retry_time, retry_time);
+    add_log_reference(sector);
+  }
+}
+
 void ZoneAllocator::truncate_tail() {
   for (; tail_zones_.size() > 2; tail_zones_.pop_front()) {
     Zone& zone = zones_[tail_zones_.front()];

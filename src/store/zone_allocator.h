@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -35,8 +36,9 @@ class ZoneAllocator {
     bool is_needed_for_replay = false;  // In the tail of the last durable checkpoint.
     uint16_t unmerged_count = 0;        // Blocks of a log zone that no checkpoint has merged yet.
     uint16_t reserved_count = 0;
-    SlotBitmap used_slots{};      // In a log zone: the slots in which a block of the map pages starts.
-    SlotBitmap reserved_slots{};  // Used, or freed since the last checkpoint.
+    SlotBitmap used_slots{};            // In a log zone: the slots in which a block of the map pages starts.
+    SlotBitmap reserved_slots{};        // Used, or freed since the last checkpoint.
+    TimePoint evacuation_retry_time{};  // Set once an evacuation has failed to read one of its blocks.
 
     uint32_t count_used_slots() const;
   };
@@ -93,6 +95,10 @@ class ZoneAllocator {
     const uint32_t zone = geometry_.get_zone(sector);
     return zone < evacuating_zones_.size() && evacuating_zones_[zone];
   }
+  // Notes a block of an evacuating zone that could not be copied.
+  void retain_block(Sector sector, TimePoint retry_time) { retained_blocks_[sector] = retry_time; }
+  // After the merge: the zones of the retained blocks are log zones again, in which only those are live.
+  void cancel_incomplete_evacuations();
 
   // Whether data goes into scattered holes although zones are free.
   void set_should_fill_holes(bool should_fill_holes) { should_fill_holes_ = should_fill_holes; }
@@ -135,6 +141,7 @@ class ZoneAllocator {
   std::deque<uint32_t> unbacked_zones_;  // Below the zone limit; the last is backed first.
   std::vector<uint32_t> free_zones_;     // The last is used first, while it may still be in a cache.
   std::set<uint32_t> formerly_backed_zones_;
+  std::map<Sector, TimePoint> retained_blocks_;
   std::deque<uint32_t> tail_zones_;
   // By SlotUse: the hole count and index of each slot zone that has holes and is not open.
   std::array<std::set<std::pair<uint32_t, uint32_t>>, 2> zones_by_hole_count_;

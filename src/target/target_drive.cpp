@@ -357,6 +357,8 @@ pb::DriveReport TargetDrive::make_report() const {
   report.set_used_bytes(statistics.used_bytes);
   report.set_is_file_system_full(statistics.is_file_system_full);
   report.set_has_mass_corruption(scrub_ && scrub_->has_mass_corruption());
+  if (error_.is_ok() && scrub_ && scrub_->has_recurring_corruption())
+    report.set_error_message("its blocks are damaged again after each repair");
   if (lost_blocks_) lost_blocks_->add_to_report(report);
   report.set_commit_sequence(statistics.commit_sequence);
   if (final_commit_sequence_) report.set_final_commit_sequence(*final_commit_sequence_);

@@ -17,6 +17,7 @@ from recovery_support import (
     fill_volume,
     make_block,
     open_volume,
+    start_with_spare_target,
 )
 
 TARGET = "target-1"
@@ -85,3 +86,17 @@ def test_drive_with_mass_corruption_is_reported_and_restored(start_cluster):
     assert wait_for_problem(cluster, "drive_corrupted")["targets"] == [TARGET]
     wait_until(lambda: "drive_corrupted" not in get_problems(cluster), "the end of the scrub")
     cluster.verify_volume("data")
+
+
+def test_replicas_leave_a_drive_whose_repairs_do_not_last(start_cluster):
+    cluster = start_with_spare_target(start_cluster, ["data"], scrub_period=1)
+    fill_volume(cluster, "data", MIB)
+
+    def corrupt_drive_and_check_replicas():
+        corrupt_pattern(cluster.get_drive_path(TARGET), b"data:")
+        groups = cluster.run_json("volume", "show", "data")["groups"]
+        return all(replica["target"] != TARGET for group in groups for replica in group["replicas"])
+
+    wait_until(corrupt_drive_and_check_replicas, "the move", 30)
+    cluster.kill("target-2")
+    check_volume(cluster, "data", MIB)

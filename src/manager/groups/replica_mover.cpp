@@ -49,14 +49,14 @@ void ReplicaMover::start_moves() {
   for (auto& entry : state_.drives) {
     Drive& drive = entry.second;
     drive.is_drain_blocked = false;
-    if (!drive.stored->is_draining() || drive.replica_count == 0) continue;
+    if (!drive.should_move_replicas() || drive.replica_count == 0) continue;
     bool lacks_destination = false;
     const bool is_moving = move_groups(drive, [&](const Group& group) {
       Drive* destination = placement_.choose_move_destination(group, drive);
       lacks_destination |= destination == nullptr;
       return destination;
     });
-    drive.is_drain_blocked = lacks_destination && !is_moving;
+    drive.is_drain_blocked = drive.stored->is_draining() && lacks_destination && !is_moving;
   }
   const double fill_threshold = compute_fill_threshold();
   const bool is_relieving = relieve_filling_drives(fill_threshold);
@@ -222,7 +222,7 @@ uint32_t ReplicaMover::count_pending_moves() const {
   const double mean_load = get_mean_load();
   double move_count = 0;
   for (const auto& [uuid, drive] : state_.drives) {
-    if (drive.stored->is_draining()) {
+    if (drive.should_move_replicas()) {
       move_count += static_cast<double>(std::ranges::count_if(drive.groups, [&](const auto& entry) {
         return !entry.second->volumes.empty() && is_named(*entry.second, drive);
       }));

@@ -358,6 +358,7 @@ void DriveRegistry::handle_report(Shard& shard, pb::DriveReport report) {
   if (entry == shard.drives.end()) return;
   Drive& drive = **entry;
   const bool is_health_changed = report.health() != drive.report.health();
+  const bool was_placeable = drive.is_placeable();
   drive.report = std::move(report);
   record_drive_usage(state_, drive);
   record_commit_sequences(drive);
@@ -366,7 +367,8 @@ void DriveRegistry::handle_report(Shard& shard, pb::DriveReport report) {
                  shard.target->get_name(), pb::DriveHealth_Name(drive.report.health()),
                  quote_text(drive.report.error_message()));
   }
-  if (is_health_changed || drive.is_stopped()) detector_.update_availability(drive);
+  if (is_health_changed || drive.is_stopped() || was_placeable != drive.is_placeable())
+    detector_.update_availability(drive);
 }
 
 void DriveRegistry::save_commit_sequences() {

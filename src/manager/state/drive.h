@@ -75,8 +75,14 @@ struct Drive {
                                                 : std::chrono::seconds(stored->stop_deferral_seconds());
   }
   bool is_reachable() const { return availability >= Availability::kExcluded; }
+  // It serves, but reports that its scrub cannot repair it.
+  bool has_recurring_corruption() const {
+    return report.has_mass_corruption() && report.health() == pb::DRIVE_HEALTH_OK &&
+           !report.error_message().empty();
+  }
+  bool should_move_replicas() const { return stored->is_draining() || has_recurring_corruption(); }
   bool is_placeable() const {
-    return availability == Availability::kUp && !stored->is_draining() && !stored->is_slow();
+    return availability == Availability::kUp && !should_move_replicas() && !stored->is_slow();
   }
 };
 

@@ -64,8 +64,11 @@ void add_damage_problems(const ClusterState& state, ProblemList& problems) {
         pb::PROBLEM_CAUSE_DRIVE_CORRUPTED,
         fmt::format("drive {} of target {} has many checksum failures, so its copies may be incomplete",
                     quote_text(drive.stored->path()), drive.target->get_name()),
-        "stop no other target until its scrub has restored the blocks; check the device, or run `twinblock "
-        "drive replace`",
+        drive.has_recurring_corruption()
+            ? "its scrub cannot repair it, so its replicas move to drives that have space; stop no other "
+              "target until then, and run `twinblock drive replace`"
+            : "stop no other target until its scrub has restored the blocks; check the device, or run "
+              "`twinblock drive replace`",
         make_drive_scope(drive));
   }
 }

@@ -9,6 +9,9 @@ namespace {
 // A full page can be written once enough extents follow it for another page of the minimum size.
 constexpr size_t kFullPageThreshold = kEntriesPerPage + kMinEntriesPerPage;
 constexpr size_t kMaxOutputCount = 3 * kEntriesPerPage;
+// A read of a bad sector can take seconds, so the next evacuation waits for this multiple of its duration.
+constexpr int kEvacuationDelayFactor = 100;
+constexpr Duration kMinEvacuationDelay = 1s;
 
 uint32_t get_limit_block(const Segment& segment, size_t leaf_index) {
   return leaf_index + 1 < segment.leaves.size() ? segment.leaves[leaf_index + 1].first_block
@@ -40,6 +43,7 @@ Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
     co_await pacer_.add_work(20 * kMapEntryCost);
   }
   co_await install_merged_segments();
+  state_.zones.cancel_incomplete_evacuations();
   if (has_freed_damaged_page_ && state_.drive.get_failure().is_ok())
     co_await free_unreferenced_blocks(snapshot);
 }
@@ -212,23 +216,67 @@ void MapMerger::write_page(std::span<MapEntry> extents) {
   Leaf leaf{.first_block = extents.front().get_first_block(),
             .end_block = extents.back().get_end_block(),
             .extent_count = static_cast<uint32_t>(extents.size())};
+  leaf.sector = to_integer(writer_.allocate_slot(SlotUse::kMetadata));
   for (MapEntry& extent : extents) {
     leaf.max_version = std::max(leaf.max_version, extent.version);
     if (!is_evacuating_ || !extent.has_data() || !state_.zones.is_evacuating(extent.get_sector())) continue;
     const Sector destination = writer_.allocate_slot(SlotUse::kData);
-    writer_.add_copy(extent, destination);
+    writer_.add_copy(extent, destination, leaf.get_sector());
     state_.zones.remove_reference(extent.get_sector());
     extent.payload = to_integer(destination);
   }
-  leaf.sector = to_integer(writer_.allocate_slot(SlotUse::kMetadata));
+  store_page(leaf, extents);
+  current_.leaves.push_back(leaf);
+}
+
+void MapMerger::store_page(Leaf& leaf, std::span<const MapEntry> extents) {
   leaf.checksum = compute_crc32c(std::as_bytes(extents));
   writer_.add_page(leaf.get_sector(), std::as_bytes(extents));
   state_.pages.add_written_page(leaf, extents);
-  current_.leaves.push_back(leaf);
+}
+
+Task<> MapMerger::revert_copies(Leaf& leaf, std::span<const SlotWriter::FailedCopy> copies) {
+  mark_coverage("store_evacuation_reverted");
+  Buffer page;
+  page.append(std::as_bytes(state_.pages.find_page(leaf)));
+  if (page.empty()) page = co_await state_.pages.reread_page(leaf);
+  if (page.empty()) {
+    std::ignore = state_.drive.record_result(make_error(ErrorCode::kIoError,
+                                                        "cannot read the new map page at offset {}",
+                                                        get_offset_bytes(leaf.get_sector())));
+    co_return;
+  }
+  std::vector<MapEntry> extents(leaf.extent_count);
+  const MutableByteSpan extent_bytes = std::as_writable_bytes(std::span(extents));
+  std::copy_n(page.begin(), extent_bytes.size(), extent_bytes.begin());
+  for (MapEntry& extent : extents) {
+    if (!extent.has_data()) continue;
+    const auto copy = std::ranges::find(copies, extent.get_sector(), &SlotWriter::FailedCopy::destination);
+    if (copy == copies.end()) continue;
+    extent.payload = to_integer(copy->source);
+    state_.zones.remove_reference(copy->destination);
+    const Duration delay = std::max(kMinEvacuationDelay, kEvacuationDelayFactor * copy->read_time);
+    state_.zones.retain_block(copy->source, state_.environment.get_time() + delay);
+  }
+  state_.pages.evict_page(leaf);
+  store_page(leaf, extents);
+  co_await writer_.flush_pages();
+}
+
+Task<> MapMerger::revert_failed_copies(MergedSegment& merged, const SlotWriter::FailedCopies& copies) {
+  for (Leaf& leaf : merged.leaves) {
+    if (const auto entry = copies.find(leaf.get_sector()); entry != copies.end())
+      co_await revert_copies(leaf, entry->second);
+  }
 }
 
 Task<> MapMerger::install_merged_segments() {
   co_await writer_.flush();
+  const SlotWriter::FailedCopies failed_copies = writer_.take_failed_copies();
+  if (!failed_copies.empty() && state_.drive.get_failure().is_ok()) {
+    co_await revert_failed_copies(current_, failed_copies);
+    for (MergedSegment& merged : uninstalled_) co_await revert_failed_copies(merged, failed_copies);
+  }
   if (!state_.drive.get_failure().is_ok()) co_return;
   for (MergedSegment& merged : uninstalled_) {
     state_.map.install_leaves(*merged.segment, std::move(merged.leaves), merged.block_count);

@@ -38,6 +38,10 @@ class MapMerger {
   // Writes the output until fewer than `kept_count` extents remain.
   Task<> write_output(size_t kept_count);
   void write_page(std::span<MapEntry> extents);
+  void store_page(Leaf& leaf, std::span<const MapEntry> extents);
+  // Points the page of an uninstalled leaf back at the blocks that evacuation could not read.
+  Task<> revert_copies(Leaf& leaf, std::span<const SlotWriter::FailedCopy> copies);
+  Task<> revert_failed_copies(MergedSegment& merged, const SlotWriter::FailedCopies& copies);
   Task<> install_merged_segments();
   // Frees the blocks of the damaged pages that were replaced, which only a scan of all other pages can find.
   Task<> free_unreferenced_blocks(const BlockMap::Snapshot& snapshot);

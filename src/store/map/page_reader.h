@@ -31,6 +31,8 @@ class PageReader {
   // Reads the pages in parallel. When it returns, the first is cached. A damaged page is reported once, and
   // reads as one suspect extent.
   Task<> load_pages(SegmentId segment, std::vector<Leaf> leaves);
+  // Reads a page from the medium, and records no damage. Empty if a few attempts fail.
+  Task<Buffer> reread_page(const Leaf& leaf);
   bool is_damaged(const Leaf& leaf) const { return damaged_sectors_.contains(leaf.get_sector()); }
   // Reads a cached page from the medium. If it is damaged there, retains the cached copy and returns false.
   Task<bool> verify_cached_page(Leaf leaf);
@@ -43,7 +45,6 @@ class PageReader {
 
  private:
   bool is_intact(const Leaf& leaf, std::span<const MapEntry> extents) const;
-  Task<Buffer> reread_page(const Leaf& leaf);
 
   StoreDrive& drive_;
   const Geometry geometry_;

@@ -84,6 +84,9 @@ bool DriveScrub::has_mass_corruption() const {
          store_.list_damaged_blocks({}, kMassCorruptionFailureCount).size() == kMassCorruptionFailureCount;
 }
 
+// The first urgent pass repairs the drive, and the second verifies that.
+bool DriveScrub::has_recurring_corruption() const { return position_.urgent_pass_count > 2; }
+
 bool DriveScrub::has_many_failures() const {
   return store_.get_statistics().checksum_failure_count - initial_failure_count_ >=
          kMassCorruptionFailureCount;
@@ -96,7 +99,7 @@ void DriveScrub::check_failure_count() {
 }
 
 void DriveScrub::start_pass() {
-  position_ = {.is_urgent = has_many_failures()};
+  position_ = {.urgent_pass_count = has_many_failures() ? position_.urgent_pass_count + 1 : 0};
   initial_failure_count_ = store_.get_statistics().checksum_failure_count;
   if (is_urgent()) corruption_events_.notify_all();
 }

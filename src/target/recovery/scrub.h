@@ -18,6 +18,8 @@ class DriveScrub {
 
   // Whether many blocks may be damaged, or are known to be.
   bool has_mass_corruption() const;
+  // Whether the pass after a complete repair has found many new failures.
+  bool has_recurring_corruption() const;
   // Call periodically.
   void check_failure_count();
   // Ends the scrub, and stores its position.
@@ -28,7 +30,7 @@ class DriveScrub {
   struct Position {
     SegmentId segment;
     uint32_t next_block = 0;
-    uint32_t is_urgent = 0;
+    uint32_t urgent_pass_count = 0;  // Consecutive ones, including the current pass.
 
     bool operator==(const Position&) const = default;
   };
@@ -37,7 +39,7 @@ class DriveScrub {
   Task<> save_position();
   // Many checksum failures suggest more in the data that nobody reads. Passes then run without pauses, until
   // one finds few.
-  bool is_urgent() const { return position_.is_urgent != 0; }
+  bool is_urgent() const { return position_.urgent_pass_count != 0; }
   bool has_many_failures() const;
   void start_pass();
   Task<> scrub_blocks();

@@ -79,6 +79,28 @@ TEST_F(TransientFaultTest, EvacuationDoesNotCopyABadRead) {
   EXPECT_TRUE(has_block(0, 10));
 }
 
+TEST_F(TransientFaultTest, EvacuationKeepsABlockThatItCannotRead) {
+  write_isolated_block();
+  misread(find_first_block(), UINT32_MAX);
+  evacuate_zones();
+  ASSERT_LT(disk->faults.misread_count, UINT32_MAX);
+  restart();
+  write({0, 4096, 14, kRunZero}, kOtherSegment);
+  for (uint64_t version = 15; version < 150; ++version) write({0, 64, version}, kOtherSegment);
+  misread(0, 0);
+  EXPECT_TRUE(has_block(0, 10));
+}
+
+TEST_F(TransientFaultTest, ReadErrorsInAllZonesFailTheDriveAndDamageNothing) {
+  write_isolated_block();
+  for (uint64_t offset = 2 * kBlockSize; offset < drive->get_size_bytes(); offset += kBlockSize)
+    disk->make_unreadable(offset);
+  RunBuffer result;
+  EXPECT_EQ(simulation.run_task(store->read({kSegment, 0, 1}, ReadMode::kData, result)).get_code(),
+            ErrorCode::kIoError);
+  EXPECT_EQ(store->get_statistics().checksum_failure_count, 0U);
+}
+
 TEST_F(TransientFaultTest, OneBadReadOfAMapPageInACheckpointLosesNothing) {
   write_isolated_block();
   misread(find_first_map_page(), 1);

@@ -77,6 +77,26 @@ TEST_F(UnreadableSectorTest, LargeUnreadableAreaAffectsOnlyItsBlocks) {
   EXPECT_TRUE(has_block(0, 1));
 }
 
+TEST_F(UnreadableSectorTest, SlowRetriesDoNotCountAsOneHungIo) {
+  ASSERT_TRUE(open().is_ok());
+  write({100, 16, 3});
+  for (uint32_t block = 100; block < 116; ++block)
+    disk->make_unreadable(find_sector(*disk, make_block(block, 3)));
+  disk->faults.extra_read_latency = 1s;
+  const auto read_blocks = [](BlockStore& source) -> Task<> {
+    RunBuffer result;
+    std::ignore = co_await source.read({kSegment, 100, 16}, ReadMode::kData, result);
+  };
+  TaskScope tasks(process);
+  tasks.spawn(read_blocks(*store));
+  std::optional<TimePoint> previous_start;
+  for (int check_count = 0; check_count < 4; ++check_count) {
+    simulation.run_for(3s);
+    const std::optional<TimePoint> start = store->get_statistics().oldest_drive_io_start;
+    EXPECT_GT(start, std::exchange(previous_start, start));
+  }
+}
+
 TEST_F(UnreadableSectorTest, RepeatedTransientErrorsDamageNoBlock) {
   ASSERT_TRUE(open().is_ok());
   disk->faults.failing_read_count = 3;

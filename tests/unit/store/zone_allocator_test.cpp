@@ -12,7 +12,7 @@ TEST(ZoneAllocatorTest, TailZoneIsNotConvertedBeforeItsCheckpointIsDurable) {
   sim::Process& process = simulation.add_process("target");
   const auto disk = simulation.create_disk("disk", 16 << 20);
   const std::unique_ptr<Drive> device = disk->open(process);
-  StoreDrive drive(process, *device, [] {});
+  StoreDrive drive(process, *device, [] { return 0; }, [] {});
   ZoneAllocator zones(process, drive, {kMinZoneSize, 256, 20, kSectorSize});
   // The tail starts in zone 1, whose data blocks all precede the checkpoint.
   ASSERT_TRUE(zones.restore_zone({.zone = 1, .is_log_zone = 1, .used_slots = {0b110}}));
