@@ -1,4 +1,6 @@
 // A leader whose metadata may be a backup reports nothing that the drives could contradict.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata/checksummed_store.h"
 #include "unit/manager/quorum_fixture.h"
 
@@ -16,6 +18,25 @@ class RestoredMetadataTest : public QuorumTest {
     ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
     restart_manager(backup, {first, second});
     ASSERT_TRUE(managers[0].manager->is_leader());
+  }
+  // `first` serves alone. Its drive and the metadata are then restored.
+  bool is_outdated_mirror_activated(bool has_node) {
+    start(2);
+    const TargetImage image(*first);
+    first->crash();
+    first->start();
+    EXPECT_TRUE(complete_copies());
+    if (has_node) EXPECT_TRUE(attach(add_node("a"), "READ_ONLY").is_ok());
+    simulation.run_for(5s);
+    const Snapshot backup = metadata.content;
+    const uint32_t recorded_epoch = get_group().epoch();
+    second->crash();
+    simulation.run_for(1s);
+    restart_manager(backup, {first});
+    second->start();
+    image.reboot(*first);
+    simulation.run_for(90s);
+    return get_group().epoch() != recorded_epoch;
   }
 };
 
@@ -73,23 +94,15 @@ TEST_F(RestoredMetadataTest, NewerDescriptorOnARestartedTargetProvesTheMetadataS
 }
 
 TEST_F(RestoredMetadataTest, RolledBackReplicaDoesNotDisproveTheEpochThatANodeKnows) {
-  start(2);
-  const TargetImage image(*first);
-  first->crash();
-  first->start();
-  ASSERT_TRUE(complete_copies());
-  ASSERT_TRUE(attach(add_node("a"), "READ_ONLY").is_ok());
-  simulation.run_for(5s);
-  const Snapshot backup = metadata.content;
-  const uint32_t recorded_epoch = get_group().epoch();
-  second->crash();
-  simulation.run_for(1s);
-  restart_manager(backup, {first});
-  second->start();
-  image.reboot(*first);
-  simulation.run_for(90s);
-  EXPECT_EQ(get_group().epoch(), recorded_epoch);
+  EXPECT_FALSE(is_outdated_mirror_activated(true));
   EXPECT_THAT(get_status().DebugString(), HasSubstr("a node has seen a later epoch"));
+}
+
+using KnownIssueOfRestoredMetadata = RestoredMetadataTest;
+
+TEST_F(KnownIssueOfRestoredMetadata, OutdatedMirrorWaitsAlthoughNoNodeKnowsTheLostEpoch) {
+  const bool is_activated = is_outdated_mirror_activated(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_activated), "is_activated");
 }
 
 TEST_F(RestoredMetadataTest, NodeThatReturnsLateFollowsTheRecoveredLeader) {
