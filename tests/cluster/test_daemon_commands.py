@@ -3,6 +3,7 @@
 import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import assert_refused
 from test_resent_writes import HOST_NQN, NvmeQueue
@@ -10,36 +11,55 @@ from test_resent_writes import HOST_NQN, NvmeQueue
 BLOCK = b"x" * 4096
 
 
-@pytest.mark.parametrize("loss", ["crash", "lost connection"])
-def test_detach_is_refused_until_a_lost_nvme_host_has_shut_down(cluster, monkeypatch, loss):
+class NvmeHost:
+    def __init__(self, export, host_id):
+        address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
+        self.admin_queue = NvmeQueue(*address, 0, 0xFFFF, host_id)
+        self.io_queue = NvmeQueue(*address, 1, self.admin_queue.controller_id, host_id)
+
+    def close_connections(self):
+        self.admin_queue.close()
+        port = self.admin_queue.connection.getsockname()[1]
+        command = f"ss -Htn state established state close-wait dst 127.0.0.1:{port}".split()
+        wait_until(lambda: not run_program(*command), "the daemon's close")
+
+    def shut_down_controller(self):
+        shutdown = (0, 0x14, 0x464001)  # Property Set: CC.SHN
+        assert self.admin_queue.execute_command(0x7F, shutdown, namespace_id=0)[0] == "ok"
+        self.close_connections()
+
+
+@pytest.fixture
+def daemon(cluster, monkeypatch):
     monkeypatch.setattr("frontend_support.HOST_NQN", HOST_NQN)
-    daemon = Daemon(cluster)
+    return Daemon(cluster)
+
+
+@pytest.mark.parametrize("loss", ["crash", "lost connection"])
+def test_detach_is_refused_until_a_lost_nvme_host_has_shut_down(cluster, daemon, loss):
     export = daemon.attach(cluster.create_volume("volume"))
-    address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
-
-    def connect_controller():
-        admin_queue = NvmeQueue(*address, 0, 0xFFFF)
-        assert NvmeQueue(*address, 1, admin_queue.controller_id).write(0, BLOCK)[0] == "ok"
-        return admin_queue
-
-    def close_controller(admin_queue):
-        admin_queue.close()
-        command = "ss -Htn state established state close-wait src".split()
-        wait_until(lambda: not run_program(*command, export["nvme_address"]), "the end of the connections")
-
+    host = NvmeHost(export, b"first")
+    NvmeHost(export, b"second").shut_down_controller()
     if loss == "crash":
-        connect_controller()
         daemon.process.kill()
         daemon.start()
     else:
-        close_controller(connect_controller())
+        host.close_connections()
     assert_refused(daemon.run("detach", "volume", check=False), "may reconnect")
-
-    admin_queue = connect_controller()
-    shutdown = (0, 0x14, 0x464001)  # Property Set: CC.SHN
-    assert admin_queue.execute_command(0x7F, shutdown, namespace_id=0)[0] == "ok"
-    close_controller(admin_queue)
+    NvmeHost(export, b"first").shut_down_controller()
     daemon.run("detach", "volume")
+
+
+@known_issue("after a restart, the daemon takes the first NVMe host that connects for the lost one")
+def test_second_nvme_host_does_not_replace_one_that_a_crash_has_lost(cluster, daemon):
+    export = daemon.attach(cluster.create_volume("volume"))
+    NvmeHost(export, b"first")
+    daemon.process.kill()
+    daemon.start()
+    NvmeHost(export, b"second").shut_down_controller()
+    result = daemon.run("detach", "volume", check=False)
+    with expect_defect():
+        assert_refused(result, "may reconnect")
 
 
 def test_interrupted_attach_preempts_nobody(cluster):

@@ -112,7 +112,7 @@ class NvmeQueue(Queue):
 
     MAX_CAPSULE_DATA_SIZE = 8192
 
-    def __init__(self, port, subsystem_nqn, queue_id, controller_id):
+    def __init__(self, port, subsystem_nqn, queue_id, controller_id, host_id=b"\1"):
         super().__init__(socket.create_connection(("127.0.0.1", port), REPLY_TIMEOUT_SECONDS))
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.send_bytes(struct.pack("<BBBBI120x", 0, 0, 128, 0, 128))
@@ -120,7 +120,7 @@ class NvmeQueue(Queue):
         self.discard_opcodes = itertools.cycle([8, 9])  # Write Zeroes and Dataset Management
         self.start_receiver()
         names = (subsystem_nqn.encode(), HOST_NQN.encode())
-        data = struct.pack("<16sH238x256s256s256x", b"\1", controller_id, *names)
+        data = struct.pack("<16sH238x256s256s256x", host_id, controller_id, *names)
         status, _ = self.execute_command(0x7F, (queue_id << 16, 31, 0), data)  # Connect
         self.controller_id = self.last_result & 0xFFFF
         if status == "ok" and queue_id == 0:  # Property Set: CC.EN

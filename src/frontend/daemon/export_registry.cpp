@@ -71,9 +71,17 @@ void ExportRegistry::record_nbd_client_loss(const std::string& volume_name, pb::
 void ExportRegistry::record_nvme_use(const NvmeController& controller, bool is_in_use) {
   const auto position = entries_.find(controller.get_state().volume_name());
   if (position == entries_.end() || position->second.exported != controller.get_export()) return;
-  pb::ExportRecord& record = position->second.record;
-  if (is_in_use == (record.nvme_controller_id() == controller.get_id())) return;
-  record.set_nvme_controller_id(is_in_use ? controller.get_id() : 0);
+  Entry& entry = position->second;
+  auto& controller_ids = entry.nvme_controller_ids;
+  if (is_in_use) {
+    controller_ids[controller.get_state().host_id()] = controller.get_id();
+  } else if (std::erase_if(controller_ids,
+                           [&](const auto& host) { return host.second == controller.get_id(); }) == 0) {
+    return;
+  }
+  const uint16_t saved_id = controller_ids.empty() ? 0 : controller_ids.begin()->second;
+  if (entry.record.nvme_controller_id() == saved_id) return;
+  entry.record.set_nvme_controller_id(saved_id);
   std::ignore = save_state_();
 }
 

@@ -56,7 +56,8 @@ class ExportRegistry {
     std::unique_ptr<KernelDevice> device;
     bool is_changing = false;
     bool is_resuming = false;
-    std::unique_ptr<TaskScope> resizes;  // Null until the first resize.
+    std::map<std::string, uint16_t> nvme_controller_ids;  // Of the hosts that have not shut down, by host id.
+    std::unique_ptr<TaskScope> resizes;                   // Null until the first resize.
 
     std::string get_failure() const;
     bool is_waiting() const;
