@@ -21,5 +21,4 @@ blocks is listed as `drive_corrupted`.
 ## Cost and limits
 
 One more read for each unreadable block. A dying drive stays in service until
-[other checks](drive-that-cannot-be-repaired.md) remove it. Over 32 KiB of bad sectors in a zone of
-the log tail or the checkpoint still prevent an opening.
+[other checks](drive-that-cannot-be-repaired.md) remove it.

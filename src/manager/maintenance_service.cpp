@@ -8,6 +8,7 @@
 #include "base/size.h"
 #include "manager/groups/needed_drives.h"
 #include "manager/groups/replica_trust.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "manager/volumes/node_service.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
@@ -30,13 +31,26 @@ bool may_be_serving(const Drive& drive) {
   return drive.report.health() == pb::DRIVE_HEALTH_OK && !drive.is_stopped();
 }
 
-// Fails if a group would have no running in_sync replica once `drives` and all stopping drives are gone.
+// Fails if a group would have no running in_sync replica on an intact drive once `drives` and all stopping
+// drives are gone.
 Status check_last_copies(const DriveList& drives) {
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
       const ReplicaAssignment& assignment = *group->find_assignment(drive->get_uuid());
       if (!group->has_data() || !may_be_serving(*drive) || !group->is_eligible(assignment)) continue;
-      if (may_evict(*group, drives)) continue;
+      DriveList unusable_drives = drives;
+      for (const ReplicaAssignment& other : group->assignments) {
+        if (group->is_eligible(other) && other.drive->report.has_mass_corruption() && other.drive != drive)
+          unusable_drives.push_back(other.drive);
+      }
+      if (may_evict(*group, unusable_drives)) continue;
+      if (may_evict(*group, drives)) {
+        return make_error(ErrorCode::kBusy,
+                          "target {} may hold the last intact copy of {}, because a drive of {} is "
+                          "corrupted; wait until `twinblock cluster status` no longer lists that",
+                          drive->target->get_name(), describe_group(*group),
+                          unusable_drives.back()->target->get_name());
+      }
       return make_error(
           ErrorCode::kBusy,
           "target {} holds the last in_sync copy of {}; wait until `twinblock cluster wait` succeeds",
@@ -255,6 +269,13 @@ Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {
   for (const Drive* drive : drives) {
     for (const Group* group : list_dependent_groups(*drive)) {
       ++replica_count;
+      if (holds_last_damaged_copy(*group, *drive)) {
+        return make_error(ErrorCode::kBusy,
+                          "{} has damaged blocks that may be readable again only on drive {} of target {}; "
+                          "list them with `twinblock volume verify`, and overwrite or discard them first",
+                          describe_group(*group), quote_text(drive->stored->path()),
+                          drive->target->get_name());
+      }
       // The destination cannot be on the source's target, because both are replicas during the move.
       const auto other_target_count =
           std::ssize(remaining_targets) -

@@ -8,6 +8,8 @@
 namespace twinblock::store {
 namespace {
 
+constexpr uint32_t kMaxRereadCount = 4;
+
 class LogReader {
  public:
   LogReader(Drive& drive, const Superblock& superblock)
@@ -17,14 +19,15 @@ class LogReader {
     LogEnd end{.position = superblock_.log_start};
     // A successor proves that a record was completely written, so only the data of the last is verified.
     std::optional<LogRecord> last;
-    for (uint64_t reread_sequence = 0;;) {
+    for (uint32_t reread_count = 0;;) {
       auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();
       if (!record->has_value()) {
         const Result<bool> has_unknown_tail = co_await inspect_log_end(end.position);
         if (has_unknown_tail.is_ok() && !*has_unknown_tail) break;
+        TWINBLOCK_CO_RETURN_IF_ERROR(large_area_error_);
         // Opening erases an unknown tail, so one bad read must not decide that.
-        if (std::exchange(reread_sequence, end.position.record_sequence) != end.position.record_sequence) {
+        if (reread_count++ < kMaxRereadCount) {
           loaded_zone_ = 0;
           continue;
         }
@@ -34,6 +37,7 @@ class LogReader {
       }
       if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
       last = std::move(*record);
+      reread_count = 0;
       end.position = get_position_after(*last);
       if (const TornRecord* torn = find_torn_record(last->header.record_sequence))
         last->torn_blocks = torn->torn_blocks;
@@ -43,7 +47,11 @@ class LogReader {
       Buffer record_bytes(last_record_bytes_.size() + kBlockSize);  // A smaller Buffer is not aligned.
       record_bytes.clear();
       record_bytes.append(last_record_bytes_);
-      co_await reread_damaged_blocks(*last, record_bytes);
+      for (uint32_t count = 0;
+           count < kMaxRereadCount && find_damaged_blocks(*last, record_bytes) != SlotBitmap{}; ++count) {
+        TWINBLOCK_CO_RETURN_IF_ERROR(large_area_error_);
+        co_await reread_damaged_blocks(*last, record_bytes);
+      }
       // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(get_offset(*last), record_bytes));
       // Without an unused element, the blocks replace their previous content and count as damaged (R4).
@@ -89,6 +97,11 @@ class LogReader {
     zone_bytes_.resize(geometry_.zone_size_bytes);
     auto offsets = co_await read_intact_sectors(drive_, geometry_.get_zone_offset(zone), zone_bytes_);
     if (offsets.is_ok()) unreadable_offsets_ = std::move(*offsets);
+    if (const size_t size_bytes = unreadable_offsets_.size() * drive_.get_alignment_bytes();
+        size_bytes > kMaxUnreadableBytes) {
+      large_area_error_ = make_error(ErrorCode::kIoError, "drive {}: {} bytes of log zone {} are unreadable",
+                                     drive_.get_path(), size_bytes, zone);
+    }
     co_return offsets.get_status();
   }
 
@@ -212,6 +225,8 @@ class LogReader {
   uint32_t loaded_zone_ = 0;
   Buffer zone_bytes_;
   std::vector<size_t> unreadable_offsets_;
+  // Such an area can hide several records, so the end of the log must be intact.
+  Status large_area_error_;
   Buffer previous_zone_bytes_;
   ByteSpan last_record_bytes_;  // In one of the two buffers.
   bool is_last_record_in_loaded_zone_ = false;

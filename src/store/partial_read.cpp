@@ -7,11 +7,6 @@
 #include "base/simulation_hooks.h"
 
 namespace twinblock::store {
-namespace {
-
-constexpr size_t kMaxUnreadableBytes = 32 << 10;
-
-}  // namespace
 
 Task<Result<std::vector<size_t>>> read_intact_sectors(Drive& drive, uint64_t offset_bytes,
                                                       MutableByteSpan data) {
@@ -28,9 +23,13 @@ Task<Result<std::vector<size_t>>> read_intact_sectors(Drive& drive, uint64_t off
       parts.push_back(part.first(half_size));
       continue;
     }
-    if (unreadable_offsets.size() * sector_size >= kMaxUnreadableBytes) co_return status;
+    const size_t unreadable_bytes = unreadable_offsets.size() * sector_size;
+    if (unreadable_bytes == kMaxUnreadableBytes) {
+      if (!(co_await drive.read_uncached(0, part)).is_ok()) co_return status;
+    }
     mark_coverage("store_unreadable_sector");
-    spdlog::warn("drive {}: cannot read offset {}: {}", drive.get_path(), offset_bytes + offset, status);
+    if (unreadable_bytes <= kMaxUnreadableBytes)
+      spdlog::warn("drive {}: cannot read offset {}: {}", drive.get_path(), offset_bytes + offset, status);
     std::ranges::fill(part, std::byte{});
     unreadable_offsets.push_back(offset);
   }

@@ -4,6 +4,7 @@ import tomllib
 
 import pytest
 
+from drive_support import find_offset, flip_bit
 from harness.machine import TWINBLOCK, wait_until
 from maintenance_support import (
     VOLUME_BYTES,
@@ -18,7 +19,7 @@ from maintenance_support import (
     wait_for_problem,
     wait_for_target_state,
 )
-from operations_support import assert_refused
+from operations_support import assert_refused, get_problems
 from recovery_support import check_volume, corrupt_pattern, erase_metadata, make_block
 
 
@@ -78,6 +79,23 @@ def test_drive_with_the_last_intact_copy_of_a_block_is_kept(start_cluster, is_lo
         cluster.start(only=crashed_id)
         wait_for_target_state(cluster, crashed_id, "drained")
         check_volume(cluster, "data", VOLUME_BYTES)
+
+
+def test_drain_keeps_a_damaged_block_that_may_be_readable_again(start_cluster):
+    cluster, (crashed_id, mirror_id) = start_with_one_group(start_cluster)
+    path = cluster.get_drive_path(mirror_id)
+    offset = find_offset(path, make_block("data", 100))
+    flip_bit(path, offset)
+    cluster.kill(crashed_id)
+    wait_for_problem(cluster, cause="lost_blocks")
+    cluster.wait_until_healthy()
+
+    assert_refused(cluster.run("target", "drain", mirror_id, check=False), "may be readable again")
+    flip_bit(path, offset)
+    wait_until(lambda: cluster.run("volume", "verify", "data", check=False).returncode == 0, "the repair")
+    wait_until(lambda: "lost_blocks" not in get_problems(cluster), "the end of the problem")
+    cluster.run("target", "drain", mirror_id)
+    check_volume(cluster, "data", VOLUME_BYTES)
 
 
 def test_drive_commands_do_not_ask_another_cluster(start_cluster):

@@ -77,13 +77,25 @@ def test_page_cache_hides_no_corruption(start_cluster, exit_stack, scrub_period_
     wait_for_log(cluster, TARGET, "restored from another replica")
 
 
-def test_drive_with_mass_corruption_is_reported_and_restored(start_cluster):
+def start_with_corrupted_drive(start_cluster, recovery_mib_per_second):
     cluster = start_cluster(targets=2)
     fill_volume(cluster, cluster.create_volume("data"), 8 * MIB)
-    restart_target(cluster, max_recovery_mib_per_second=8)
+    restart_target(cluster, max_recovery_mib_per_second=recovery_mib_per_second)
     assert corrupt_pattern(cluster.get_drive_path(TARGET), b"data:") >= 8 * MIB // BLOCK_SIZE
     check_volume(cluster, "data", 2 * MIB)
     assert wait_for_problem(cluster, "drive_corrupted")["targets"] == [TARGET]
+    return cluster
+
+
+def test_mirror_of_a_corrupted_drive_is_not_stopped(start_cluster):
+    cluster = start_with_corrupted_drive(start_cluster, 2)
+    result = cluster.run("target", "stop", "target-2", check=False)
+    assert result.returncode == 1 and "last intact copy" in result.stderr
+    check_volume(cluster, "data", 8 * MIB)
+
+
+def test_drive_with_mass_corruption_is_reported_and_restored(start_cluster):
+    cluster = start_with_corrupted_drive(start_cluster, 8)
     wait_until(lambda: "drive_corrupted" not in get_problems(cluster), "the end of the scrub")
     cluster.verify_volume("data")
 

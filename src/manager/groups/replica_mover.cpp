@@ -1,6 +1,7 @@
 #include "manager/groups/replica_mover.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/unreadable_blocks.h"
 
 namespace twinblock::manager {
 namespace {
@@ -105,7 +106,7 @@ bool ReplicaMover::move_groups(Drive& source, const DestinationChooser& choose_d
   for (Group* group : list_movable_groups(source)) {
     if (move_count >= kMaxMovesPerDrive) break;
     if (group->stored->move_source != nullptr || state_.incomplete_groups.contains(group->get_id()) ||
-        !group->is_serving()) {
+        !group->is_serving() || holds_last_damaged_copy(*group, source)) {
       continue;
     }
     Drive* destination = choose_destination(*group);

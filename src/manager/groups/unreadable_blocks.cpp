@@ -71,6 +71,15 @@ bool needs_former_replica(const Group& group) {
   });
 }
 
+bool holds_last_damaged_copy(const Group& group, const Drive& drive) {
+  const ReplicaAssignment& assignment = *group.find_assignment(drive.get_uuid());
+  return group.is_eligible(assignment) && assignment.is_running() &&
+         std::ranges::any_of(list_member_reports(group), [&](const pb::UnreadableBlocks* report) {
+           return report->drive_uuid() == drive.get_uuid() &&
+                  (report->block_count() == 0 || report->block_count() > report->torn_block_count());
+         });
+}
+
 void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next) {
   const Drive& drive = *assignment.drive;
   if (find_replica(next, drive.get_uuid()) != nullptr) {

@@ -23,6 +23,9 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 // can.
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment);
 bool needs_former_replica(const Group& group);
+// Whether a running member on `drive` has damaged blocks that no replica could restore. A later read there
+// may succeed, but a copy does not carry their bytes, so the replica must not move.
+bool holds_last_damaged_copy(const Group& group, const Drive& drive);
 // Call for each assignment before `next` becomes active.
 void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next);
 

@@ -53,6 +53,16 @@ TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
   }
 }
 
+TEST_F(TransientFaultTest, SeveralBadReadsOfTheLastCommitAtAStartLoseNothing) {
+  write({0, 1, 10});
+  for (const uint64_t offset_bytes : {find_first_block(), find_first_block() - kSectorSize}) {
+    misread(offset_bytes, 5);
+    restart();
+    EXPECT_EQ(disk->faults.misread_count, 0U);
+    EXPECT_TRUE(has_block(0, 10));
+  }
+}
+
 TEST_F(TransientFaultTest, MarkedBlockReturnsWhenItIsIntactAgain) {
   write_isolated_block();
   misread(find_first_block(), UINT32_MAX);

@@ -17,6 +17,10 @@ class UnreadableSectorTest : public testing::Test, public StoreHarness {
   }
 
   uint64_t get_log_offset() const { return read_superblock().geometry.get_zone_offset(1); }
+  void make_large_area_unreadable(uint64_t start_offset) {
+    for (uint64_t offset = 0; offset < 10 * kBlockSize; offset += kSectorSize)
+      disk->make_unreadable(start_offset + offset);
+  }
   uint64_t count_unknown_tails() const { return store->get_statistics().discarded_record_count; }
 };
 
@@ -27,6 +31,24 @@ TEST_F(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
     ASSERT_TRUE(open().is_ok()) << offset_bytes;
     EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
     EXPECT_EQ(count_unknown_tails(), 0U);
+  }
+}
+
+TEST_F(UnreadableSectorTest, LargeUnusedAreaInTheLogHasNoEffect) {
+  make_large_area_unreadable(get_log_offset() + 3 * kRecordSize);
+  ASSERT_TRUE(open().is_ok());
+  EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
+  EXPECT_EQ(count_unknown_tails(), 0U);
+}
+
+TEST_F(UnreadableSectorTest, LargeAreaOverTheLastRecordsIsNotOverwritten) {
+  const auto original = disk;
+  for (const uint64_t offset : std::vector<uint64_t>{0, kRecordSize}) {
+    stop();
+    disk = original->clone();
+    make_large_area_unreadable(get_log_offset() + offset);
+    disk->write_observer = [] { ADD_FAILURE() << "opening wrote to the drive"; };
+    EXPECT_EQ(open().get_code(), ErrorCode::kIoError);
   }
 }
 
