@@ -96,16 +96,22 @@ class NbdHost final : public Host {
     }
   }
 
+  // A client whose first handshake reaches a later export is a new client of that export. The history would
+  // attribute its writes to the attachment of `target_`.
+  bool has_missed_export() const { return !was_connected_ && !is_export_working(); }
+
   Task<bool> connect_link(Link& link) {
     std::optional<SocketTable::ConnectedSocket> socket = sockets_.connect(target_.address);
     if (!socket) co_return false;
     link = {socket->connection, std::make_shared<NbdInitiator>(process_, std::move(socket->stream))};
     if (target_.is_kernel_device) {
       link.initiator->skip_handshake();
-    } else if (!co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo)) {
+    } else if (!co_await link.initiator->select_export(target_.export_name, nbd::kOptionGo) ||
+               has_missed_export()) {
       link.initiator->close();
       co_return false;
     }
+    was_connected_ = true;
     if (is_linux()) link.initiator->enable_tag_generations();
     link.has_export = true;
     co_return true;
@@ -166,6 +172,7 @@ class NbdHost final : public Host {
 
   std::optional<Duration> request_timeout_;
   std::vector<Link> links_;
+  bool was_connected_ = false;
   TaskScope tasks_{process_};
 };
 
