@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -55,12 +56,15 @@ def test_all_drives_are_replaced_under_load_without_a_restart(start_cluster, sha
 
     # The new leader needs the vote of TARGET, and the groups need the witnesses of its new drives.
     cluster.wait_until_healthy()
+    kill_ns = time.monotonic_ns()
     cluster.kill("manager-1", TARGET, "target-2")
     cluster.start(only="manager-1")
     cluster.start(only=TARGET)
+    restart_ns = time.monotonic_ns()
     cluster.run("target", "drain", "target-2")  # Ends the wait for absent replicas after a cold start.
     cluster.wait_until_healthy()
-    recorder.stop_without_errors()
+    # Each of the two nodes has two requests in progress.
+    assert recorder.stop_after_lock_loss(kill_ns, restart_ns)["error_count"] <= 4
     history.check()
     cluster.verify_volume("data")
 

@@ -1,5 +1,6 @@
 """Recorded client load, and the checks that follow every fault."""
 
+import collections
 import json
 import struct
 
@@ -7,11 +8,12 @@ from harness.cluster import format_flags
 from harness.machine import get_stall_limit_seconds, scale_load, wait_until
 
 
-# The record type, operation kind and outcome of a record; see src/tools/history/history_file.cpp.
-RECORD_FORMAT = struct.Struct("<Q112xBB6x")
+# See src/tools/history/history_file.cpp.
+Record = collections.namedtuple("Record", "type invoke_ns response_ns kind outcome")
+RECORD_FORMAT = struct.Struct("<Q24xqq72xBB6x")
 UNUSED_RECORD, OPERATION_RECORD = 0, 2
 READ_KIND = 0
-OK_OUTCOME = 1
+OK_OUTCOME, FAILED_OUTCOME = 1, 3
 
 
 class Recorder:
@@ -21,8 +23,8 @@ class Recorder:
         self.process, self.node, self.host, self.path = process, node, host, path
 
     def read_records(self):
-        records = RECORD_FORMAT.iter_unpack(self.path.read_bytes())
-        return [record for record in records if record[0] != UNUSED_RECORD]
+        records = map(Record._make, RECORD_FORMAT.iter_unpack(self.path.read_bytes()))
+        return [record for record in records if record.type != UNUSED_RECORD]
 
     def wait_for_writes(self):
         """Waits until enough block writes that started after this call are acknowledged."""
@@ -31,8 +33,8 @@ class Recorder:
         def count_writes():
             self.process.assert_running()
             return sum(
-                record_type == OPERATION_RECORD and kind != READ_KIND and outcome == OK_OUTCOME
-                for record_type, kind, outcome in self.read_records()[first_index:]
+                record.type == OPERATION_RECORD and record.kind != READ_KIND and record.outcome == OK_OUTCOME
+                for record in self.read_records()[first_index:]
             )
 
         wait_until(
@@ -56,14 +58,32 @@ class Recorder:
         assert exit_status == 0, self.process.stderr_path.read_text()[-2000:]
         return json.loads(self.process.stdout_path.read_text())
 
-    def stop_without_errors(self, stall_goal_seconds=10):
+    def stop_without_fence(self, stall_goal_seconds=10):
         summary = self.stop()
         del summary["nodes"]
         print(f"{self.node}: {summary}")
-        assert (
-            summary["writes"] > 0 and summary["error_count"] == 0 and summary["fenced_attachments"] == 0
-        ), summary
+        assert summary["writes"] > 0 and summary["fenced_attachments"] == 0, summary
         assert summary["longest_stall_ms"] <= 1000 * get_stall_limit_seconds(stall_goal_seconds), summary
+        return summary
+
+    def stop_without_errors(self, stall_goal_seconds=10):
+        summary = self.stop_without_fence(stall_goal_seconds)
+        assert summary["error_count"] == 0, summary
+        return summary
+
+    def stop_after_lock_loss(self, start_ns, end_ns):
+        """Like stop_without_errors, for a restart of all replicas between two values of time.monotonic_ns().
+
+        A shared write that was in progress then may fail with an unknown outcome (L4, L8).
+        """
+        summary = self.stop_without_fence()
+        if summary["error_count"] > 0:
+            assert summary["errors"] == {"IO error": summary["error_count"]}, summary
+            assert "the outcome of the write is unknown" in summary["last_error"], summary
+        for record in self.read_records():
+            if record.type == OPERATION_RECORD and record.outcome == FAILED_OUTCOME:
+                assert record.kind != READ_KIND, record
+                assert record.invoke_ns < end_ns and record.response_ns > start_ns, record
         return summary
 
 
