@@ -101,13 +101,16 @@ def test_empty_name_is_refused_until_its_selection_is_saved(cluster, socket_path
     connect_nbd(default_uri).pwrite(BLOCK, 0)
 
 
-def test_client_that_outlives_a_stop_does_not_reach_a_new_volume_of_the_same_name(cluster, socket_path):
+@pytest.mark.parametrize("last_mode", ["read-only", "exclusive"])
+def test_client_that_outlives_a_stop_does_not_reach_a_new_volume_of_the_same_name(
+    cluster, socket_path, last_mode
+):
     cluster.create_volume("volume")
-    for _ in range(2):
-        server, (uri,) = start_server(cluster, socket_path, "--mode", "read-only")
+    for mode in ("read-only", last_mode):
+        server, (uri,) = start_server(cluster, socket_path, "--mode", mode)
         assert uri.startswith("nbd+unix:///volume?")
         handle = connect_nbd(uri)
-        assert server.terminate() == 0 and not socket_path.exists()
+        assert server.terminate() == 0 and socket_path.exists() == (mode == "exclusive")
         del handle
     cluster.run("volume", "delete", "volume")
     cluster.create_volume("volume")
