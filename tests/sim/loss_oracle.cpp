@@ -200,10 +200,14 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
         damaged_versions.size() == 1 ? *damaged_versions.begin() : std::nullopt;
     const auto [entry, is_new] = damaged_blocks_[block].try_emplace(version);
     const bool was_repaired = repaired_blocks_.erase(block) > 0;
-    if (version && (is_new || was_repaired || may_have_undetected_damage(record, block, *version)))
+    if (!version) {
+      // A later epoch can take the proof away, but cannot restore a block that was marked as lost.
+      if (is_new || !entry->second.empty()) entry->second = find_map_repair_sources(record, block);
+      continue;
+    }
+    if (is_new || was_repaired || may_have_undetected_damage(record, block, *version))
       entry->second = find_settled_copies(block, *version);
-    if (version)
-      std::erase_if(entry->second, std::bind_front(&LossOracle::is_overwritten, this, block, *version));
+    std::erase_if(entry->second, std::bind_front(&LossOracle::is_overwritten, this, block, *version));
   }
 }
 
@@ -227,7 +231,9 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
   const auto is_lost_too = std::bind_front(&LossOracle::is_damaged_or_destroyed, this);
   const auto versions = damaged_blocks_.find(block);
   return versions != damaged_blocks_.end() && std::ranges::any_of(versions->second, [&](const auto& entry) {
-           return entry.second.empty() || std::ranges::any_of(entry.second, is_lost_too);
+           // Only the metadata records until when the sources of a map repair were complete.
+           const bool is_proof_lost = !entry.first && damage_.is_metadata_replaced();
+           return entry.second.empty() || is_proof_lost || std::ranges::any_of(entry.second, is_lost_too);
          });
 }
 
@@ -236,9 +242,12 @@ bool LossOracle::may_fail_write(const history::Operation& operation) const {
   if (block == nullptr) return false;
   const bool reads_block = operation.sector_mask != history::kAllSectors ||
                            operation.kind == history::OperationKind::kCompareAndWrite;
-  return damage_.has_ever_lost_commits(block->segment.group_id) ||
-         (reads_block &&
-          (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
+  // The last in_sync replica may still run on a drive that cannot open again.
+  const bool may_await_salvage =
+      lost_groups_.contains(block->segment.group_id) && damage_.was_corrupted(*block);
+  return may_be_refused(operation, block->segment.group_id) ||
+         (reads_block && (may_be_unreadable(*block) || may_await_salvage || may_await_repair(*block) ||
+                          torn_blocks_.contains(*block)));
 }
 
 bool LossOracle::may_be_refused(const history::Operation& operation, GroupId group_id) const {

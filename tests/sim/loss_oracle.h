@@ -28,6 +28,7 @@ class LossOracle {
   bool may_have_torn_blocks() const {
     return !torn_blocks_.empty() || !damaged_blocks_.empty() || !lost_groups_.empty();
   }
+  bool is_complete(GroupId group_id, const pb::Replica& replica);
   // No in_sync replica is complete and has a witness, and no merge of all replicas can replace the witness.
   bool may_wait(GroupId group_id);
   // The metadata was replaced, and a later epoch could have been on a missing replica, or on two targets that
@@ -71,6 +72,8 @@ class LossOracle {
   };
 
   SalvageSources find_salvage_sources(GroupId group_id);
+  std::set<std::string> list_drive_uuids(const SalvageSources& sources);
+  std::set<std::string> find_map_repair_sources(const pb::GroupRecord& record, const BlockRange& block);
   bool can_salvage(const SalvageSources& sources, const BlockRange& block);
   void record_group_loss(GroupId group_id, const SalvageSources& sources);
   bool may_be_lost_in_salvage(const BlockRange& block) const;
@@ -86,7 +89,6 @@ class LossOracle {
   bool has_witnesses(GroupId group_id, const pb::Replica& replica) const;
   bool has_unknown_tail(GroupId group_id, const pb::Replica& replica);
   bool may_have_omitted_blocks(GroupId group_id, const pb::Replica& replica) const;
-  bool is_complete(GroupId group_id, const pb::Replica& replica);
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   bool can_former_replica_salvage(GroupId group_id);
   bool have_sources_lost_block(const pb::GroupRecord& record);
@@ -105,6 +107,7 @@ class LossOracle {
   std::set<GroupId> groups_without_history_;    // No replica can prove that a block was never written.
   std::map<BlockRange, bool> salvaged_blocks_;  // The working set of `lost_groups_`; true if it may be lost.
   // For each damaged version, the other drives that held it intact and settled, and can therefore repair it.
+  // A damaged map page shows no version, and has the drives that its repair needs.
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
   std::set<BlockRange> repaired_blocks_;  // Of `damaged_blocks_`: intact on an in_sync replica since then.
   std::set<BlockRange> torn_blocks_;

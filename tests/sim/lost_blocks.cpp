@@ -36,7 +36,7 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
     if (record.phase() == pb::GROUP_PHASE_SALVAGING || precedes_unsent_epoch) break;
     next_epoch = std::min(next_epoch, record.epoch());
     for (const pb::Replica& replica : record.replicas()) {
-      if (is_in_sync(replica) && !damage_.has_damage(replica.drive_uuid()) && can_merge(group_id, replica))
+      if (is_in_sync(replica) && can_merge(group_id, replica))
         sources.former_disks.emplace_back(find_disk(replica), earlier_syncing_disks);
     }
     for (const pb::Replica& replica : record.replicas()) {
@@ -77,16 +77,32 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
   });
 }
 
-void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sources) {
-  const pb::GroupRecord record = get_record(group_id);
-  lost_groups_.insert(group_id);
-  std::set<std::string>& drive_uuids = source_drive_uuids_[group_id];
+std::set<std::string> LossOracle::list_drive_uuids(const SalvageSources& sources) {
+  std::set<std::string> drive_uuids;
   for (const auto& [disk, join_epoch] : sources.syncing_disks)
     drive_uuids.insert(damage_.get_drive_uuid(*disk));
   for (const auto& [former_disk, syncing_disks] : sources.former_disks) {
     drive_uuids.insert(damage_.get_drive_uuid(*former_disk));
     for (const Disk* disk : syncing_disks) drive_uuids.insert(damage_.get_drive_uuid(*disk));
   }
+  return drive_uuids;
+}
+
+// R10: the drives that restore `block` if its map page is damaged. Empty if they cannot prove it current.
+std::set<std::string> LossOracle::find_map_repair_sources(const pb::GroupRecord& record,
+                                                          const BlockRange& block) {
+  const SalvageSources sources = find_salvage_sources(block.segment.group_id);
+  if (std::ranges::count_if(record.replicas(), is_in_sync) != 1 || sources.former_disks.empty() ||
+      !can_salvage(sources, block))
+    return {};
+  context_.count_event("check.R10");
+  return list_drive_uuids(sources);
+}
+
+void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sources) {
+  const pb::GroupRecord record = get_record(group_id);
+  lost_groups_.insert(group_id);
+  source_drive_uuids_[group_id].merge(list_drive_uuids(sources));
   if (sources.former_disks.empty()) groups_without_history_.insert(group_id);
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
     bool& may_be_lost = salvaged_blocks_[block];
@@ -95,7 +111,8 @@ void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sourc
       return is_in_sync(replica) && replica.has_damaged_map() &&
              damage_.was_map_corrupted(replica.drive_uuid(), block);
     };
-    const bool is_suspect = std::ranges::any_of(record.replicas(), has_lost_map_page);
+    const bool is_suspect = std::ranges::any_of(record.replicas(), has_lost_map_page) &&
+                            find_map_repair_sources(record, block).empty();
     if (is_suspect) groups_without_history_.insert(group_id);
     may_be_lost = may_be_lost || is_suspect || !can_salvage(sources, block);
   }

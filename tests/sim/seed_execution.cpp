@@ -256,11 +256,11 @@ class SeedExecution {
   void check_manager_outage() {
     simulation_.run_for(30s);
     wait_for_healing();
-    // A replica that finds its damage during the outage has failed, and its group then needs a manager.
+    // A replica that finds a damaged map or log during the outage fails, and its group then needs a manager.
     const auto has_damaged_member = [this](const auto& entry) {
-      return std::ranges::any_of(
-          entry.second.rbegin()->second.replicas(),
-          [this](const pb::Replica& replica) { return damage_.has_damage(replica.drive_uuid()); });
+      return std::ranges::any_of(entry.second.rbegin()->second.replicas(), [&](const pb::Replica& replica) {
+        return damage_.has_damage(replica.drive_uuid()) && !oracle_.is_complete(entry.first, replica);
+      });
     };
     if (std::ranges::any_of(active_records_, has_damaged_member)) return;
     count_burst_errors();

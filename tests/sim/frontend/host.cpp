@@ -202,10 +202,11 @@ Task<Status> Host::execute_request(RequestPointer request) {
   while (!status && can_resend(*request)) {
     if (!co_await wait_until_connected()) break;
     if (!request->connections.empty()) target_.observer.exclude_time_since(submission_time);
+    // G5: the transmissions of an NBD request share one timeout, from the first that the daemon has read.
+    if (has_nvme_commands() || !request->was_read) latency = {};
     const TimePoint start_time = target_.observer.get_daemon_time();
     status = co_await transmit_request(request);
-    // G5: the transmissions of an NBD request share one timeout.
-    latency = (has_nvme_commands() ? 0s : latency) + (target_.observer.get_daemon_time() - start_time);
+    latency += target_.observer.get_daemon_time() - start_time;
     if (status) check_continuity(*request, *status, latency);
   }
   if (!status) {
