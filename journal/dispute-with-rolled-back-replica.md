@@ -25,4 +25,5 @@ That salvage proves no block.
 ## Not covered
 
 The fix needs a node that knows the epoch and registers before the group's next one. Otherwise nothing differs from the rollback
-of one drive during a restart of the manager, which must need no operator.
+of one drive during a restart of the manager.
+With two targets, a wait in both cases would be safe, and was not built.

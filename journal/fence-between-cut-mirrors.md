@@ -14,7 +14,7 @@ would have widened the loss in [isolated-target-only-copy.md](isolated-target-on
 
 **Cost.** A three-copy group without a spare target has two copies during the cut.
 
-**Still open with two targets.** Nothing shows which end is faulty, and only a node reaches both. Two designs were rejected on paper. An
-epoch with one replica completes the fence, but the other then rejoins without being able to copy, so the loss of one target can lose
-acknowledged writes. An unrepaired fence breaks G3. A repair through a node would be sound, but the fenced node is often the only one.
+**Still open with two targets.** Nothing shows which end is faulty, and only a node reaches both. An epoch with one replica
+completes the fence. It is sound if the other stays out until the link returns, which stops the group's writes.
+An unrepaired fence breaks G3. A repair through the attaching node or the `volume fence` command would be sound, and was not built.
 `test_fence_completes_on_two_targets_with_a_failed_link` is expected to fail.
