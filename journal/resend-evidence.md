@@ -8,13 +8,13 @@ that followed an equal write and its resend window.
 **Cause.** No protocol marks a resend. The daemon took any local reader of a socket for the client, unless it had reused a cookie, and it never learned that a
 client had exited.
 
-**Fix.** For NBD, the daemon now identifies the process at the other end. A read of the socket counts only for Linux, QEMU and programs that use libnbd; any
-other peer may be a proxy. The records of a QEMU process are removed when it exits, because its requests end with it.
+**Fix.** For NBD, the daemon now identifies the process at the other end. A read of the socket counts only for Linux, `qemu-io`, `qemu-img` and libnbd
+clients; any other peer [may be a proxy](nbd-server-taken-for-client.md). The records of those two tools are removed when they exit, because their requests end with them.
 
 Accepting QEMU's read of the socket instead was rejected: it would not cover requests in flight. The exit of an unknown peer proves nothing, because a proxy's
 client outlives it.
 
-**Test.** `tests/cluster/test_resend_evidence.py`. Its three expected failures are the cases below.
+**Test.** `tests/cluster/test_resend_evidence.py`. It has an expected failure for each case below.
 
 **Cost.** Behind a proxy, or with another NBD client, a write that repeats one of the last 512 of a lost connection now fails if the range was read and
 overwritten. That can hit a file system behind a proxy.

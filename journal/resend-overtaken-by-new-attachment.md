@@ -17,4 +17,4 @@ only after the manager has answered. Data has too many chunks to wait for a quer
 
 **Test.** `test_resend_does_not_replace_the_write_of_a_node_that_attaches_after_its_check` in `tests/cluster/test_resend_checks.py`.
 
-**Cost.** A resend of data on a lone shared export takes a lock, and one operation of the IOPS limit, for each block, as it did beside other nodes.
+**Cost.** A resend of data on a lone shared export takes a lock for each block, as it did beside other nodes.

@@ -7,7 +7,8 @@
 **Cause.** A timeout started when the request was read.
 
 **Fix.** When a request times out on a connection that is at its limit, up to a full queue of the next requests counts as having waited since the connection
-stopped reading. That ends when the input is empty.
+stopped reading. That ends when the input is empty, or has been for 1 s in all between large writes. Without that total, a tester saw by reading, a steady
+writer got 500 errors after the volume had returned (`test_new_requests_do_not_share_the_timeout_of_a_backlog`).
 
 A deadline from the arrival was rejected. Writes wait in the client, where their arrival cannot be seen, and it would fail the queue of a slow but working
 volume.

@@ -12,5 +12,5 @@ Expiring all records by age was rejected, because a paused client can resend at 
 
 **Test.** `test_clients_that_exit_without_a_disconnect_do_not_fail_the_export` in `tests/cluster/test_shared_export_availability.py`.
 
-**Cost.** A reply that a proxy dropped is forgotten once the export has 65,536 records, where the export used to fail. Clients that end with replies unread
-still count towards that failure. The mark is a spare bit of the saved record.
+**Cost.** At 65,536 records, a reply that nbdkit or an NVMe proxy dropped is forgotten, and on an exclusive export that of any proxy. On a shared export,
+unidentified NBD peers still count towards the failure (`SharedExportMayNotEvictTheRecordOfAPossibleProxy`), as do all clients that end with replies unread. The mark is a spare bit of the saved record.

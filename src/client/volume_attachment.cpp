@@ -57,12 +57,14 @@ class VolumeAttachment::ChannelUse {
 // One application request, from its admission to its completion or cancellation.
 class VolumeAttachment::Io {
  public:
-  Io(VolumeAttachment& attachment, TimePoint now, uint64_t size_bytes, bool is_write)
+  Io(VolumeAttachment& attachment, TimePoint now, uint64_t size_bytes, bool is_write,
+     uint32_t operation_count = 1)
       : context(attachment.io_state_.requester, attachment.io_state_.clock,
                 now + attachment.io_state_.io_timeout),
         attachment_(attachment),
         submission_time_(now),
         size_bytes_(size_bytes),
+        operation_count_(operation_count),
         is_write_(is_write),
         metrics_(attachment.node_.get_io_metrics(is_write)),
         channel_use_(attachment),
@@ -76,7 +78,7 @@ class VolumeAttachment::Io {
     if (!is_rate_limited() || attachment_.environment_.get_time() >= start_time_ ||
         limit_change_count_ != attachment_.limit_change_count_)
       return;
-    attachment_.operation_limiter_.release_units(1);
+    attachment_.operation_limiter_.release_units(operation_count_);
     attachment_.byte_limiter_.release_units(size_bytes_);
   }
 
@@ -131,8 +133,10 @@ class VolumeAttachment::Io {
 
  private:
   void reserve_start_time(TimePoint now) {
-    start_time_ = std::max(attachment_.operation_limiter_.reserve_units(now, 1),
-                           attachment_.byte_limiter_.reserve_units(now, size_bytes_));
+    start_time_ = attachment_.byte_limiter_.reserve_units(now, size_bytes_);
+    if (operation_count_ > 0)
+      start_time_ =
+          std::max(start_time_, attachment_.operation_limiter_.reserve_units(now, operation_count_));
     limit_change_count_ = attachment_.limit_change_count_;
   }
   void end_rate_limit_wait() {
@@ -144,6 +148,7 @@ class VolumeAttachment::Io {
   TimePoint start_time_;
   uint64_t size_bytes_;
   uint32_t limit_change_count_ = 0;
+  uint32_t operation_count_;
   bool is_write_;
   bool is_waiting_for_rate_limits_ = false;
   IoMetrics& metrics_;
@@ -510,7 +515,7 @@ Task<Status> VolumeAttachment::compare_and_exchange(uint64_t offset_bytes, ByteS
         "and {} bytes at offset_bytes={}",
         kBlockSize, expected.size(), data.size(), offset_bytes);
   }
-  Io io(*this, now, data.size(), true);
+  Io io(*this, now, data.size(), true, options.is_continuation ? 0 : 1);
   io.context.set_write_options(options);
   const Buffer stable_expected(expected);
   const Buffer stable_data(data);

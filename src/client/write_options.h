@@ -17,6 +17,7 @@ class WriteGuard {
 struct WriteOptions {
   WriteGuard* guard = nullptr;    // It must outlive the write.
   bool allocates_zeroes = false;  // A compare-and-write of zeros with zeros allocates its block.
+  bool is_continuation = false;   // A compare-and-write whose request the IOPS limit has already counted.
 
   bool approve_transmission() const { return guard == nullptr || guard->approve_transmission(); }
 };

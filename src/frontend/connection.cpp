@@ -175,7 +175,7 @@ void Connection::close() {
   if (!requests_.is_empty()) mark_coverage("f4_cancelled_requests");
   session_->get_export().get_cancelled_requests().prepare_cancellation();
   if (is_rule_enabled(ProtocolRule::kF4CancelOnClose)) requests_.cancel_all();
-  if (is_disconnected_) confirm_replies();
+  if (is_disconnected_) session_->record_disconnect();
   session_->abandon_writes();
 }
 

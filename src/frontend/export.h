@@ -120,6 +120,7 @@ class Export {
   OperationGate gate_;
   CancelledRequests cancelled_requests_{environment_, *attachment_};
   Semaphore comparison_permits_{environment_, kMaxComparedBlockCount};
+  uint64_t compared_block_count_ = 0;
   VolumeStateQuery state_query_{environment_, *attachment_};
   IntrusiveList<AutoUnlinkHook> sessions_;
 };

@@ -32,6 +32,8 @@ using Kind = WriteRecord::Kind;
 using Operation = OperationGate::Operation;
 
 constexpr Duration kTimeoutTick = 250ms;
+// With fewer, the comparisons of resends do not explain a wait.
+constexpr uint64_t kMinComparedBlocksPerTick = 64;
 // For an answer of the manager that does not decide the result of the write. It covers two slow commits.
 constexpr Duration kOptionalQueryTimeout = 1500ms;
 
@@ -130,6 +132,8 @@ Task<Status> ExportRequest::execute_read(ByteRange range, MutableByteSpan data, 
 
 // G5 for a request of several steps, each of which has a timeout of its own. As in the client, the wait for a
 // volume's limit fails nothing, and a pause of the process does not count: it takes one tick.
+// Nor does a tick in which comparisons make progress, because they are much slower than the writes they
+// replace.
 Task<Status> ExportRequest::limit_duration(Task<Status> task, Duration elapsed) {
   Environment& environment = export_.environment_;
   Status status;
@@ -138,7 +142,9 @@ Task<Status> ExportRequest::limit_duration(Task<Status> task, Duration elapsed) 
   scope.spawn(store_first_error(std::move(task), status, &completion));
   while (!scope.is_empty()) {
     if (elapsed >= OperationGate::kRequestTimeout) co_return ErrorCode::kTimeout;
+    const uint64_t compared_block_count = export_.compared_block_count_;
     co_await completion.wait(environment.get_time() + kTimeoutTick);
+    if (export_.compared_block_count_ - compared_block_count >= kMinComparedBlocksPerTick) continue;
     if (large_comparison_count_ == 0 && export_.attachment_->get_rate_limited_count() == 0)
       elapsed += kTimeoutTick;
   }

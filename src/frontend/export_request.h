@@ -57,6 +57,7 @@ class ExportRequest final : private WriteGuard {
     ByteSpan get_content(uint64_t position, size_t size_bytes) const;
   };
 
+  struct Comparison;
   struct Differences;
 
   bool approve_transmission() override;
@@ -75,6 +76,7 @@ class ExportRequest final : private WriteGuard {
   Task<Status> apply_write(const Write& write);
   Task<Status> write_zero_chunks(ByteRange range);
   Task<Semaphore::Permit> acquire_comparison_permit(const Write& write) const;
+  Task<> compare_block(const Write& write, Comparison& block);
   Task<Status> compare_content(const Write& write);
   Task<Status> rewrite_equal_content(const Write& write, Differences* differences);
   Task<Status> confirm_equal_content(const Write& write, OperationGate::Operation& operation,

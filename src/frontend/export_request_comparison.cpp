@@ -45,6 +45,23 @@ struct ExportRequest::Differences {
   size_t mixed_count = 0;
 };
 
+struct ExportRequest::Comparison {
+  ByteRange range;
+  ByteSpan content;
+  Buffer current;
+  Status status;
+};
+
+Task<> ExportRequest::compare_block(const Write& write, Comparison& block) {
+  const WriteOptions options{.guard = this,
+                             .allocates_zeroes = write.allocates_zeroes,
+                             .is_continuation = block.range.offset_bytes != write.range.offset_bytes};
+  block.status = co_await export_.attachment_->compare_and_exchange(block.range.offset_bytes, block.content,
+                                                                    block.content, block.current, options);
+  if (block.status.is_ok() || block.status.get_code() == ErrorCode::kMiscompare)
+    ++export_.compared_block_count_;
+}
+
 // Fails with kMiscompare unless `write` would change nothing.
 Task<Status> ExportRequest::compare_content(const Write& write) {
   if (export_.has_write_conflict()) co_return ErrorCode::kReservationConflict;
@@ -53,6 +70,7 @@ Task<Status> ExportRequest::compare_content(const Write& write) {
     stored.resize(std::min(write.range.size_bytes - position, kZeroChunkBytes));
     TWINBLOCK_CO_RETURN_IF_ERROR(
         co_await export_.attachment_->read(write.range.offset_bytes + position, stored));
+    export_.compared_block_count_ += stored.size() / kBlockSize;
     if (!std::ranges::equal(stored, write.get_content(position, stored.size())))
       co_return ErrorCode::kMiscompare;
   }
@@ -63,12 +81,6 @@ Task<Status> ExportRequest::compare_content(const Write& write) {
 // write access. An unconditional write could replace another node's data, so each block is a
 // compare-and-write. A block with other data is added to `differences`, or fails the call if that is null.
 Task<Status> ExportRequest::rewrite_equal_content(const Write& write, Differences* differences) {
-  struct Comparison {
-    ByteRange range;
-    ByteSpan content;
-    Buffer current;
-    Status status;
-  };
   const ByteRange& range = write.range;
   for (uint64_t position = 0; position < range.size_bytes;) {
     TWINBLOCK_CO_RETURN_IF_ERROR(check_write(range));
@@ -79,10 +91,7 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write, Difference
       const size_t size_bytes = std::min(range.size_bytes - position, kBlockSize - offset_bytes % kBlockSize);
       const ByteSpan content = write.get_content(position, size_bytes);
       batch.push_back({{offset_bytes, size_bytes}, content, Buffer(differences == nullptr ? 0 : size_bytes)});
-      tasks.spawn(store_first_error(
-          export_.attachment_->compare_and_exchange(offset_bytes, content, content, batch.back().current,
-                                                    {this, write.allocates_zeroes}),
-          batch.back().status));
+      tasks.spawn(compare_block(write, batch.back()));
       position += size_bytes;
     }
     co_await tasks.wait_for_all();

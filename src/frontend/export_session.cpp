@@ -63,7 +63,7 @@ void ExportSession::advance_resend_window() {
 void ExportSession::record_command(uint64_t tag) {
   advance_resend_window();
   if (const Reply& reply = get_last_reply(tag); reply.tag == tag && reply.number != 0) {
-    ignores_delivery_ = protocol_ == WriteRecord::Protocol::kNbd && !trusts_delivery_;
+    ignores_delivery_ = protocol_ == WriteRecord::Protocol::kNbd && !trusts_delivery();
     confirm_replies(reply.number);
   }
   if (std::exchange(has_unpolled_discard_, false)) poll_delivery();
@@ -108,8 +108,15 @@ void ExportSession::poll_delivery() {
 
 void ExportSession::poll_final_delivery() {
   poll_delivery();
-  for (const WriteTable::Entry* entry : list_delivered_writes())
-    export_->writes_.get_record(*entry).was_delivered = 1;
+  // An NBD server confirms nothing by its disconnect, so its records would make the export fail in plain use.
+  if (export_->is_shared() && may_be_proxy() && peer_kind_ != PeerKind::kNbdServer) return;
+  for (WriteTable::Entry* entry : list_delivered_writes()) {
+    WriteRecord& record = export_->writes_.get_record(*entry);
+    record.was_delivered = 1;
+    // It would fail the next equal write, whose record would fail the one after that.
+    if (trusts_delivery() && (record.flags & WriteRecord::kAborted) != 0)
+      export_->writes_.remove_entry(*entry);
+  }
 }
 
 WriteTable::Entries ExportSession::list_delivered_writes() {
@@ -154,7 +161,9 @@ void ExportSession::save_state(pb::SessionState& state) const {
 
 void ExportSession::restore_state(const pb::SessionState& state) {
   access_generation_ = state.access_generation();
-  ignores_delivery_ = state.reuses_cookies() && !trusts_delivery_;
+  // An earlier release saved a proxy as a client. A peer that has exited cannot be identified again.
+  ignores_delivery_ =
+      (state.reuses_cookies() && !trusts_delivery()) || (may_be_proxy() && peer_kind_ != PeerKind::kExited);
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
   for (const uint32_t index : state.write_indexes()) {

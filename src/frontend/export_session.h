@@ -59,10 +59,14 @@ class ExportSession : public AutoUnlinkHook {
   void confirm_delivered_replies() {
     if (!ignores_delivery_) confirm_all_replies();
   }
-  // The reader of the socket may be a proxy, so only the client's own messages confirm a reply.
-  void ignore_delivery() { ignores_delivery_ = true; }
-  // The reader is known to be the client. Linux's nbd driver reuses a cookie now and then, by chance.
-  void trust_delivery() { trusts_delivery_ = true; }
+  // The peer has stated that it ends the session.
+  void record_disconnect() {
+    if (peer_kind_ != PeerKind::kNbdServer) confirm_all_replies();
+  }
+  void set_peer_kind(PeerKind kind) {
+    peer_kind_ = kind;
+    ignores_delivery_ = may_be_proxy();
+  }
   // Confirms the replies that the transport has delivered.
   void poll_delivery();
   // The same at the end of the session. It marks the delivered replies that it cannot confirm.
@@ -82,6 +86,9 @@ class ExportSession : public AutoUnlinkHook {
   };
   static constexpr int kReplyIndexBits = 9;
 
+  // The reader is known to be the client. Linux's nbd driver reuses a cookie now and then, by chance.
+  bool trusts_delivery() const { return peer_kind_ == PeerKind::kNbdClient; }
+  bool may_be_proxy() const { return peer_kind_ && !trusts_delivery() && peer_kind_ != PeerKind::kQemuTool; }
   bool may_resend_on_other_session() const;
   // Whether the latest command can be a resend that an equal write has overtaken.
   bool may_be_resending() const;
@@ -113,7 +120,7 @@ class ExportSession : public AutoUnlinkHook {
   uint64_t abandon_sequence_ = export_->writes_.get_abandon_sequence();
   // Also set once an NBD client has reused a cookie, because it then confirms its own replies.
   bool ignores_delivery_ = false;
-  bool trusts_delivery_ = false;
+  std::optional<PeerKind> peer_kind_;  // Empty if the transport has no peer process.
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
   bool has_unpolled_discard_ = false;

@@ -20,25 +20,38 @@ class InputBacklog {
   }
   // Precondition: the connection has not read since record_pause().
   void record_timeout(size_t max_unread_count) {
-    if (!is_expiring()) remaining_count_ = max_unread_count;
+    if (!is_expiring()) {
+      remaining_count_ = max_unread_count;
+      total_send_delay_ = 0s;
+    }
     wait_time_ = environment_.get_time() - pause_time_;
   }
   void record_request() {
     if (is_expiring()) --remaining_count_;
   }
-  void record_input() { end_timer_.cancel(); }
+  void record_input() {
+    if (!end_timer_.is_armed()) return;
+    end_timer_.cancel();
+    total_send_delay_ += environment_.get_time() - empty_input_time_;
+    if (total_send_delay_ > kMaxTotalSendDelay) remaining_count_ = 0;
+  }
   // A client that was blocked in the send of a large message needs a moment to send its next one.
   void record_empty_input(size_t last_message_bytes) {
     if (last_message_bytes < kLargeMessageBytes) remaining_count_ = 0;
-    environment_.arm_timer(end_timer_, environment_.get_time() + kMaxSendDelay);
+    empty_input_time_ = environment_.get_time();
+    environment_.arm_timer(end_timer_, empty_input_time_ + kMaxSendDelay);
   }
 
  private:
   static constexpr size_t kLargeMessageBytes = 32 << 10;
   static constexpr Duration kMaxSendDelay = 100ms;
+  // Beyond it the client is sending new requests, and the volume may have returned.
+  static constexpr Duration kMaxTotalSendDelay = 1s;
 
   Environment& environment_;
   TimePoint pause_time_;
+  TimePoint empty_input_time_;
+  Duration total_send_delay_{};
   Duration wait_time_{};
   size_t remaining_count_ = 0;
   Callback end_callback_{[this] { remaining_count_ = 0; }};

@@ -9,9 +9,11 @@
 namespace twinblock {
 
 enum class PeerKind : uint8_t {
-  kUnknown,    // It may be a proxy, so its read of a reply proves nothing.
-  kNbdClient,  // Linux, or a program that uses libnbd.
-  kQemu,       // In addition, the requests that it may resend exist only in its memory.
+  kUnknown,    // It may be a proxy, so neither its read of a reply nor its exit proves anything.
+  kExited,     // Linux or another process has taken the socket over.
+  kNbdClient,  // Linux, or a program that uses libnbd and has no listening socket.
+  kNbdServer,  // It uses libnbd for its own clients, and also sends NBD_CMD_DISC when it has lost one.
+  kQemuTool,   // It cannot serve clients, so the requests that it may resend exist only in its memory.
 };
 
 PeerKind identify_peer_process(int process_id);

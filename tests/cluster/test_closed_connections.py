@@ -1,10 +1,15 @@
 """Connections that their client has closed or half-closed, with requests unread (rule F4)."""
 
 import socket
+import struct
+from pathlib import Path
 
 import pytest
 
 from frontend_support import Daemon
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
+from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, DISCONNECT, MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
 
 
@@ -34,6 +39,54 @@ def test_write_of_a_closed_connection_does_not_replace_a_later_write(cluster, da
         assert [writer.receive_reply()[0] for _ in range(2)] == [0, 0]
         daemon.process.resume()
         assert PipelinedNbdClient(daemon.socket_path).read_bytes(offset_bytes=offset_bytes) == NEW_BLOCK
+
+
+def get_tcp_state(connection):
+    return struct.unpack("B", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1))[0]
+
+
+def count_writes_replaced_by_closed_queues(cluster, is_remote):
+    write_count, fin_wait1, closed = 31, 4, 7
+    other = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
+    writer = PipelinedNbdClient(other.socket_path)
+    # In the test's network namespace. The writes then exceed the receive window.
+    Path("/proc/sys/net/ipv4/tcp_rmem").write_text("4096 32768 32768")
+    server = serve_nvme(cluster, mode="shared")
+    replaced_count = 0
+    for first_offset_bytes in range(0, 20 * MIB, MIB):
+        admin_queue, queue = connect_queues(server)
+        queue.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
+        if is_remote:  # The daemon cannot look up such a socket, as it cannot that of another machine.
+            queue.connection.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        assert queue.write(32 * MIB + first_offset_bytes, OLD_BLOCK)[0] == "ok"
+        server.pause()
+        commands = b""
+        for index in range(write_count):
+            dwords = queue.encode_range(first_offset_bytes + index * 2 * BLOCK_SIZE, 2 * BLOCK_SIZE)
+            commands += queue.encode_command(100 + index, 1, dwords, OLD_BLOCK * 2)
+        queue.send_bytes(commands)
+        queue.close()
+        expected = NEW_BLOCK * 2 * write_count
+        assert writer.write_bytes(expected, first_offset_bytes) == 0
+        assert get_tcp_state(queue.connection) == fin_wait1
+        server.resume()
+        wait_until(lambda queue=queue: get_tcp_state(queue.connection) == closed, "the end of the connection")
+        replaced_count += writer.read_bytes(len(expected), first_offset_bytes) != expected
+        admin_queue.close()
+    return replaced_count
+
+
+def test_nvme_queue_whose_fin_is_behind_unsent_data_replaces_no_later_write(cluster):
+    assert count_writes_replaced_by_closed_queues(cluster, is_remote=False) == 0
+
+
+@known_issue(
+    "the close of a remote NVMe host is not seen while its FIN is behind unsent data", is_strict=False
+)
+def test_closed_queue_of_a_remote_nvme_host_replaces_no_later_write(cluster):
+    replaced_count = count_writes_replaced_by_closed_queues(cluster, is_remote=True)
+    with expect_defect():
+        assert replaced_count == 0
 
 
 def test_write_before_a_disconnect_and_a_half_close_is_executed(daemon):

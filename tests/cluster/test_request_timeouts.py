@@ -60,6 +60,21 @@ def test_requests_behind_the_limit_of_a_connection_share_one_timeout(cluster, se
     assert client.write_bytes(OLD_BLOCK) == 0
 
 
+def test_new_requests_do_not_share_the_timeout_of_a_backlog(cluster, server):
+    client = PipelinedNbdClient(server.socket_path)
+    pause_targets(cluster)
+    for _ in range(4):
+        client.send_request(READ, 0, 32 * MIB)
+    client.send_write(OLD_BLOCK * 16)
+    assert [client.receive_reply()[0] for _ in range(5)] == [errno.EIO] * 5
+    cluster.resume(*cluster.list_process_ids("target"))
+    error_count = 0
+    while client.write_bytes(OLD_BLOCK * 16) != 0:
+        error_count += 1
+        time.sleep(0.02)
+    assert error_count < 100
+
+
 def test_limit_that_is_not_reached_leaves_the_timeout_behind_a_resend(cluster):
     cluster.run("volume", "update", cluster.create_volume("volume"), iops_limit=1000000)
     server = cluster.serve("volume")

@@ -1,6 +1,7 @@
 """The evidence by which a front end tells a resend from a new write of the same data (rule F5)."""
 
 import errno
+import socket
 import subprocess
 import time
 
@@ -8,9 +9,11 @@ import pytest
 
 from frontend_support import Daemon, connect_nbd
 from harness.known_issue import expect_defect, known_issue
-from harness.machine import wait_until
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import all_releases
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
+from test_upgrade import install_binary
 
 
 @pytest.fixture
@@ -73,16 +76,108 @@ def test_delivered_write_of_an_idle_client_does_not_outlive_a_crash(daemon, reus
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
 
 
-def test_reply_that_only_an_nbd_proxy_has_read_confirms_nothing(cluster, daemon):
+def check_resend_behind_socat(cluster, daemon, upgrades_daemon):
     proxy_path = cluster.work_directory / "proxy.sock"
     proxy = start_proxy(cluster, f"UNIX-LISTEN:{proxy_path}", f"UNIX-CONNECT:{daemon.socket_path}")
     resender = PipelinedNbdClient(proxy_path)
+    if upgrades_daemon:
+        install_binary(cluster, TWINBLOCK)
+        daemon.run("daemon", "restart")
     resender.send_write(OLD_BLOCK)
     resender.wait_for_unread_replies()
     client = read_and_overwrite(daemon)
     proxy.kill()
     assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
+
+
+def test_reply_that_only_an_nbd_proxy_has_read_confirms_nothing(cluster, daemon):
+    check_resend_behind_socat(cluster, daemon, upgrades_daemon=False)
+
+
+@all_releases
+def test_proxy_from_before_an_upgrade_confirms_nothing(cluster, release_directory):
+    cluster.create_volume("volume")
+    install_binary(cluster, release_directory / "twinblock")
+    daemon = Daemon(cluster)
+    daemon.attach("volume")
+    check_resend_behind_socat(cluster, daemon, upgrades_daemon=True)
+
+
+def start_nbd_server(cluster, daemon, program):
+    """The process serves the daemon's export on its own `socket_path`."""
+    path = cluster.work_directory / "server.sock"
+    image = f"driver=nbd,server.type=unix,server.path={daemon.socket_path},export=volume"
+    arguments = {
+        "nbdkit": ["-f", "-U", path, "nbd", f"socket={daemon.socket_path}", "export=volume"],
+        "qemu-nbd": ["--persistent", "--socket", path, "--export-name", "volume", "--image-opts", image],
+        "qemu-storage-daemon": [
+            f"--blockdev={image},node-name=volume",
+            f"--nbd-server=addr.type=unix,addr.path={path}",
+            "--export=type=nbd,id=export,node-name=volume,writable=on",
+        ],
+    }[program]
+    # Each writes this file when it is ready.
+    pid_path = cluster.work_directory / "server.pid"
+    pid_option = "--pidfile" if program == "qemu-storage-daemon" else "--pid-file"
+    server = cluster.spawn(program, [program, pid_option, pid_path, *arguments])
+    wait_until(pid_path.exists, program)
+    server.socket_path = path
+    return server
+
+
+@pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
+def test_end_of_an_nbd_server_confirms_nothing(cluster, daemon, program):
+    server = start_nbd_server(cluster, daemon, program)
+    resender = PipelinedNbdClient(server.socket_path)
+    resender.send_write(OLD_BLOCK)
+    resender.wait_for_unread_replies()
+    if program == "nbdkit":
+        resender.close()  # nbdkit then sends NBD_CMD_DISC.
+        server.terminate()
+    else:
+        server.kill()
+    client = read_and_overwrite(daemon)
+    assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
+    assert client.read_bytes() == NEW_BLOCK
+
+
+@pytest.mark.parametrize("family", [socket.AF_UNIX, socket.AF_INET])
+def test_libnbd_program_with_a_listening_socket_confirms_nothing(cluster, daemon, family):
+    address = str(cluster.work_directory / "server.sock") if family == socket.AF_UNIX else ("127.0.0.1", 0)
+    with socket.create_server(address, family=family):
+        handle = connect_nbd(daemon.get_uri("volume"))
+        handle.pwrite(OLD_BLOCK, 0)
+        handle.shutdown()
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
+
+
+@known_issue("an NBD server that keeps its connection hides the loss of its client's")
+def test_resend_through_a_running_qemu_nbd_does_not_replace_a_newer_write(cluster, daemon):
+    server = start_nbd_server(cluster, daemon, "qemu-nbd")
+    abandon_write(server.socket_path, OLD_BLOCK)
+    client = read_and_overwrite(daemon)
+    PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK)
+    data = client.read_bytes()
+    with expect_defect():
+        assert data == NEW_BLOCK
+
+
+@known_issue("after an emulator is killed, a new write that equals its last one fails")
+def test_last_write_of_a_killed_emulator_can_be_repeated(daemon):
+    command = "qemu-system-x86_64 -machine none -nodefaults -display none -monitor stdio -drive".split()
+    drive = f"if=none,id=disk,format=raw,file={daemon.get_uri('volume')}"
+    with subprocess.Popen([*command, drive], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as emulator:
+        try:
+            emulator.stdin.write(f'qemu-io disk "write -P {OLD_BLOCK[0]} 0 4k"\n'.encode())
+            emulator.stdin.flush()
+            reader = PipelinedNbdClient(daemon.socket_path)
+            wait_until(lambda: reader.read_bytes() == OLD_BLOCK, "the write")
+        finally:
+            emulator.kill()
+    error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
+    with expect_defect():
+        assert error_number == 0
 
 
 @known_issue("a local NVMe/TCP proxy's read of a completion counts as that of the host")

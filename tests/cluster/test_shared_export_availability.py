@@ -1,11 +1,15 @@
 """Plain use of a shared export neither fails it nor is taken for an unsafe resend."""
 
+import contextlib
 import errno
+import struct
+import subprocess
 import time
 from queue import SimpleQueue
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import (
     BLOCK_SIZE,
@@ -88,3 +92,41 @@ def test_keep_alive_that_arrives_during_a_pause_counts(cluster):
         server.resume()
         assert admin_queue.wait_for_completion(command_id)[0] == "ok"
     assert queue.write(0, NEW_BLOCK)[0] == "ok"
+
+
+def test_repeated_write_is_one_operation_of_the_iops_limit(cluster):
+    cluster.run("volume", "update", cluster.create_volume("volume"), iops_limit=10)
+    server = cluster.serve("volume", mode="shared")
+    abandon_write(server.socket_path, OLD_BLOCK * 256)
+    start_time = time.monotonic()
+    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK * 256) == 0
+    assert time.monotonic() - start_time < 10  # 256 operations take 25 s.
+
+
+@contextlib.contextmanager
+def hold_reservation(cluster):
+    register, acquire, release, write_exclusive = 0x0D, 0x11, 0x15, (1 << 8, 0, 0)
+    _, queue = connect_queues(serve_nvme(cluster, mode="shared"))
+    assert queue.execute_command(register, (0, 0, 0), struct.pack("<QQ", 0, 1))[0] == "ok"
+    assert queue.execute_command(acquire, write_exclusive, struct.pack("<QQ", 1, 0))[0] == "ok"
+    yield
+    assert queue.execute_command(release, write_exclusive, struct.pack("<Q", 1))[0] == "ok"
+
+
+def test_conflict_that_a_client_has_read_does_not_outlast_the_reservation(cluster):
+    server = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
+    command = ["fio", "--name=job", "--ioengine=nbd", f"--uri={server.get_uri()}", "--rw=trim", "--size=16k"]
+    with hold_reservation(cluster):
+        assert "not permitted" in subprocess.run(command, capture_output=True, text=True).stderr
+    subprocess.run(command, check=True)
+
+
+@known_issue("a client that leaves its conflict unread gets it again after the release")
+def test_unread_conflict_does_not_outlast_the_reservation(cluster):
+    server = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
+    with hold_reservation(cluster):
+        abandon_write(server.socket_path, OLD_BLOCK)
+    abandon_write(server.socket_path, OLD_BLOCK)
+    error_number = PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK)
+    with expect_defect():
+        assert error_number == 0

@@ -93,9 +93,8 @@ void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
   if (process_id) peer_kind_ = identify_peer_process(*process_id);
   ExportSession& session =
       open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount,
-                   peer_kind_ == PeerKind::kQemu ? ClientProcessWatcher::get_client_id(*process_id) : 0);
-  if (peer_kind_ == PeerKind::kUnknown) session.ignore_delivery();
-  if (process_id && peer_kind_ == PeerKind::kNbdClient) session.trust_delivery();
+                   peer_kind_ == PeerKind::kQemuTool ? ClientProcessWatcher::get_client_id(*process_id) : 0);
+  if (process_id) session.set_peer_kind(peer_kind_);
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {
@@ -121,7 +120,8 @@ void NbdConnection::handle_drain_timeout() {
 }
 
 void NbdConnection::handle_close() {
-  if (peer_kind_ == PeerKind::kQemu) export_->get_client_processes().watch_process(*get_peer_process_id());
+  if (peer_kind_ == PeerKind::kQemuTool)
+    export_->get_client_processes().watch_process(*get_peer_process_id());
   // The daemon itself creates the socket pair of a device.
   if (export_ != nullptr && !is_disconnected() && get_peer_process_id() == getpid())
     export_->report_lost_device_connection();

@@ -46,10 +46,11 @@ bool is_tcp_diag_missing(int netlink) {
 }
 
 // Looks up the other end of a TCP connection with sock_diag(7).
-std::optional<size_t> get_peer_receive_queue_bytes(const SocketAddress& local, const SocketAddress& peer) {
-  const FileDescriptor netlink(
-      socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
-  if (netlink.get() < 0) return std::nullopt;
+std::optional<inet_diag_msg> find_peer_socket(const SocketAddress& local, const SocketAddress& peer) {
+  thread_local FileDescriptor netlink;
+  if (!netlink.is_valid())
+    netlink = FileDescriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
+  if (!netlink.is_valid()) return std::nullopt;
   // Without tcp_diag, each request blocks while the kernel runs modprobe.
   static const bool kIsModuleMissing = is_tcp_diag_missing(netlink.get());
   if (kIsModuleMissing) return std::nullopt;
@@ -69,7 +70,7 @@ std::optional<size_t> get_peer_receive_queue_bytes(const SocketAddress& local, c
                         recv(netlink.get(), &reply, sizeof(reply), 0) == sizeof(reply) &&
                         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
                         reply.socket.idiag_state != TCP_LISTEN;
-  return is_found ? std::optional<size_t>(reply.socket.idiag_rqueue) : std::nullopt;
+  return is_found ? std::optional(reply.socket) : std::nullopt;
 }
 
 }  // namespace
@@ -83,15 +84,28 @@ std::optional<size_t> count_undelivered_bytes(int socket) {
       getsockname(socket, local.get_pointer(), &local.size_bytes) != 0) {
     return std::nullopt;
   }
-  std::optional<size_t> peer_bytes = 0;
+  size_t peer_bytes = 0;
   if (local.get_family() != AF_UNIX) {
     if (getpeername(socket, peer.get_pointer(), &peer.size_bytes) != 0) return std::nullopt;
-    peer_bytes = get_peer_receive_queue_bytes(local, peer);
+    const std::optional<inet_diag_msg> peer_socket = find_peer_socket(local, peer);
+    if (!peer_socket) return std::nullopt;
+    peer_bytes = peer_socket->idiag_rqueue;
   }
   // A peer that closes with unread bytes also empties the queue, after it has set an error on this socket.
   pollfd state{.fd = socket};
-  if (!peer_bytes || poll(&state, 1, 0) < 0 || (state.revents & POLLERR) != 0) return std::nullopt;
-  return *peer_bytes + pending_bytes;
+  if (poll(&state, 1, 0) < 0 || (state.revents & POLLERR) != 0) return std::nullopt;
+  return peer_bytes + pending_bytes;
+}
+
+std::optional<bool> has_peer_queued_fin(int socket) {
+  SocketAddress local;
+  SocketAddress peer;
+  if (getsockname(socket, local.get_pointer(), &local.size_bytes) != 0 || local.get_family() == AF_UNIX ||
+      getpeername(socket, peer.get_pointer(), &peer.size_bytes) != 0) {
+    return std::nullopt;
+  }
+  const std::optional<inet_diag_msg> peer_socket = find_peer_socket(local, peer);
+  return peer_socket ? std::optional(peer_socket->idiag_state == TCP_FIN_WAIT1) : std::nullopt;
 }
 
 }  // namespace twinblock

@@ -10,4 +10,8 @@ namespace twinblock {
 // on `socket` has returned an error.
 std::optional<size_t> count_undelivered_bytes(int socket);
 
+// Returns whether the TCP peer of `socket` has queued a FIN that is not acknowledged, such as one behind
+// unsent data. Returns nothing for a Unix socket, and for a peer on another machine.
+std::optional<bool> has_peer_queued_fin(int socket);
+
 }  // namespace twinblock

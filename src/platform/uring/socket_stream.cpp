@@ -70,8 +70,14 @@ void SocketStream::set_receiving(bool is_receiving) {
   context_.environment.schedule(receive_call_);
 }
 
-// TCP sends the same FIN for a close and for a half-close.
+// TCP sends the same FIN for a close and for a half-close. The poll comes last, because the FIN can arrive in
+// between.
 bool SocketStream::has_peer_hung_up() const {
+  if (may_have_local_tcp_peer_) {
+    const std::optional<bool> has_queued_fin = has_peer_queued_fin(socket_.get());
+    may_have_local_tcp_peer_ = has_queued_fin.has_value();
+    if (has_queued_fin.value_or(false)) return true;
+  }
   pollfd state{.fd = socket_.get(), .events = POLLRDHUP};
   return poll(&state, 1, 0) > 0 && (state.revents != POLLRDHUP || !is_unix_socket(socket_.get()));
 }

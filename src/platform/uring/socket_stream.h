@@ -67,6 +67,7 @@ class SocketStream final : public Stream {
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
   bool should_present_input_ = false;
+  mutable bool may_have_local_tcp_peer_ = true;
   bool is_closed_ = false;
   bool may_have_lost_output_ = false;
   bool is_awaiting_input_ = false;  // Nothing has arrived since the last flush.

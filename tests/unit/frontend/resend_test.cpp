@@ -472,6 +472,44 @@ TEST_F(ResendTest, LargeRepeatedDiscardNeitherTimesOutNorStallsOtherWrites) {
   }
 }
 
+TEST_F(ResendTest, QueueOfComparisonsThatMakesProgressDoesNotTimeOut) {
+  constexpr uint64_t kSizeBytes = 8 << 20;
+  std::array<std::optional<ErrorCode>, 20> results;
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  volume->resize(results.size() * kSizeBytes);
+  volume->latency = 200ms;
+  for (const bool is_repeated : {false, true}) {
+    reconnect();
+    TaskScope requests(process);
+    for (size_t index = 0; index < results.size(); ++index) {
+      const auto write_zeroes = [index](ExportRequest& request) {
+        return request.write_allocated_zeroes(index * kSizeBytes, kSizeBytes);
+      };
+      requests.spawn(store_value(execute_request(*first, write_zeroes), results[index]));
+      if (is_repeated) continue;
+      run(requests.wait_for_all());
+      reconnect();
+    }
+    run(requests.wait_for_all());
+    EXPECT_EQ(std::ranges::count(results, ErrorCode::kOk), results.size());
+  }
+}
+
+TEST_F(ResendTest, SharedExportMayNotEvictTheRecordOfAPossibleProxy) {
+  for (const PeerKind kind : {PeerKind::kUnknown, PeerKind::kNbdClient}) {
+    replace_export(pb::ATTACHMENT_MODE_SHARED);
+    reconnect();
+    first->session.set_peer_kind(kind);
+    write_bytes(*first, old_block);
+    first->has_read_replies = true;
+    first->session.poll_final_delivery();
+    const bool is_evictable =
+        std::ranges::any_of(exports["volume"]->get_write_table().get_records(),
+                            [](const WriteRecord& record) { return record.was_delivered != 0; });
+    EXPECT_EQ(is_evictable, kind == PeerKind::kNbdClient);
+  }
+}
+
 TEST_F(ResendTest, UnalignedEqualWriteRewritesEachOfItsBlocks) {
   replace_export(pb::ATTACHMENT_MODE_SHARED);
   reconnect();
