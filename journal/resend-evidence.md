@@ -23,12 +23,12 @@ overwritten. That can hit a file system behind a proxy.
 
 **A new write that equals an unconfirmed one of a live client.** The daemon sends the reply to A and crashes. Then come a read, B, and A. If the client lacks
 the reply, the second A is a resend, and applying it shows A, B, A. If it has the reply, the second A is new, and must be applied. The bytes are the same, and
-no wait adds any. Recording more does not help, because the crash can fall between the delivery and its record. The error is the only answer that is never wrong
-data.
+no wait adds any. Recording more does not help, because the crash can fall between the delivery and its record. For a reply in flight to a remote client,
+the error is the only answer that is never wrong data. The expected failure is not that case: its local QEMU has read the reply, and another process repeats the write.
 
 **A resend after an equal write and its window.** An unconfirmed A is read, and then come A, B and A. Either later A can be the resend;
-[resent-writes.md](resent-writes.md#an-equal-write-before-the-resend) has both histories. An error would be safe, but no later event shows that the resend is
-past, so it would be permanent: after one lost connection, that range could never be discarded again, nor a bitmap return to that content. It was not built.
+[resent-writes.md](resent-writes.md#an-equal-write-before-the-resend) has both histories. An error would be safe. It would last until the client exits
+or the export gets a new name, and until then that range could not be discarded again, nor a bitmap return to that content. It was not built.
 
 **An NVMe/TCP proxy on the same machine.** A TCP socket has no peer process to query. Searching all processes for the socket's inode could tell Linux's driver
 from a proxy, and was not tried. Ignoring the socket for all hosts would bring back [the failures of idle file systems](unconfirmed-writes-of-idle-host.md).
