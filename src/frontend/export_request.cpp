@@ -97,7 +97,9 @@ void ExportRequest::mark_unsent_writes() {
 bool ExportRequest::approve_transmission() {
   const bool has_other_writers =
       export_.is_shared() || &export_.sessions_.front() != &export_.sessions_.back();
-  if (has_other_writers && session_.get_transport().has_client_hung_up()) return false;
+  // This also stops the writes of an ended export, so the simulator disables it for those with the abort.
+  const bool is_enabled = is_rule_enabled(ProtocolRule::kF4AbortOnFailure) || export_.get_status().is_ok();
+  if (is_enabled && has_other_writers && session_.get_transport().has_client_hung_up()) return false;
   may_have_written_ = true;
   return true;
 }

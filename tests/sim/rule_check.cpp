@@ -107,7 +107,7 @@ std::vector<Rule> list_rules() {
       {ProtocolRule::kF3InterruptedClient, "F3: a detach ends a client's writes", {"export_detach"}},
       {ProtocolRule::kF3SavedMode, "F3: saved state widens no mode", {"socket_reuse"}},
       {ProtocolRule::kF3SocketOwner, "F3: a socket keeps its daemon", {"socket_reuse"}},
-      {ProtocolRule::kF4AbortOnFailure, "F4: an ended export stops its IO", {"daemon_stop"}},
+      {ProtocolRule::kF4AbortOnFailure, "F4: an ended export stops its IO", {"export_detach"}},
       {ProtocolRule::kF4BindAccess, "F4: a command is bound on arrival", {"export_preempt"}},
       {ProtocolRule::kF4CancelOnClose, "F4: a close cancels the requests", {"host_cut"}},
       {ProtocolRule::kF5ReplyEvidence, "F5: a sent reply may be lost", {"host_cut", "host_stall"}},
