@@ -26,4 +26,5 @@ Waiting until the groups serve, as a writable attach does. A merge that lacks sp
 ## Cost
 
 After a leader change these commands fail while a group of such a volume has lost all its replicas, until they return or it is
-salvaged. `--allow-nodes` needs a majority of the targets.
+salvaged. `--allow-nodes` needs a majority of the targets. A second tester (a model) found that `node fence` outlasted the command
+line's timeout, which hid the cause. It now fails after 20 s, and names the volume.

@@ -14,6 +14,9 @@ the target answers, and keep it on probation.
 **Rejected.** A longer backoff only makes the failures rarer. Nodes that probe on their own initiative would dial a dead or renumbered
 target for ever.
 
-**Test.** `test_target_rejoins_only_when_the_nodes_reach_it`.
+**Missed at first.** A second tester (a model) found that fenced nodes kept probing, and so kept the target out. Only nodes with an
+attachment probe now.
+
+**Tests.** `tests/cluster/test_node_probes.py`.
 
 **Cost.** An optional field of `TopologyDelta`; older nodes ignore it. After a long cut, the target returns up to 32 s after its end.

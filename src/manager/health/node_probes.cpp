@@ -12,7 +12,7 @@ void request_node_probes(ClusterState& state, Outbox& outbox) {
     if (!target.is_suspected) continue;
     std::set<std::string_view> prober_names;
     for (auto& [id, node] : state.nodes) {
-      if (!target.unreachable_reports.contains(node.name)) continue;
+      if (node.attachments.empty() || !target.unreachable_reports.contains(node.name)) continue;
       for (const auto& [index, shard] : target.shards) {
         if (!shard->is_silent) node.probed_shards.insert(shard->id);
       }

@@ -27,6 +27,8 @@ constexpr uint64_t kGrowthDivisor = 16;
 constexpr int kMaxDeletionKeyCount = 1024;
 constexpr int kMaxCommandKeyCount = 16;
 constexpr Duration kFenceTimeout = 5min;
+// Below the timeout of the command line, so that the operator gets the name of the volume.
+constexpr Duration kAbsentReplicaTimeout = 20s;
 
 Status validate_size(uint64_t size_bytes) {
   if (size_bytes > 0 && size_bytes % kBlockSize == 0 && size_bytes <= kMaxVolumeBytes) return {};
@@ -386,7 +388,8 @@ Task<Result<pb::AdminReply>> VolumeService::fence_whole_node(std::string node_na
     const Status status = co_await reconciler_.wait_for_fence(volume, deadline);
     if (!status.is_ok() && !volume->is_deleted) co_return status;
   }
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_all_attachments_of_node(state_, node_name, deadline));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_all_attachments_of_node(
+      state_, node_name, state_.environment.get_time() + kAbsentReplicaTimeout));
   pb::AdminReply reply;
   reply.set_message(fmt::format("node {} is fenced from {} volumes", node_name, volumes.size()));
   co_return reply;

@@ -42,7 +42,9 @@ class RestoredMetadataTest : public QuorumTest {
 
 TEST_F(RestoredMetadataTest, NodeFenceIsNotReportedWithoutTheReplicasOfAVolumeThatTheNodeMayAttach) {
   lose_attachment();
+  const TimePoint start_time = administrator.get_time();
   EXPECT_EQ(run_admin("fence_whole_node { name: 'a' }").get_code(), ErrorCode::kUnavailable);
+  EXPECT_LT(administrator.get_time() - start_time, 30s);
 }
 
 TEST_F(RestoredMetadataTest, NodeFenceDoesNotWaitForAVolumeThatExcludesTheNode) {
