@@ -1,5 +1,6 @@
 """A node daemon that replaces an earlier release, whose saved state lacks facts that later rules need."""
 
+import contextlib
 import json
 import os
 import signal
@@ -9,6 +10,7 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import all_releases
 from operations_support import assert_refused
@@ -82,3 +84,23 @@ def test_queued_write_does_not_outlast_a_reservation_during_the_reload(cluster):
     with pytest.raises(nbd.Error):
         wait_for_reply(handle, cookie)
     assert queue.read(0, 4096) == ("ok", NEW_BLOCK)
+
+
+@known_issue("a planned upgrade does not know the NBD clients that an earlier release had disconnected")
+def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach("first")
+    handle = connect_nbd(daemon.get_uri("first"))
+    daemon.process.pause()
+    start_write(handle, OLD_BLOCK)
+    daemon.process.kill()
+    daemon.start()
+    upgrade_daemon(daemon, "planned")
+    daemon.run("detach", "first")
+    new_handle = connect_nbd(daemon.get_uri(daemon.attach("first")["nbd_export"]))
+    new_handle.pwrite(NEW_BLOCK, 0)
+    with contextlib.suppress(nbd.Error):
+        connect_nbd(daemon.get_uri("first")).pwrite(OLD_BLOCK, 0)
+    block = new_handle.pread(len(NEW_BLOCK), 0)
+    with expect_defect():
+        assert block == NEW_BLOCK

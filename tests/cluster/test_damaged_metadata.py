@@ -6,6 +6,7 @@ import sqlite3
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES, all_releases
 from metadata_support import (
@@ -140,11 +141,23 @@ def test_recovery_on_a_backup_restores_no_cancelled_drain_and_no_removed_target(
 
 
 @pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")
-def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recovery(stopped_cluster):
+@pytest.mark.parametrize(
+    "has_volume",
+    [
+        True,
+        pytest.param(
+            False, marks=known_issue("a recovery lowers the feature level if no volume has existed")
+        ),
+    ],
+)
+def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recovery(
+    stopped_cluster, has_volume
+):
     cluster, previous_binary_path = stopped_cluster, RELEASE_DIRECTORIES["1.0.0"] / "twinblock"
     cluster.binary_path = previous_binary_path
     cluster.start(targets=2)
-    cluster.create_volume("data", "1M")
+    if has_volume:
+        cluster.create_volume("data", "1M")
     cluster.start(targets=3)
     cluster.kill(*cluster.list_process_ids())
     cluster.binary_path = TWINBLOCK
@@ -162,7 +175,10 @@ def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recov
     )
     cluster.start(only="manager-1")
     wait_for_running_targets(cluster, 3)
-    assert_refused(cluster.run("cluster", "recover-metadata", check=False), "the release of target-3 lacks")
+    result = cluster.run("cluster", "recover-metadata", check=False)
+    with expect_defect():
+        assert result.returncode != 0 or cluster.get_status()["feature_level"] == 2
+    assert_refused(result, "the release of target-3 lacks")
     outdated_target.kill()
     recover_after_refusal(cluster)
     assert cluster.get_status()["feature_level"] == 2

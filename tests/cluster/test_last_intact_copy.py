@@ -6,6 +6,7 @@ from drive_support import find_offset, flip_bit, read_block
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
+from maintenance_support import start_with_one_group
 from recovery_support import make_block, open_volume, start_with_spare_target
 
 OLD_BLOCK, NEW_BLOCK = make_block("old", 0), make_block("new", 0)
@@ -72,3 +73,19 @@ def test_half_write_over_the_last_intact_copy_leaves_a_readable_block(start_clus
     block = read_after_rejoin(cluster)
     with expect_defect():
         assert block in (OLD_BLOCK, NEW_BLOCK)
+
+
+@known_issue("a move that is the first to find a transient fault deletes the last copy of the block")
+def test_block_returns_after_a_transient_fault_during_a_drain(start_cluster):
+    cluster, (drained_id, corrupt_id) = start_with_one_group(start_cluster, targets=3)
+    expected_block = make_block("data", 100)
+    path = cluster.get_drive_path(drained_id)
+    offset_bytes = find_offset(path, expected_block)
+    flip_bit(path, offset_bytes)
+    flip_block_bit(cluster, corrupt_id, expected_block)
+    cluster.run("target", "drain", drained_id, check=False, timeout_seconds=60)
+    flip_bit(path, offset_bytes)
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, 101) == make_block("data", 101)
+        with expect_defect():
+            wait_until(lambda: read_block(handle, 100) == expected_block, "the intact block", 5)

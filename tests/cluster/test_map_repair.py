@@ -3,14 +3,27 @@
 import pytest
 
 from drive_support import flip_bit, get_map_page_offset, read_block
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import RELEASE_DIRECTORIES
 from maintenance_support import (
     VOLUME_BYTES,
+    get_config_path,
+    list_replicas,
     start_targets,
     start_with_one_group,
     wait_for_problem,
 )
-from operations_support import assert_refused
-from recovery_support import BLOCK_SIZE, check_volume, make_block, open_volume
+from operations_support import assert_refused, edit_config, get_problems
+from recovery_support import (
+    BLOCK_SIZE,
+    MIB,
+    check_volume,
+    fill_volume,
+    make_block,
+    open_volume,
+    write_pattern,
+)
 
 LAST_BLOCK = VOLUME_BYTES // BLOCK_SIZE - 1
 
@@ -70,3 +83,80 @@ def test_last_copy_waits_for_the_stopped_mirror(start_cluster, targets, is_lost)
         start_targets(cluster, stopped_id)
         cluster.wait_until_healthy()
         check_volume(cluster, "data", VOLUME_BYTES)
+
+
+@known_issue("several in_sync replicas that have lost the same map page ignore a former replica that has it")
+def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_cluster):
+    cluster, (stopped_id, *damaged_ids) = start_with_stored_maps(start_cluster, targets=3, copies=3)
+    cluster.run("target", "stop", stopped_id)
+    for target_id in damaged_ids:
+        damage_map_page(cluster, target_id, 0)
+    find_damage(cluster)
+
+    def is_damage_reported():
+        return any(
+            cause == "lost_blocks" or problem.get("wait_cause") == "no_current_copy"
+            for cause, problem in get_problems(cluster).items()
+        )
+
+    wait_until(is_damage_reported, "the report of the damage")
+    start_targets(cluster, stopped_id)
+    cluster.wait_until_healthy()
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, LAST_BLOCK) == make_block("data", LAST_BLOCK)
+        block = read_block(handle, 0)
+    with expect_defect():
+        assert block == make_block("data", 0)
+
+
+@known_issue("a manager starts a map repair that a target of an earlier release cannot finish")
+@pytest.mark.skipif(
+    not RELEASE_DIRECTORIES["7ba0b0d"].exists(), reason="needs scripts/build-previous-release"
+)
+def test_group_on_targets_of_an_earlier_release_serves_beside_a_lost_page(start_cluster, stopped_cluster):
+    previous_binary_path = stopped_cluster.binary_path = RELEASE_DIRECTORIES["7ba0b0d"] / "twinblock"
+    cluster, (first_id, second_id) = start_with_stored_maps(start_cluster, targets=2)
+    cluster.kill("manager-1")
+    cluster.binary_path = TWINBLOCK
+    cluster.start(only="manager-1")
+    cluster.wait_until_healthy()
+    cluster.run("target", "stop", first_id)
+    damage_map_page(cluster, first_id, 0)
+    damage_map_page(cluster, second_id, 0)
+    cluster.binary_path = previous_binary_path
+    start_targets(cluster, first_id)
+    result = cluster.run("cluster", "wait", timeout=5, check=False)
+    with expect_defect():
+        assert result.returncode == 0
+    check_that_only_the_page_is_lost(cluster)
+
+
+@known_issue("about the 18th map repair during one rejoin loses blocks that the rejoining mirror has")
+def test_rejoining_mirror_restores_the_pages_of_many_successive_repairs(start_cluster):
+    cluster = start_cluster(targets=2, groups_per_volume=1, cache_size="16K")
+    fill_volume(cluster, cluster.create_volume("data", "96M"), 32 * MIB)
+    cluster.run("cluster", "stop")
+    for target_id in ("target-1", "target-2"):
+        edit_config(get_config_path(cluster, target_id), max_recovery_mib_per_second=1)
+    cluster.start(targets=3)
+    cluster.wait_until_healthy()
+    cluster.run("target", "stop", "target-2")
+    path, blocks_per_page = cluster.get_drive_path("target-1"), 128
+    with open_volume(cluster, "data") as handle:
+        write_pattern(handle, "data", 64 * MIB, 32 * MIB)
+        start_targets(cluster, "target-2")
+        wait_until(
+            lambda: "target-2" in [replica["target"] for replica in list_replicas(cluster, "syncing")],
+            "the rejoin",
+        )
+        page_offsets = {index: get_map_page_offset(path, index) for index in range(0, 60, 2)}
+        for leaf_index, offset_bytes in page_offsets.items():
+            flip_bit(path, offset_bytes + 24)
+            block_index = leaf_index * blocks_per_page
+            block = read_block(handle, block_index)
+            if block is None:
+                break
+            assert block == make_block("data", block_index)
+    assert leaf_index > 24, "one of the first 13 repairs has failed"
+    with expect_defect():
+        assert block is not None

@@ -4,11 +4,12 @@ import errno
 
 import nbd
 
-from drive_support import move_to_small_file_system
-from frontend_support import connect_nbd
+from drive_support import link_blank_drive, move_to_small_file_system
+from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
 from harness.media import erase_cluster
-from recovery_support import MIB, write_pattern
+from recovery_support import MIB, erase_metadata, recover_with_all_targets, write_pattern
 
 GIB = 1 << 30
 
@@ -59,3 +60,50 @@ def test_full_file_system_does_not_fail_a_copy_on_write_file(start_cluster, exit
     )
     with expect_defect():
         assert error_number == errno.ENOSPC
+
+
+@known_issue("reads fail if their repairs exceed the reserve of a full drive")
+def test_range_of_a_write_that_fits_on_only_one_mirror_is_readable(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="32M", overcommit=10)
+    erase_cluster(cluster)
+    link_blank_drive(cluster.get_drive_path("target-1"), cluster.work_directory, 256 * MIB)
+    cluster.start()
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data", "64M")).get_uri())
+    write_pattern(handle, "data", 24 * MIB)
+    assert get_error_number(lambda: handle.pwrite(b"x" * 16 * MIB, 24 * MIB)) == errno.ENOSPC
+    error_number = get_error_number(lambda: handle.pread(16 * MIB, 24 * MIB))
+    assert error_number in (0, errno.ENOSPC)
+    with expect_defect():
+        assert error_number == 0
+
+
+@known_issue("a drive whose file system is full confirms a volume change before it has stored it")
+def test_recovery_restores_a_volume_change_that_full_drives_have_confirmed(start_cluster, exit_stack):
+    cluster = start_cluster(targets=2)
+    erase_cluster(cluster)
+    mount_paths = {name: cluster.work_directory / f"{name}-mount" for name in ("target-1", "target-2")}
+    for target_id, mount_path in mount_paths.items():
+        mount_path.mkdir()
+        run_program("mount", "-t", "tmpfs", "-o", "size=4M", "tmpfs", mount_path)
+        exit_stack.callback(run_program, "umount", "--lazy", mount_path)
+        link_blank_drive(cluster.get_drive_path(target_id), mount_path, 128 * MIB)
+    cluster.start()
+    node_names = [f"node-{index:059}" for index in range(1024)]
+    updated_names = []
+    for name in [cluster.create_volume(f"data-{index}", "1M") for index in range(40)]:
+        result = cluster.run("volume", "update", name, allow_nodes=",".join(node_names), check=False)
+        if result.returncode != 0:
+            break
+        updated_names.append(name)
+    warning = "cannot store a metadata change"
+    wait_until(lambda: all(warning in cluster.read_log(name) for name in mount_paths), "full file systems")
+    cluster.kill(*cluster.list_process_ids())
+    erase_metadata(cluster)
+    for mount_path in mount_paths.values():
+        run_program("mount", "-o", "remount,size=128M", mount_path)
+    cluster.start()
+    recover_with_all_targets(cluster)
+    node_counts = {len(cluster.show_volume(name)["allowed_nodes"]) for name in updated_names}
+    assert len(node_names) in node_counts
+    with expect_defect():
+        assert node_counts == {len(node_names)}

@@ -1,4 +1,6 @@
 // Reads that return wrong bytes from an intact medium.
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -137,6 +139,31 @@ TEST_F(TransientFaultTest, CheckpointKeepsNoMapPageWhoseZonesItFrees) {
   disk = image;
   ASSERT_TRUE(open().is_ok());
   EXPECT_EQ(read(0, 1, ReadMode::kMetadata).runs.at(0).flags, kRunSuspect);
+}
+
+using KnownIssueOfTransientFaults = TransientFaultTest;
+
+TEST_F(KnownIssueOfTransientFaults, BlockReturnsAfterALongFaultInItsMapPage) {
+  write_isolated_block();
+  misread(find_first_map_page(), UINT32_MAX);
+  read(0, 1, ReadMode::kMetadata);
+  ASSERT_LT(disk->faults.misread_count, UINT32_MAX);
+  misread(0, 0);
+  evacuate_zones();  // A restart before the next checkpoint would read the page again.
+  restart();
+  const bool is_intact = has_block(0, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
+}
+
+TEST_F(KnownIssueOfTransientFaults, LastCommitReturnsAfterAFaultThatOutlastsAStart) {
+  write({0, 1, 10});
+  misread(find_first_block(), UINT32_MAX);
+  restart();
+  ASSERT_LT(disk->faults.misread_count, UINT32_MAX);
+  misread(0, 0);
+  restart();
+  const bool is_intact = has_block(0, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
 }
 
 }  // namespace

@@ -1,0 +1,55 @@
+"""The last in_sync replica crashes before the handover of its evicted mirror is complete (rule R9)."""
+
+from drive_support import find_offset
+from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
+from maintenance_support import list_replicas, start_with_one_group, wait_for_target_state
+from metadata_support import attempt_read
+from recovery_support import BLOCK_SIZE, make_block
+from test_resent_writes import start_write
+
+NODE_HOST = "127.5.0.1"
+UNSETTLED_BLOCK = make_block("unsettled", 1)
+
+
+def drop_copied_blocks(cluster):
+    """Drops the packets between targets that carry the padding of make_block(). Large probes still pass."""
+    cluster.network.run_nft(
+        "add rule ip faults input ip saddr 127.3.0.0/16 ip daddr 127.3.0.0/16 "
+        f"@th,{2000 * 8},8 {UNSETTLED_BLOCK[-1]} drop"
+    )
+
+
+@known_issue("a group waits for an operator if the mirror of an evicted replica crashes before the handover")
+def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, open_node):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=3, no_encrypt=True)
+    server = cluster.serve("data", source_host=NODE_HOST)
+    handle = connect_nbd(server.get_uri())
+    expected_block = make_block("acknowledged", 0)
+    handle.pwrite(expected_block, 0)
+
+    # The mirrors cannot settle the next write, so one is evicted, and its successor cannot copy that write.
+    first_host, second_host = map(cluster.get_host, target_ids)
+    cluster.network.cut([first_host], [second_host])
+    cluster.network.cut([first_host, second_host], [NODE_HOST], one_way=True)
+    drop_copied_blocks(cluster)
+    start_write(handle, UNSETTLED_BLOCK, BLOCK_SIZE)
+    paths = list(map(cluster.get_drive_path, target_ids))
+    wait_until(lambda: all(find_offset(path, UNSETTLED_BLOCK) for path in paths), "the write")
+    server.kill()
+    wait_until(lambda: list_replicas(cluster, "syncing"), "the successor", 30)
+    (mirror,) = list_replicas(cluster, "in_sync")
+    cluster.kill(mirror["target"])
+    # Its kernel would still deliver the dropped replies, and so complete the handover.
+    mirror_rule = f"add rule ip faults input ip saddr {cluster.get_host(mirror['target'])} drop"
+    cluster.network.run_nft("flush table ip faults", mirror_rule)
+    wait_for_target_state(cluster, mirror["target"], "down")
+
+    block = attempt_read(open_node("reader"))
+    cluster.network.heal()
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert block in (expected_block, "TIMEOUT")
+    with expect_defect():
+        assert block == expected_block
