@@ -159,6 +159,8 @@ def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recov
     if has_volume:
         cluster.create_volume("data", "1M")
     cluster.start(targets=3)
+    wait_for_running_targets(cluster, 3)
+    cluster.run("credential", "revoke", 12344)  # Its commit follows that of the new target.
     cluster.kill(*cluster.list_process_ids())
     cluster.binary_path = TWINBLOCK
     start_processes(cluster, "manager-1", "target-1", "target-2")
