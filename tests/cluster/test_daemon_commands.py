@@ -50,6 +50,16 @@ def test_detach_is_refused_until_a_lost_nvme_host_has_shut_down(cluster, daemon,
     daemon.run("detach", "volume")
 
 
+def test_nvme_host_of_a_replaced_export_does_not_prevent_a_detach(cluster, daemon):
+    NvmeHost(daemon.attach(cluster.create_volume("volume")), b"first")
+    cluster.run("volume", "fence", "volume", node=daemon.node)
+    wait_until(lambda: daemon.get_exports()["volume"]["state"] == "failed", "the failure")
+    host = NvmeHost(daemon.attach("volume"), b"second")
+    assert daemon.run("detach", "volume", check=False).returncode != 0
+    host.shut_down_controller()
+    daemon.run("detach", "volume")
+
+
 @known_issue("after a restart, the daemon takes the first NVMe host that connects for the lost one")
 def test_second_nvme_host_does_not_replace_one_that_a_crash_has_lost(cluster, daemon):
     export = daemon.attach(cluster.create_volume("volume"))

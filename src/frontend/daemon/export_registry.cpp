@@ -138,6 +138,7 @@ Task<Status> ExportRegistry::attach(pb::DaemonAttachRequest request, Origin orig
     }
   }
   const pb::ExportRecord failed_record = std::exchange(entry.record, {});
+  entry.nvme_controller_ids.clear();  // Those hosts cannot reach the new export, which has another NQN.
   entry.record.set_volume_name(request.volume_name());
   entry.record.set_mode(request.mode());
   *entry.record.mutable_frontends() = request.frontends();
