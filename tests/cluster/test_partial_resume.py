@@ -6,6 +6,7 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 
 BLOCK = b"x" * 4096
@@ -60,3 +61,27 @@ def test_unavailable_volume_does_not_delay_the_other_exports(start_cluster, rest
     wait_until(lambda: daemon.get_exports()[unavailable_name]["state"] == "ok", "the resumption")
     assert handle.pread(4096, 0) == BLOCK
     check_export(unavailable_name)
+
+
+@known_issue("a resuming export fails the IO of its available groups while another group is unavailable")
+def test_planned_restart_fails_no_io_of_an_available_group(start_cluster):
+    cluster = start_cluster(targets=5, drives=1, groups_per_volume=2)
+    name = cluster.create_volume("volume", "256M")
+    available_ids, *other_target_sets = (
+        {replica["target"] for replica in group["replicas"]} for group in cluster.show_volume(name)["groups"]
+    )
+    unavailable_ids = next(filter(available_ids.isdisjoint, other_target_sets))
+    daemon = Daemon(cluster)
+    daemon.attach(name)
+    handle = connect_nbd(daemon.get_uri(name))
+    cluster.pause(*unavailable_ids)
+    handle.pwrite(BLOCK, 0)
+    daemon.run("daemon", "restart", timeout_seconds=60)
+    try:
+        result = handle.pread(len(BLOCK), 0)
+    except nbd.Error as error:
+        result = error.errno
+    cluster.resume(*unavailable_ids)
+    assert result in (BLOCK, "EIO")
+    with expect_defect():
+        assert result == BLOCK
