@@ -112,6 +112,7 @@ class BlockWriter::PlannedWrite {
         uint32_t visited_count = 0;
         scanned = scanner.scan(scanned, run.get_end_block(), [&](const MapEntry& stored) {
           if (++visited_count > kMaxRunCount) return false;
+          has_retained_block_ |= stored.has_data() && state_.zones.is_in_retained_zone(stored.get_sector());
           add_piece(slice_run(run, block, stored.get_first_block()), data_offset, kNeverWritten);
           block = stored.get_end_block();
           add_piece(slice_run(run, stored.get_first_block(), block), data_offset, stored.to_run());
@@ -147,8 +148,10 @@ class BlockWriter::PlannedWrite {
 
   Task<Status> wait_for_admission(std::span<Piece> batch) {
     const auto has_data = [](const Piece& piece) { return piece.run.has_data(); };
-    const SpaceRequest request =
+    SpaceRequest request =
         make_space_request(batch.size(), std::ranges::count_if(batch, has_data), write_class_);
+    // Restoring a retained block frees its zone, so it may use the space that is reserved for discards.
+    if (has_retained_block_ && request.data_block_count == 1) request.space_class = SpaceClass::kWithoutData;
     bool has_awaited_checkpoint = false;
     bool has_awaited_commit = false;
     bool are_discards_classified = false;
@@ -255,6 +258,7 @@ class BlockWriter::PlannedWrite {
   bool is_exact_ = false;  // Whether every overwrite is known as such, which a full drive needs.
   bool is_run_continued_ = false;
   bool has_superseded_block_ = false;
+  bool has_retained_block_ = false;
   boost::container::small_vector<Piece, 2> pieces_;
 };
 

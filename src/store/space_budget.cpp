@@ -129,7 +129,11 @@ uint64_t SpaceBudget::get_evacuation_limit() const {
   const int64_t slot_count = (slot_zone_limit - zones_.get_slot_zone_count()) * slots_per_zone_ +
                              zones_.get_hole_count() + metadata_slot_count - 2 * get_metadata_bound(0) -
                              reserved_slot_count;
-  return std::max<int64_t>(0, std::min(slot_count, get_spare_slot_count({SpaceClass::kWithoutData})));
+  int64_t spare_count = get_spare_slot_count({SpaceClass::kWithoutData});
+  // Evacuation may free nothing again, and the repairs that free retained zones need a log zone and metadata.
+  if (zones_.get_retained_zone_count() > geometry_.log_zone_count / 8)
+    spare_count -= static_cast<int64_t>(slots_per_zone_ * 3 / 2);
+  return std::max<int64_t>(0, std::min(slot_count, spare_count));
 }
 
 uint64_t SpaceBudget::get_garbage_limit(uint64_t live_log_block_count, bool is_preallocated) const {

@@ -150,6 +150,7 @@ void ZoneAllocator::free_zone(uint32_t zone) {
                   zones_[zone].state != ZoneState::kLogTail);
   if (zones_[zone].state == ZoneState::kEvacuating) evacuating_zones_[zone] = false;
   zones_[zone] = {.state = ZoneState::kFree};
+  retained_zones_.erase(zone);
   free_zones_.push_back(zone);
 }
 
@@ -162,6 +163,12 @@ void ZoneAllocator::mark_evacuating(uint32_t zone) {
   zones_[zone].state = ZoneState::kEvacuating;
   evacuating_zones_.resize(zones_.size());
   evacuating_zones_[zone] = true;
+  retained_zones_.erase(zone);
+}
+
+void ZoneAllocator::retain_block(Sector sector, TimePoint retry_time) {
+  retained_blocks_[sector] = retry_time;
+  retained_zones_.insert(geometry_.get_zone(sector));
 }
 
 void ZoneAllocator::cancel_incomplete_evacuations() {
@@ -257,6 +264,7 @@ bool ZoneAllocator::try_convert_to_slots(uint32_t index) {
     return false;
   }
   mark_coverage("store_zone_converted");
+  retained_zones_.erase(index);
   add_slot_zone(index);
   return true;
 }

@@ -96,7 +96,12 @@ class ZoneAllocator {
     return zone < evacuating_zones_.size() && evacuating_zones_[zone];
   }
   // Notes a block of an evacuating zone that could not be copied.
-  void retain_block(Sector sector, TimePoint retry_time) { retained_blocks_[sector] = retry_time; }
+  void retain_block(Sector sector, TimePoint retry_time);
+  // A retained zone is a log zone whose only live blocks are those that evacuation could not copy.
+  bool is_in_retained_zone(Sector sector) const {
+    return retained_zones_.contains(geometry_.get_zone(sector));
+  }
+  uint32_t get_retained_zone_count() const { return retained_zones_.size(); }
   // After the merge: the zones of the retained blocks are log zones again, in which only those are live.
   void cancel_incomplete_evacuations();
 
@@ -142,6 +147,7 @@ class ZoneAllocator {
   std::vector<uint32_t> free_zones_;     // The last is used first, while it may still be in a cache.
   std::set<uint32_t> formerly_backed_zones_;
   std::map<Sector, TimePoint> retained_blocks_;
+  std::set<uint32_t> retained_zones_;
   std::deque<uint32_t> tail_zones_;
   // By SlotUse: the hole count and index of each slot zone that has holes and is not open.
   std::array<std::set<std::pair<uint32_t, uint32_t>>, 2> zones_by_hole_count_;

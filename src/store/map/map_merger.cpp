@@ -1,5 +1,7 @@
 #include "store/map/map_merger.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
 
@@ -22,6 +24,43 @@ bool can_coalesce(const MapEntry& left, const MapEntry& right) {
   return !right.has_data() && left.flags == right.flags && left.get_end_block() == right.get_first_block() &&
          left.version == right.version && left.applied_epoch == right.applied_epoch &&
          left.checksum == right.checksum;
+}
+
+// The target restores marked blocks from another replica. The running checkpoint stores the mark.
+void mark_damaged_block(StoreState& state, const Segment& segment, const MapEntry& extent) {
+  const uint32_t block = extent.get_first_block();
+  DamageMarks& marks = state.map.get_damage_marks();
+  // A repair since the snapshot has the same version, so the mark would apply to its intact data.
+  if (segment.deletion_generation || segment.active.extents.find(block).starts_before(block + 1) ||
+      marks.is_marked(segment.id, extent.to_run())) {
+    return;
+  }
+  spdlog::warn("drive {}: evacuation cannot verify block {} of volume {}, segment {}", state.drive.get_path(),
+               block, to_integer(segment.id.volume_id), segment.id.index);
+  ++state.counters.damaged_block_count;
+  marks.set_mark(segment.id, block, extent.version, state.environment.get_time());
+}
+
+// Overwrites keep enough space if retained zones take 1/8 of the log reserve, or 1/4 of the unused capacity.
+bool can_retain_block(const StoreState& state, Sector sector) {
+  const uint64_t zone_count = state.zones.get_retained_zone_count() + 1;
+  return state.zones.is_in_retained_zone(sector) || zone_count <= state.geometry.log_zone_count / 8 ||
+         state.budget.has_capacity(4 * zone_count * state.geometry.get_slots_per_zone(),
+                                   WriteClass::kForeground);
+}
+
+// Copies the source unverified if its corruption is on the medium: two reads return the same bytes, and the
+// drive reads the new page of `leaf` correctly between them. Returns whether it did.
+Task<bool> try_copy_corrupt_block(StoreState& state, Leaf leaf, SlotWriter::FailedCopy copy) {
+  const uint64_t offset_bytes = get_offset_bytes(copy.source);
+  Buffer block(kBlockSize);
+  Buffer reread_block(kBlockSize);
+  if (!(co_await state.drive.read_uncached(offset_bytes, block)).is_ok()) co_return false;
+  if ((co_await state.pages.reread_page(leaf)).empty()) co_return false;
+  if (!(co_await state.drive.read_uncached(offset_bytes, reread_block)).is_ok()) co_return false;
+  if (!std::ranges::equal(block, reread_block)) co_return false;
+  const DriveWrite write{get_offset_bytes(copy.destination), block};
+  co_return (co_await state.drive.write({&write, 1})).is_ok();
 }
 
 }  // namespace
@@ -235,7 +274,8 @@ void MapMerger::store_page(Leaf& leaf, std::span<const MapEntry> extents) {
   state_.pages.add_written_page(leaf, extents);
 }
 
-Task<> MapMerger::revert_copies(Leaf& leaf, std::span<const SlotWriter::FailedCopy> copies) {
+Task<> MapMerger::revert_copies(const Segment& segment, Leaf& leaf,
+                                std::span<const SlotWriter::FailedCopy> copies) {
   mark_coverage("store_evacuation_reverted");
   Buffer page;
   page.append(std::as_bytes(state_.pages.find_page(leaf)));
@@ -253,6 +293,10 @@ Task<> MapMerger::revert_copies(Leaf& leaf, std::span<const SlotWriter::FailedCo
     if (!extent.has_data()) continue;
     const auto copy = std::ranges::find(copies, extent.get_sector(), &SlotWriter::FailedCopy::destination);
     if (copy == copies.end()) continue;
+    mark_damaged_block(state_, segment, extent);
+    if (!can_retain_block(state_, copy->source)) {
+      if (co_await try_copy_corrupt_block(state_, leaf, *copy)) continue;
+    }
     extent.payload = to_integer(copy->source);
     state_.zones.remove_reference(copy->destination);
     const Duration delay = std::max(kMinEvacuationDelay, kEvacuationDelayFactor * copy->read_time);
@@ -266,7 +310,7 @@ Task<> MapMerger::revert_copies(Leaf& leaf, std::span<const SlotWriter::FailedCo
 Task<> MapMerger::revert_failed_copies(MergedSegment& merged, const SlotWriter::FailedCopies& copies) {
   for (Leaf& leaf : merged.leaves) {
     if (const auto entry = copies.find(leaf.get_sector()); entry != copies.end())
-      co_await revert_copies(leaf, entry->second);
+      co_await revert_copies(*merged.segment, leaf, entry->second);
   }
 }
 

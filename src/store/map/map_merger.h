@@ -40,7 +40,7 @@ class MapMerger {
   void write_page(std::span<MapEntry> extents);
   void store_page(Leaf& leaf, std::span<const MapEntry> extents);
   // Points the page of an uninstalled leaf back at the blocks that evacuation could not read.
-  Task<> revert_copies(Leaf& leaf, std::span<const SlotWriter::FailedCopy> copies);
+  Task<> revert_copies(const Segment& segment, Leaf& leaf, std::span<const SlotWriter::FailedCopy> copies);
   Task<> revert_failed_copies(MergedSegment& merged, const SlotWriter::FailedCopies& copies);
   Task<> install_merged_segments();
   // Frees the blocks of the damaged pages that were replaced, which only a scan of all other pages can find.
