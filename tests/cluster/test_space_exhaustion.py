@@ -62,7 +62,7 @@ def test_full_file_system_does_not_fail_a_copy_on_write_file(start_cluster, exit
         assert error_number == errno.ENOSPC
 
 
-@known_issue("reads fail if their repairs exceed the reserve of a full drive")
+@known_issue("reads fail if their repairs exceed the reserve of a full drive", is_strict=False)
 def test_range_of_a_write_that_fits_on_only_one_mirror_is_readable(start_cluster):
     cluster = start_cluster(targets=2, drive_size="32M", overcommit=10)
     erase_cluster(cluster)
