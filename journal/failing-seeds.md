@@ -25,6 +25,7 @@ The goal is 1,000,000 new seeds without a failure, a quarter of them with `--des
 | ba18524 | 1,003,375 | 5 | 0 |
 | 5e61788 | 1,032,868 | 3 | 2 |
 | 226b61c | 1,076,030 | 4 | 1 |
+| 51a189d | 500,000 | 2 | 0 |
 
 The causes of the first four rows are in the entries on the simulator's oracle, the metadata quorum, cloned targets, merges onto
 full drives and unreturned calls. Most failures at a24dcda and 74ae06a came from one regression each. Evictions, the space rules and
@@ -193,3 +194,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 2216018308 | 226b61c | healing | Product bug. An unacknowledged write (version 19:12) reached the evicted replica and its successor, but not the `in_sync` replica, which crashed. That replica rejoined the automatic salvage while the successor's drive hung, so epoch 22 omitted the successor, and `add_salvage_source` gives a re-added source no `continuous_since_epoch`. Both copies of the write then count as possibly dropped, and the group waits for an operator although all drives are intact. | fixed; see [the entry](repeated-automatic-salvage.md) |
 | 2209018596D | 226b61c | healing | Product bug. An automatic salvage proved an unsettled version (1:11) that the evicted replica already held, so `plan_window` stored nothing and `is_salvaged` stayed false. The successor was lost before the serving epoch. The repeated salvage with the confirmed former `in_sync` replica (1:10) treats 1:11 as possibly dropped, and waits for an operator. | fixed; see [the entry](repeated-automatic-salvage.md) |
 | 2215007811 | 226b61c | healing | Product bug. A target that a forced recovery had missed returned after a process crash with one failed drive, so it registered without `has_followed_leader`. `get_remaining_proof` treated that as a reboot, and stored `REQUIRED_PROOF_OPERATOR` for the group on its intact, witnessed drive. | [fixed](missed-drive-beside-failed-drive.md) |
+| 7000112119 | 51a189d | healing | Product limit. A checkpoint page was misread twice during one start, so the drive failed until its next start, and the metadata recovery waited for it. | open, as an unreadable checkpoint sector |
+| 7100083198D | 51a189d | continuity | Probably a product bug. A resent NBD write to an unavailable group failed 10.6 s after its first transmission, although the daemon was paused for 5 s of that. The timeout that resends share seems to count the pause. | open |
+| 101978D, 112285D, with ten damage and crash faults | ea169a6 | healing | Probably a needless wait since de7602c. The only witnessed replica of three had a damaged map page that the log had replaced, and the merge waited for `confirm-drives`. | open |
+| 8326D, 15313D, 23969D | bb9ad01 | G4 | Lost blocks that only the oracle's exemption for a skipped epoch accepts. | not traced |
