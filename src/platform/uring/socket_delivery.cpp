@@ -2,8 +2,10 @@
 
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
+#include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/unix_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -73,6 +75,16 @@ std::optional<inet_diag_msg> find_peer_socket(const SocketAddress& local, const 
   return is_found ? std::optional(reply.socket) : std::nullopt;
 }
 
+std::optional<inet_diag_msg> find_tcp_peer(int socket) {
+  SocketAddress local;
+  SocketAddress peer;
+  if (getsockname(socket, local.get_pointer(), &local.size_bytes) != 0 || local.get_family() == AF_UNIX ||
+      getpeername(socket, peer.get_pointer(), &peer.size_bytes) != 0) {
+    return std::nullopt;
+  }
+  return find_peer_socket(local, peer);
+}
+
 }  // namespace
 
 std::optional<size_t> count_undelivered_bytes(int socket) {
@@ -98,14 +110,36 @@ std::optional<size_t> count_undelivered_bytes(int socket) {
 }
 
 std::optional<bool> has_peer_queued_fin(int socket) {
-  SocketAddress local;
-  SocketAddress peer;
-  if (getsockname(socket, local.get_pointer(), &local.size_bytes) != 0 || local.get_family() == AF_UNIX ||
-      getpeername(socket, peer.get_pointer(), &peer.size_bytes) != 0) {
-    return std::nullopt;
-  }
-  const std::optional<inet_diag_msg> peer_socket = find_peer_socket(local, peer);
+  const std::optional<inet_diag_msg> peer_socket = find_tcp_peer(socket);
   return peer_socket ? std::optional(peer_socket->idiag_state == TCP_FIN_WAIT1) : std::nullopt;
+}
+
+std::optional<uint64_t> find_tcp_peer_inode(int socket) {
+  const std::optional<inet_diag_msg> peer_socket = find_tcp_peer(socket);
+  return peer_socket ? std::optional<uint64_t>(peer_socket->idiag_inode) : std::nullopt;
+}
+
+std::optional<uint64_t> find_unix_peer_inode(uint64_t inode) {
+  const struct {
+    nlmsghdr header;
+    unix_diag_req query;
+  } request{{.nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
+            {.sdiag_family = AF_UNIX,
+             .udiag_ino = static_cast<uint32_t>(inode),
+             .udiag_show = UDIAG_SHOW_PEER,
+             .udiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}};
+  struct {
+    nlmsghdr header;
+    unix_diag_msg socket;
+    rtattr first_attribute;
+    uint32_t value;
+  } reply{};
+  const FileDescriptor netlink(
+      socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
+  if (send(netlink.get(), &request, sizeof(request), 0) <= 0 ||
+      recv(netlink.get(), &reply, sizeof(reply), 0) <= 0 || reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY)
+    return std::nullopt;
+  return reply.first_attribute.rta_type == UNIX_DIAG_PEER ? reply.value : 0;
 }
 
 }  // namespace twinblock

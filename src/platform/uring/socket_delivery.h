@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 namespace twinblock {
@@ -13,5 +14,11 @@ std::optional<size_t> count_undelivered_bytes(int socket);
 // Returns whether the TCP peer of `socket` has queued a FIN that is not acknowledged, such as one behind
 // unsent data. Returns nothing for a Unix socket, and for a peer on another machine.
 std::optional<bool> has_peer_queued_fin(int socket);
+
+// The inode of the other end of `socket`. Returns nothing in the same cases.
+std::optional<uint64_t> find_tcp_peer_inode(int socket);
+// The inode of the other end of any Unix socket of this network namespace, or 0 if there is none or it is
+// closed. Returns nothing if the lookup fails.
+std::optional<uint64_t> find_unix_peer_inode(uint64_t inode);
 
 }  // namespace twinblock
