@@ -61,7 +61,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 
 | Seed | Commit | Check | Cause | State |
 |---|---|---|---|---|
-| 509005717D | 85bddf5 | G2 | The same faults as in 506026666D: a torn block under a damaged map page, beside a `syncing` replica. | passes at 6839e4f |
+| 509005717D | 85bddf5 | G2 | Product bug, as 506026666D. With only that fix applied to this commit, the trace is equal until the torn block is resolved, and the seed passes. | fixed in 8c862b6 |
 | 506026666D | 85bddf5 | G2 | Product bug: a block of the only `in_sync` replica was torn and its map page damaged. `adopt_proven_state` replaced the suspect previous content with the never-written state of a `syncing` replica that had not copied the block, so reads returned zeros instead of an error. | fixed in 8c862b6 |
 | 512019436 | 85bddf5 | G2 | Product bug: new discards that changed nothing used up the record of an unanswered one, whose resend then replaced a later write. | fixed in 53dbe01 |
 | 410206112 | 3344fbf | reservation | Product bug: a forced recovery gave a former replica's old volume record a new version, which replaced the record of the returning replicas. | fixed in e04eabd |
@@ -79,7 +79,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 508039640D | 46588aa | G2 | Mistake of the simulator: the excluded case. Opening the drive image rewrote the last record and so repaired an unreadable sector of zeros, which the running target could not read. Both hosts had lost power and all clients had crashed. | fixed in 671bfb8 |
 | 501004682D | 46588aa | healing | Product bug. A replica without a witness merged a corrupted unacknowledged write over its own intact content; it now lists the block as torn and keeps that content. | fixed in b31548a |
 | 514008777 | 46588aa | continuity | Mistake of the simulator. A site power loss tore one write on both mirrors, so a partial write to that block had to fail. | fixed in 5946c2d |
-| 7200711D | 46588aa | G2 | Both replicas were rolled back, the syncing one to a torn commit. Not traced; it passes with the fix of 526032125. | fixed in b31548a |
+| 7200711D | 46588aa | G2 | Product bug, as 526032125. The `syncing` replica was rolled back to a torn commit that its counter covered, and the restored `in_sync` one, without a witness, counted as proof against that acknowledged write. With only that fix applied to this commit, the trace is equal until the merge reads the block, and the seed passes. | fixed in b31548a |
 | 528034374 | 46588aa | continuity | Product bug: the timeout of one request also failed all that waited behind a resend, one of them after only 0.24 s. | fixed in 4bb8db3 |
 | 515023472 | 46588aa | continuity | Mistake of the simulator: the first transmission went to a shared export beside another writer, and the resend to its exclusive successor. The check used only the successor's mode. | fixed in 4bb8db3 |
 | 742, 752, 912, 1033, 1178, 2914 D | 46588aa with the first salvage oracle | G4 | Product bug: a salvage lost every block if the last replica failed while it served alone, although the former replica had missed no acknowledged write. | fixed in 9acfb24 |
@@ -197,4 +197,4 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 7000112119 | 51a189d | healing | Product limit. A checkpoint page was misread twice during one start, so the drive failed until its next start, and the metadata recovery waited for it. | open, as an unreadable checkpoint sector |
 | 7100083198D | 51a189d | continuity | Probably a product bug. A resent NBD write to an unavailable group failed 10.6 s after its first transmission, although the daemon was paused for 5 s of that. The timeout that resends share seems to count the pause. | open |
 | 101978D, 112285D, with ten damage and crash faults | ea169a6 | healing | Probably a needless wait since de7602c. The only witnessed replica of three had a damaged map page that the log had replaced, and the merge waited for `confirm-drives`. | open |
-| 8326D, 15313D, 23969D | bb9ad01 | G4 | Lost blocks that only the oracle's exemption for a skipped epoch accepts. | not traced |
+| 1551D, 2268D, 5648D, 8040D, without the oracle's exemption for a skipped epoch | 93247a9 | G4 | Mistake of the simulator. The manager had activated an epoch that reached no replica, and both its members were then destroyed, so nothing showed that it had no write. The oracle knew only the epochs on the wire. It now reads the activations from the metadata, and passes 30,000 destructive seeds without the exemption. 8326D, 15313D and 23969D failed alike at bb9ad01, and were not replayed. | exemption removed |

@@ -17,7 +17,22 @@ Record parse_record(const MetadataContent& content, const std::string& key) {
   return record;
 }
 
+std::vector<pb::StoredGroup> parse_groups(const MetadataContent& content) {
+  std::vector<pb::StoredGroup> groups;
+  for (const auto& [key, value] : content) {
+    if (key.starts_with("group/")) groups.push_back(parse_record<pb::StoredGroup>(content, key));
+  }
+  return groups;
+}
+
 }  // namespace
+
+void DamageLog::record_committed_epochs() {
+  for (const pb::StoredGroup& group : parse_groups(cluster_.metadata.content)) {
+    const pb::GroupRecord& record = group.active();
+    committed_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
+  }
+}
 
 void DamageLog::add_to_working_set(const pb::VolumeRecord& volume) {
   std::vector<BlockRange>& blocks = volume_blocks_[volume.volume_id()];
@@ -136,9 +151,7 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   Event event{kind, get_drive_uuid(previous_disk), get_image(previous_disk)};
   event.disk = &disk;
   for (const auto& [group_id, records] : records_) event.epochs[group_id] = records.rbegin()->first;
-  for (const auto& [key, value] : cluster_.metadata.content) {
-    if (!key.starts_with("group/")) continue;
-    const auto group = parse_record<pb::StoredGroup>(cluster_.metadata.content, key);
+  for (const pb::StoredGroup& group : parse_groups(cluster_.metadata.content)) {
     Epoch& epoch = event.epochs[GroupId{group.active().group_id()}];
     epoch = std::max(epoch, Epoch{group.last_epoch()});
   }

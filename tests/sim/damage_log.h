@@ -57,6 +57,10 @@ class DamageLog {
   bool has_lost_power(const TargetNode& target) const { return power_loss_start_counts_.contains(&target); }
   bool is_metadata_replaced() const { return replaced_revision_.has_value(); }
   const ActiveRecords& get_active_records() const { return records_; }
+  // They include the epochs whose activation reached no replica. Invalid once the metadata is replaced.
+  const ActiveRecords& get_committed_records() const { return committed_records_; }
+  // Call it after each commit.
+  void record_committed_epochs();
   // The single blocks that the workload uses, sorted.
   const std::vector<BlockRange>& get_working_set() const { return working_set_; }
   // Call it once the volumes exist, and after each commit, which may resize one.
@@ -151,6 +155,7 @@ class DamageLog {
   RunContext& context_;
   Cluster& cluster_;
   const ActiveRecords& records_;
+  ActiveRecords committed_records_;
   std::vector<Event> events_;
   std::map<const TargetNode*, uint64_t> power_loss_start_counts_;  // At the last power loss.
   std::map<const TargetNode*, uint64_t> sealed_start_counts_;

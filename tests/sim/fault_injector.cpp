@@ -17,6 +17,7 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
     extensions_.push_back(type.create({context, cluster, clients, *this, oracle}));
   select_faults();
   cluster.metadata.transaction_observer = [this] {
+    damage_.record_committed_epochs();
     context_.fire_trigger(Trigger::kCommit);
     damage_.update_working_set();
     observe_metadata();

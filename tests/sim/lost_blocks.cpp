@@ -1,6 +1,5 @@
 // Which blocks a group may lose with its last in_sync replica. The rules are those of docs/recovery.md,
-// applied to the epochs on the wire and to the drives, and not to what the manager has recorded about the
-// sources.
+// applied to the activated epochs and the drives, and not to what the manager has recorded about the sources.
 #include <ranges>
 
 #include "protocol/group_record.h"
@@ -29,12 +28,8 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
   // Only the metadata records until when a former replica was complete.
   if (damage_.is_metadata_replaced()) return sources;
   std::set<const Disk*> earlier_syncing_disks;
-  uint32_t next_epoch = first_covered_epoch;
-  for (const auto& [epoch, record] : damage_.get_active_records().at(group_id) | std::views::reverse) {
-    // The manager cannot know that an epoch which it has activated reached no replica.
-    const bool precedes_unsent_epoch = record.epoch() + 1 < next_epoch;
-    if (record.phase() == pb::GROUP_PHASE_SALVAGING || precedes_unsent_epoch) break;
-    next_epoch = std::min(next_epoch, record.epoch());
+  for (const auto& [epoch, record] : damage_.get_committed_records().at(group_id) | std::views::reverse) {
+    if (record.phase() == pb::GROUP_PHASE_SALVAGING) break;
     for (const pb::Replica& replica : record.replicas()) {
       if (is_in_sync(replica) && can_merge(group_id, replica))
         sources.former_disks.emplace_back(find_disk(replica), earlier_syncing_disks);
