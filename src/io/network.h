@@ -61,8 +61,8 @@ class Stream {
   virtual std::optional<int> get_peer_process_id() const { return std::nullopt; }
   // Of the other end of a plain TCP connection, if that is on this machine.
   virtual std::optional<uint64_t> get_peer_socket_inode() const { return std::nullopt; }
-  // The kernel's limit for unread input, if it can delay the close of the peer beyond has_peer_hung_up().
-  virtual std::optional<size_t> get_remote_receive_limit_bytes() const { return std::nullopt; }
+  // Makes the kernel accept this much unread input. Does nothing without CAP_NET_ADMIN.
+  virtual void set_receive_buffer_bytes(int /*size_bytes*/) {}
   // The bytes that have arrived and are not consumed, without those that on_receive is being given. An
   // encrypted stream returns 0.
   virtual size_t get_unread_bytes() const { return 0; }

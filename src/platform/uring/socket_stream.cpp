@@ -94,14 +94,8 @@ std::optional<uint64_t> SocketStream::get_peer_socket_inode() const {
   return find_tcp_peer_inode(socket_.get());
 }
 
-std::optional<size_t> SocketStream::get_remote_receive_limit_bytes() const {
-  may_have_local_tcp_peer_ = may_have_local_tcp_peer_ && get_peer_socket_inode().has_value();
-  int limit_bytes = 0;
-  socklen_t size_bytes = sizeof(limit_bytes);
-  if (may_have_local_tcp_peer_ || is_unix_socket(socket_.get()) ||
-      getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &limit_bytes, &size_bytes) != 0)
-    return std::nullopt;
-  return limit_bytes;
+void SocketStream::set_receive_buffer_bytes(int size_bytes) {
+  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &size_bytes, sizeof(size_bytes));
 }
 
 size_t SocketStream::get_unread_bytes() const {

@@ -31,7 +31,7 @@ class SocketStream final : public Stream {
   bool has_peer_hung_up() const override;
   std::optional<int> get_peer_process_id() const override;
   std::optional<uint64_t> get_peer_socket_inode() const override;
-  std::optional<size_t> get_remote_receive_limit_bytes() const override;
+  void set_receive_buffer_bytes(int size_bytes) override;
   size_t get_unread_bytes() const override;
   std::optional<size_t> get_undelivered_bytes() const override;
   std::string get_local_address() const override;
