@@ -46,8 +46,8 @@ Status execute_call(const pb::DeviceCall& call) {
     }
     case pb::DeviceCall::kUblkCommand:
       return execute_ublk_command(call.ublk_command().opcode(), call.ublk_command().device_index());
-    case pb::DeviceCall::kNbdAttributes:
-      return reconfigure_nbd_device(to_bytes(call.nbd_attributes()));
+    case pb::DeviceCall::kNbdResize:
+      return reconfigure_nbd_device(to_bytes(call.nbd_resize().size_attributes()));
     case pb::DeviceCall::kExclusiveOpenPath: {
       const FileDescriptor device(open(call.exclusive_open_path().c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
       return device.is_valid() ? Status() : make_system_error(errno, call.exclusive_open_path());

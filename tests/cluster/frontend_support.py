@@ -84,6 +84,14 @@ class Daemon:
             "the daemon's control socket",
         )
 
+    def restart(self, restart_kind):
+        """`restart_kind` is "planned" or "crash"."""
+        if restart_kind == "planned":
+            self.run("daemon", "restart", timeout_seconds=60)
+        else:
+            self.process.kill()
+            self.start()
+
     def run(self, *arguments, **options):
         return self.cluster.run(*arguments, state_directory=self.state_directory, **options)
 

@@ -3,7 +3,6 @@
 import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import assert_refused
 from test_resent_writes import HOST_NQN, NvmeQueue
@@ -60,16 +59,15 @@ def test_nvme_host_of_a_replaced_export_does_not_prevent_a_detach(cluster, daemo
     daemon.run("detach", "volume")
 
 
-@known_issue("after a restart, the daemon takes the first NVMe host that connects for the lost one")
-def test_second_nvme_host_does_not_replace_one_that_a_crash_has_lost(cluster, daemon):
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+def test_second_nvme_host_does_not_replace_a_lost_one_after_a_restart(cluster, daemon, restart_kind):
     export = daemon.attach(cluster.create_volume("volume"))
-    NvmeHost(export, b"first")
-    daemon.process.kill()
-    daemon.start()
+    NvmeHost(export, b"first").close_connections()
+    daemon.restart(restart_kind)
     NvmeHost(export, b"second").shut_down_controller()
-    result = daemon.run("detach", "volume", check=False)
-    with expect_defect():
-        assert_refused(result, "may reconnect")
+    assert_refused(daemon.run("detach", "volume", check=False), "may reconnect")
+    NvmeHost(export, b"first").shut_down_controller()
+    daemon.run("detach", "volume")
 
 
 def test_interrupted_attach_preempts_nobody(cluster):

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/simulation_hooks.h"
 #include "frontend/daemon/cancellable_task.h"
 #include "frontend/nbd/nbd_connection.h"
@@ -74,14 +76,14 @@ void ExportRegistry::record_nvme_use(const NvmeController& controller, bool is_i
   Entry& entry = position->second;
   auto& controller_ids = entry.nvme_controller_ids;
   if (is_in_use) {
+    controller_ids.erase("");  // The unknown host of an earlier release.
     controller_ids[controller.get_state().host_id()] = controller.get_id();
-  } else if (std::erase_if(controller_ids,
-                           [&](const auto& host) { return host.second == controller.get_id(); }) == 0) {
-    return;
+  } else {
+    std::erase_if(controller_ids, [&](const auto& host) { return host.second == controller.get_id(); });
   }
-  const uint16_t saved_id = controller_ids.empty() ? 0 : controller_ids.begin()->second;
-  if (entry.record.nvme_controller_id() == saved_id) return;
-  entry.record.set_nvme_controller_id(saved_id);
+  const auto host_ids = std::views::keys(controller_ids);
+  if (std::ranges::equal(entry.record.nvme_host_ids(), host_ids)) return;
+  entry.record.mutable_nvme_host_ids()->Assign(host_ids.begin(), host_ids.end());
   std::ignore = save_state_();
 }
 
@@ -328,8 +330,7 @@ Status ExportRegistry::check_nvme_host(const Entry& entry) {
                       "volume {} is in use: run `nvme disconnect --nqn {}`, or pass --force", name,
                       nvme::get_subsystem_nqn(*entry.exported));
   }
-  if (entry.record.nvme_controller_id() == 0 || find_working_export(nvme_exports_, name) == nullptr)
-    return {};
+  if (entry.record.nvme_host_ids().empty() || find_working_export(nvme_exports_, name) == nullptr) return {};
   return make_error(ErrorCode::kBusy,
                     "volume {} is in use: its NVMe host has lost the connection without a shutdown, and may "
                     "reconnect. If that host has stopped, pass --force",
@@ -396,8 +397,10 @@ Task<Status> ExportRegistry::detach_all() {
 Task<> ExportRegistry::resume(const pb::DaemonState& state, TimePoint deadline) {
   nbd_names_.restore_state(state);
   for (const pb::ExportRecord& record : state.exports()) {
-    entries_[record.volume_name()] = {
+    Entry& entry = entries_[record.volume_name()] = {
         .record = record, .device = platform_.make_device(record, nbd_connections_), .is_resuming = true};
+    for (const std::string& host_id : record.nvme_host_ids())
+      entry.nvme_controller_ids[host_id] = std::nullopt;
   }
   hold_connections(state);
   resume_connections("");  // NVMe discovery controllers have no volume.

@@ -56,8 +56,9 @@ class ExportRegistry {
     std::unique_ptr<KernelDevice> device;
     bool is_changing = false;
     bool is_resuming = false;
-    std::map<std::string, uint16_t> nvme_controller_ids;  // Of the hosts that have not shut down, by host id.
-    std::unique_ptr<TaskScope> resizes;                   // Null until the first resize.
+    // By ExportRecord.nvme_host_ids. Empty for a host that has not connected to this process.
+    std::map<std::string, std::optional<uint16_t>> nvme_controller_ids;
+    std::unique_ptr<TaskScope> resizes;  // Null until the first resize.
 
     std::string get_failure() const;
     bool is_waiting() const;

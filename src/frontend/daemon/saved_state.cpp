@@ -25,7 +25,6 @@ constexpr size_t kMaxRestartStateBytes = 1 << 30;
 constexpr const char* kStateFileName = "exports.state";
 // For a process that has just been killed to release the lock.
 constexpr Duration kLockTimeout = 10s;
-constexpr uint32_t kUnknownControllerId = 0xffff;
 
 void set_close_on_exec(const pb::DaemonState& state, bool closes_on_exec) {
   for (const pb::ConnectionState& connection : state.connections()) {
@@ -72,7 +71,7 @@ void assume_lost_clients(pb::DaemonState& state) {
     if (!name.empty() && restriction.allows_writes()) interrupted_uuids.insert(restriction.volume_uuid());
   }
   for (pb::ExportRecord& record : *state.mutable_exports()) {
-    if (!state.is_drained()) record.set_nvme_controller_id(kUnknownControllerId);
+    if (!state.is_drained()) record.add_nvme_host_ids("");
     if (record.nbd_export_name().empty()) continue;
     record.set_was_selected_as_default(true);
     // An export that already has the name keeps it until its end.

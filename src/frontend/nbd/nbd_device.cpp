@@ -144,7 +144,7 @@ class NbdDevice final : public LinuxDevice {
       attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, size_bytes);
       if (needs_timeout) add_normal_timeouts(attributes);  // The kernel applies them after the size.
       pb::DeviceCall call;
-      call.set_nbd_attributes(std::string(to_text(attributes.get_bytes())));
+      call.mutable_nbd_resize()->set_size_attributes(std::string(to_text(attributes.get_bytes())));
       status = co_await call_device_helper(environment_, std::move(call));
     }
     if (needs_timeout) co_await restore_timeouts();
