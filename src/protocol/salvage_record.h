@@ -13,6 +13,11 @@ inline bool has_shared_target(const pb::GroupRecord& group) {
   });
 }
 
+// With the intervals that were joined to it.
+inline uint32_t get_final_epoch(const pb::EpochInterval& interval) {
+  return std::max(interval.last_epoch(), interval.joined_last_epoch());
+}
+
 // R10
 inline bool is_map_repair(const pb::GroupRecord& group) {
   return group.is_automatic_salvage() && std::ranges::any_of(group.replicas(), &pb::Replica::has_damaged_map);

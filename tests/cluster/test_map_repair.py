@@ -131,7 +131,6 @@ def test_group_on_targets_of_an_earlier_release_serves_beside_a_lost_page(start_
     check_that_only_the_page_is_lost(cluster)
 
 
-@known_issue("about the 18th map repair during one rejoin loses blocks that the rejoining mirror has")
 def test_rejoining_mirror_restores_the_pages_of_many_successive_repairs(start_cluster):
     cluster = start_cluster(targets=2, groups_per_volume=1, cache_size="16K")
     fill_volume(cluster, cluster.create_volume("data", "96M"), 32 * MIB)
@@ -153,10 +152,4 @@ def test_rejoining_mirror_restores_the_pages_of_many_successive_repairs(start_cl
         for leaf_index, offset_bytes in page_offsets.items():
             flip_bit(path, offset_bytes + 24)
             block_index = leaf_index * blocks_per_page
-            block = read_block(handle, block_index)
-            if block is None:
-                break
-            assert block == make_block("data", block_index)
-    assert leaf_index > 24, "one of the first 13 repairs has failed"
-    with expect_defect():
-        assert block is not None
+            assert read_block(handle, block_index) == make_block("data", block_index)

@@ -133,12 +133,15 @@ void ScriptedCluster::plan_epoch(const std::vector<Member>& members, pb::GroupPh
     replica.set_has_damaged_map(member.has_damaged_map);
     replica.set_is_unproven(member.is_unproven || member.has_unknown_tail);
     replica.set_complete_through_epoch(member.complete_through_epoch);
+    replica.set_last_in_sync_epoch(std::max(member.last_in_sync_epoch, member.complete_through_epoch));
+    replica.set_is_former(member.is_former);
     replica.mutable_salvage_source()->set_complete_through_epoch(member.complete_through_epoch);
     replica.mutable_salvage_source()->set_continuous_since_epoch(member.continuous_since_epoch);
     if (member.received_epoch == 0) continue;
     pb::EpochInterval& interval = *replica.mutable_salvage_source()->add_received_intervals();
     interval.set_first_epoch(member.received_epoch);
     interval.set_last_epoch(member.received_epoch);
+    interval.set_joined_last_epoch(member.joined_last_epoch);
   }
 }
 

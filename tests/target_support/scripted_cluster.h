@@ -45,6 +45,9 @@ struct Member {
   bool has_damaged_map = false;
   bool is_unproven = false;
   uint32_t received_epoch = 0;  // An earlier one in which it received every write.
+  uint32_t joined_last_epoch = 0;
+  uint32_t last_in_sync_epoch = 0;  // 0 selects complete_through_epoch.
+  bool is_former = false;
 };
 
 class ScriptedCluster {

@@ -225,7 +225,7 @@ std::vector<const pb::ReceivedInterval*> list_bridging_intervals(const Group& gr
   if (complete_through_epoch == 0 || complete_through_epoch + 1 >= continuous_since_epoch) return {};
   std::vector<const pb::ReceivedInterval*> intervals;
   for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
-    if (interval.epochs().last_epoch() > complete_through_epoch &&
+    if (get_final_epoch(interval.epochs()) > complete_through_epoch &&
         interval.epochs().first_epoch() < continuous_since_epoch)
       intervals.push_back(&interval);
   }

@@ -8,14 +8,21 @@
 namespace twinblock::manager {
 namespace {
 
-// Beyond this many restarts, a drive's history no longer has the incarnation of the oldest interval.
 constexpr int kMaxIntervalCount = 16;
 
 // An epoch that acknowledges no write has none to receive, so the interval before it includes it.
 uint32_t get_last_epoch(const Group& group, const pb::ReceivedInterval& interval, uint32_t next_epoch) {
-  const uint32_t last_epoch = interval.epochs().last_epoch();
+  const uint32_t last_epoch = get_final_epoch(interval.epochs());
   return !group.acknowledges_writes() && last_epoch + 1 == group.get_active().epoch() ? next_epoch - 1
                                                                                       : last_epoch;
+}
+
+void set_final_epoch(pb::EpochInterval& interval, uint32_t epoch) {
+  if (interval.joined_last_epoch() != 0) {
+    interval.set_joined_last_epoch(epoch);
+  } else {
+    interval.set_last_epoch(epoch);
+  }
 }
 
 uint32_t find_continuous_since_epoch(const Group& group, const ReplicaAssignment& assignment,
@@ -34,10 +41,28 @@ uint32_t find_continuous_since_epoch(const Group& group, const ReplicaAssignment
   return group.is_served_alone() && complete_through_epoch + 1 == active_epoch ? active_epoch : 0;
 }
 
+// Joins two adjacent intervals. If there are none, it drops the oldest.
+void remove_interval(pb::StoredAssignment& stored) {
+  auto& intervals = *stored.mutable_received_intervals();
+  auto entry = std::ranges::adjacent_find(
+      intervals, [](const pb::ReceivedInterval& first, const pb::ReceivedInterval& second) {
+        return first.incarnation() == second.incarnation() &&
+               get_final_epoch(first.epochs()) + 1 == second.epochs().first_epoch();
+      });
+  if (entry == intervals.end()) {
+    entry = intervals.begin();
+  } else {
+    pb::ReceivedInterval& first = *entry++;
+    first.mutable_epochs()->set_joined_last_epoch(get_final_epoch(entry->epochs()));
+    first.set_ends_at_salvage(false);
+  }
+  intervals.erase(entry);
+}
+
 void add_interval(pb::StoredAssignment& stored, uint32_t first_epoch, const pb::GroupRecord& next,
                   uint64_t incarnation) {
   auto& intervals = *stored.mutable_received_intervals();
-  if (intervals.size() >= kMaxIntervalCount) intervals.erase(intervals.begin());
+  if (intervals.size() >= kMaxIntervalCount) remove_interval(stored);
   pb::ReceivedInterval& interval = *intervals.Add();
   interval.mutable_epochs()->set_first_epoch(first_epoch);
   interval.mutable_epochs()->set_last_epoch(next.epoch() - 1);
@@ -56,7 +81,7 @@ void update_received_intervals(const Group& group, const pb::GroupRecord& next,
       is_salvaging ? !will_salvage && !is_map_repair(group.get_active()) : group.is_eligible(assignment);
   if (assignment.has_lost_commits() || is_history_obsolete) return intervals.Clear();
   for (pb::ReceivedInterval& interval : intervals) {
-    interval.mutable_epochs()->set_last_epoch(get_last_epoch(group, interval, next.epoch()));
+    set_final_epoch(*interval.mutable_epochs(), get_last_epoch(group, interval, next.epoch()));
     if (!will_salvage) interval.set_ends_at_salvage(false);
   }
   if (is_salvaging) return;
@@ -100,8 +125,8 @@ pb::SalvageSource describe_salvage_source(const Group& group, const ReplicaAssig
   if (assignment.has_lost_commits()) return source;
   for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
     if (!is_interval_proven(assignment, interval)) continue;
-    (*source.add_received_intervals() = interval.epochs())
-        .set_last_epoch(get_last_epoch(group, interval, salvage_epoch));
+    set_final_epoch(*source.add_received_intervals() = interval.epochs(),
+                    get_last_epoch(group, interval, salvage_epoch));
   }
   if (assignment.stored->is_damaged() && !is_proven(group, assignment)) return source;
   source.set_continuous_since_epoch(

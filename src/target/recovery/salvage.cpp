@@ -48,10 +48,11 @@ bool is_salvaged(const pb::GroupRecord& group, RunSpan runs, int index) {
          runs[index].applied_epoch >= replica.join_epoch();
 }
 
-// A resent write may have replaced a suspect block that had a higher version, acknowledged up to
-// `last_epoch`.
-bool may_hide_version(const pb::GroupRecord& group, RunSpan runs, int index, uint32_t last_epoch) {
-  return !is_salvaged(group, runs, index) && runs[index].applied_epoch > last_epoch &&
+// A resent write may have replaced a suspect block that had a higher version, after a rejoin that followed
+// one of the epochs from `first_epoch` to `last_epoch`.
+bool may_hide_version(const pb::GroupRecord& group, RunSpan runs, int index, uint32_t first_epoch,
+                      uint32_t last_epoch) {
+  return !is_salvaged(group, runs, index) && runs[index].applied_epoch > first_epoch &&
          may_be_superseded(runs[index], last_epoch + 1);
 }
 
@@ -65,12 +66,13 @@ uint32_t find_last_covered_epoch(const pb::GroupRecord& group, RunSpan runs, uin
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
     if (source.continuous_since_epoch() != 0 && source.continuous_since_epoch() <= first_epoch)
       return group.epoch();
-    if (!may_hide_version(group, runs, index, source.complete_through_epoch()))
-      last_epoch = std::max(last_epoch, source.complete_through_epoch());
+    const uint32_t complete_epoch = source.complete_through_epoch();
+    if (!may_hide_version(group, runs, index, complete_epoch, complete_epoch))
+      last_epoch = std::max(last_epoch, complete_epoch);
     for (const pb::EpochInterval& interval : source.received_intervals()) {
       if (interval.first_epoch() <= first_epoch &&
-          !may_hide_version(group, runs, index, interval.last_epoch()))
-        last_epoch = std::max(last_epoch, interval.last_epoch());
+          !may_hide_version(group, runs, index, interval.last_epoch(), get_final_epoch(interval)))
+        last_epoch = std::max(last_epoch, get_final_epoch(interval));
     }
   }
   return last_epoch >= first_epoch ? last_epoch : 0;

@@ -14,9 +14,12 @@ class SalvageHistoryTest : public RecoveryTest {
     activate_epoch({{1}, {2, 2}});
   }
   void rejoin_replacement() { activate_epoch({{1}, {2, record.epoch() + 1}}); }
-  void salvage_group() {
+  void salvage_group(uint32_t joined_last_epoch = 0) {
     crash_target(1);
-    activate_epoch({{.target_index = 2, .continuous_since_epoch = record.epoch(), .received_epoch = 2},
+    activate_epoch({{.target_index = 2,
+                     .continuous_since_epoch = record.epoch(),
+                     .received_epoch = 2,
+                     .joined_last_epoch = joined_last_epoch},
                     {.target_index = 0, .complete_through_epoch = 1}},
                    pb::GROUP_PHASE_SALVAGING);
     ASSERT_TRUE(wait_for_copy(2));
@@ -46,6 +49,17 @@ TEST_F(SalvageHistoryTest, IntervalProvesNothingBeforeAGap) {
   rejoin_replacement();
   salvage_group();
   EXPECT_THAT(read_blocks(2, {0, 1}), ElementsAre("lost", "lost"));
+}
+
+TEST_F(SalvageHistoryTest, JoinedIntervalsProveNoBlockThatARejoinBetweenThemHasHidden) {
+  const Version resent_version = take_version();
+  write({1, 2}, make_write(0, take_version(), 'n'), false);
+  rejoin_replacement();
+  write({1, 2}, make_write(1, take_version(), 'b'));
+  rejoin_replacement();
+  write({1, 2}, make_write(0, resent_version, 'o'), false);
+  salvage_group(3);
+  EXPECT_THAT(read_blocks(2, {0, 1, 2}), ElementsAre("lost", "b", "a"));
 }
 
 // Target 1 has returned to the automatic salvage of target 0, whose successor is lost.
