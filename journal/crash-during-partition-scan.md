@@ -5,13 +5,15 @@
 **Cause.** `START_DEV` holds the device's mutex while it reads the partition table. When the server dies, the driver keeps that read
 for a recovery, which needs the mutex.
 
-**Fix.** The device helper is the first server. It forwards the scan's reads to the daemon, fails them if the daemon has died, and exits
-after the start. The daemon then recovers the device. After a crash, the next daemon finds the device by its instance id, deletes it and creates another.
+**Fix.** The start no longer scans. The device helper starts the device under a cgroup device program that denies block devices to that
+one process, so the kernel's open for the scan fails. The daemon then recovers the device, and a helper scans it with `BLKRRPART`, which
+does not take the mutex. After a crash, the next daemon finds the device by its instance id, deletes it and creates another.
 
-**Tests.** `test_crash_during_a_partition_scan_leaves_no_blocked_device` and `test_new_ublk_device_has_its_partitions`.
+The first fix only made the helper serve the scan, and failed when the helper was killed too. It still applies, with a warning, where the
+program cannot be attached: without cgroup v2, or where `bpf` is forbidden. The driver's own way to suppress the scan, an unprivileged
+server, was rejected because it is permanent, and `fdisk` could not reload the table.
 
-**Cost.** Each ublk attach includes one recovery of the device.
+**Tests.** `test_crash_during_a_partition_scan_leaves_no_blocked_device`, which kills the daemon or all processes of the unit, and
+`test_new_ublk_device_has_its_partitions`.
 
-**Not fixed.** The first run failed, because the existing test kills every process of the unit, and so the helper too. Whichever process serves
-the scan can be killed, and no other can then take the mutex. Only a device without recovery or without partitions avoids that.
-`test_kill_of_all_processes_during_a_partition_scan_leaves_no_blocked_device` shows it.
+**Cost.** Each ublk attach includes one recovery of the device, and one more helper process.

@@ -33,15 +33,17 @@ class Attachment {
   // It may lack the registrants, and the attachments of other nodes.
   virtual const pb::VolumeState& get_volume_state() const = 0;
   virtual bool is_fenced() const = 0;
-  // F1: its IO waits, because the fence of the attachment that it resumes is incomplete.
+  // F1: the fence of the attachment that it resumes is incomplete, so its IO to some groups may wait.
   virtual bool is_awaiting_fence() const { return false; }
+  // Whether any group has completed that fence.
+  virtual bool has_resumed_group() const { return true; }
   // Called after a resize, a reservation change or the fence. It must not destroy the attachment.
   virtual void set_change_callback(std::function<void()> callback) = 0;
   // Rises when a reservation takes write access away or this node's key is preempted. An operation is bound
   // to the generation at its start. A caller that starts it later than its command arrived records the
   // generation at the arrival, and fails the command if it differs at the start.
   virtual uint32_t get_access_generation() const = 0;
-  // F7: another node has preempted this node's key, and this node has not registered since.
+  // F7: another node has preempted this node's key, and this attachment has not registered since.
   virtual bool is_preempted() const { return false; }
   // Whether, in addition, a reservation excludes this node.
   virtual bool is_excluded_by_preemption() const { return false; }

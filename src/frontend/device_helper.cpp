@@ -1,7 +1,10 @@
 #include "frontend/device_helper.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -50,7 +53,13 @@ Status execute_call(const pb::DeviceCall& call) {
       return reconfigure_nbd_device(to_bytes(call.nbd_resize().size_attributes()));
     case pb::DeviceCall::kExclusiveOpenPath: {
       const FileDescriptor device(open(call.exclusive_open_path().c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-      return device.is_valid() ? Status() : make_system_error(errno, call.exclusive_open_path());
+      const bool is_unused = device.is_valid() || errno == ENOENT || errno == ENXIO;
+      return is_unused ? Status() : make_system_error(errno, call.exclusive_open_path());
+    }
+    case pb::DeviceCall::kPartitionScanPath: {
+      const FileDescriptor device(open(call.partition_scan_path().c_str(), O_RDONLY | O_CLOEXEC));
+      if (device.is_valid() && ioctl(device.get(), BLKRRPART) == 0) return {};
+      return make_system_error(errno, "cannot read the partition table of " + call.partition_scan_path());
     }
     default:
       return ErrorCode::kInvalidArgument;
@@ -84,6 +93,7 @@ Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall ca
                          WTERMSIG(wait_status));
   }
   if (wait_status != 0) co_return Status(static_cast<ErrorCode>(WEXITSTATUS(wait_status)), message);
+  if (!message.empty()) spdlog::warn("{}", message);
   co_return {};
 }
 

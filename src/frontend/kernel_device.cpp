@@ -23,12 +23,13 @@ bool has_loop_device(const std::string& device_path) {
 
 }  // namespace
 
-Task<bool> LinuxDevice::is_in_use() const {
+Task<Result<bool>> LinuxDevice::is_in_use() const {
   if (has_loop_device(get_path())) co_return true;
   pb::DeviceCall call;
   call.set_exclusive_open_path(get_path());
   const Status status = co_await call_device_helper(environment_, std::move(call));
-  co_return status.get_code() == ErrorCode::kBusy;
+  if (status.is_ok() || status.get_code() == ErrorCode::kBusy) co_return !status.is_ok();
+  co_return status;
 }
 
 uint64_t LinuxDevice::read_size_bytes() const {

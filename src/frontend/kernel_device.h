@@ -31,7 +31,7 @@ class KernelDevice {
   virtual Task<> drain() { co_return; }
   virtual Task<> update_size(std::shared_ptr<Export> exported) = 0;
   // Whether a file system, a loop device or another exclusive user has the device open.
-  virtual Task<bool> is_in_use() const = 0;
+  virtual Task<Result<bool>> is_in_use() const = 0;
   // The size that the kernel knows.
   virtual uint64_t read_size_bytes() const = 0;
 
@@ -51,7 +51,7 @@ class KernelDevice {
 // What the ublk and NBD drivers share.
 class LinuxDevice : public KernelDevice {
  public:
-  Task<bool> is_in_use() const override;
+  Task<Result<bool>> is_in_use() const override;
   uint64_t read_size_bytes() const override;
 
  protected:

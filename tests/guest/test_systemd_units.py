@@ -100,10 +100,8 @@ def interrupt_partition_scan(cluster, node, killed_processes):
     devices = start_writers(cluster, node)
     cluster.run("volume", "update", cluster.create_volume("scanned"), bandwidth_limit="4K")
     node.start_job("attach", "twinblock attach scanned --frontend ublk")
-    # The kernel never ends a scan whose helper was killed, so its task stays blocked.
     node.run_script(
         """
-        sysctl kernel.hung_task_panic=0
         until read -r read_count _ </sys/block/ublkb1/inflight && [ $read_count != 0 ]; do sleep 0.01; done
         """
     )
@@ -124,19 +122,11 @@ def interrupt_partition_scan(cluster, node, killed_processes):
 
 
 @pytest.mark.extended
-def test_crash_during_a_partition_scan_leaves_no_blocked_device(cluster, node):
-    interrupt_partition_scan(cluster, node, "main")
+@pytest.mark.parametrize("killed_processes", ["main", "all"])
+def test_crash_during_a_partition_scan_leaves_no_blocked_device(cluster, node, killed_processes):
+    interrupt_partition_scan(cluster, node, killed_processes)
     assert node.run_script("ls /sys/block | grep ublk") == "ublkb0"
     node.run_script("sync")
-
-
-@pytest.mark.extended
-@known_issue("a ublk device stays blocked if its helper is killed during the partition scan")
-def test_kill_of_all_processes_during_a_partition_scan_leaves_no_blocked_device(cluster, node):
-    interrupt_partition_scan(cluster, node, "all")
-    devices = node.run_script("ls /sys/block | grep ublk")
-    with expect_defect():
-        assert devices == "ublkb0"
 
 
 def start_slow_request(cluster, node, device):

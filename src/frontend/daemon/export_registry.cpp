@@ -35,6 +35,17 @@ Status make_resuming_error(std::string_view volume_name) {
       volume_name);
 }
 
+Task<Status> check_device_unused(const KernelDevice& device) {
+  const Result<bool> is_in_use = co_await device.is_in_use();
+  if (!is_in_use.is_ok()) {
+    co_return make_error(ErrorCode::kIoError,
+                         "cannot check whether {} is in use: {}; try again, or pass --force",
+                         device.get_path(), is_in_use.get_status());
+  }
+  if (!*is_in_use) co_return {};
+  co_return make_error(ErrorCode::kBusy, "{} is in use: unmount it, or pass --force", device.get_path());
+}
+
 Task<> release_export(std::shared_ptr<Export> exported) { std::ignore = co_await exported->detach(); }
 
 }  // namespace
@@ -357,10 +368,10 @@ Task<Status> ExportRegistry::detach(std::string volume_name, bool force) {
   if (entry.is_resuming) co_return make_resuming_error(volume_name);
   if (!force) TWINBLOCK_CO_RETURN_IF_ERROR(check_nvme_host(entry));
   if (std::exchange(entry.is_changing, true)) co_return make_changing_error(volume_name);
-  if (!force && entry.device != nullptr && co_await entry.device->is_in_use()) {
-    entry.is_changing = false;
-    co_return make_error(ErrorCode::kBusy, "{} is in use: unmount it, or pass --force",
-                         entry.device->get_path());
+  if (!force && entry.device != nullptr) {
+    const Status status = co_await check_device_unused(*entry.device);
+    entry.is_changing = status.is_ok();
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
   }
   const bool has_attachment = entry.exported != nullptr;
   Status status = co_await close_export(entry);
@@ -409,7 +420,8 @@ Task<> ExportRegistry::resume(const pb::DaemonState& state, TimePoint deadline) 
   deadline = std::min(deadline, environment_.get_time() + kFenceTimeout);
   const auto is_waiting = [](const auto& entry) { return entry.second.is_waiting(); };
   const auto is_serving = [](const auto& entry) {
-    return entry.second.exported && !entry.second.is_waiting();
+    return entry.second.exported && !entry.second.is_resuming &&
+           entry.second.exported->get_attachment().has_resumed_group();
   };
   while ((std::ranges::any_of(entries_, is_waiting) || !releases_.is_empty()) &&
          environment_.get_time() < deadline) {

@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "frontend/device_helper.h"
 #include "frontend/nbd/nbd_connection.h"
+#include "frontend/ublk/device_filter.h"
 #include "frontend/ublk/partition_scan.h"
 #include "frontend/ublk/ublk_queue.h"
 
@@ -43,6 +44,8 @@ ublk_params make_parameters(const Export& exported) {
                     .io_opt_shift = kBlockShift,
                     .io_min_shift = kBlockShift,
                     .max_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
+                    // Leaves room in a request to merge the two parts of a block that direct IO has split.
+                    .chunk_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
                     .dev_sectors = exported.get_size_bytes() / kSectorSize},
           .discard = {.discard_granularity = kBlockSize,
                       .max_discard_sectors = kMaxDiscardSectorCount,
@@ -101,8 +104,9 @@ class UblkDevice final : public LinuxDevice {
         co_await run_command("configure", kSetParameters, get_object_bytes(parameters_)));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await start_device_in_helper(exported));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await recover(std::move(exported), false));
-    is_starting_ = false;
     co_await shorten_request_timeout();
+    co_await scan_partitions();
+    is_starting_ = false;
     co_return {};
   }
 
@@ -161,15 +165,23 @@ class UblkDevice final : public LinuxDevice {
     co_return co_await run_command_in_helper(kStartDevice, FileDescriptor(descriptors[1]));
   }
 
-  // Sets index_ to a device that a crashed process started and did not save. One that does not quiesce lost
-  // its helper too, and any command that takes its mutex would block.
+  Task<> scan_partitions() {
+    pb::DeviceCall call;
+    call.set_partition_scan_path(get_path());
+    const Status status = co_await call_device_helper(environment_, std::move(call));
+    // kBusy: a program that udev has started already uses the device or its partitions.
+    if (!status.is_ok() && status.get_code() != ErrorCode::kBusy) spdlog::warn("{}", status);
+  }
+
+  // Sets index_ to a device that a crashed process added and did not save. One that stays live has lost its
+  // helper in the partition scan, and any command that takes its mutex would block.
   Task<> find_interrupted_device() {
     is_starting_ = true;
     const TimePoint deadline = environment_.get_time() + kInterruptedStartTimeout;
     for (const uint32_t index : list_device_indexes()) {
       index_ = index;
       while ((co_await read_information()).is_ok() && environment_.get_time() < deadline) {
-        if (information_.state == UBLK_S_DEV_QUIESCED) co_return;
+        if (information_.state != UBLK_S_DEV_LIVE) co_return;
         co_await sleep_for(environment_, kQuiescePollInterval);
       }
     }
@@ -224,7 +236,13 @@ Status execute_ublk_command(uint32_t opcode, uint32_t device_index) {
   if (!environment.is_ok()) return environment.get_status();
   UblkChannel channel(**environment);
   TaskScope reads(**environment);
+  Result<FileDescriptor> device_filter = FileDescriptor();
   if (opcode == kStartDevice) {
+    device_filter = deny_block_devices();  // See partition_scan.h.
+    if (!device_filter.is_ok()) {
+      fmt::print(stderr, "cannot defer the partition scan of /dev/ublkb{}: {}", device_index,
+                 device_filter.get_status());
+    }
     TWINBLOCK_RETURN_IF_ERROR(channel.open_device(device_index));
     reads.spawn(forward_reads(channel, STDIN_FILENO));
   }

@@ -45,7 +45,7 @@ class SimulatedNbdDevice final : public KernelDevice {
     size_bytes_ = exported->get_size_bytes();
     co_return;
   }
-  Task<bool> is_in_use() const override { co_return true; }
+  Task<Result<bool>> is_in_use() const override { co_return true; }
   uint64_t read_size_bytes() const override { return size_bytes_; }
 
  private:
