@@ -60,6 +60,25 @@ def test_restart_is_refused_if_the_next_process_would_exit(cluster, cause):
     handle.pwrite(BLOCK, 0)
 
 
+def test_restart_reports_a_daemon_that_stops_during_the_check(cluster):
+    daemon = Daemon(cluster)
+    managers = cluster.list_process_ids("manager")
+
+    def count_connections():
+        return run_program("ss", "-Htnp").count(f"pid={daemon.process.pid},")
+
+    wait_until(lambda: count_connections() == len(managers), "the daemon's connections")
+    cluster.pause(*managers)
+    command = cluster.spawn(
+        "restart", [TWINBLOCK, "daemon", "restart", "--state-directory", daemon.state_directory]
+    )
+    wait_until(lambda: count_connections() > len(managers), "the connections of the check")
+    os.kill(daemon.process.pid, signal.SIGTERM)
+    cluster.resume(*managers)
+    assert command.popen.wait(timeout=30) == 1
+    assert "the daemon has exited" in command.stderr_path.read_text()
+
+
 def test_restart_with_a_full_output_pipe_stops_no_io(cluster):
     socket_path, log_path = cluster.work_directory / "nbd.sock", cluster.work_directory / "serve.log"
     command = [TWINBLOCK, "serve", cluster.create_volume("volume"), "--nbd", socket_path]

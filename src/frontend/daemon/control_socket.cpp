@@ -1,6 +1,7 @@
 #include "frontend/daemon/control_socket.h"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include "frontend/daemon/saved_state.h"
@@ -76,7 +77,8 @@ std::unique_ptr<Connection> make_control_connection(Environment& environment, st
   return std::make_unique<ControlConnection>(environment, std::move(stream), std::move(handler));
 }
 
-Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory, pb::DaemonRequest request) {
+Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory, pb::DaemonRequest request,
+                                    FileDescriptor* daemon_process) {
   const std::string path = get_control_socket_path(state_directory);
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.size() >= sizeof(address.sun_path)) return make_system_error(ENAMETOOLONG, path);
@@ -86,6 +88,11 @@ Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory
     return make_error(ErrorCode::kUnavailable, "{}; start the daemon with `twinblock serve`",
                       make_system_error(errno, "connect to " + path));
   }
+  ucred peer{};
+  if (socklen_t peer_size_bytes = sizeof(peer);
+      daemon_process != nullptr &&
+      getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_size_bytes) == 0)
+    *daemon_process = FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
   request.set_format_version(kDaemonRequestVersion);
   const Buffer message = encode_message(request);
   uint32_t size_bytes = 0;

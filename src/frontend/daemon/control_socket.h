@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "base/file_descriptor.h"
 #include "frontend/connection.h"
 
 namespace twinblock {
@@ -18,6 +19,8 @@ std::unique_ptr<Connection> make_control_connection(Environment& environment, st
                                                     DaemonRequestHandler handler);
 
 // Blocks until the reply arrives. Fails with kUnavailable if no daemon answers, or with the daemon's error.
-Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory, pb::DaemonRequest request);
+// `daemon_process` receives a pidfd, which is invalid if the daemon is in another PID namespace.
+Result<pb::DaemonReply> call_daemon(const std::filesystem::path& state_directory, pb::DaemonRequest request,
+                                    FileDescriptor* daemon_process = nullptr);
 
 }  // namespace twinblock

@@ -1,4 +1,6 @@
 // The commands that talk to the compute node's daemon.
+#include <poll.h>
+
 #include <thread>
 
 #include "frontend/daemon/control_socket.h"
@@ -79,7 +81,8 @@ Status run_status(const GlobalOptions& global, const DaemonCommandOptions& optio
 Status run_restart(const GlobalOptions& global, const DaemonCommandOptions& options) {
   pb::DaemonRequest request;
   request.set_restart(true);
-  TWINBLOCK_RETURN_IF_ERROR(call_daemon(options.state_directory, request).get_status());
+  FileDescriptor daemon_process;  // A restart keeps the process.
+  TWINBLOCK_RETURN_IF_ERROR(call_daemon(options.state_directory, request, &daemon_process).get_status());
   const TimePoint deadline = std::chrono::steady_clock::now() + kRestartTimeout;
   while (list_exports(options).get_code() == ErrorCode::kUnavailable) {
     if (std::chrono::steady_clock::now() > deadline) {
@@ -87,7 +90,8 @@ Status run_restart(const GlobalOptions& global, const DaemonCommandOptions& opti
                         "the daemon has not answered for {} s since its restart; see its log",
                         kRestartTimeout / 1s);
     }
-    std::this_thread::sleep_for(20ms);
+    if (pollfd exit_event{.fd = daemon_process.get(), .events = POLLIN}; poll(&exit_event, 1, 20) > 0)
+      return {ErrorCode::kUnavailable, "the daemon has exited instead of restarting; see its log"};
   }
   return run_status(global, options);
 }
