@@ -60,18 +60,13 @@ def test_start_with_a_full_state_directory_fails_no_export(cluster, exit_stack):
     daemon = Daemon(cluster)
     daemon.attach(cluster.create_volume("volume"))
     connect_nbd(daemon.get_uri("volume")).pwrite(BLOCK, 0)
-    daemon.process.kill()
-    with pytest.raises(OSError):
-        (state_directory / "filler").write_bytes(bytes(1 << 20))
-    spawn_again(daemon)
-    wait_until(lambda: "No space left" in daemon.process.stderr_path.read_text(), "the failed save")
-    (state_directory / "filler").unlink()
-    wait_until(
-        lambda: daemon.process.assert_running()
-        or daemon.run("daemon", "status", check=False).returncode == 0,
-        "the control socket",
-    )
-    assert_export_resumes(daemon)
+    for index in range(3):
+        daemon.process.kill()
+        with pytest.raises(OSError):
+            (state_directory / f"filler-{index}").write_bytes(bytes(1 << 20))
+        daemon.start()
+        assert_export_resumes(daemon)
+        connect_nbd(daemon.get_uri("volume")).pwrite(BLOCK, (1 + index) * len(BLOCK))
 
 
 def test_stop_without_a_manager_reports_no_detach(cluster, daemon):

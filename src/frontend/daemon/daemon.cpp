@@ -155,7 +155,7 @@ Task<Status> Daemon::stop() {
 Task<Status> Daemon::approve_restart() {
   if (is_restart_approved_) co_return {};
   Status status = registry_.check_resumed();
-  if (status.is_ok()) status = save_state();
+  if (status.is_ok()) status = platform_.save_state_without_reserve(get_state());
   if (status.is_ok() && options_.check_next_process) status = co_await options_.check_next_process();
   if (!status.is_ok()) co_return make_error(status.get_code(), "the restart is refused: {}", status);
   is_restart_approved_ = true;

@@ -61,6 +61,10 @@ class LinuxPlatform final : public DaemonPlatform {
     return state_directory_.empty() ? Status() : write_state_file(state_directory_, state);
   }
 
+  Status save_state_without_reserve(const pb::DaemonState& state) override {
+    return state_directory_.empty() ? Status() : write_state_file(state_directory_, state, false);
+  }
+
   Result<std::unique_ptr<WriteRecordStorage>> open_write_records(const pb::ExportRecord& record) override {
     if (!state_directory_.empty()) return open_write_record_file(get_write_record_path(record));
     return std::make_unique<VolatileWriteRecordStorage>(to_bytes(record.write_records()));

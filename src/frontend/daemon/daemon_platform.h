@@ -27,6 +27,8 @@ class DaemonPlatform {
   virtual void create_socket_file(const std::string& path) = 0;
   // The state outlives a crash of the process, but not a reboot.
   virtual Status save_state(const pb::DaemonState& state) = 0;
+  // Unlike save_state(), it fails on a full file system.
+  virtual Status save_state_without_reserve(const pb::DaemonState& state) { return save_state(state); }
   // Returns the records that are kept for record.volume_uuid(). They last as long as the saved state does.
   virtual Result<std::unique_ptr<WriteRecordStorage>> open_write_records(const pb::ExportRecord& record) = 0;
   // An open storage stays usable.

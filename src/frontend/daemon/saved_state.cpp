@@ -23,6 +23,8 @@ constexpr const char* kStateDescriptorVariable = "TWINBLOCK_RESTART_STATE_FD";
 constexpr const char* kInputDescriptorVariable = "TWINBLOCK_RESTART_INPUT_FD";
 constexpr size_t kMaxRestartStateBytes = 1 << 30;
 constexpr const char* kStateFileName = "exports.state";
+// Its space lets a daemon resume its exports on a full file system.
+constexpr const char* kReserveFileName = "exports.reserve";
 // For a process that has just been killed to release the lock.
 constexpr Duration kLockTimeout = 10s;
 
@@ -134,6 +136,22 @@ Status load_inputs(pb::DaemonState& state, const FileDescriptor& file) {
   return {};
 }
 
+// The margin allows for the growth of the state.
+void reserve_space(const std::filesystem::path& path, size_t size_bytes) {
+  constexpr size_t kMarginBytes = 4096;
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes + kMarginBytes));
+}
+
+// Frees no space first, because another program could take it. The old file becomes the reserve.
+bool replace_with_reserve(const std::filesystem::path& path, const std::filesystem::path& reserve_path,
+                          std::string_view content) {
+  const FileDescriptor file(open(reserve_path.c_str(), O_WRONLY | O_CLOEXEC));
+  return file.is_valid() && write(file.get(), content.data(), content.size()) == std::ssize(content) &&
+         ftruncate(file.get(), std::ssize(content)) == 0 && fsync(file.get()) == 0 &&
+         renameat2(AT_FDCWD, reserve_path.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0;
+}
+
 }  // namespace
 
 std::filesystem::path get_default_state_directory() {
@@ -162,11 +180,22 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_d
   return directory;
 }
 
-Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state) {
+Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state,
+                        bool may_use_reserve) {
   TWINBLOCK_CHECK(!state.is_drained());
   pb::DaemonState saved_state = state;
   saved_state.set_boot_id(read_boot_id());
-  return write_file(state_directory / kStateFileName, saved_state.SerializeAsString());
+  const std::string content = saved_state.SerializeAsString();
+  const std::filesystem::path path = state_directory / kStateFileName;
+  const std::filesystem::path reserve_path = state_directory / kReserveFileName;
+  Status status = write_file(path, content);
+  if (status.get_code() == ErrorCode::kNoSpace && may_use_reserve &&
+      replace_with_reserve(path, reserve_path, content))
+    status = sync_parent_directory(path);
+  TWINBLOCK_RETURN_IF_ERROR(status);
+  reserve_space(reserve_path, content.size());
+  reserve_space(path, content.size());
+  return {};
 }
 
 Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_directory) {

@@ -21,7 +21,8 @@ std::filesystem::path get_control_socket_path(const std::filesystem::path& state
 // Creates the directory and locks it until the result is destroyed. Fails with kBusy if another daemon has
 // it.
 Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_directory);
-Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state);
+Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state,
+                        bool may_use_reserve = true);
 
 // Returns the state of a planned restart, else that in `state_directory`, which may be empty, else an empty
 // state. Call it before starting any thread.
