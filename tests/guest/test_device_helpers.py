@@ -25,7 +25,7 @@ def test_crash_before_the_start_of_a_ublk_device_leaves_no_character_device(clus
     # The first socket pair is that of the helper which starts the added device.
     node.run_script(
         """
-        strace -fqq -o /dev/null -e trace=socketpair -e inject=socketpair:signal=KILL -p $(cat daemon.pid) &>/dev/null &
+        strace -f -e trace=socketpair -e inject=socketpair:signal=KILL -p $(cat daemon.pid) &>/dev/null &
         while grep -q 'TracerPid:.0$' /proc/$(cat daemon.pid)/task/*/status; do kill -0 $!; sleep 0.1; done
         if twinblock attach volume --frontend ublk; then exit 1; fi
         [ -e /dev/ublkc0 ]
