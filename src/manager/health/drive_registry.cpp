@@ -40,16 +40,23 @@ bool lacks_active_epoch(const Group& group, const ReplicaReports& reports) {
   return report == reports.end() || report->second->installed_epoch() < group.get_active().epoch();
 }
 
-// Whether the drive lacks a commit that it has reported to a manager.
-bool is_behind(const Drive& drive, const pb::DriveInventory& inventory, uint64_t incarnation) {
-  return get_retained_sequence(get_history(inventory, incarnation), drive.stored->incarnation()) <
-         drive.stored->commit_sequence();
+// The commits that the drive has reported to a manager, and lacks now.
+uint64_t count_lost_commits(const Drive& drive, const pb::DriveInventory& inventory, uint64_t incarnation) {
+  const uint64_t retained_sequence =
+      get_retained_sequence(get_history(inventory, incarnation), drive.stored->incarnation());
+  return drive.stored->commit_sequence() - std::min(drive.stored->commit_sequence(), retained_sequence);
+}
+
+ptrdiff_t count_rolled_back_replicas(const Drive& drive) {
+  return std::ranges::count_if(drive.groups, [&](const auto& entry) {
+    return entry.second->find_assignment(drive.get_uuid())->stored->is_rolled_back();
+  });
 }
 
 bool shows_new_rollback(const Drive& drive, const pb::DriveInventory& inventory, uint64_t incarnation) {
   if (!is_rule_enabled(ProtocolRule::kE4Rollback)) return false;
   const ReplicaReports reports = index_replicas(inventory);
-  return is_behind(drive, inventory, incarnation) ||
+  return count_lost_commits(drive, inventory, incarnation) > 0 ||
          std::ranges::any_of(drive.groups, [&](const auto& entry) {
            const ReplicaAssignment& assignment = *entry.second->find_assignment(drive.get_uuid());
            return assignment.replica != nullptr && !assignment.stored->is_rolled_back() &&
@@ -220,7 +227,9 @@ Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inv
   if (is_known && known_drive->target != shard.target && !state_.quorum.is_metadata_verified)
     committed_target_names_.emplace(known_drive->get_uuid(), known_drive->target->get_name());
   Drive& drive = state_.add_drive(inventory.report().drive_uuid(), *shard.target);
-  const bool is_drive_behind = is_behind(drive, inventory, shard.incarnation);
+  const uint64_t lost_commit_count = count_lost_commits(drive, inventory, shard.incarnation);
+  const bool has_dropped_commit =
+      inventory.discarded_record_count() != drive.stored->discarded_record_count();
   drive.shard = &shard;
   drive.report = inventory.report();
   drive.history = get_history(inventory, shard.incarnation);
@@ -229,12 +238,19 @@ Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inv
     if (is_known) shard.target->restart_time = state_.get_time();
     begin_incarnation(drive, inventory);
   }
-  if (inventory.discarded_record_count() != drive.stored->discarded_record_count()) {
+  if (has_dropped_commit) {
     state_.edit_drive(drive).set_discarded_record_count(inventory.discarded_record_count());
     mark_unknown_tails(drive);
   }
   record_commit_sequences(drive);
-  register_replicas(drive, inventory, is_drive_behind);
+  const ptrdiff_t previous_count = count_rolled_back_replicas(drive);
+  register_replicas(drive, inventory, lost_commit_count > 0);
+  const ptrdiff_t rolled_back_count = count_rolled_back_replicas(drive);
+  if (rolled_back_count > previous_count || lost_commit_count > (has_dropped_commit ? 1 : 0)) {
+    drive.has_new_rollback = true;
+  } else if (previous_count > 0 && rolled_back_count == 0) {
+    drive.has_new_rollback = false;  // Its current image has returned.
+  }
   record_drive_usage(state_, drive);
   return drive;
 }

@@ -113,6 +113,7 @@ class MetadataRecovery final : public TermHandler {
     if (message.has_register_shard()) {
       shards_[id] = {peer, context_.sessions.get_protocol_version(id),
                      std::move(*message.mutable_register_shard()), std::nullopt};
+      add_recorded_commits(shards_[id].registration);
       if (shards_[id].registration.volumes_size() > 0 &&
           std::ranges::count(cluster_.awaited_targets(), peer.name) == 0) {
         cluster_.add_awaited_targets(peer.name);
@@ -171,6 +172,18 @@ class MetadataRecovery final : public TermHandler {
       target_set.add_shard(shard.peer.name, shard.registration.shard_index(),
                            shard.registration.incarnation());
     return target_set;
+  }
+
+  // After a reboot, only the old metadata may show that a drive has lost commits.
+  void add_recorded_commits(pb::RegisterShard& registration) const {
+    for (pb::DriveInventory& inventory : *registration.mutable_drives()) {
+      const auto drive = std::ranges::find(old_drives_, inventory.report().drive_uuid(), &pb::StoredDrive::uuid);
+      if (drive == old_drives_.end() || drive->commit_sequence() == 0) continue;
+      const bool has_dropped_commit = inventory.discarded_record_count() != drive->discarded_record_count();
+      pb::CommitWitness& witness = *inventory.add_witnesses();
+      witness.set_incarnation(drive->incarnation());
+      witness.set_commit_sequence(drive->commit_sequence() - (has_dropped_commit ? 1 : 0));
+    }
   }
 
   // The lost metadata could not refuse these credentials when they connected.

@@ -118,9 +118,27 @@ bool has_both_majorities(const ClusterState& state, const auto& is_counted) {
   return has_majority(state.voters->names()) && has_majority(state.voters->next_names());
 }
 
+// Without a reboot, the host's counters have kept the revision.
+bool is_rolled_back(const Target* target) {
+  return target != nullptr &&
+         std::ranges::any_of(target->drives,
+                             [](const auto& entry) { return entry.second->has_new_rollback; }) &&
+         !std::ranges::all_of(target->shards,
+                              [](const auto& entry) { return entry.second->vote.has_followed_leader; });
+}
+
+// M2. Whether the rolled-back targets may have cast all votes of a change. Of two voters, one suffices (M1).
+bool may_have_lost_all_votes(const ClusterState& state) {
+  const auto are_enough = [&](const VoterNames& names) {
+    return count_voters(state, names, is_rolled_back) >= (names.size() <= 2 ? 1 : get_majority_count(names));
+  };
+  return are_enough(state.voters->names()) || are_enough(state.voters->next_names());
+}
+
 // M2. Any number of rebooted voters may have been restored with the metadata, and then match its seals. The
 // voters may have changed since, so any other target may be the only one with a later revision.
 bool has_enough_registrations(const ClusterState& state) {
+  if (may_have_lost_all_votes(state)) return false;
   if (!is_rule_enabled(ProtocolRule::kM2) || has_both_majorities(state, has_continuous_evidence)) return true;
   const auto has_all_voters = [&](const VoterNames& names) {
     return count_voters(state, names, has_evidence) == names.size();
@@ -306,7 +324,8 @@ Result<std::set<std::string>> RevisionQuorum::confirm_metadata() {
       std::ranges::none_of(state_.drives, [](const auto& entry) { return entry.second.is_move_unconfirmed; }))
     return Status(ErrorCode::kUnavailable,
                   "no target with a working drive is connected; start the targets first");
-  state_.quorum.is_metadata_verified = true;
+  if (!std::exchange(state_.quorum.is_metadata_verified, true) && may_have_lost_all_votes(state_))
+    skip_epochs(state_);
   changes_.notify_all();
   std::set<std::string> absent_names;
   if (!has_both_majorities(state_, can_vote)) {
@@ -334,7 +353,11 @@ std::optional<pb::Problem> find_quorum_problem(const ClusterState& state) {
   std::set<std::string> absent_names = list_absent_voters(state);
   pb::Problem problem;
   problem.set_cause(pb::PROBLEM_CAUSE_NO_QUORUM);
-  if (!state.quorum.is_metadata_verified && has_both_majorities(state, has_evidence)) {
+  if (!state.quorum.is_metadata_verified && may_have_lost_all_votes(state)) {
+    for (const auto& [name, target] : state.targets) {
+      if (is_rolled_back(&target)) absent_names.insert("the current drives of " + name);
+    }
+  } else if (!state.quorum.is_metadata_verified && has_both_majorities(state, has_evidence)) {
     for (const auto& [name, target] : state.targets) {
       if (may_have_unreported_revision(target)) absent_names.insert(name);
     }
