@@ -8,6 +8,7 @@
 #include "manager/groups/deferred_copies.h"
 #include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/epoch_planner.h"
+#include "manager/groups/group_branches.h"
 #include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_request.h"
@@ -413,6 +414,7 @@ void GroupReconciler::propose_epoch(Group& group, pb::GroupRecord record) {
   if (has_lost_replica(group)) {
     group.copy_start_time = std::max(group.copy_start_time, state_.get_time() + kCopyDelay);
   }
+  add_branches(state_, group, record);
   state_.edit_group(group).last_epoch = record.epoch();
   group.pending = std::move(record);
   store_proposal(state_, group);
@@ -467,6 +469,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   state_.set_active_record(group, std::move(record));
   state_.edit_group(group).is_missing = false;
   state_.edit_group(group).is_unproven = false;
+  state_.edit_group(group).is_branch_due = false;
   group.is_epoch_disputed = false;
   group.is_salvage_requested = false;
   group.replica_wait.reset();

@@ -191,6 +191,7 @@ int confirm_recorded_epochs(ClusterState& state, bool accepts_unproven_groups) {
     state.edit_group(group).is_unproven = false;
     // A node may know an epoch whose activation reached no replica. A salvage would mark every block as lost.
     if (is_accepted) group.is_epoch_disputed = false;
+    state.edit_group(group).is_branch_due |= is_accepted;
     state.wake_group(group);
     ++group_count;
   }

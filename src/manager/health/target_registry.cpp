@@ -5,6 +5,7 @@
 #include "base/address.h"
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
+#include "manager/groups/group_branches.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/drive_witnesses.h"
 #include "manager/metadata/feature_upgrade.h"
@@ -151,7 +152,9 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
     for (const pb::ReplicaReport& replica : inventory.replicas()) {
       const Group* group = state_.find_group(replica.group_id());
       if (group == nullptr || replica.installed_epoch() > group->stored->last_epoch ||
-          replica.active_record().epoch() > group->get_active().epoch()) {
+          replica.active_record().epoch() > group->get_active().epoch() ||
+          has_diverging_branch(replica.active_record(), group->get_active()) ||
+          has_diverging_branch(group->get_active(), replica.active_record())) {
         return fmt::format("epoch {} of group {}", replica.installed_epoch(), replica.group_id());
       }
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/quoted_text.h"
+#include "manager/groups/group_branches.h"
 
 namespace twinblock::manager {
 namespace {
@@ -15,25 +16,44 @@ struct ReportedRecord {
   std::string_view drive_path;
 };
 
+// The records of earlier releases list no branches, but have the epoch of their last salvage.
+bool excludes_record(const pb::GroupRecord& record, const pb::GroupRecord& other) {
+  return has_diverging_branch(record, other) ||
+         (record.phase() != pb::GROUP_PHASE_SALVAGING && other.epoch() > record.last_salvage_epoch() &&
+          other.last_salvage_epoch() < record.last_salvage_epoch() && other.epoch() > record.epoch());
+}
+
+std::set<std::string> list_excluded_drives(const pb::GroupRecord& record,
+                                           const std::vector<ReportedRecord>& reports) {
+  std::set<std::string> drives;
+  for (const ReportedRecord& report : reports) {
+    if (excludes_record(record, *report.record))
+      drives.insert(fmt::format("{} {}", report.target_name, quote_text(report.drive_path)));
+  }
+  return drives;
+}
+
 Status check_group(const std::vector<ReportedRecord>& reports) {
-  const pb::GroupRecord& newest = *std::ranges::max(reports, {}, [](const ReportedRecord& report) {
-                                     return report.record->epoch();
-                                   }).record;
-  uint32_t salvage_epoch = 0;
   for (const ReportedRecord& report : reports) {
-    if (report.record->phase() == pb::GROUP_PHASE_SERVING)
-      salvage_epoch = std::max(salvage_epoch, report.record->last_salvage_epoch());
+    for (const ReportedRecord& other : reports) {
+      if (!excludes_record(*report.record, *other.record)) continue;
+      const auto missed_drives = list_excluded_drives(*report.record, reports);
+      if (excludes_record(*other.record, *report.record)) {
+        return make_error(ErrorCode::kBusy,
+                          "group {} has served on two sets of drives after forced recoveries, and either may "
+                          "have the later writes; take out or format ({}) or ({})",
+                          report.record->group_id(), fmt::join(missed_drives, ", "),
+                          fmt::join(list_excluded_drives(*other.record, reports), ", "));
+      }
+      return make_error(
+          ErrorCode::kBusy,
+          "group {} was salvaged or accepted after a forced recovery, and drives that were missing "
+          "then would replace its later writes; take out or format ({}), or to keep their data "
+          "instead, the group's other drives",
+          report.record->group_id(), fmt::join(missed_drives, ", "));
+    }
   }
-  if (newest.last_salvage_epoch() >= salvage_epoch) return {};
-  std::set<std::string> missed_drives;
-  for (const ReportedRecord& report : reports) {
-    if (report.record->epoch() > salvage_epoch && report.record->last_salvage_epoch() < salvage_epoch)
-      missed_drives.insert(fmt::format("{} {}", report.target_name, quote_text(report.drive_path)));
-  }
-  return make_error(ErrorCode::kBusy,
-                    "group {} was salvaged after a forced recovery, and drives that were missing then would "
-                    "replace its later writes; take out or format ({})",
-                    newest.group_id(), fmt::join(missed_drives, ", "));
+  return {};
 }
 
 }  // namespace

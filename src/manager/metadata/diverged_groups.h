@@ -5,7 +5,7 @@
 
 namespace twinblock::manager {
 
-// Fails if the highest epoch of a group does not descend from a salvage after which the group has served.
+// Fails if a group has two records of which neither descends from the other.
 Status check_for_diverged_groups(const ShardInventories& shards);
 
 }  // namespace twinblock::manager

@@ -96,7 +96,8 @@ class MetadataBuilder {
     cluster_.set_last_group_id(
         skip_group_ids(cluster_.last_group_id(), base >> kGenerationShift, epoch_margin));
     cluster_.set_revision(base);
-    cluster_.set_last_volume_id(base);
+    // A recovery on the missed drives may have had the same base.
+    cluster_.set_last_volume_id(base + random.draw_below(kMinCounterMargin / 2));
     cluster_.set_last_attachment_id(base);
     cluster_.set_recovery_base_id(base);
     if (evidence.has_revision()) {
@@ -134,6 +135,25 @@ class MetadataBuilder {
       }
     }
     return parts;
+  }
+
+  // All replicas of one group, which may be any, have stored the last change of a volume.
+  std::vector<std::string> list_unproven_volume_names() const {
+    const auto has_current_replica = [this](GroupId id) {
+      const pb::StoredGroup& group = groups_.at(to_integer(id));
+      if (group.is_unproven() || group.is_missing()) return false;
+      return group.active().epoch() == 0 ||
+             std::ranges::any_of(group.active().replicas(), [this](const pb::Replica& replica) {
+               return drive_uuids_.contains(replica.drive_uuid());
+             });
+    };
+    std::vector<std::string> names;
+    for (const auto& [id, volume] : volumes_) {
+      const pb::VolumeRecord& record = volume.stored.state().volume();
+      if (!std::ranges::all_of(VolumeLayout(record).get_group_ids(), has_current_replica))
+        names.push_back(record.name());
+    }
+    return names;
   }
 
   // Erases the records with `old_keys` that are not written again.
@@ -363,7 +383,7 @@ RecoveredMetadata build_metadata(const ShardInventories& shards, const AttachedV
                                  const std::set<std::string>& old_keys, Random& random) {
   const MetadataBuilder builder(shards, attached_volumes, evidence, cluster, old_keys, random);
   return {builder.get_cluster(), builder.encode_records(old_keys), builder.list_missing_parts(),
-          builder.get_volume_count()};
+          builder.get_volume_count(), builder.list_unproven_volume_names()};
 }
 
 }  // namespace twinblock::manager

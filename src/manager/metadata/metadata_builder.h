@@ -25,6 +25,7 @@ struct RecoveredMetadata {
   std::set<std::string>
       missing_parts;  // Describes the drives that the records need and that have not reported.
   size_t volume_count = 0;
+  std::vector<std::string> unproven_volume_names;  // A missing drive may have a newer record of these.
 };
 
 // The mutations erase the records with `old_keys` that they do not write again.

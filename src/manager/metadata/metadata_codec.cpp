@@ -77,6 +77,7 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   metadata.is_missing = record.is_missing();
   metadata.is_unproven = record.is_unproven();
   metadata.required_proof = record.required_proof();
+  metadata.is_branch_due = record.is_branch_due();
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
                                      group.get_active().unrepaired_volume_ids().end());
   metadata.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
@@ -134,6 +135,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   record.set_is_missing(group.stored->is_missing);
   record.set_is_unproven(group.stored->is_unproven);
   record.set_required_proof(group.stored->required_proof);
+  record.set_is_branch_due(group.stored->is_branch_due);
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
                                           group.stored->unmirrored_writes.end());
   record.mutable_volume_ids_with_lost_blocks()->Add(group.stored->volume_ids_with_lost_blocks.begin(),

@@ -24,6 +24,16 @@ constexpr std::string_view kRefusal =
     "the manager's metadata is lost or older than the drives, so it refuses to lead";
 constexpr std::string_view kRemedy = "start all targets and run `twinblock cluster recover-metadata`";
 
+std::string describe_result(const RecoveredMetadata& metadata, size_t shard_count) {
+  constexpr size_t kMaxListedVolumeCount = 100;
+  std::string text =
+      fmt::format("recovered {} volumes from {} target shards", metadata.volume_count, shard_count);
+  const std::span names(metadata.unproven_volume_names);
+  if (names.empty()) return text;
+  return fmt::format("{}; the size, settings and reservation of {} may be outdated: {}", text, names.size(),
+                     fmt::join(names.first(std::min(names.size(), kMaxListedVolumeCount)), ", "));
+}
+
 class MetadataRecovery final : public TermHandler {
  public:
   MetadataRecovery(const TermContext& context, const MetadataSnapshot& snapshot, pb::StoredCluster cluster,
@@ -89,8 +99,7 @@ class MetadataRecovery final : public TermHandler {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, metadata.cluster));
       mark_coverage("manager_metadata_recovered");
       pb::ControlMessage reply;
-      reply.mutable_admin_reply()->set_message(
-          fmt::format("recovered {} volumes from {} target shards", metadata.volume_count, shards_.size()));
+      reply.mutable_admin_reply()->set_message(describe_result(metadata, shards_.size()));
       callback(std::move(reply));
       co_return Status();
     }
@@ -177,7 +186,8 @@ class MetadataRecovery final : public TermHandler {
   // After a reboot, only the old metadata may show that a drive has lost commits.
   void add_recorded_commits(pb::RegisterShard& registration) const {
     for (pb::DriveInventory& inventory : *registration.mutable_drives()) {
-      const auto drive = std::ranges::find(old_drives_, inventory.report().drive_uuid(), &pb::StoredDrive::uuid);
+      const auto drive =
+          std::ranges::find(old_drives_, inventory.report().drive_uuid(), &pb::StoredDrive::uuid);
       if (drive == old_drives_.end() || drive->commit_sequence() == 0) continue;
       const bool has_dropped_commit = inventory.discarded_record_count() != drive->discarded_record_count();
       pb::CommitWitness& witness = *inventory.add_witnesses();

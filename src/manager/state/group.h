@@ -63,6 +63,7 @@ struct GroupMetadata {
   bool is_missing = false;
   bool is_unproven = false;
   pb::RequiredProof required_proof{};  // If is_unproven.
+  bool is_branch_due = false;
   bool accepts_torn_blocks = false;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;

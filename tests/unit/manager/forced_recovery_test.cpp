@@ -1,15 +1,13 @@
 // M5: a metadata recovery that misses drives leads neither to old data nor to an old volume record.
-#include <gtest/gtest-spi.h>
-
 #include "manager/metadata/target_list.h"
-#include "unit/manager/manager_fixture.h"
+#include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
 namespace {
 
 constexpr auto kSetLimitCommand = "update_volume { name: 'v' iops_limit: 100 }";
 
-class ForcedRecoveryTest : public MirrorFixture {
+class ForcedRecoveryTest : public RecoveryFixture {
  protected:
   // `first` returns as a former replica that knows the current group record. Returns its replacement.
   StubTarget& replace_first_replica(const std::string& command_during_outage = "get_status {}") {
@@ -23,19 +21,6 @@ class ForcedRecoveryTest : public MirrorFixture {
     crash_manager(0);
     first->start();
     return replacement;
-  }
-  // Precondition: the manager is down.
-  void force_recovery(const std::vector<StubTarget*>& absent_targets) {
-    for (StubTarget* target : absent_targets) target->crash();
-    metadata.content.clear();
-    start_manager_process(0);
-    simulation.run_for(10s);
-    expect_admin("recover_metadata { allow_missing_targets: true }");
-    simulation.run_for(10s);
-  }
-  void start_targets(const std::vector<StubTarget*>& absent_targets) {
-    for (StubTarget* target : absent_targets) target->start();
-    simulation.run_for(10s);
   }
   // Stops the manager. `second` gets a clone of the drive of `first`, and after a crash a second clone.
   void clone_drive_twice() {
@@ -125,12 +110,9 @@ TEST_F(ForcedRecoveryTest, MissedDrivesWithHigherEpochsDoNotReplaceTheWritesAfte
                      testing::Not(testing::HasSubstr(first->name))));
 }
 
-using KnownIssueOfForcedRecovery = ForcedRecoveryTest;
-
-TEST_F(KnownIssueOfForcedRecovery, MissedDrivesWithASalvageOfTheirOwnDoNotReplaceLaterWrites) {
+TEST_F(ForcedRecoveryTest, MissedDrivesWithASalvageOfTheirOwnDoNotReplaceLaterWrites) {
   salvage_on_minority(true);
-  const bool is_refused = !run_admin("recover_metadata {}").is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  EXPECT_EQ(run_admin("recover_metadata {}").get_code(), ErrorCode::kBusy);
 }
 
 TEST_F(ForcedRecoveryTest, RefusalNamesTheRisksThatAllowMissingTargetsAccepts) {

@@ -1,6 +1,4 @@
 // A leader whose metadata may be a backup reports nothing that the drives could contradict.
-#include <gtest/gtest-spi.h>
-
 #include "manager/metadata/checksummed_store.h"
 #include "unit/manager/quorum_fixture.h"
 
@@ -19,8 +17,8 @@ class RestoredMetadataTest : public QuorumTest {
     restart_manager(backup, {first, second});
     ASSERT_TRUE(managers[0].manager->is_leader());
   }
-  // `first` serves alone. Its drive and the metadata are then restored.
-  bool is_outdated_mirror_activated(bool has_node) {
+  // `first` serves alone. Its drive and the metadata are then restored. Returns the epoch of the backup.
+  uint32_t lose_single_replica_epoch(bool has_node) {
     start(2);
     const TargetImage image(*first);
     first->crash();
@@ -36,7 +34,10 @@ class RestoredMetadataTest : public QuorumTest {
     second->start();
     image.reboot(*first);
     simulation.run_for(90s);
-    return get_group().epoch() != recorded_epoch;
+    return recorded_epoch;
+  }
+  static uint32_t get_installed_epoch(const StubTarget& target) {
+    return target.drives[0].replicas.begin()->second.installed_epoch();
   }
 };
 
@@ -96,15 +97,50 @@ TEST_F(RestoredMetadataTest, NewerDescriptorOnARestartedTargetProvesTheMetadataS
 }
 
 TEST_F(RestoredMetadataTest, RolledBackReplicaDoesNotDisproveTheEpochThatANodeKnows) {
-  EXPECT_FALSE(is_outdated_mirror_activated(true));
+  const uint32_t recorded_epoch = lose_single_replica_epoch(true);
+  expect_admin("confirm_metadata {}");
+  simulation.run_for(90s);
+  EXPECT_EQ(get_group().epoch(), recorded_epoch);
   EXPECT_THAT(get_status().DebugString(), HasSubstr("a node has seen a later epoch"));
 }
 
-using KnownIssueOfRestoredMetadata = RestoredMetadataTest;
+TEST_F(RestoredMetadataTest, OutdatedMirrorWaitsAlthoughNoNodeKnowsTheLostEpoch) {
+  const uint32_t recorded_epoch = lose_single_replica_epoch(false);
+  for (int term_count = 0; term_count < 2; ++term_count) {
+    EXPECT_EQ(get_installed_epoch(*second), recorded_epoch);
+    EXPECT_THAT(list_wait_causes(), testing::Contains(pb::WAIT_CAUSE_NO_TARGET_MAJORITY));
+    EXPECT_THAT(run_admin("confirm_drives {}").get_status().get_message(),
+                HasSubstr("the current drives of " + first->name));
+    restart_manager(metadata.content, {});
+  }
+  expect_admin("confirm_metadata {}");
+  EXPECT_TRUE(complete_copies());
+}
 
-TEST_F(KnownIssueOfRestoredMetadata, OutdatedMirrorWaitsAlthoughNoNodeKnowsTheLostEpoch) {
-  const bool is_activated = is_outdated_mirror_activated(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_activated), "is_activated");
+TEST_F(RestoredMetadataTest, RecoveryKeepsARollbackThatOnlyTheBackupShows) {
+  const uint32_t recorded_epoch = lose_single_replica_epoch(false);
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  simulation.run_for(10s);
+  expect_admin("confirm_metadata {}");
+  EXPECT_FALSE(complete_copies());
+  EXPECT_EQ(get_installed_epoch(*second), recorded_epoch);
+  EXPECT_THAT(list_wait_causes(), testing::Contains(pb::WAIT_CAUSE_INCOMPLETE_RECOVERY));
+}
+
+TEST_F(RestoredMetadataTest, FormerReplicaWaitsIfAMajorityIsRolledBackWithTheMetadata) {
+  start(3);
+  const auto images = save_images_except(*first);
+  for (StubTarget& target : targets) target.drives[0].commit_sequence += 10;
+  simulation.run_for(5s);
+  const Snapshot backup = metadata.content;
+  StubTarget& replacement = evict_first_replica();
+  const auto current_images = save_images_except(*first);
+  restart_manager(backup, {second, &replacement});
+  for (const auto& [target, image] : images) image.reboot(*target);
+  simulation.run_for(90s);
+  expect_former_replica_to_wait(pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+  for (const auto& [target, image] : current_images) image.reboot(*target);
+  expect_recovery_with({});
 }
 
 TEST_F(RestoredMetadataTest, NodeThatReturnsLateFollowsTheRecoveredLeader) {

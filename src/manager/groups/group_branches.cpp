@@ -1,0 +1,49 @@
+#include "manager/groups/group_branches.h"
+
+#include <algorithm>
+
+namespace twinblock::manager {
+namespace {
+
+constexpr int kMaxBranchCount = 8;
+
+bool is_requested_salvage(const pb::GroupRecord& record) {
+  return record.phase() == pb::GROUP_PHASE_SALVAGING && !record.is_automatic_salvage();
+}
+
+bool starts_branch(const ClusterState& state, const Group& group, const pb::GroupRecord& next) {
+  // Another metadata recovery, on other drives, may have issued the same group id.
+  if (group.get_active().epoch() == 0) return state.cluster->recovery_base_id() != 0;
+  const bool continues_salvage =
+      is_requested_salvage(group.get_active()) && !group.stored->is_unproven && !group.is_epoch_disputed;
+  return group.stored->is_branch_due || (is_requested_salvage(next) && !continues_salvage);
+}
+
+}  // namespace
+
+void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next) {
+  const pb::GroupRecord& active = group.get_active();
+  auto& branches = *next.mutable_branches() = active.branches();
+  // A manager of an earlier release drops the list.
+  next.set_first_listed_branch_epoch(
+      active.first_listed_branch_epoch() == 0 ? active.epoch() + 1 : active.first_listed_branch_epoch());
+  if (!starts_branch(state, group, next)) return;
+  if (branches.size() >= kMaxBranchCount) {
+    next.set_first_listed_branch_epoch(branches.begin()->epoch() + 1);
+    branches.erase(branches.begin());
+  }
+  pb::GroupBranch& branch = *branches.Add();
+  branch.set_epoch(next.epoch());
+  branch.set_branch_id(state.environment.get_random()());
+  branch.set_parent_epoch(active.epoch());
+}
+
+bool has_diverging_branch(const pb::GroupRecord& record, const pb::GroupRecord& other) {
+  return std::ranges::any_of(record.branches(), [&](const pb::GroupBranch& branch) {
+    if (other.epoch() < branch.epoch()) return other.epoch() > branch.parent_epoch();
+    return other.first_listed_branch_epoch() != 0 && other.first_listed_branch_epoch() <= branch.epoch() &&
+           std::ranges::count(other.branches(), branch.branch_id(), &pb::GroupBranch::branch_id) == 0;
+  });
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,119 @@
+// M5: after forced recoveries on two sets of drives, neither set replaces the data of the other.
+#include "unit/manager/recovery_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr auto kSalvageCommand = "salvage_volume { name: 'v' }";
+constexpr auto kAcceptCommand = "confirm_metadata { accept_unproven_groups: true }";
+
+class DivergedGroupTest : public RecoveryFixture {
+ protected:
+  // `first` misses the epochs of its replacement. Then all processes stop.
+  void SetUp() override {
+    start(4);
+    first->crash();
+    simulation.run_for(1s);
+    ASSERT_TRUE(complete_copies());
+    current_targets = {second, &get_replica_target(1)};
+    outdated_targets = {first, &*std::ranges::find(targets, 0, &StubTarget::count_replicas)};
+    stop_all_processes();
+  }
+  void stop_all_processes() {
+    crash_manager(0);
+    for (StubTarget& target : targets) target.crash();
+  }
+  std::string recover_on(const std::vector<StubTarget*>& running_targets) {
+    start_targets(running_targets);
+    return force_recovery({});
+  }
+  void continue_on_outdated_targets(const std::string& command) {
+    recover_on(outdated_targets);
+    expect_admin(command);
+    ASSERT_TRUE(complete_copies(120s));
+  }
+  std::string get_refusal_after_return(const std::vector<StubTarget*>& absent_targets) {
+    start_targets(absent_targets);
+    EXPECT_FALSE(managers[0].manager->is_leader());
+    for (const StubTarget& target : targets) EXPECT_GT(target.count_replicas(), 0) << target.name;
+    return std::string(run_admin("recover_metadata {}").get_status().get_message());
+  }
+
+  std::vector<StubTarget*> current_targets;
+  std::vector<StubTarget*> outdated_targets;
+};
+
+class OperatorDecisionTest : public DivergedGroupTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(OperatorDecisionTest, HigherEpochsDoNotReplaceLaterWritesOnTheMissedDrives) {
+  continue_on_outdated_targets(GetParam());
+  const uint32_t epoch = get_group().epoch();
+  stop_all_processes();
+  recover_on(current_targets);
+  ASSERT_TRUE(complete_copies());
+  ASSERT_LT(get_group().epoch(), epoch);
+  EXPECT_THAT(get_refusal_after_return(outdated_targets), HasSubstr("was salvaged or accepted"));
+}
+
+TEST_P(OperatorDecisionTest, RunningLeaderKeepsTheDataOfMissedDrives) {
+  continue_on_outdated_targets(GetParam());
+  EXPECT_THAT(get_refusal_after_return(current_targets), HasSubstr(second->name));
+  for (StubTarget* target : current_targets) target->crash();
+  simulation.run_for(10s);
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  EXPECT_TRUE(complete_copies());
+}
+
+INSTANTIATE_TEST_SUITE_P(EachCommand, OperatorDecisionTest, testing::Values(kSalvageCommand, kAcceptCommand));
+
+TEST_F(DivergedGroupTest, RecoveryNamesOnlyTheVolumesWhoseRecordMayBeOutdated) {
+  EXPECT_THAT(recover_on(outdated_targets), HasSubstr("may be outdated: v"));
+  stop_all_processes();
+  EXPECT_THAT(recover_on(current_targets), testing::Not(HasSubstr("may be outdated")));
+}
+
+TEST_F(DivergedGroupTest, TwoRecoveriesIssueDifferentVolumeIds) {
+  recover_on(current_targets);
+  const uint64_t volume_id = create_volume("a").volume().volume_id();
+  stop_all_processes();
+  recover_on(outdated_targets);
+  EXPECT_NE(create_volume("b").volume().volume_id(), volume_id);
+}
+
+TEST_F(DivergedGroupTest, TwoGroupsWithOneIdAreNotMerged) {
+  recover_on(current_targets);
+  const uint32_t group_id = create_volume("a").volume().extents(0).group_ids(0);
+  stop_all_processes();
+  recover_on(outdated_targets);
+  const uint32_t other_id = create_volume("b").volume().extents(0).group_ids(0);
+  stop_all_processes();
+  // The random offsets of the two recoveries are rarely equal.
+  for (StubTarget* target : outdated_targets) {
+    auto& replicas = target->drives[0].replicas;
+    pb::ReplicaReport& replica = replicas[group_id] = replicas.extract(other_id).mapped();
+    replica.set_group_id(group_id);
+    replica.mutable_active_record()->set_group_id(group_id);
+  }
+  recover_on(outdated_targets);
+  EXPECT_THAT(get_refusal_after_return(current_targets),
+              HasSubstr(fmt::format("group {} has served on two sets of drives", group_id)));
+}
+
+TEST_F(DivergedGroupTest, RecordWithoutABranchListIsNotDiverged) {
+  continue_on_outdated_targets(kAcceptCommand);
+  stop_all_processes();
+  // The next epoch is from a manager of an earlier release, and its activation reaches only `first`.
+  pb::GroupRecord& record = *first->drives[0].replicas.begin()->second.mutable_active_record();
+  record.set_epoch(record.epoch() + 1);
+  record.clear_branches();
+  record.clear_first_listed_branch_epoch();
+  for (StubTarget* target : outdated_targets)
+    target->drives[0].replicas.begin()->second.set_installed_epoch(record.epoch());
+  recover_on(outdated_targets);
+  EXPECT_TRUE(complete_copies());
+}
+
+}  // namespace
+}  // namespace twinblock::manager
