@@ -11,8 +11,8 @@ Any such target set the level to 1. That was meant for a blank target to which a
 
 ## Fix
 
-If a target with replicas has stored level 2, the recovery is refused and names the outdated target. The level can still fall in a
-cluster that has never had a volume.
+The recovery is refused, and names the outdated target, unless replicas exist and only targets without any have stored level 2. The
+first version missed a cluster that had never had a volume.
 
 ## Failed attempt
 

@@ -6,7 +6,6 @@ import sqlite3
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES, all_releases
 from metadata_support import (
@@ -141,15 +140,7 @@ def test_recovery_on_a_backup_restores_no_cancelled_drain_and_no_removed_target(
 
 
 @pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")
-@pytest.mark.parametrize(
-    "has_volume",
-    [
-        True,
-        pytest.param(
-            False, marks=known_issue("a recovery lowers the feature level if no volume has existed")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_volume", [True, False])
 def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recovery(
     stopped_cluster, has_volume
 ):
@@ -178,8 +169,6 @@ def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recov
     cluster.start(only="manager-1")
     wait_for_running_targets(cluster, 3)
     result = cluster.run("cluster", "recover-metadata", check=False)
-    with expect_defect():
-        assert result.returncode != 0 or cluster.get_status()["feature_level"] == 2
     assert_refused(result, "the release of target-3 lacks")
     outdated_target.kill()
     recover_after_refusal(cluster)

@@ -69,9 +69,11 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
   for (const auto& [id, shard] : shards) TWINBLOCK_CHECK(shard.volumes.has_value());
   choose_history(shards);
   bool is_level_proven = !history_holders_.empty();
+  bool has_replicas = false;
   for (const auto& [id, shard] : shards) {
     for (const pb::DriveInventory& drive : shard.registration.drives()) {
       is_level_proven |= shard.registration.metadata_term_id() != 0 && !drive.replicas().empty();
+      has_replicas |= !drive.replicas().empty();
       if (is_readable(drive))
         drive_checksums_[shard.peer.name].insert(compute_drive_checksum(drive.report().drive_uuid()));
     }
@@ -84,8 +86,9 @@ RecoveryEvidence::RecoveryEvidence(const ShardInventories& shards)
     if (shard.registration.metadata_term_id() != 0) feature_level_ = FeatureLevel::kLevel2;
     if (shard.protocol_version < kMaxControlProtocolVersion) outdated_target_names_.insert(shard.peer.name);
   }
-  // A manager without metadata gives a blank target level 2, which proves nothing about the cluster.
-  if (!outdated_target_names_.empty() && !is_level_proven) feature_level_ = FeatureLevel::kLevel1;
+  // A manager without metadata gives a blank target level 2, which proves nothing about the replicas.
+  if (!outdated_target_names_.empty() && has_replicas && !is_level_proven)
+    feature_level_ = FeatureLevel::kLevel1;
   for (const pb::ListedTarget& target : target_list_.targets()) {
     pb::ListedTarget missed;
     missed.set_name(target.name());
