@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "base/version.h"
 #include "client/attach_call.h"
+#include "client/delegated_repairs.h"
 #include "client/shard_probe.h"
 #include "client/slow_replica_reporter.h"
 #include "client/volume_attachment.h"
@@ -42,6 +43,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
         groups_(connections_),
         clock_(
             environment, [this] { run_tick(); }, [this](Duration gap) { handle_pause(gap); }),
+        delegated_repairs_(environment, networks.data),
         manager_(environment, networks.control, options.manager_addresses, this),
         tasks_(environment) {
     connections_.set_dead_connection_callback([this] { manager_.replace_silent_links(); });
@@ -117,6 +119,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   uint64_t manager_message_count_ = 0;
   IoMetrics read_metrics_;
   IoMetrics write_metrics_;
+  DelegatedRepairs delegated_repairs_;
   ManagerConnection manager_;
   TaskScope tasks_;
   Duration cancellation_timeout_{};
@@ -238,6 +241,7 @@ void Node::register_node() {
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name_);
   registration.set_confirms_access_changes(true);
+  registration.set_accepts_repair_delegations(true);
   message.mutable_peer_report()->set_version(get_version());
   *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
@@ -258,6 +262,8 @@ void Node::on_leader_message(pb::ControlMessage& message) {
   for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);
   apply_delta(*delta);
   if (delta->has_revocations()) connections_.update_revoked_serials(delta->revocations());
+  for (const pb::RepairDelegation& delegation : delta->repair_delegations())
+    delegated_repairs_.add_delegation(delegation);
 }
 
 void Node::fill_report(pb::PeerReport& report) {
@@ -289,6 +295,7 @@ void Node::apply_delta(const pb::TopologyDelta& delta) {
 
 void Node::run_tick() {
   probes_.run_tick();
+  delegated_repairs_.run_tick();
   connections_.run_tick();
   report_unreachable_targets();
   report_activity();

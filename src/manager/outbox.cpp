@@ -210,6 +210,7 @@ void Outbox::send_reply(ReplyCallback callback, pb::ControlMessage reply) {
 pb::ControlMessage Outbox::take_delta(Node& node, std::map<VolumeId, NodeViewBuilder>& view_builders) {
   pb::ControlMessage message;
   pb::TopologyDelta& delta = *message.mutable_topology_delta();
+  delta.Swap(&node.requests);
   std::string fields;
   for (const GroupId id : std::exchange(node.changed_groups, {})) {
     if (const Group& group = state_.groups.at(id); group.get_active().epoch() != 0)

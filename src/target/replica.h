@@ -64,7 +64,11 @@ class Replica : public AutoUnlinkHook {
   bool has_served_in_sync() const { return has_served_in_sync_; }
   bool admits_clients() const { return service_state_ >= ServiceState::kServingReads; }
   bool admits_client_writes() const { return service_state_ == ServiceState::kServingWrites; }
-  // Precondition of these two: is_serving().
+  // Precondition of these three: is_serving().
+  RepairDelegates& get_repair_delegates() const {
+    TWINBLOCK_CHECK(is_serving());
+    return service_->repair.get_delegates();
+  }
   bool is_lock_owner() const {
     TWINBLOCK_CHECK(is_serving());
     return is_lock_owner_;

@@ -53,17 +53,21 @@ Status check_range(const RequestHeader& header, VolumeTable& volumes) {
                     range.segment.index, to_integer(range.segment.group_id));
 }
 
-// Attachment id 0: the agents of the group's own targets, and administrators, who may only read.
+// Attachment id 0: the agents of the group's own targets, their delegates (F1), and administrators, who may
+// only read.
 Status admit_agent(ShardContext& shard, const DataPeer& peer, const RequestHeader& header,
                    const Replica& replica) {
   const Opcode opcode = header.opcode;
   const bool is_read = opcode == Opcode::kProbe || opcode == Opcode::kDigest ||
                        (opcode == Opcode::kRead && get_required_access(header) == Access::kRead);
+  const bool is_repair = is_read || opcode == Opcode::kRepairWrite || opcode == Opcode::kSettle;
   bool is_allowed = false;
   if (peer.identity.role == Role::kTarget) {
     const auto& members = replica.get_active_record().replicas();
-    is_allowed = (is_read || opcode == Opcode::kRepairWrite || opcode == Opcode::kSettle) &&
+    is_allowed = is_repair &&
                  std::ranges::find(members, peer.identity.name, &pb::Replica::target_name) != members.end();
+  } else if (replica.get_repair_delegates().is_delegate(header.range.segment.volume_id, peer.principal)) {
+    is_allowed = is_repair;
   } else if (peer.identity.role == Role::kAdministrator) {
     if (!replica.admits_clients()) return ErrorCode::kNotReady;
     is_allowed = is_read;

@@ -44,6 +44,12 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
       get_pending_result().add_repairs()->set_repair_id(request.repair_id());
     }
   }
+  for (const pb::RepairDelegation& delegation : update.repair_delegations()) {
+    const Replica* replica = shard_.find_replica(GroupId{delegation.group_id()});
+    if (replica == nullptr || !replica->is_serving(Epoch{delegation.epoch()})) continue;
+    if (auto result = replica->get_repair_delegates().add_delegate(delegation))
+      *get_pending_result().add_repair_delegations() = std::move(*result);
+  }
   for (const uint64_t attachment_id : update.queried_attachment_ids())
     report_silence(AttachmentId{attachment_id});
   if (update.has_query_time_ns()) get_pending_result().set_answered_query_time_ns(update.query_time_ns());

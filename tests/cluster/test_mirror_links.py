@@ -4,10 +4,11 @@ import subprocess
 
 import pytest
 
+from drive_support import find_offset
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from recovery_support import MIB, check_pattern, check_volume, fill_volume, open_volume, write_pattern
+from operations_support import issue_credential, write_client_config
+from recovery_support import MIB, check_pattern, check_volume, fill_volume, make_block, open_volume, write_pattern
 
 VOLUME_BYTES = 2 * MIB
 
@@ -69,13 +70,27 @@ def test_fence_completes_on_three_targets_with_a_failed_link(start_cluster, opti
     wait_until(lambda: all(len(copies) == 2 for copies in list_complete_copies(cluster)), "two copies")
 
 
-@known_issue("with only two targets, a fence waits while they are cut from each other", is_strict=False)
 def test_fence_completes_on_two_targets_with_a_failed_link(start_cluster):
     cluster = create_volume(start_cluster, targets=2)
     crash_writer_during_cut(cluster, "target-1", ["target-2"])
-    is_fenced = fence_writer(cluster, 12)
-    with expect_defect():
-        assert is_fenced
+    assert fence_writer(cluster, 12)
+
+
+@pytest.mark.parametrize("receiver_id, missed_id", [("target-1", "target-2"), ("target-2", "target-1")])
+def test_new_writer_repairs_a_half_write_between_two_cut_targets(start_cluster, receiver_id, missed_id):
+    cluster = create_volume(start_cluster, targets=2)
+    handle = connect_nbd((server := cluster.serve("data", node="writer", source_host="127.5.0.1")).get_uri())
+    write_pattern(handle, "data", VOLUME_BYTES)
+    cluster.network.cut(["127.5.0.1", cluster.get_host(receiver_id)], [cluster.get_host(missed_id)])
+    block = make_block("half", 0)
+    handle.aio_pwrite(block, 0)
+    wait_until(lambda: find_offset(cluster.get_drive_path(receiver_id), block), "the half-written block")
+    server.kill()
+    config_path = write_client_config(cluster, issue_credential(cluster, "client", "successor"))
+    successor = cluster.serve("data", node="successor", preempt=True, cluster=config_path)
+    assert find_offset(cluster.get_drive_path(missed_id), block)
+    write_pattern(connect_nbd(successor.get_uri()), "new", VOLUME_BYTES)
+    assert all(len(copies) == 2 for copies in list_complete_copies(cluster))
 
 
 def test_target_whose_large_packets_are_dropped_is_removed(start_cluster):

@@ -47,6 +47,7 @@ struct Node {
   std::string principal;
   uint32_t protocol_version = 0;  // Of the control protocol. Release 1.0.0 has 1.
   bool confirms_access_changes = false;
+  bool accepts_repair_delegations = false;
   TimePoint last_contact_time;
   bool is_silent = false;
   TimePoint last_outage_time;  // When it returned from a silence.
@@ -59,6 +60,7 @@ struct Node {
   std::vector<AttachmentId> fenced_attachments;
   boost::container::flat_set<AttachmentId> changed_limit_shares;
   boost::container::flat_set<SessionId> probed_shards;
+  pb::TopologyDelta requests;
   size_t known_revocation_count = 0;
   TimePoint rate_limit_time;
 };

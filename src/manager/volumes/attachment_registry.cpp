@@ -112,6 +112,7 @@ Status AttachmentRegistry::register_node(SessionId id, const PeerIdentity& peer,
                        Node{.id = id, .name = registration.node_name(), .principal = format_principal(peer)})
           .first->second;
   node.confirms_access_changes = registration.confirms_access_changes();
+  node.accepts_repair_delegations = registration.accepts_repair_delegations();
   const TimePoint previous_contact_time = std::exchange(node.last_contact_time, state_.get_time());
   if (!node.attachments.empty() && node.last_contact_time - previous_contact_time >= kNodeSilenceThreshold)
     node.last_outage_time = node.last_contact_time;

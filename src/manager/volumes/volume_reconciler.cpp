@@ -1,6 +1,7 @@
 #include "manager/volumes/volume_reconciler.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/volumes/repair_delegation.h"
 
 namespace twinblock::manager {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 // know. Each term therefore begins with this fence, below every stored one. It completes when all groups
 // serve, because their replicas have then registered without proving the metadata stale.
 constexpr uint64_t kInitialFenceVersion = 1;
+constexpr Duration kDelegationInterval = 1s;
 
 }  // namespace
 
@@ -24,6 +26,8 @@ void VolumeReconciler::handle_update_result(const Shard& shard, const pb::Target
     confirmed_version = std::max(confirmed_version, entry.state_version());
     if (volume->needs_reconciliation) state_.wake_volume(*volume);
   }
+  for (const pb::RepairDelegation& delegation : result.repair_delegations())
+    forward_repair_delegation(state_, outbox_, shard, delegation);
   for (const pb::RepairResult& repair : result.repairs()) {
     const auto entry = repairs_.find(repair.repair_id());
     if (entry == repairs_.end()) continue;
@@ -73,7 +77,19 @@ void VolumeReconciler::restart_repairs(SessionId id) {
   for (GroupFence* fence : fences) reset_group_fence(*fence);
 }
 
+void VolumeReconciler::delegate_repairs() {
+  if (state_.get_time() < next_delegation_time_) return;
+  next_delegation_time_ = state_.get_time() + kDelegationInterval;
+  ++delegation_count_;
+  for (const auto& [repair_id, location] : repairs_) {
+    const auto [volume, group_index] = location;
+    if (volume->group_fences[group_index].repairs.begin()->first == repair_id)
+      delegate_repair(state_, outbox_, *volume, *volume->groups[group_index], delegation_count_);
+  }
+}
+
 void VolumeReconciler::retry_failed_repairs() {
+  delegate_repairs();
   for (const VolumeId id : std::exchange(retried_volumes_, {})) {
     if (Volume* volume = state_.find_volume(to_integer(id))) state_.wake_volume(*volume);
   }

@@ -41,6 +41,7 @@ class VolumeReconciler {
   uint64_t distribute_state(Volume& volume, const Group& group);
   void advance_fence(Volume& volume, size_t group_index, uint64_t confirmed_version);
   void finish_repairs(Volume& volume, size_t group_index);
+  void delegate_repairs();
   void reset_group_fence(GroupFence& fence);
   Task<Status> wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::* field, uint64_t version,
                                 TimePoint deadline);
@@ -50,6 +51,8 @@ class VolumeReconciler {
   uint64_t last_repair_id_;
   boost::unordered_map<uint64_t, std::pair<Volume*, size_t>> repairs_;  // The volume and its group index.
   std::set<VolumeId> retried_volumes_;
+  TimePoint next_delegation_time_;
+  size_t delegation_count_ = 0;
 };
 
 }  // namespace twinblock::manager

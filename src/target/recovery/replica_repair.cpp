@@ -54,6 +54,12 @@ void report_damaged_runs(ReplicaContext& context, const SegmentId& segment, RunS
   for (const BlockRun& run : list_damaged_blocks(runs)) context.report_unreadable_block(segment, run);
 }
 
+Task<> store_first_result(Task<Status> task, std::optional<Status>& first_result, WaitQueue& completion) {
+  Status status = co_await task;
+  if (!first_result) first_result = std::move(status);
+  completion.notify_one();
+}
+
 }  // namespace
 
 ReplicaRepair::ReplicaRepair(ReplicaContext& context, std::function<void()> request_rejoin)
@@ -110,8 +116,15 @@ Task<Status> ReplicaRepair::repair_volume(VolumeId volume_id) {
   if (!is_rule_enabled(ProtocolRule::kF1Repair)) co_return Status();
   std::vector<BlockRange> ranges =
       context_.store.list_unsettled({.group_id = context_.get_group_id(), .volume_id = volume_id});
-  if (!ranges.empty()) mark_coverage("f1_repair");
-  co_return co_await repair_ranges(std::move(ranges));
+  if (ranges.empty()) co_return Status();
+  mark_coverage("f1_repair");
+  std::optional<Status> first_result;
+  WaitQueue completion(context_.agent.environment);
+  TaskScope attempts(context_.agent.environment);
+  attempts.spawn(store_first_result(delegates_.wait_for_repair(ranges), first_result, completion));
+  attempts.spawn(store_first_result(repair_ranges(std::move(ranges)), first_result, completion));
+  while (!first_result) co_await completion.wait();
+  co_return *first_result;
 }
 
 Task<Status> ReplicaRepair::repair_ranges(std::vector<BlockRange> ranges) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/task_scope.h"
+#include "target/recovery/repair_delegates.h"
 #include "target/recovery/replica_context.h"
 
 namespace twinblock {
@@ -27,6 +28,7 @@ class ReplicaRepair {
   // F1: completes when the blocks of the volume that are unsettled now have been repaired. Fails with
   // kNoSpace if a full drive has refused some.
   Task<Status> repair_volume(VolumeId volume_id);
+  RepairDelegates& get_delegates() { return delegates_; }
 
  private:
   void start_watching();
@@ -44,6 +46,7 @@ class ReplicaRepair {
 
   ReplicaContext& context_;
   std::function<void()> request_rejoin_;
+  RepairDelegates delegates_{context_};
   bool is_watching_ = false;
   bool has_new_write_ = false;
   bool is_watching_unreadable_blocks_ = false;

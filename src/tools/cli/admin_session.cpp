@@ -1,9 +1,22 @@
 #include "tools/cli/admin_session.h"
 
+#include "client/client_node.h"
+#include "io/task_scope.h"
 #include "tools/cli/output.h"
 
 namespace twinblock {
 namespace {
+
+constexpr Duration kRepairNodeDelay = 2s;
+
+// F1. If the replicas are cut from each other, a fence needs a node for its repair, and none may be running.
+Task<> run_repair_node(AdminSession& session) {
+  Environment& environment = session.get_environment();
+  co_await sleep_for(environment, kRepairNodeDelay);
+  const std::unique_ptr<ClientNode> node = create_client_node(
+      environment, session.get_networks(), {"fence-command", session.get_config().manager_addresses});
+  co_await sleep_until(environment, kNoDeadline);
+}
 
 Task<> wait_for_duration(Environment& environment, Duration duration) {
   co_await sleep_for(environment, duration);
@@ -62,6 +75,8 @@ Result<pb::AdminReply> AdminSession::send_request(pb::AdminRequest request, Dura
   // Only a reachable leader gets the long timeout.
   if (timeout > kAdminTimeout && !connection_->is_connected() && !request.has_recover_metadata())
     TWINBLOCK_RETURN_IF_ERROR(fetch_status().get_status());
+  TaskScope tasks(*environment_);
+  if (request.has_fence_node() || request.has_fence_whole_node()) tasks.spawn(run_repair_node(*this));
   return run_task(*environment_, connection_->call_admin(request, environment_->get_time() + timeout));
 }
 
