@@ -26,8 +26,3 @@ hold.
 ## Cost
 
 A new kind of key on the drive, used only where the write failed before.
-
-## Not covered
-
-A drive whose file system is full retries the record in the background, and may confirm the state first. Waiting would block
-fences there. Argued from the code.

@@ -284,7 +284,7 @@ void TargetRegistry::register_volumes(Shard& shard, const pb::RegisterShard& reg
       // During a fence the state is sent again, because only its confirmation proves that admitted IO is
       // done. The entry itself makes sure that the shard hears of a deletion.
       const uint64_t version = volume->stored->fence_version() == 0 ? entry.state_version() : 0;
-      state_.get_shard_versions(*volume, shard.id) = {version, version};
+      state_.get_shard_versions(*volume, shard.id) = {version, version, entry.is_unstored() ? 0 : version};
     }
   }
 }

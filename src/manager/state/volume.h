@@ -38,6 +38,7 @@ struct Volume : std::enable_shared_from_this<Volume> {
   struct ShardVersions {
     uint64_t sent = 0;
     uint64_t confirmed = 0;
+    uint64_t stored = 0;
     uint64_t patch_base = 0;  // The last that was sent as a patch.
   };
 
@@ -57,7 +58,7 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t patch_base_version = 0;
   bool needs_reconciliation = false;
   uint64_t distributed_version = 0;  // Confirmed by every running replica.
-  uint64_t stored_version = 0;       // Confirmed by at least one replica.
+  uint64_t stored_version = 0;       // Durable on all replicas of at least one group.
   uint64_t layout_revision = 0;      // Includes the volume, all its extents and its allowed nodes.
   uint64_t running_fence_version = 0;
   FenceKind fence_kind = FenceKind::kRevocation;  // The highest of the incomplete fences.

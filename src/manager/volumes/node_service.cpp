@@ -377,8 +377,10 @@ Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId sessi
   pb::ControlMessage reply;
   *reply.mutable_reservation_reply() = build_node_view(attachment);
   *reply.mutable_reservation_reply()->mutable_reservation() = volume->get_state().reservation();
-  TWINBLOCK_CO_RETURN_IF_ERROR(
-      co_await reconciler_.wait_for_fence(volume, state_.environment.get_time() + kRequestTimeout));
+  const TimePoint deadline = state_.environment.get_time() + kRequestTimeout;
+  auto fence = is_report ? reconciler_.wait_for_fence(volume, deadline)
+                         : reconciler_.wait_for_stored_fence(volume, deadline);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fence);
   // A node that is being preempted has probably failed, and must not delay the failover.
   if (!is_report) co_await wait_for_access_confirmations(volume, !is_preemption(request));
   co_return reply;

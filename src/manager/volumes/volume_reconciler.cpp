@@ -10,6 +10,17 @@ namespace {
 // know. Each term therefore begins with this fence, below every stored one. It completes when all groups
 // serve, because their replicas have then registered without proving the metadata stale.
 constexpr uint64_t kInitialFenceVersion = 1;
+
+// The highest state version that all replicas of the group have stored.
+uint64_t get_stored_version(ClusterState& state, Volume& volume, const Group& group) {
+  uint64_t version = group.get_active().epoch() == 0 || group.stored->is_unproven ? 0 : volume.get_version();
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    if (assignment.replica == nullptr) continue;
+    if (!assignment.is_running()) return 0;
+    version = std::min(version, state.get_shard_versions(volume, assignment.drive->shard->id).stored);
+  }
+  return version;
+}
 constexpr Duration kDelegationInterval = 1s;
 
 }  // namespace
@@ -22,8 +33,9 @@ void VolumeReconciler::handle_update_result(const Shard& shard, const pb::Target
   for (const pb::VolumeVersion& entry : result.volumes()) {
     Volume* volume = state_.find_volume(entry.volume_id());
     if (volume == nullptr) continue;
-    uint64_t& confirmed_version = state_.get_shard_versions(*volume, shard.id).confirmed;
-    confirmed_version = std::max(confirmed_version, entry.state_version());
+    Volume::ShardVersions& versions = state_.get_shard_versions(*volume, shard.id);
+    versions.confirmed = std::max(versions.confirmed, entry.state_version());
+    if (!entry.is_unstored()) versions.stored = std::max(versions.stored, entry.state_version());
     if (volume->needs_reconciliation) state_.wake_volume(*volume);
   }
   for (const pb::RepairDelegation& delegation : result.repair_delegations())
@@ -121,14 +133,16 @@ void VolumeReconciler::reconcile(Volume& volume) {
     const Group& group = *volume.groups[index];
     const uint64_t confirmed_version = distribute_state(volume, group);
     distributed_version = std::min(distributed_version, confirmed_version);
+    volume.stored_version = std::max(volume.stored_version, get_stored_version(state_, volume, group));
     are_groups_serving = are_groups_serving && group.is_serving();
     if (index < volume.group_fences.size()) advance_fence(volume, index, confirmed_version);
   }
   volume.distributed_version = std::max(volume.distributed_version, distributed_version);
   if (are_groups_serving)
     volume.completed_fence_version = std::max(volume.completed_fence_version, kInitialFenceVersion);
-  volume.needs_reconciliation =
-      !are_groups_serving || distributed_version < volume.get_version() || volume.running_fence_version != 0;
+  volume.needs_reconciliation = !are_groups_serving ||
+                                std::min(distributed_version, volume.stored_version) < volume.get_version() ||
+                                volume.running_fence_version != 0;
   if (volume.running_fence_version != 0 &&
       std::ranges::all_of(volume.group_fences, &GroupFence::is_complete) && state_.poll_fence_votes(volume)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
@@ -150,9 +164,7 @@ uint64_t VolumeReconciler::distribute_state(Volume& volume, const Group& group) 
     if (!assignment.is_running()) continue;
     Shard& shard = *assignment.drive->shard;
     outbox_.send_volume(shard, volume);
-    const uint64_t shard_version = state_.get_shard_versions(volume, shard.id).confirmed;
-    confirmed_version = std::min(confirmed_version, shard_version);
-    volume.stored_version = std::max(volume.stored_version, shard_version);
+    confirmed_version = std::min(confirmed_version, state_.get_shard_versions(volume, shard.id).confirmed);
   }
   return confirmed_version;
 }
@@ -205,6 +217,12 @@ Task<Status> VolumeReconciler::wait_for_distribution(std::shared_ptr<Volume> vol
   return wait_for_version(std::move(volume), &Volume::distributed_version, version, deadline);
 }
 
+Task<Status> VolumeReconciler::wait_for_stored_fence(std::shared_ptr<Volume> volume, TimePoint deadline) {
+  const uint64_t version = volume->get_version();
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_fence(volume, deadline));
+  co_return co_await wait_for_version(volume, &Volume::stored_version, version, deadline);
+}
+
 Task<Status> VolumeReconciler::wait_until_stored(std::shared_ptr<Volume> volume, TimePoint deadline) {
   const uint64_t version = volume->get_version();
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_distribution(volume, deadline));
@@ -221,7 +239,7 @@ Task<Status> VolumeReconciler::wait_for_version(std::shared_ptr<Volume> volume, 
     co_return make_error(
         ErrorCode::kTimeout, "the replicas of volume {} have not confirmed the change{}", volume->get_name(),
         group == volume->groups.end()
-            ? ""
+            ? "; `twinblock cluster status` lists full file systems and failed links"
             : fmt::format(", because group {} is not serving; see `twinblock cluster status`",
                           (*group)->get_active().group_id()));
   }

@@ -32,7 +32,9 @@ class VolumeReconciler {
   Task<Status> wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline);
   // Waits until all groups have had an epoch and the running replicas have confirmed the current state.
   Task<Status> wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline);
-  // Also waits until at least one replica has the state, so that a metadata recovery finds it.
+  // As the previous two, and then until all replicas of one group have stored the state. A metadata recovery
+  // that lacks it then cannot prove that group (M5).
+  Task<Status> wait_for_stored_fence(std::shared_ptr<Volume> volume, TimePoint deadline);
   Task<Status> wait_until_stored(std::shared_ptr<Volume> volume, TimePoint deadline);
 
  private:

@@ -168,7 +168,7 @@ Task<Result<pb::AdminReply>> VolumeService::create_volume(pb::CreateVolume reque
                                                           uint64_t idempotency_key) {
   TWINBLOCK_CO_RETURN_IF_ERROR(add_volume(request, idempotency_key));
   const std::shared_ptr<Volume> volume = *state_.find_volume_by_name(request.name());
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_distribution(volume, get_deadline()));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reconciler_.wait_until_stored(volume, get_deadline()));
   co_return make_reply(*volume);
 }
 

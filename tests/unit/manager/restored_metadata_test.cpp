@@ -75,6 +75,19 @@ TEST_F(RestoredMetadataTest, UpdateIsAcknowledgedOnlyOnceAReplicaHasIt) {
   EXPECT_TRUE(first->volumes.begin()->second.volume().is_protected());
 }
 
+// Otherwise a recovery without `second` would prove the group, and `first` would serve the old record.
+TEST_F(RestoredMetadataTest, UpdateIsNotAcknowledgedWhileAnAbsentReplicaCannotBeRemoved) {
+  start(3);
+  first->crash();
+  list_targets_without_replicas().front()->crash();
+  simulation.run_for(1s);
+  const auto update = start_task(call_admin("update_volume { name: 'v' is_protected: true }"));
+  EXPECT_FALSE(wait_for_success(update, 5s));
+  first->start();
+  EXPECT_TRUE(wait_for_success(update));
+  EXPECT_TRUE(first->volumes.begin()->second.volume().is_protected());
+}
+
 TEST_F(RestoredMetadataTest, UnverifiedLeaderAnswersNoVolumeQuery) {
   start(3);
   const Snapshot backup = metadata.content;
