@@ -8,12 +8,17 @@ old data.
 
 ## Cause
 
-A forced recovery can only guess the epochs of the missing drives, and a recovery takes the highest epoch for the newest.
+A forced recovery can only guess the epochs of the missing drives, and a recovery took the highest epoch for the newest. For the same
+reason, two recoveries on separate drives could issue one group id. They always issued the same volume ids.
 
 ## Fix
 
-Each group record inherits the epoch of its last salvage. If the record with the highest epoch lacks a salvage after which another
-drive has served, the two histories have diverged. The recovery is then refused, and names the drives to take out.
+A salvage, an acceptance of an unproven group, and a creation after a recovery add a *branch* to the group record: a random id, its
+first epoch and the epoch before it. A record that is newer than that parent and lacks the id has diverged. A leader that sees one stops
+leading, and a recovery is refused and names the drives. Volume ids continue at a random offset.
+
+The first version compared only the epoch of the last salvage. It missed drives with a salvage of their own, later writes in lower epochs,
+and acceptances. It remains for records of earlier releases, which list no branches.
 
 ## Rejected
 
@@ -22,14 +27,18 @@ writes.
 
 ## Test
 
-`MissedDrivesWithHigherEpochsDoNotReplaceTheWritesAfterASalvage`.
+`tests/unit/manager/diverged_group_test.cpp`, and the two tests `MissedDrivesWith...` of `ForcedRecoveryTest`.
 
 ## Cost
 
-No manager leads until the operator has acted.
+No manager leads until the operator has acted, also if the returning drives have only the data that the salvage gave up. A group record
+grows by 3 bytes, and by about 20 for each branch.
 
-## Still open
+## What no rule can do
 
-If the missing drives had a salvage with a higher epoch, their record looks like a descendant. A random id in each salvage, with a
-list of its predecessors, would close that, and was not built. `KnownIssueOfForcedRecovery` shows it. A resize or setting that
-only the missing drives stored is still lost while they are absent, since no running process knows of it.
+Two recoveries that share no drive cannot agree on distinct ids, so equal group ids are detected and not prevented.
+
+A setting that only the missing drives stored cannot be restored: the reporting drives equal those of a history without that change. The
+only other answer is to wait, which `--allow-missing-targets` ends by definition. All replicas of one group
+[store each change](unstored-volume-change.md), so it is safe if each group is proven and has a reporting replica. The reply names the other
+volumes.

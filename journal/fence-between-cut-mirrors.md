@@ -14,7 +14,18 @@ would have widened the loss in [isolated-target-only-copy.md](isolated-target-on
 
 **Cost.** A three-copy group without a spare target has two copies during the cut.
 
-**Still open with two targets.** Nothing shows which end is faulty, and only a node reaches both. An epoch with one replica
-completes the fence. It is sound if the other stays out until the link returns, which stops the group's writes.
-An unrepaired fence breaks G3. A repair through the attaching node or the `volume fence` command would be sound, and was not built.
-`test_fence_completes_on_two_targets_with_a_failed_link` is expected to fail.
+## With two targets
+
+Nothing shows which end is faulty, so both stay, and only a node reaches both.
+
+**Fix.** The manager delegates the repair to a node. Each replica admits that node as an agent, for one volume, one epoch and 10 s, and lists
+its unsettled ranges. The node runs the agent's repair code. Its result is not used: a replica reports when the versions that it had
+unsettled are settled or replaced. The fence commands start a node of their own, because the fenced one is often the only one.
+
+**Rejected.** An epoch with one replica, which stops all writes of the group until the link returns. An unrepaired fence, which breaks G3.
+A relay through the manager, which breaks G7. Waiting for a range without any unsettled block, which a busy shared writer prevents.
+
+**Tests.** `test_fence_completes_on_two_targets_with_a_failed_link` and `test_new_writer_repairs_a_half_write_between_two_cut_targets`.
+
+**Cost.** The first fence waits about 5 s for the detection of the cut. It still waits for the link if no node reaches both ends, if a
+target or all nodes run an earlier release, or if an unsettled block has no intact copy or no space.

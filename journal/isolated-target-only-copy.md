@@ -28,4 +28,4 @@ one without any probe. An eviction or exclusion now waits for the same evidence,
 that the damage explains, so it does not find a needless single copy.
 
 **Cost.** About 1 MB/s for each of up to 16 probes of an end, while a group still has both ends. Targets of release 1.0.0 do not probe,
-so their fences wait during such a cut. With one complete copy and a second failed link, fences wait for the whole copy.
+so their fences wait during such a cut.

@@ -8,7 +8,15 @@ from drive_support import find_offset
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from operations_support import issue_credential, write_client_config
-from recovery_support import MIB, check_pattern, check_volume, fill_volume, make_block, open_volume, write_pattern
+from recovery_support import (
+    MIB,
+    check_pattern,
+    check_volume,
+    fill_volume,
+    make_block,
+    open_volume,
+    write_pattern,
+)
 
 VOLUME_BYTES = 2 * MIB
 
