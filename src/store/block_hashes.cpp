@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/random.h"
 
 namespace twinblock::store {
@@ -28,6 +29,11 @@ uint32_t compute_block_hash(ByteSpan block) {
   return static_cast<uint32_t>(Random(checksum)());
 }
 
+bool is_block_intact(ByteSpan block, const HashedEntry& extent) {
+  return compute_crc32c(block) == extent.checksum &&
+         (extent.hash == 0 || compute_block_hash(block) == extent.hash);
+}
+
 void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>& entries) {
   for (size_t index = 0; index < hashes.size(); index += kHashesPerEntry) {
     HashArray values{};
@@ -39,20 +45,20 @@ void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>
   }
 }
 
-std::vector<uint32_t> decode_block_hashes(std::span<const LogEntry> entries, uint64_t data_block_count) {
-  const uint64_t entry_count = count_hash_entries(data_block_count);
-  size_t index = 0;
-  while (index + entry_count < entries.size())
-    index += std::min(get_entry_length(entries[index]), entries.size());
-  if (index + entry_count != entries.size()) return {};
-  std::vector<uint32_t> hashes;
-  for (const LogEntry& entry : entries.last(entry_count)) {
-    if (entry.get_kind() != EntryKind::kSettle || entry.segment.group_id != kHashGroupId) return {};
-    const auto values = std::bit_cast<HashArray>(HashFields{entry.segment.index, entry.extent.checksum,
-                                                            entry.segment.volume_id, entry.extent.version});
-    hashes.insert(hashes.end(), values.begin(), values.end());
+std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries) {
+  std::vector<HashedEntry> extents;
+  size_t hashed_count = 0;
+  for (size_t index = 0; index < entries.size(); index += get_entry_length(entries[index])) {
+    const LogEntry& entry = entries[index];
+    if (entry.get_kind() == EntryKind::kWrite && entry.extent.has_data()) extents.push_back({entry.extent});
+    if (entry.get_kind() != EntryKind::kSettle || entry.segment.group_id != kHashGroupId) continue;
+    const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.volume_id,
+                            entry.extent.version};
+    for (const uint32_t hash : std::bit_cast<HashArray>(fields)) {
+      if (hashed_count < extents.size()) extents[hashed_count++].hash = hash;
+    }
   }
-  return hashes;
+  return extents;
 }
 
 }  // namespace twinblock::store

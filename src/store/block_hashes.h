@@ -1,7 +1,7 @@
-// A second hash of each data block of a log record, with which recovery finds torn blocks. CRC32C cannot: it
-// has one value for all blocks that end with their own CRC32C, so the previous content of the zone can pass.
+// A second hash of each data block, which finds torn, lost and misdirected writes. CRC32C cannot: it has one
+// value for all blocks that end with their own CRC32C, so the previous content of the sector can pass.
 //
-// The hashes fill the last entries of the record. These settle a segment that cannot exist, so that every
+// The hashes fill the last entries of a log record. These settle a segment that cannot exist, so that every
 // release ignores them in a replay.
 #pragma once
 
@@ -18,8 +18,9 @@ constexpr uint64_t count_hash_entries(uint64_t data_block_count) {
 }
 
 uint32_t compute_block_hash(ByteSpan block);
+bool is_block_intact(ByteSpan block, const HashedEntry& extent);
 void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>& entries);
-// Empty for the record of an earlier release.
-std::vector<uint32_t> decode_block_hashes(std::span<const LogEntry> entries, uint64_t data_block_count);
+// The extents with data that `entries` write, in order. The record of an earlier release has no hashes.
+std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries);
 
 }  // namespace twinblock::store

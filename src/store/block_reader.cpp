@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/checksum.h"
 #include "base/simulation_hooks.h"
+#include "store/block_hashes.h"
 
 namespace twinblock::store {
 namespace {
@@ -11,11 +11,9 @@ namespace {
 // A read of a bad sector can take seconds, so the next one waits for this multiple of its duration.
 constexpr int kRereadDelayFactor = 100;
 
-bool has_checksum_failure(const RunBuffer& result) {
-  ByteSpan data = result.data;
-  for (const BlockRun& run : result.runs) {
-    if (!run.has_data()) continue;
-    if (compute_crc32c(data.first(kBlockSize)) != run.checksum) return true;
+bool has_checksum_failure(std::span<const HashedEntry> extents, ByteSpan data) {
+  for (const HashedEntry& extent : extents) {
+    if (!is_block_intact(data.first(kBlockSize), extent)) return true;
     data = data.subspan(kBlockSize);
   }
   return false;
@@ -40,15 +38,15 @@ void BlockReader::collect_unsettled_runs(const Segment& segment, const BlockRang
 
 std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
                                             uint32_t max_data_block_count, RunBuffer& result,
-                                            SectorList& sectors) {
+                                            ExtentList& extents) {
   const uint32_t first_block = range.first_block + result.covered_block_count;
   auto unsettled = segment.unsettled.find(first_block);
   std::optional<uint32_t> limit_block;
   const DamageMarks& marks = state_.map.get_damage_marks();
-  const auto add_extent = [&](const MapEntry& extent) {
+  const auto add_extent = [&](const HashedEntry& extent) {
     const bool is_marked = !marks.is_empty() && marks.is_marked(segment.id, extent.to_run());
     const bool needs_data = mode == ReadMode::kData && extent.has_data() && !is_marked;
-    if (needs_data && sectors.size() == max_data_block_count) return false;
+    if (needs_data && extents.size() == max_data_block_count) return false;
     if ((extent.flags & kRunLost) != 0) [[unlikely]]
       note_lost_blocks(segment);
     // An extent is split where its unsettled flag changes.
@@ -69,7 +67,7 @@ std::vector<Leaf> BlockReader::collect_runs(const Segment& segment, const BlockR
       if (is_marked) run.flags |= kRunDamaged;
       block = end_block;
     }
-    if (needs_data) sectors.push_back(extent.get_sector());
+    if (needs_data) extents.push_back(extent);
     return true;
   };
   SegmentScanner scanner(segment, state_.pages);
@@ -88,24 +86,24 @@ TimePoint BlockReader::get_reread_time(TimePoint failed_read_start) const {
   return now + kRereadDelayFactor * (now - failed_read_start);
 }
 
-Task<> BlockReader::handle_checksum_failures(SegmentId segment_id, const SectorList& sectors,
+Task<> BlockReader::handle_checksum_failures(SegmentId segment_id, const ExtentList& extents,
                                              RunBuffer& result, std::optional<AddressPins::Pin>& pin) {
-  std::vector<std::pair<MapEntry, TimePoint>> failures;
+  std::vector<std::pair<HashedEntry, TimePoint>> failures;
   Buffer intact_data;
   size_t index = 0;
   for (BlockRun& run : result.runs) {
     if (!run.has_data()) continue;
     const ByteSpan block = ByteSpan(result.data).subspan(index * kBlockSize, kBlockSize);
-    const Sector sector = sectors[index++];
-    if (compute_crc32c(block) == run.checksum) {
+    const HashedEntry& extent = extents[index++];
+    if (is_block_intact(block, extent)) {
       intact_data.append(block);
       continue;
     }
     const TimePoint start = state_.environment.get_time();
-    const Buffer reread_block = co_await state_.drive.reread_block(sector, run.checksum);
+    const Buffer reread_block = co_await state_.drive.reread_block(extent);
     intact_data.append(reread_block);
     if (!reread_block.empty()) continue;
-    failures.emplace_back(MapEntry::from_run(run, sector), get_reread_time(start));
+    failures.emplace_back(extent, get_reread_time(start));
     run.flags |= kRunDamaged;
   }
   result.data = std::move(intact_data);
@@ -117,10 +115,10 @@ Task<> BlockReader::reread_marked_blocks(const Segment& segment, BlockRange rang
   DamageMarks& marks = state_.map.get_damage_marks();
   range.block_count = std::min(range.block_count, kMaxDataBlockCount);
   for (const uint32_t block : marks.list_due_blocks(range, state_.environment.get_time())) {
-    const std::optional<MapEntry> extent = co_await find_extent(segment, block);
+    const std::optional<HashedEntry> extent = co_await find_extent(segment, block);
     if (extent && marks.is_marked(segment.id, extent->to_run())) {
       const TimePoint start = state_.environment.get_time();
-      if ((co_await state_.drive.reread_block(extent->get_sector(), extent->checksum)).empty()) {
+      if ((co_await state_.drive.reread_block(*extent)).empty()) {
         marks.set_mark(segment.id, block, extent->version, get_reread_time(start));
         continue;
       }
@@ -133,10 +131,10 @@ Task<> BlockReader::reread_marked_blocks(const Segment& segment, BlockRange rang
 }
 
 void BlockReader::overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result,
-                                      SectorList& sectors) {
+                                      ExtentList& extents) {
   RunList& runs = result.runs;
-  const auto find_sector = [&](const RunList::iterator& run) {
-    return sectors.begin() + std::count_if(runs.begin(), run, std::mem_fn(&BlockRun::has_data));
+  const auto find_data_extent = [&](const RunList::iterator& run) {
+    return extents.begin() + std::count_if(runs.begin(), run, std::mem_fn(&BlockRun::has_data));
   };
   // Returns the first run from `block` on, which it splits off a run that starts earlier.
   const auto split_runs = [&](uint32_t block) {
@@ -158,19 +156,19 @@ void BlockReader::overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer
       // Listing does not read the map, which has this version already if the torn write was a repair.
       state_.map.get_torn_blocks().erase(torn);
     } else if (torn.run.version >= run->version || run->has_flag(kRunSuspect)) {
-      if (mode == ReadMode::kData && run->has_data()) sectors.erase(find_sector(run));
+      if (mode == ReadMode::kData && run->has_data()) extents.erase(find_data_extent(run));
       *run = torn.run;
     }
   }
   if (runs.size() <= kMaxRunCount) return;
   result.covered_block_count = runs[kMaxRunCount].first_block - range.first_block;
-  if (mode == ReadMode::kData) sectors.erase(find_sector(runs.begin() + kMaxRunCount), sectors.end());
+  if (mode == ReadMode::kData) extents.erase(find_data_extent(runs.begin() + kMaxRunCount), extents.end());
   runs.resize(kMaxRunCount);
 }
 
-Task<std::optional<MapEntry>> BlockReader::find_extent(const Segment& segment, uint32_t block) {
-  std::optional<MapEntry> extent;
-  const auto save_extent = [&](const MapEntry& stored) {
+Task<std::optional<HashedEntry>> BlockReader::find_extent(const Segment& segment, uint32_t block) {
+  std::optional<HashedEntry> extent;
+  const auto save_extent = [&](const HashedEntry& stored) {
     extent = stored;
     return true;
   };
@@ -182,7 +180,7 @@ Task<std::optional<MapEntry>> BlockReader::find_extent(const Segment& segment, u
 }
 
 // Needs no log entry: a restart that forgets the mark finds the damage again.
-Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent, TimePoint reread_time) {
+Task<> BlockReader::record_damage(SegmentId segment_id, HashedEntry extent, TimePoint reread_time) {
   mark_coverage("store_block_damaged");
   const uint32_t block = extent.get_first_block();
   Operation operation(state_.order, Operation::Kind::kWrite, BlockRange{segment_id, block, 1});
@@ -190,7 +188,7 @@ Task<> BlockReader::record_damage(SegmentId segment_id, MapEntry extent, TimePoi
   const AddressPins::Pin pin(state_.pins);
   Segment* segment = state_.map.find_segment(segment_id);
   if (segment == nullptr) co_return;
-  const std::optional<MapEntry> stored = co_await find_extent(*segment, block);
+  const std::optional<HashedEntry> stored = co_await find_extent(*segment, block);
   if (!stored || !stored->has_data() || stored->payload != extent.payload ||
       stored->version != extent.version ||
       state_.map.get_damage_marks().is_marked(segment_id, extent.to_run()))
@@ -213,7 +211,7 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
   if (!state_.drive.get_failure().is_ok()) co_return state_.drive.get_failure();
 
   std::optional<AddressPins::Pin> pin(std::in_place, state_.pins);
-  SectorList sectors;
+  ExtentList extents;
   uint64_t sequence = state_.read_barrier_sequence;
   if (const Segment* segment = state_.map.find_segment(range.segment); segment == nullptr) {
     result.covered_block_count = range.block_count;
@@ -225,21 +223,24 @@ Task<Status> BlockReader::read(BlockRange range, ReadMode mode, uint32_t max_dat
     }
     if (mode == ReadMode::kUnsettled) collect_unsettled_runs(*segment, range, result);
     while (mode != ReadMode::kUnsettled) {
-      std::vector<Leaf> leaves = collect_runs(*segment, range, mode, max_data_block_count, result, sectors);
+      std::vector<Leaf> leaves = collect_runs(*segment, range, mode, max_data_block_count, result, extents);
       if (leaves.empty()) break;
       co_await state_.pages.load_pages(range.segment, std::move(leaves));
     }
   }
   if (!state_.map.get_torn_blocks().is_empty() && view == TornBlockView::kTornVersion) [[unlikely]]
-    overlay_torn_blocks(range, mode, result, sectors);
+    overlay_torn_blocks(range, mode, result, extents);
   operation.finish();
 
   if (!state_.log.is_durable(sequence))
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.log.wait_until_durable(sequence));
-  if (sectors.empty()) co_return state_.drive.get_failure();
-  result.data = co_await state_.drive.read_blocks(sectors, policy);
-  if (has_checksum_failure(result) && is_rule_enabled(ProtocolRule::kR4)) [[unlikely]]
-    co_await handle_checksum_failures(range.segment, sectors, result, pin);
+  if (extents.empty()) co_return state_.drive.get_failure();
+  SectorList sectors;
+  for (const HashedEntry& extent : extents) sectors.push_back(extent.get_sector());
+  result.data = co_await state_.drive.read_blocks(std::move(sectors), policy);
+  if (has_checksum_failure({extents.data(), extents.size()}, result.data) &&
+      is_rule_enabled(ProtocolRule::kR4)) [[unlikely]]
+    co_await handle_checksum_failures(range.segment, extents, result, pin);
   co_return state_.drive.get_failure();
 }
 

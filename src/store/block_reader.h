@@ -15,20 +15,23 @@ class BlockReader {
                     TornBlockView view = TornBlockView::kTornVersion,
                     CachePolicy policy = CachePolicy::kAllow);
   // What the map holds for one block. Precondition: the caller holds a pin, and an operation on the block.
-  Task<std::optional<MapEntry>> find_extent(const Segment& segment, uint32_t block);
+  Task<std::optional<HashedEntry>> find_extent(const Segment& segment, uint32_t block);
 
  private:
+  // One for each run of a result whose data is read.
+  using ExtentList = boost::container::small_vector<HashedEntry, 2>;
+
   // R7: puts the highest torn version of each block in place of its previous content.
-  void overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result, SectorList& sectors);
+  void overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result, ExtentList& extents);
   void collect_unsettled_runs(const Segment& segment, const BlockRange& range, RunBuffer& result);
   // Continues at result.covered_block_count. Returns the leaves to load if it must be called again.
   std::vector<Leaf> collect_runs(const Segment& segment, const BlockRange& range, ReadMode mode,
-                                 uint32_t max_data_block_count, RunBuffer& result, SectorList& sectors);
+                                 uint32_t max_data_block_count, RunBuffer& result, ExtentList& extents);
   // Reads each block again that fails its checksum. If that does not help, marks it and removes its data.
   // Releases `pin`.
-  Task<> handle_checksum_failures(SegmentId segment_id, const SectorList& sectors, RunBuffer& result,
+  Task<> handle_checksum_failures(SegmentId segment_id, const ExtentList& extents, RunBuffer& result,
                                   std::optional<AddressPins::Pin>& pin);
-  Task<> record_damage(SegmentId segment_id, MapEntry extent, TimePoint reread_time);
+  Task<> record_damage(SegmentId segment_id, HashedEntry extent, TimePoint reread_time);
   // Erases the marks of the blocks that are intact. Precondition: as for find_extent().
   Task<> reread_marked_blocks(const Segment& segment, BlockRange range);
   void note_lost_blocks(const Segment& segment);

@@ -51,9 +51,24 @@ class LogStructuredStore final : public BlockStore {
   Task<Status> recover(Drive& drive) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await recover_store(state_, drive));
     space_.start();
+    if (state_.needs_checkpoint || lacks_checkpoint_copy()) space_.request_checkpoint();
     if (state_.superblock.torn_records.back().record_sequence == 0) co_return Status();
     // Makes room for the torn record of the next crash.
     co_return co_await space_.wait_for_checkpoint();
+  }
+
+  Task<Status> upgrade_format() override {
+    if (state_.superblock.is_redundant()) co_return Status();
+    const auto permit = co_await state_.superblock_lock.acquire();
+    if (!co_await space_.reserve_checkpoint_copy()) {
+      co_return make_error(ErrorCode::kNoSpace, "drive {} has no space for format version {}",
+                           state_.drive.get_path(), kRedundantFormatVersion);
+    }
+    state_.superblock.format_version = kRedundantFormatVersion;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.write_superblocks());
+    state_.log.enable_redundancy();
+    if (lacks_checkpoint_copy()) space_.request_checkpoint();
+    co_return Status();
   }
 
   const DriveIdentity& get_identity() const override { return identity_; }
@@ -300,6 +315,8 @@ class LogStructuredStore final : public BlockStore {
     state_.log.append(entries);
     state_.map.apply_record(std::move(key), std::move(value));
     space_.notify_append();
+    if (state_.superblock.is_redundant() && !state_.log.can_copy_entries(entries.size()))
+      space_.request_checkpoint();
     co_return co_await finish_barrier(operation);
   }
 
@@ -327,6 +344,12 @@ class LogStructuredStore final : public BlockStore {
     const Segment* segment = state_.map.find_segment(segment_id);
     const uint64_t sequence = segment == nullptr ? 0 : segment->last_record_sequence;
     return 2 * sequence - (state_.log.is_durable(sequence) ? 0 : 1);
+  }
+
+  bool lacks_checkpoint_copy() const {
+    const Superblock& superblock = state_.superblock;
+    return superblock.is_redundant() && superblock.generation > 0 &&
+           superblock.get_checkpoint_copy_count() == 1;
   }
 
   bool has_dropped_settle() const { return state_.counters.checkpoint_count < settle_checkpoint_count_; }

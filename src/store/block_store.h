@@ -96,6 +96,10 @@ class BlockStore {
   virtual uint64_t get_volume_commit_sequence(VolumeId volume_id) const = 0;
   virtual void collect_metrics(MetricsSink& sink, const MetricsSink::Labels& labels) const = 0;
 
+  // Changes the drive to the newest format, which earlier releases refuse. Fails with kNoSpace, and changes
+  // nothing, while there is no space for a second copy of the checkpoint.
+  virtual Task<Status> upgrade_format() = 0;
+
   // T2: stores each block for which is_newer(run, stored), with the flags and applied_epoch of the run. Needs
   // no device read for a version above all that the segment holds. Fails with kNoSpace and changes nothing if
   // the drive is full; runs without data are always accepted. Precondition: the runs and data are validated.
@@ -179,7 +183,8 @@ class BlockStore {
 // Validates `requested_bytes`, or derives the write unit from the drive if it is 0.
 Result<uint32_t> select_write_unit(const Drive& drive, uint64_t requested_bytes);
 
-// Fails with kAlreadyExists if the drive is not blank, unless `overwrite` is set.
+// Writes the format that every release opens. Fails with kAlreadyExists if the drive is not blank, unless
+// `overwrite` is set.
 Task<Status> format_drive(Environment& environment, Drive& drive, DriveIdentity identity,
                           StoreOptions options, bool overwrite);
 

@@ -277,18 +277,19 @@ Task<Status> BlockWriter::wait_for_background_share() {
 void BlockWriter::append_run(Segment& segment, const BlockRun& run, ByteSpan data, bool is_overwrite) {
   TWINBLOCK_CHECK(!run.has_data() || data.size() >= kBlockSize);
   LogEntry entry = LogEntry::from_run(EntryKind::kWrite, segment.id, run);
+  uint32_t hash = 0;
   if (run.has_data()) {
     // The copy of the block hides these cache misses.
     segment.active.extents.prefetch(run.first_block);
     segment.unsettled.prefetch(run.first_block);
-    state_.log.append_block(entry, data.first(kBlockSize));
+    hash = state_.log.append_block(entry, data.first(kBlockSize));
     state_.zones.add_unmerged_block(entry.extent.get_sector());
     ++state_.counters.written_block_count;
   } else {
     state_.log.append({&entry, 1});
   }
   segment.last_record_sequence = state_.log.get_appended_sequence();
-  state_.map.apply_write(segment, entry.extent, state_.environment.get_time(), is_overwrite);
+  state_.map.apply_write(segment, {entry.extent, hash}, state_.environment.get_time(), is_overwrite);
   space_.notify_append();
 }
 

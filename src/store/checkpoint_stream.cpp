@@ -1,20 +1,25 @@
 #include "store/checkpoint_stream.h"
 
+#include <spdlog/spdlog.h>
+
 #include "store/partial_read.h"
 
 namespace twinblock::store {
 namespace {
 
+using PageSectors = std::array<Sector, 2>;  // Of a page, and of its copy or 0.
+
 class StreamWriter {
  public:
-  StreamWriter(StoreState& state, SlotWriter& writer)
+  StreamWriter(StoreState& state, SlotWriter& writer, size_t copy_count)
       : writer_(writer),
+        copy_count_(copy_count),
         checksum_(get_initial_checkpoint_checksum(state.superblock.salt, state.superblock.generation + 1)),
-        sectors_{writer.allocate_slot(SlotUse::kMetadata)} {}
+        page_sectors_(allocate_page()) {}
 
   Task<> append(ByteSpan bytes) {
     while (!bytes.empty()) {
-      if (payload_size_ == kCheckpointPayloadSize) write_page(writer_.allocate_slot(SlotUse::kMetadata));
+      if (payload_size_ == kCheckpointPayloadSize) write_page(allocate_page());
       const size_t size = std::min<size_t>(bytes.size(), kCheckpointPayloadSize - payload_size_);
       std::copy_n(bytes.begin(), size, page_.begin() + sizeof(CheckpointPageHeader) + payload_size_);
       payload_size_ += size;
@@ -33,26 +38,35 @@ class StreamWriter {
 
   Task<std::vector<Sector>> finish() {
     write_page({});
-    sectors_.pop_back();
     co_await writer_.flush();
     co_return std::move(sectors_);
   }
 
  private:
-  void write_page(Sector next_sector) {
-    const CheckpointPageHeader header{.payload_size_bytes = payload_size_, .next_sector = next_sector};
+  PageSectors allocate_page() {
+    PageSectors sectors{};
+    for (Sector& sector : std::span(sectors).first(copy_count_))
+      sector = sectors_.emplace_back(writer_.allocate_slot(SlotUse::kMetadata));
+    return sectors;
+  }
+
+  void write_page(PageSectors next_sectors) {
+    const CheckpointPageHeader header{.payload_size_bytes = payload_size_, .next_sector = next_sectors[0]};
+    std::ranges::copy(get_object_bytes(next_sectors[1]), page_.end() - sizeof(Sector));
     std::ranges::copy(get_object_bytes(header), page_.begin());
     checksum_ = compute_checkpoint_checksum(page_, checksum_);
     std::ranges::copy(get_object_bytes(checksum_), page_.begin());
-    writer_.add_page(sectors_.back(), page_);
-    sectors_.push_back(next_sector);
+    for (const Sector sector : std::span(page_sectors_).first(copy_count_)) writer_.add_page(sector, page_);
+    page_sectors_ = next_sectors;
     page_ = {};
     payload_size_ = 0;
   }
 
   SlotWriter& writer_;
+  const size_t copy_count_;
   uint32_t checksum_;
   std::vector<Sector> sectors_;
+  PageSectors page_sectors_;
   std::array<std::byte, kBlockSize> page_{};
   uint32_t payload_size_ = 0;
 };
@@ -63,10 +77,10 @@ class CheckpointReader {
       : state_(state),
         drive_(drive),
         checksum_(get_initial_checkpoint_checksum(state.superblock.salt, state.superblock.generation)),
-        next_sector_(state.superblock.checkpoint_sector) {}
+        next_sectors_{state.superblock.checkpoint_sector, state.superblock.checkpoint_copy_sector} {}
 
   Task<Status> restore() {
-    while (next_sector_ != Sector{}) {
+    while (next_sectors_[0] != Sector{}) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_page());
       if (!restore_complete_items()) co_return make_damage_error();
     }
@@ -92,12 +106,9 @@ class CheckpointReader {
     return state_.geometry.is_valid_block(sector) && to_integer(sector) % kSectorsPerBlock == 0;
   }
 
-  Task<Status> read_page(bool is_reread = false) {
-    const uint64_t drive_size_bytes = state_.geometry.get_zone_offset(state_.geometry.zone_count);
-    if (!is_valid_slot(next_sector_) || state_.checkpoint_sectors.size() > drive_size_bytes / kBlockSize) {
-      co_return make_damage_error();
-    }
-    const uint64_t offset_bytes = get_offset_bytes(next_sector_);
+  // Returns an empty span if the page is damaged.
+  Task<Result<ByteSpan>> read_page_copy(Sector sector) {
+    const uint64_t offset_bytes = get_offset_bytes(sector);
     if (offset_bytes < window_offset_ || offset_bytes >= window_offset_ + window_.size()) {
       window_offset_ = offset_bytes;
       const uint64_t zone_end = round_up(offset_bytes + 1, state_.geometry.zone_size_bytes);
@@ -107,17 +118,39 @@ class CheckpointReader {
     }
     const ByteSpan page = ByteSpan(window_).subspan(offset_bytes - window_offset_, kBlockSize);
     const auto header = load_object<CheckpointPageHeader>(page);
-    if (header.checksum != compute_checkpoint_checksum(page, checksum_) ||
-        header.payload_size_bytes > kCheckpointPayloadSize) {
-      if (is_reread) co_return make_damage_error();
-      window_.clear();
-      co_return co_await read_page(true);
+    if (header.checksum == compute_checkpoint_checksum(page, checksum_) &&
+        header.payload_size_bytes <= kBlockSize - sizeof(header))
+      co_return page;
+    window_.clear();
+    co_return ByteSpan();
+  }
+
+  Task<Status> read_page() {
+    const uint64_t drive_size_bytes = state_.geometry.get_zone_offset(state_.geometry.zone_count);
+    const auto sectors = std::span(next_sectors_).first(state_.superblock.get_checkpoint_copy_count());
+    if (!is_valid_slot(sectors.front()) || !is_valid_slot(sectors.back()) ||
+        state_.checkpoint_sectors.size() > drive_size_bytes / kBlockSize) {
+      co_return make_damage_error();
     }
-    checksum_ = header.checksum;
-    const ByteSpan payload = page.subspan(sizeof(header), header.payload_size_bytes);
-    stream_.insert(stream_.end(), payload.begin(), payload.end());
-    state_.checkpoint_sectors.push_back(std::exchange(next_sector_, header.next_sector));
-    co_return Status();
+    state_.checkpoint_sectors.insert(state_.checkpoint_sectors.end(), sectors.begin(), sectors.end());
+    for (size_t attempt = 0; attempt < 2 * sectors.size(); ++attempt) {
+      const Sector sector = sectors[attempt % sectors.size()];
+      const Result<ByteSpan> page = co_await read_page_copy(sector);
+      if (!page.is_ok()) co_return page.get_status();
+      if (page->empty()) {
+        spdlog::warn("drive {}: the checkpoint page at offset {} is damaged", drive_.get_path(),
+                     get_offset_bytes(sector));
+        state_.needs_checkpoint = true;
+        continue;
+      }
+      const auto header = load_object<CheckpointPageHeader>(*page);
+      checksum_ = header.checksum;
+      const ByteSpan payload = page->subspan(sizeof(header), header.payload_size_bytes);
+      stream_.insert(stream_.end(), payload.begin(), payload.end());
+      next_sectors_ = {header.next_sector, load_object<Sector>(page->last(sizeof(Sector)))};
+      co_return Status();
+    }
+    co_return make_damage_error();
   }
 
   // Returns the size of the first item, or more than that of `bytes` if its header is incomplete.
@@ -207,7 +240,7 @@ class CheckpointReader {
   StoreState& state_;
   Drive& drive_;
   uint32_t checksum_;
-  Sector next_sector_;
+  PageSectors next_sectors_;
   uint64_t window_offset_ = 0;
   Buffer window_;
   std::vector<std::byte> stream_;  // Starts with an item that is incomplete.
@@ -216,9 +249,9 @@ class CheckpointReader {
 }  // namespace
 
 Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, SlotWriter& writer,
-                                           const BlockMap::Snapshot& snapshot) {
+                                           const BlockMap::Snapshot& snapshot, size_t copy_count) {
   for (const Sector sector : state.checkpoint_sectors) state.zones.remove_reference(sector);
-  StreamWriter stream(state, writer);
+  StreamWriter stream(state, writer, copy_count);
 
   std::vector<BlockRun> unsettled;
   for (size_t index = 0; index < snapshot.segment_count; ++index) {

@@ -39,8 +39,11 @@ Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   pacer_.stop_throttling();
   state_.budget.reserved_slot_count = 0;
   if (!state_.drive.get_failure().is_ok()) co_return false;
-  std::vector<Sector> sectors = co_await write_checkpoint(state_, pacer_, writer, snapshot);
-  if (!(co_await write_superblocks(log_start, sectors.front(), empty_list_insertion_count)).is_ok())
+  const size_t copy_count = state_.superblock.is_redundant() ? 2 : 1;
+  std::vector<Sector> sectors = co_await write_checkpoint(state_, pacer_, writer, snapshot, copy_count);
+  if (!(co_await write_superblocks(log_start, std::span(sectors).first(copy_count),
+                                   empty_list_insertion_count))
+           .is_ok())
     co_return false;
 
   co_await state_.pins.wait_for_existing_pins();
@@ -134,7 +137,8 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
   co_return selected_count;
 }
 
-Task<Status> Checkpointer::write_superblocks(const LogPosition& log_start, Sector checkpoint_sector,
+Task<Status> Checkpointer::write_superblocks(const LogPosition& log_start,
+                                             std::span<const Sector> first_page_sectors,
                                              std::optional<uint64_t> empty_list_insertion_count) {
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.log.wait_until_durable(state_.log.get_appended_sequence()));
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.drive.sync());
@@ -142,10 +146,12 @@ Task<Status> Checkpointer::write_superblocks(const LogPosition& log_start, Secto
   Superblock& superblock = state_.superblock;
   ++superblock.generation;
   superblock.log_start = log_start;
-  superblock.checkpoint_sector = checkpoint_sector;
+  superblock.checkpoint_sector = first_page_sectors[0];
+  superblock.checkpoint_copy_sector = first_page_sectors.size() > 1 ? first_page_sectors[1] : Sector{};
   superblock.torn_records = {};
   // Neither this checkpoint nor its tail mentions a torn block.
-  if (empty_list_insertion_count == state_.map.get_torn_blocks().get_insertion_count())
+  if (!superblock.is_redundant() &&
+      empty_list_insertion_count == state_.map.get_torn_blocks().get_insertion_count())
     superblock.format_version = kFormatVersion;
   // Both copies before any space is reused, so that either can stand in for the other.
   co_return co_await state_.write_superblocks();

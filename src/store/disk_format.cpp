@@ -55,9 +55,10 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
   if (superblock.magic != Superblock::kMagic) return Status(ErrorCode::kDataLoss, "no Twinblock superblock");
   if (superblock.format_version == kFormatVersion) {
     superblock.torn_records = {};
-  } else if (superblock.format_version != kTornBlocksFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "disk format version {} is not supported (expected {})",
-                      superblock.format_version, kFormatVersion);
+  } else if (superblock.format_version != kTornBlocksFormatVersion && !superblock.is_redundant()) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "disk format version {} is not supported (expected {} or {})",
+                      superblock.format_version, kFormatVersion, kRedundantFormatVersion);
   }
   if (superblock.checksum != compute_superblock_checksum(superblock) || !has_valid_fields(superblock)) {
     return Status(ErrorCode::kDataLoss, "the superblock is damaged");
@@ -78,14 +79,18 @@ void encode_record(const Geometry& geometry, RecordHeader header, std::span<cons
   const ByteSpan entry_bytes = std::as_bytes(entries);
   header.checksum = compute_record_checksum(header, entries);
 
-  record.resize(
-      get_record_size(geometry, header.head_size_bytes, header.entry_count, header.data_block_count));
+  record.resize(get_record_size(geometry, header));
   const size_t head_size = std::min(entry_bytes.size(), header.head_size_bytes - sizeof(header));
   std::byte* end = std::ranges::copy(get_object_bytes(header), record.data()).out;
   end = std::ranges::copy(entry_bytes.first(head_size), end).out;
   std::fill(end, record.data() + header.head_size_bytes, std::byte{});
   end = std::ranges::copy(entry_bytes.subspan(head_size), record.data() + data_end).out;
   std::fill(end, record.end(), std::byte{});
+  if (header.has_copy == 0) return;
+  header.salt = get_copy_salt(header.salt);
+  header.checksum = compute_record_checksum(header, entries);
+  end = std::ranges::copy(get_object_bytes(header), record.data() + get_copy_offset(geometry, header)).out;
+  std::ranges::copy(entry_bytes, end);
 }
 
 uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation) {

@@ -18,6 +18,8 @@ static_assert(std::endian::native == std::endian::little);
 constexpr uint32_t kFormatVersion = 1;
 // Version 1 while it lists torn blocks. Release 1.0.0, which would ignore the list, refuses it.
 constexpr uint32_t kTornBlocksFormatVersion = kFormatVersion | 1U << 16;
+// Has two copies of each checkpoint page, and of the header and entries of each log record.
+constexpr uint32_t kRedundantFormatVersion = 2;
 constexpr uint32_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr uint32_t kMinZoneSize = 64 << 10;
 constexpr uint32_t kMaxZoneSize = 1 << 20;
@@ -84,7 +86,7 @@ struct TornRecord {
 struct Superblock {
   static constexpr std::array<char, 16> kMagic{"twinblock store"};
   static constexpr size_t kCopyCount = 2;  // At the start of the first and the second 4 KiB of the drive.
-  static constexpr size_t kIdentifierSize = 128;
+  static constexpr size_t kIdentifierSize = 120;
 
   std::array<char, 16> magic = kMagic;
   uint32_t format_version = kFormatVersion;
@@ -95,9 +97,13 @@ struct Superblock {
   uint64_t generation = 0;
   Sector checkpoint_sector{};  // 0 before the first checkpoint.
   LogPosition log_start;
-  std::array<char, kIdentifierSize> drive_uuid{};
+  std::array<char, 128> drive_uuid{};
   std::array<char, kIdentifierSize> cluster_id{};
-  std::array<TornRecord, 4> torn_records{};  // Only in kTornBlocksFormatVersion.
+  Sector checkpoint_copy_sector{};           // 0 if the checkpoint has one copy.
+  std::array<TornRecord, 4> torn_records{};  // Not in kFormatVersion.
+
+  bool is_redundant() const { return format_version == kRedundantFormatVersion; }
+  size_t get_checkpoint_copy_count() const { return checkpoint_copy_sector == Sector{} ? 1 : 2; }
 };
 static_assert(sizeof(Superblock) == kSectorSize);
 
@@ -131,20 +137,29 @@ struct MapEntry {
   Sector get_sector() const { return Sector{payload}; }
   uint32_t get_first_block() const { return first_block; }
   uint32_t get_end_block() const { return first_block + (has_data() ? 1 : payload); }
-  // Precondition: the range is not empty and lies inside the extent.
-  MapEntry get_slice(uint32_t slice_first_block, uint32_t slice_end_block) const {
-    TWINBLOCK_CHECK(get_first_block() <= slice_first_block && slice_first_block < slice_end_block &&
-                    slice_end_block <= get_end_block());
-    MapEntry slice = *this;
-    slice.first_block = slice_first_block;
-    if (!has_data()) slice.payload = slice_end_block - slice_first_block;
-    return slice;
-  }
   bool is_valid(const Geometry& geometry) const;
 };
 static_assert(sizeof(MapEntry) == 32);
 
+// An extent in memory, with the hash of its data (see block_hashes.h).
+struct HashedEntry : MapEntry {
+  uint32_t hash = 0;  // 0 if unknown.
+
+  // Precondition: the range is not empty and lies inside the extent.
+  HashedEntry get_slice(uint32_t slice_first_block, uint32_t slice_end_block) const {
+    TWINBLOCK_CHECK(get_first_block() <= slice_first_block && slice_first_block < slice_end_block &&
+                    slice_end_block <= get_end_block());
+    HashedEntry slice = *this;
+    slice.first_block = slice_first_block;
+    if (!has_data()) slice.payload = slice_end_block - slice_first_block;
+    return slice;
+  }
+};
+
 constexpr uint32_t kEntriesPerPage = kBlockSize / sizeof(MapEntry);
+// Leaves space for the hashes and their checksum. Only earlier releases write larger pages.
+constexpr uint32_t kHashedEntriesPerPage =
+    (kBlockSize - sizeof(uint32_t)) / (sizeof(MapEntry) + sizeof(uint32_t));
 // Of every map page but the last of its segment.
 constexpr uint32_t kMinEntriesPerPage = kEntriesPerPage / 2;
 
@@ -204,7 +219,8 @@ inline uint64_t get_entry_length(const LogEntry& entry) {
 }
 
 // A record is a head with this header and the first entries, then the data blocks, then the other entries.
-// The address of a block is therefore known before the record is complete.
+// The address of a block is therefore known before the record is complete. A copy of the header and all
+// entries may follow, with get_copy_salt().
 struct RecordHeader {
   uint32_t checksum = 0;  // Of the rest of the header and all entries.
   uint32_t next_zone = 0;
@@ -213,7 +229,8 @@ struct RecordHeader {
   uint64_t commit_sequence = 0;  // Counts only the records that hold more than settle entries.
   uint32_t entry_count = 0;
   uint16_t data_block_count = 0;
-  uint16_t head_size_bytes = 0;  // Whole write units, at most 4 KiB.
+  uint16_t head_size_bytes : 15 = 0;  // Whole write units, at most 4 KiB.
+  uint16_t has_copy : 1 = 0;
 };
 static_assert(sizeof(RecordHeader) == 40);
 
@@ -222,11 +239,21 @@ static_assert(sizeof(RecordHeader) == 40);
 // record as its major version, and the entries of all records follow.
 constexpr uint64_t get_summary_salt(uint64_t salt) { return ~salt; }
 
-constexpr uint64_t get_record_size(const Geometry& geometry, uint64_t head_size_bytes, uint64_t entry_count,
-                                   uint64_t data_block_count) {
-  const uint64_t metadata_bytes = sizeof(RecordHeader) + entry_count * sizeof(LogEntry);
-  return std::max(head_size_bytes, round_up(metadata_bytes, geometry.write_unit_bytes)) +
-         data_block_count * kBlockSize;
+constexpr uint64_t get_copy_salt(uint64_t salt) { return salt ^ 0x5555'5555'5555'5555; }
+
+constexpr uint64_t get_metadata_size(const Geometry& geometry, uint64_t entry_count) {
+  return round_up(sizeof(RecordHeader) + entry_count * sizeof(LogEntry), geometry.write_unit_bytes);
+}
+
+// Also the size of a record without a copy.
+constexpr uint64_t get_copy_offset(const Geometry& geometry, const RecordHeader& header) {
+  return std::max<uint64_t>(header.head_size_bytes, get_metadata_size(geometry, header.entry_count)) +
+         uint64_t{header.data_block_count} * kBlockSize;
+}
+
+constexpr uint64_t get_record_size(const Geometry& geometry, const RecordHeader& header) {
+  return get_copy_offset(geometry, header) +
+         header.has_copy * get_metadata_size(geometry, header.entry_count);
 }
 
 uint32_t compute_record_checksum(const RecordHeader& header, std::span<const LogEntry> entries);
@@ -240,7 +267,8 @@ struct CheckpointPageHeader {
   uint32_t payload_size_bytes = 0;
   Sector next_sector{};  // 0 in the last page.
 };
-constexpr uint32_t kCheckpointPayloadSize = kBlockSize - sizeof(CheckpointPageHeader);
+// The page ends with the sector of the next page's copy. Earlier releases use those bytes for payload.
+constexpr uint32_t kCheckpointPayloadSize = kBlockSize - sizeof(CheckpointPageHeader) - sizeof(Sector);
 
 // Ties the first page to its superblock, so that a page of an older checkpoint is not accepted.
 uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation);

@@ -1,6 +1,5 @@
 #include "store/log_reader.h"
 
-#include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "store/block_hashes.h"
 #include "store/partial_read.h"
@@ -9,6 +8,33 @@ namespace twinblock::store {
 namespace {
 
 constexpr uint32_t kMaxRereadCount = 4;
+
+// `bytes` start with the record, and the copy of its header and entries that is decoded is at
+// `header_offset`.
+std::optional<LogRecord> decode_metadata(const Geometry& geometry, uint64_t salt, ByteSpan bytes,
+                                         size_t header_offset) {
+  if (bytes.size() < header_offset + geometry.write_unit_bytes) return std::nullopt;
+  const bool is_copy = header_offset != 0;
+  const auto header = load_object<RecordHeader>(bytes.subspan(header_offset));
+  const uint64_t size_bytes = get_record_size(geometry, header);
+  if (header.salt != (is_copy ? get_copy_salt(salt) : salt) || size_bytes > bytes.size() ||
+      header.head_size_bytes == 0 || header.head_size_bytes % geometry.write_unit_bytes != 0 ||
+      !geometry.is_valid_zone(header.next_zone) ||
+      (is_copy && (header.has_copy == 0 || get_copy_offset(geometry, header) != header_offset))) {
+    return std::nullopt;
+  }
+  LogRecord record{.header = header, .size_bytes = static_cast<uint32_t>(size_bytes)};
+  record.entries.resize(header.entry_count);
+  const MutableByteSpan entry_bytes = std::as_writable_bytes(std::span(record.entries));
+  const size_t head_size =
+      is_copy ? entry_bytes.size() : std::min(entry_bytes.size(), header.head_size_bytes - sizeof(header));
+  std::copy_n(bytes.begin() + header_offset + sizeof(header), head_size, entry_bytes.begin());
+  std::copy_n(bytes.begin() + header.head_size_bytes + header.data_block_count * kBlockSize,
+              entry_bytes.size() - head_size, entry_bytes.begin() + head_size);
+  if (header.checksum != compute_record_checksum(header, record.entries)) return std::nullopt;
+  record.header.salt = salt;
+  return record;
+}
 
 class LogReader {
  public:
@@ -23,7 +49,7 @@ class LogReader {
       auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();
       if (!record->has_value()) {
-        const Result<bool> has_unknown_tail = co_await inspect_log_end(end.position);
+        const Result<bool> has_unknown_tail = co_await inspect_log_end(end);
         if (has_unknown_tail.is_ok() && !*has_unknown_tail) break;
         TWINBLOCK_CO_RETURN_IF_ERROR(large_area_error_);
         // Opening erases an unknown tail, so one bad read must not decide that.
@@ -38,6 +64,8 @@ class LogReader {
       if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
       last = std::move(*record);
       reread_count = 0;
+      end.has_degraded_record |= last->is_degraded;
+      end.stale_copy_offsets.clear();
       end.position = get_position_after(*last);
       if (const TornRecord* torn = find_torn_record(last->header.record_sequence))
         last->torn_blocks = torn->torn_blocks;
@@ -52,6 +80,8 @@ class LogReader {
         TWINBLOCK_CO_RETURN_IF_ERROR(large_area_error_);
         co_await reread_damaged_blocks(*last, record_bytes);
       }
+      record_bytes.resize(last->header.head_size_bytes + last->header.data_block_count * kBlockSize);
+      encode_record(geometry_, last->header, last->entries, record_bytes);
       // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(get_offset(*last), record_bytes));
       // Without an unused element, the blocks replace their previous content and count as damaged (R4).
@@ -66,7 +96,7 @@ class LogReader {
   Task<bool> has_records(uint64_t last_sequence, const ReadPacer& pace_read) {
     for (LogPosition position = superblock_.log_start; position.record_sequence <= last_sequence;) {
       const auto record = co_await read_record(position);
-      if (!record.is_ok() || !record->has_value()) co_return false;
+      if (!record.is_ok() || !record->has_value() || (*record)->is_degraded) co_return false;
       const uint32_t previous_zone = position.zone;
       position = get_position_after(**record);
       if (position.zone != previous_zone) co_await pace_read(geometry_.zone_size_bytes);
@@ -105,25 +135,57 @@ class LogReader {
     co_return offsets.get_status();
   }
 
-  std::optional<LogRecord> decode_loaded_record(uint32_t offset_bytes) const {
-    auto record = decode_record(geometry_, superblock_.salt, ByteSpan(zone_bytes_).subspan(offset_bytes));
-    if (record) {
-      record->zone = loaded_zone_;
-      record->offset_bytes = offset_bytes;
+  std::optional<LogRecord> decode_loaded_record(uint32_t offset_bytes, size_t header_offset = 0) const {
+    return decode_metadata(geometry_, superblock_.salt, ByteSpan(zone_bytes_).subspan(offset_bytes),
+                           header_offset);
+  }
+
+  // The offsets in the loaded zone, from `offset_bytes` on, that start like the header copy of that record.
+  std::vector<uint32_t> list_header_copies(uint32_t offset_bytes, uint64_t record_sequence) const {
+    std::vector<uint32_t> offsets;
+    for (; offset_bytes < geometry_.zone_size_bytes; offset_bytes += geometry_.write_unit_bytes) {
+      const auto header = load_object<RecordHeader>(ByteSpan(zone_bytes_).subspan(offset_bytes));
+      if (header.salt == get_copy_salt(superblock_.salt) && header.record_sequence == record_sequence)
+        offsets.push_back(offset_bytes);
     }
+    return offsets;
+  }
+
+  std::optional<LogRecord> find_loaded_record(uint32_t offset_bytes, uint64_t record_sequence,
+                                              bool is_copy) const {
+    if (is_copy) {
+      for (const uint32_t copy_offset : list_header_copies(offset_bytes, record_sequence)) {
+        if (auto record = decode_loaded_record(offset_bytes, copy_offset - offset_bytes)) return record;
+      }
+      return std::nullopt;
+    }
+    auto record = decode_loaded_record(offset_bytes);
+    if (record && record->header.record_sequence != record_sequence) record.reset();
     return record;
   }
 
   Task<Result<std::optional<LogRecord>>> read_record(LogPosition position) {
+    auto record = co_await read_record(position, false);
+    if (record.is_ok() && !record->has_value()) record = co_await read_record(position, true);
+    co_return record;
+  }
+
+  Task<Result<std::optional<LogRecord>>> read_record(LogPosition position, bool is_copy) {
     for (const bool is_next_zone : {false, true}) {
       const uint32_t offset_bytes = is_next_zone ? 0 : position.offset_bytes;
       if (offset_bytes == geometry_.zone_size_bytes) continue;
-      if (is_next_zone) {
+      if (is_next_zone && !is_copy) {
         if (std::optional<LogRecord> summary = co_await read_summary(position)) co_return std::move(summary);
       }
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(is_next_zone ? position.next_zone : position.zone));
-      auto record = decode_loaded_record(offset_bytes);
-      if (!record || record->header.record_sequence != position.record_sequence) continue;
+      auto record = find_loaded_record(offset_bytes, position.record_sequence, is_copy);
+      if (!record) continue;
+      if (is_copy) mark_coverage("store_record_copy");
+      record->zone = loaded_zone_;
+      record->offset_bytes = offset_bytes;
+      record->is_degraded =
+          is_copy || (record->header.has_copy != 0 &&
+                      !decode_loaded_record(offset_bytes, get_copy_offset(geometry_, record->header)));
       last_record_bytes_ = ByteSpan(zone_bytes_).subspan(offset_bytes, record->size_bytes);
       is_last_record_in_loaded_zone_ = true;
       co_return std::move(record);
@@ -149,13 +211,21 @@ class LogReader {
     co_return summary;
   }
 
-  // Returns whether a record may have been written at `position`. Fails if a later one is intact.
-  Task<Result<bool>> inspect_log_end(LogPosition position) {
+  // Returns whether a record may have been written at `end.position`. Fails if a later one is intact.
+  Task<Result<bool>> inspect_log_end(LogEnd& end) {
+    const LogPosition position = end.position;
     bool may_have_record = false;
     std::vector<uint32_t> zones{position.next_zone, position.zone};
     for (size_t index = 0; index < zones.size(); ++index) {
       const uint32_t zone = zones[index];
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
+      if (index < 2) {
+        for (const uint32_t offset_bytes :
+             list_header_copies(index * position.offset_bytes, position.record_sequence)) {
+          may_have_record = true;
+          end.stale_copy_offsets.insert(geometry_.get_zone_offset(zone) + offset_bytes);
+        }
+      }
       if (zone == position.zone)
         may_have_record |= has_header(position.offset_bytes, position.record_sequence);
       if (index == 0 && has_header(0, position.record_sequence)) {
@@ -192,18 +262,11 @@ class LogReader {
 
   static SlotBitmap find_damaged_blocks(const LogRecord& last, ByteSpan record_bytes) {
     const ByteSpan data = record_bytes.subspan(last.header.head_size_bytes);
-    const std::vector<uint32_t> hashes = decode_block_hashes(last.entries, last.header.data_block_count);
+    const std::vector<HashedEntry> extents = list_data_extents(last.entries);
     SlotBitmap damaged_blocks{};
-    uint32_t block_index = 0;
-    for (size_t index = 0; index < last.entries.size() && block_index < last.header.data_block_count;
-         index += get_entry_length(last.entries[index])) {
-      const LogEntry& entry = last.entries[index];
-      if (entry.get_kind() != EntryKind::kWrite || !entry.extent.has_data()) continue;
-      const ByteSpan block = data.subspan(block_index * kBlockSize, kBlockSize);
-      if (compute_crc32c(block) != entry.extent.checksum ||
-          (!hashes.empty() && compute_block_hash(block) != hashes[block_index]))
-        set_slot(damaged_blocks, block_index);
-      ++block_index;
+    for (size_t index = 0; index < std::min<size_t>(extents.size(), last.header.data_block_count); ++index) {
+      if (!is_block_intact(data.subspan(index * kBlockSize, kBlockSize), extents[index]))
+        set_slot(damaged_blocks, index);
     }
     return damaged_blocks;
   }
@@ -235,23 +298,7 @@ class LogReader {
 }  // namespace
 
 std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, ByteSpan bytes) {
-  if (bytes.size() < geometry.write_unit_bytes) return std::nullopt;
-  const auto header = load_object<RecordHeader>(bytes);
-  const uint64_t size_bytes =
-      get_record_size(geometry, header.head_size_bytes, header.entry_count, header.data_block_count);
-  if (header.salt != salt || size_bytes > bytes.size() || header.head_size_bytes == 0 ||
-      header.head_size_bytes % geometry.write_unit_bytes != 0 || !geometry.is_valid_zone(header.next_zone)) {
-    return std::nullopt;
-  }
-  LogRecord record{.header = header, .size_bytes = static_cast<uint32_t>(size_bytes)};
-  record.entries.resize(header.entry_count);
-  const MutableByteSpan entry_bytes = std::as_writable_bytes(std::span(record.entries));
-  const size_t head_size = std::min(entry_bytes.size(), header.head_size_bytes - sizeof(header));
-  std::copy_n(bytes.begin() + sizeof(header), head_size, entry_bytes.begin());
-  std::copy_n(bytes.begin() + header.head_size_bytes + header.data_block_count * kBlockSize,
-              entry_bytes.size() - head_size, entry_bytes.begin() + head_size);
-  if (header.checksum != compute_record_checksum(header, record.entries)) return std::nullopt;
-  return record;
+  return decode_metadata(geometry, salt, bytes, 0);
 }
 
 Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
@@ -278,15 +325,19 @@ std::optional<uint64_t> find_later_record(const Superblock& superblock, ByteSpan
   return std::nullopt;
 }
 
-Task<Status> truncate_log(Drive& drive, const Geometry& geometry, LogPosition end) {
+Task<Status> truncate_log(Drive& drive, const Geometry& geometry, const LogEnd& end) {
   Buffer zeros(kBlockSize);
   std::ranges::fill(zeros, std::byte{});
-  const ByteSpan header = ByteSpan(zeros).first(geometry.write_unit_bytes);
-  if (end.offset_bytes < geometry.zone_size_bytes) {
+  const LogPosition& position = end.position;
+  std::set<uint64_t> offsets = end.stale_copy_offsets;
+  if (position.offset_bytes < geometry.zone_size_bytes)
+    offsets.insert(geometry.get_zone_offset(position.zone) + position.offset_bytes);
+  offsets.insert(geometry.get_zone_offset(position.next_zone));
+  for (const uint64_t offset_bytes : offsets) {
     TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await drive.write_durably(geometry.get_zone_offset(end.zone) + end.offset_bytes, header));
+        co_await drive.write_durably(offset_bytes, ByteSpan(zeros).first(geometry.write_unit_bytes)));
   }
-  co_return co_await drive.write_durably(geometry.get_zone_offset(end.next_zone), header);
+  co_return Status();
 }
 
 }  // namespace twinblock::store

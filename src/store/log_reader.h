@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "io/drive.h"
@@ -16,7 +17,8 @@ struct LogRecord {
   uint32_t zone = 0;
   uint32_t offset_bytes = 0;
   uint32_t size_bytes = 0;
-  bool is_summary = false;  // Stands for all records of its zone.
+  bool is_summary = false;   // Stands for all records of its zone.
+  bool is_degraded = false;  // One of the two copies of its header and entries is damaged.
   std::vector<LogEntry> entries;
   SlotBitmap torn_blocks{};  // See TornRecord.
 };
@@ -28,6 +30,8 @@ struct LogEnd {
   LogPosition position;
   bool has_unknown_tail = false;          // A record at `position` has damaged or unreadable entries.
   std::optional<TornRecord> torn_record;  // Before `position`. The superblock lacks it, but has room for it.
+  bool has_degraded_record = false;
+  std::set<uint64_t> stale_copy_offsets;  // Where a header copy of a record at `position` may be.
 };
 
 // Calls `apply` for each record after the checkpoint whose entries are intact, and makes those records
@@ -35,7 +39,7 @@ struct LogEnd {
 Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
                                 std::function<Status(const LogRecord&)> apply);
 
-// Whether replay_log() would find all records up to `last_sequence`. Writes nothing.
+// Whether replay_log() would find both copies of all records up to `last_sequence`. Writes nothing.
 Task<bool> is_log_intact(Drive& drive, const Superblock& superblock, uint64_t last_sequence,
                          const ReadPacer& pace_read);
 
@@ -44,6 +48,6 @@ std::optional<uint64_t> find_later_record(const Superblock& superblock, ByteSpan
                                           uint64_t record_sequence);
 
 // Erases what follows `end`, so that a later write cannot complete the remains of a torn record.
-Task<Status> truncate_log(Drive& drive, const Geometry& geometry, LogPosition end);
+Task<Status> truncate_log(Drive& drive, const Geometry& geometry, const LogEnd& end);
 
 }  // namespace twinblock::store

@@ -25,6 +25,7 @@ LogWriter::LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator&
       geometry_(superblock.geometry),
       salt_(superblock.salt),
       large_batch_bytes_(drive.is_inline() ? kLargeInlineBatchBytes : kLargeBatchBytes),
+      is_redundant_(superblock.is_redundant()),
       zone_limit_bytes_(geometry_.zone_size_bytes),
       summary_writes_(environment),
       commits_(environment) {}
@@ -37,28 +38,40 @@ void LogWriter::start(const LogPosition& position, uint64_t tail_bytes) {
   is_last_record_unconfirmed_ = tail_bytes > 0;
 }
 
-uint64_t LogWriter::get_closed_size(uint64_t head_size_bytes, uint64_t entry_count,
+bool LogWriter::can_copy_entries(uint64_t entry_count) const {
+  return is_redundant_ && 2 * get_metadata_size(geometry_, entry_count) <=
+                              geometry_.zone_size_bytes - geometry_.get_summary_size_bytes();
+}
+
+uint64_t LogWriter::get_closed_size(RecordHeader header, uint64_t entry_count,
                                     uint64_t data_block_count) const {
-  return get_record_size(geometry_, head_size_bytes, entry_count + count_hash_entries(data_block_count),
-                         data_block_count);
+  header.entry_count = entry_count + count_hash_entries(data_block_count);
+  header.data_block_count = data_block_count;
+  return get_record_size(geometry_, header);
 }
 
 uint64_t LogWriter::get_open_record_size() const {
   if (open_record_ == nullptr) return 0;
-  return get_closed_size(open_record_->header.head_size_bytes, open_record_->entries.size(),
+  return get_closed_size(open_record_->header, open_record_->entries.size(),
                          open_record_->header.data_block_count);
 }
 
 // A zone in which all blocks are aligned can later hold slots without being copied. The padding is worth that
 // only in large records.
-uint16_t LogWriter::get_head_size(uint64_t offset_bytes) const {
-  return mean_record_size_bytes_ < kMinAlignedRecordSize ? geometry_.write_unit_bytes
-                                                         : kBlockSize - offset_bytes % kBlockSize;
+RecordHeader LogWriter::make_header(uint64_t offset_bytes, uint64_t entry_count) const {
+  const uint16_t head_size_bytes = mean_record_size_bytes_ < kMinAlignedRecordSize
+                                       ? geometry_.write_unit_bytes
+                                       : kBlockSize - offset_bytes % kBlockSize;
+  return {.next_zone = position_.next_zone,
+          .salt = salt_,
+          .record_sequence = position_.record_sequence,
+          .head_size_bytes = head_size_bytes,
+          .has_copy = can_copy_entries(entry_count)};
 }
 
 bool LogWriter::fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const {
   return open_record_ != nullptr &&
-         position_.offset_bytes + get_closed_size(open_record_->header.head_size_bytes,
+         position_.offset_bytes + get_closed_size(open_record_->header,
                                                   open_record_->entries.size() + entry_count,
                                                   open_record_->header.data_block_count + data_block_count) <=
              zone_limit_bytes_;
@@ -66,15 +79,18 @@ bool LogWriter::fits_in_open_record(uint64_t entry_count, uint64_t data_block_co
 
 bool LogWriter::fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const {
   const uint64_t offset_bytes = position_.offset_bytes + get_open_record_size();
-  return offset_bytes + get_closed_size(get_head_size(offset_bytes), entry_count, data_block_count) <=
+  return offset_bytes +
+             get_closed_size(make_header(offset_bytes, entry_count), entry_count, data_block_count) <=
          zone_limit_bytes_;
 }
 
 uint32_t LogWriter::count_required_zones(uint64_t entry_count, uint64_t data_block_count) const {
   if (fits_in_new_record(entry_count, data_block_count)) return 0;
   // Each zone loses up to a header, padding and the space of a block that did not fit.
-  return divide_rounding_up(get_closed_size(kBlockSize, entry_count, data_block_count),
-                            geometry_.zone_size_bytes - geometry_.get_summary_size_bytes() - 3 * kBlockSize);
+  const RecordHeader header{.head_size_bytes = kBlockSize, .has_copy = is_redundant_};
+  const uint64_t lost_bytes = 3 * kBlockSize + header.has_copy * geometry_.write_unit_bytes;
+  return divide_rounding_up(get_closed_size(header, entry_count, data_block_count),
+                            geometry_.zone_size_bytes - geometry_.get_summary_size_bytes() - lost_bytes);
 }
 
 LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_count) {
@@ -90,10 +106,7 @@ LogWriter::Record& LogWriter::reserve(uint64_t entry_count, uint64_t data_block_
   }
   records_.push_back(spare_record_ ? std::move(spare_record_) : std::make_unique<Record>(environment_));
   Record& record = *records_.back();
-  record.header = {.next_zone = position_.next_zone,
-                   .salt = salt_,
-                   .record_sequence = position_.record_sequence,
-                   .head_size_bytes = get_head_size(position_.offset_bytes)};
+  record.header = make_header(position_.offset_bytes, entry_count);
   record.offset_bytes = geometry_.get_zone_offset(position_.zone) + position_.offset_bytes;
   record.bytes.reserve(2 * kBlockSize);
   record.bytes.resize(record.header.head_size_bytes);
@@ -113,7 +126,7 @@ void LogWriter::close_record() {
   const size_t entry_count = record.entries.size();
   append_hash_entries(record.block_hashes, record.entries);
   encode_record(geometry_, record.header, record.entries, record.bytes);
-  record.entries.resize(entry_count);  // A summary needs no hashes.
+  record.entries.resize(entry_count);  // A summary packs the hashes of all its records.
   ++position_.record_sequence;
   position_.offset_bytes += record.bytes.size();
   tail_bytes_ += record.bytes.size();
@@ -146,7 +159,7 @@ uint64_t LogWriter::get_volume_commit_sequence(VolumeId volume_id) const {
                   entry == volume_commit_sequences_.end() ? unlisted_commit_sequence_ : entry->second);
 }
 
-void LogWriter::append_block(LogEntry& entry, ByteSpan data) {
+uint32_t LogWriter::append_block(LogEntry& entry, ByteSpan data) {
   Record& record = reserve(1, 1);
   entry.extent.payload = to_integer(get_sector_at(record.offset_bytes + record.bytes.size()));
   record.bytes.append(data);
@@ -154,6 +167,7 @@ void LogWriter::append_block(LogEntry& entry, ByteSpan data) {
   ++record.header.data_block_count;
   ++queued_block_count_;
   append({&entry, 1});
+  return record.block_hashes.back();
 }
 
 void LogWriter::commit_lazy_entries() {
@@ -238,14 +252,18 @@ void LogWriter::add_to_summary(const Record& record) {
   if (record.offset_bytes % geometry_.zone_size_bytes == 0) {
     if (!summary_entries_.empty()) summary_writes_.spawn(write_summary());
     summary_entries_.clear();
+    summary_hashes_.clear();
     summary_zone_offset_ = record.offset_bytes;
     if (record.is_summarized)
       summary_entries_.push_back({.extent = {.version = {record.header.record_sequence}}});
   }
   if (summary_entries_.empty()) return;
   summary_header_ = record.header;
+  summary_header_.has_copy = 0;
+  summary_hashes_.insert(summary_hashes_.end(), record.block_hashes.begin(), record.block_hashes.end());
   summary_entries_.insert(summary_entries_.end(), record.entries.begin(), record.entries.end());
-  if (get_closed_size(kBlockSize, summary_entries_.size(), 0) > geometry_.get_summary_size_bytes()) {
+  const uint64_t entry_count = summary_entries_.size() + count_hash_entries(summary_hashes_.size());
+  if (get_metadata_size(geometry_, entry_count) > geometry_.get_summary_size_bytes()) {
     summary_entries_.clear();
   }
 }
@@ -256,6 +274,7 @@ Task<> LogWriter::write_summary() {
   Buffer bytes(geometry_.get_summary_size_bytes());
   bytes.resize(summary_header_.head_size_bytes);
   summary_header_.salt = get_summary_salt(salt_);
+  append_hash_entries(summary_hashes_, summary_entries_);
   encode_record(geometry_, summary_header_, summary_entries_, bytes);
   const DriveWrite write{
       summary_zone_offset_ + geometry_.zone_size_bytes - geometry_.get_summary_size_bytes(), bytes};

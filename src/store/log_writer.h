@@ -24,13 +24,17 @@ class LogWriter {
 
   // Continues the log after recovery.
   void start(const LogPosition& position, uint64_t tail_bytes);
+  // Precondition: both superblocks have kRedundantFormatVersion.
+  void enable_redundancy() { is_redundant_ = true; }
+  // Whether a record that starts with this many entries gets a copy of them, which must fit in its zone.
+  bool can_copy_entries(uint64_t entry_count) const;
 
   // An upper bound of the free zones that appending this much takes.
   uint32_t count_required_zones(uint64_t entry_count, uint64_t data_block_count) const;
   // Precondition of both: the required zones are free. The entries of one call share a record.
   void append(std::span<const LogEntry> entries);
-  // Sets the sector of `entry`.
-  void append_block(LogEntry& entry, ByteSpan data);
+  // Sets the sector of `entry`, and returns the hash of `data`.
+  uint32_t append_block(LogEntry& entry, ByteSpan data);
   // Waits for the next commit instead of causing one. Precondition: the required zones are free.
   void append_lazily(const LogEntry& entry) { reserve(1, 0).entries.push_back(entry); }
   bool does_entry_fit_in_zone() const { return fits_in_open_record(1, 0) || fits_in_new_record(1, 0); }
@@ -84,9 +88,9 @@ class LogWriter {
   };
 
   // With the entries of the block hashes, which `entry_count` omits.
-  uint64_t get_closed_size(uint64_t head_size_bytes, uint64_t entry_count, uint64_t data_block_count) const;
+  uint64_t get_closed_size(RecordHeader header, uint64_t entry_count, uint64_t data_block_count) const;
   uint64_t get_open_record_size() const;
-  uint16_t get_head_size(uint64_t offset_bytes) const;
+  RecordHeader make_header(uint64_t offset_bytes, uint64_t entry_count) const;
   bool fits_in_open_record(uint64_t entry_count, uint64_t data_block_count) const;
   bool fits_in_new_record(uint64_t entry_count, uint64_t data_block_count) const;
   Record& reserve(uint64_t entry_count, uint64_t data_block_count);
@@ -105,6 +109,7 @@ class LogWriter {
   const Geometry geometry_;
   const uint64_t salt_;
   const uint64_t large_batch_bytes_;
+  bool is_redundant_;
   LogPosition position_;                         // Of the open record, or else of the next one.
   uint32_t zone_limit_bytes_;                    // Where the records of the current zone must end.
   std::deque<std::unique_ptr<Record>> records_;  // Not yet durable. Only the last can be open.
@@ -125,6 +130,7 @@ class LogWriter {
   RecordHeader summary_header_;
   uint64_t summary_zone_offset_ = 0;
   std::vector<LogEntry> summary_entries_;
+  std::vector<uint32_t> summary_hashes_;
   LatencyHistogram commit_latencies_;
   std::function<void(uint64_t)> on_commit_;
   Callback commit_callback_{[this] { start_commits(); }};

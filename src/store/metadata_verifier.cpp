@@ -36,11 +36,13 @@ Task<bool> MetadataVerifier::is_checkpoint_intact(const Superblock& superblock, 
   const std::vector<Sector> sectors = state_.checkpoint_sectors;
   uint32_t checksum = get_initial_checkpoint_checksum(superblock.salt, superblock.generation);
   Buffer page(kBlockSize);
-  for (const Sector sector : sectors) {
+  for (size_t index = 0; index < sectors.size(); ++index) {
     co_await pace_read(kBlockSize);
-    if (!(co_await state_.drive.read_uncached(get_offset_bytes(sector), page)).is_ok()) co_return false;
-    checksum = compute_checkpoint_checksum(page, checksum);
-    if (load_object<CheckpointPageHeader>(page).checksum != checksum) co_return false;
+    if (!(co_await state_.drive.read_uncached(get_offset_bytes(sectors[index]), page)).is_ok())
+      co_return false;
+    const uint32_t page_checksum = compute_checkpoint_checksum(page, checksum);
+    if (load_object<CheckpointPageHeader>(page).checksum != page_checksum) co_return false;
+    if ((index + 1) % superblock.get_checkpoint_copy_count() == 0) checksum = page_checksum;
   }
   co_return true;
 }

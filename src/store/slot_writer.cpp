@@ -1,6 +1,6 @@
 #include "store/slot_writer.h"
 
-#include "base/checksum.h"
+#include "store/block_hashes.h"
 
 namespace twinblock::store {
 namespace {
@@ -33,8 +33,8 @@ void SlotWriter::add_page(Sector sector, ByteSpan bytes) {
   ++state_.counters.written_page_count;
 }
 
-void SlotWriter::add_copy(const MapEntry& source, Sector destination, Sector page_sector) {
-  copies_.push_back({source.get_sector(), destination, page_sector, source.checksum});
+void SlotWriter::add_copy(const HashedEntry& source, Sector destination, Sector page_sector) {
+  copies_.push_back({source, destination, page_sector});
   ++state_.counters.evacuated_block_count;
 }
 
@@ -56,9 +56,9 @@ Task<> SlotWriter::flush() {
       const std::span<Copy> range = ranges.back();
       ranges.pop_back();
       if (range.size() <= 256) {
-        std::ranges::sort(range, {}, &Copy::source);
+        std::ranges::sort(range, {}, &Copy::get_source);
       } else {
-        std::ranges::nth_element(range, range.begin() + range.size() / 2, {}, &Copy::source);
+        std::ranges::nth_element(range, range.begin() + range.size() / 2, {}, &Copy::get_source);
         ranges.insert(ranges.end(), {range.first(range.size() / 2), range.subspan(range.size() / 2)});
       }
       co_await pacer_.add_work(range.size() * kMapEntryCost);
@@ -82,12 +82,12 @@ Task<> SlotWriter::copy_blocks(std::span<const Copy> copies) {
   boost::container::small_vector<size_t, 4> offsets;
   uint64_t read_end = 0;
   for (const Copy& copy : copies) {
-    const uint64_t start = get_offset_bytes(copy.source);
+    const uint64_t start = get_offset_bytes(copy.get_source());
     // Extends the previous read in whole blocks, unless that would leave the zone.
     const uint64_t extended_end = read_end + round_up(start + kBlockSize - read_end, kBlockSize);
     if (sectors.empty() || start + kBlockSize <= read_end || start > read_end + max_gap_bytes ||
         extended_end > round_up(start + 1, state_.geometry.zone_size_bytes)) {
-      sectors.push_back(copy.source);
+      sectors.push_back(copy.get_source());
       read_end = start + kBlockSize;
     } else {
       for (; read_end < extended_end; read_end += kBlockSize) sectors.push_back(get_sector_at(read_end));
@@ -97,7 +97,7 @@ Task<> SlotWriter::copy_blocks(std::span<const Copy> copies) {
   const Buffer blocks = co_await state_.drive.read_blocks(std::move(sectors));
   for (size_t index = 0; index < copies.size(); ++index) {
     const ByteSpan block = ByteSpan(blocks).subspan(offsets[index], kBlockSize);
-    if (compute_crc32c(block) == copies[index].checksum) {
+    if (is_block_intact(block, copies[index].extent)) {
       add_write(copies[index].destination, block);
     } else {
       damaged_copies_.push_back(copies[index]);
@@ -108,10 +108,10 @@ Task<> SlotWriter::copy_blocks(std::span<const Copy> copies) {
 
 Task<> SlotWriter::copy_damaged_block(Copy copy) {
   const TimePoint start = state_.environment.get_time();
-  const Buffer block = co_await state_.drive.reread_block(copy.source, copy.checksum);
+  const Buffer block = co_await state_.drive.reread_block(copy.extent);
   if (block.empty()) {
     failed_copies_[copy.page_sector].push_back(
-        {copy.source, copy.destination, state_.environment.get_time() - start});
+        {copy.get_source(), copy.destination, state_.environment.get_time() - start});
     co_return;
   }
   add_write(copy.destination, block);

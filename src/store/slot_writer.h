@@ -25,7 +25,7 @@ class SlotWriter {
   void add_page(Sector sector, ByteSpan bytes);
   // Reads the block again if it fails its checksum. If it still does, the copy has failed, and the map page
   // at `page_sector` must not refer to `destination`.
-  void add_copy(const MapEntry& source, Sector destination, Sector page_sector);
+  void add_copy(const HashedEntry& source, Sector destination, Sector page_sector);
   FailedCopies take_failed_copies() { return std::exchange(failed_copies_, {}); }
 
   bool is_empty() const { return page_sectors_.empty() && copies_.empty(); }
@@ -37,10 +37,11 @@ class SlotWriter {
 
  private:
   struct Copy {
-    Sector source;
+    HashedEntry extent;
     Sector destination;
     Sector page_sector;
-    uint32_t checksum;
+
+    Sector get_source() const { return extent.get_sector(); }
   };
 
   size_t get_batch_size() const { return state_.drive.is_inline() ? 4 : 128; }

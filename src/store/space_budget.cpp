@@ -54,7 +54,7 @@ uint64_t SpaceBudget::get_metadata_bound(uint64_t added_entry_count) const {
                                     map_.get_unsettled_count() * sizeof(BlockRun) + map_.get_record_bytes() +
                                     added_entry_count * 2 * sizeof(BlockRun) +
                                     zones_.get_zone_limit() * sizeof(CheckpointZone);
-  return page_count + checkpoint_bytes / kCheckpointPayloadSize + 2;
+  return page_count + checkpoint_copy_count * (checkpoint_bytes / kCheckpointPayloadSize + 1) + 1;
 }
 
 uint64_t SpaceBudget::get_used_block_count() const {

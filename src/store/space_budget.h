@@ -71,6 +71,7 @@ class SpaceBudget {
   uint64_t reserved_slot_count = 0;
   // Slots that hold the map pages and the checkpoint, including freed ones that are not yet reusable.
   uint64_t metadata_slot_count = 0;
+  uint64_t checkpoint_copy_count = 1;
 
  private:
   uint64_t get_metadata_bound(uint64_t added_entry_count) const;

@@ -112,6 +112,15 @@ Task<> SpaceManager::wait_for_background_space() {
   }
 }
 
+Task<bool> SpaceManager::reserve_checkpoint_copy() {
+  do {
+    const uint64_t previous_count = std::exchange(state_.budget.checkpoint_copy_count, 2);
+    if (state_.budget.has_free_space({}, 0)) co_return true;
+    state_.budget.checkpoint_copy_count = previous_count;
+  } while (co_await state_.zones.back_zone());
+  co_return false;
+}
+
 Task<Status> SpaceManager::wait_for_checkpoint() {
   const uint64_t required_count = started_checkpoint_count_ + 1;
   request_checkpoint();

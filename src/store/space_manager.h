@@ -19,6 +19,8 @@ class SpaceManager {
   // Returns once can_append(request) holds. Fails with kNoSpace if reclaiming cannot free space.
   Task<Status> wait_for_free_space(SpaceRequest request);
   Task<> wait_for_background_space();
+  // Makes the budget count two copies of each checkpoint, unless that would break its invariant.
+  Task<bool> reserve_checkpoint_copy();
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   void request_checkpoint();

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/checksum.h"
+#include "store/block_hashes.h"
 
 namespace twinblock::store {
 
@@ -59,12 +59,17 @@ Task<Status> StoreDrive::read_uncached(uint64_t offset_bytes, MutableByteSpan da
   return track_io(drive_.read_uncached(offset_bytes, data));
 }
 
-Task<Buffer> StoreDrive::reread_block(Sector sector, uint32_t checksum, size_t checked_bytes) {
+Task<Buffer> StoreDrive::reread_block(const HashedEntry& extent) {
+  return reread_block(extent.get_sector(),
+                      [extent](ByteSpan block) { return is_block_intact(block, extent); });
+}
+
+Task<Buffer> StoreDrive::reread_block(Sector sector, std::function<bool(ByteSpan)> is_intact) {
   const TimePoint deadline = environment_.get_time() + kMaxReadRetryTime;
   Buffer block(kBlockSize);
   for (uint32_t count = 0; count < kMaxReadRetryCount && failure_.is_ok(); ++count) {
     const Status status = co_await read_uncached(get_offset_bytes(sector), block);
-    if (status.is_ok() && compute_crc32c(ByteSpan(block).first(checked_bytes)) == checksum) co_return block;
+    if (status.is_ok() && is_intact(block)) co_return block;
     if (environment_.get_time() >= deadline) break;
   }
   co_return Buffer();

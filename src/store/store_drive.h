@@ -46,10 +46,11 @@ class StoreDrive {
   // Reads 4 KiB at each sector, in parallel. A block that stays unreadable is returned as zeros, for the
   // caller's checksum to reject. Cancellation does not wait for the drive.
   Task<Buffer> read_blocks(SectorList sectors, CachePolicy policy = CachePolicy::kAllow);
-  // These two bypass the host's cache, and their errors do not fail the store.
+  // These three bypass the host's cache, and their errors do not fail the store.
   Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data);
-  // Reads 4 KiB until its first `checked_bytes` have `checksum`. Empty if a few attempts fail.
-  Task<Buffer> reread_block(Sector sector, uint32_t checksum, size_t checked_bytes = kBlockSize);
+  // Reads 4 KiB until `is_intact` accepts them. Empty if a few attempts fail.
+  Task<Buffer> reread_block(Sector sector, std::function<bool(ByteSpan)> is_intact);
+  Task<Buffer> reread_block(const HashedEntry& extent);
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data);
   Task<Status> write(std::span<const DriveWrite> writes);
   Task<Status> sync();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "store/block_hashes.h"
 #include "store/checkpoint_stream.h"
 #include "store/log_reader.h"
 #include "store/partial_read.h"
@@ -30,6 +31,7 @@ class LogReplayer {
     is_valid = is_valid && record.header.next_zone == next_zone_;
     tail_bytes_ += record.size_bytes;
     data_block_index_ = 0;
+    data_extents_ = list_data_extents(record.entries);
     for (std::span entries = record.entries; is_valid && !entries.empty();) {
       const uint64_t length = get_entry_length(entries.front());
       is_valid =
@@ -43,13 +45,14 @@ class LogReplayer {
 
  private:
   bool apply_entry(const LogRecord& record, const LogEntry& entry, std::span<const LogEntry> continuation) {
-    const MapEntry& extent = entry.extent;
+    HashedEntry extent{entry.extent};
     switch (entry.get_kind()) {
       case EntryKind::kWrite:
         if (!extent.is_valid(state_.geometry)) return false;
         if (extent.has_data()) {
           if (state_.geometry.get_zone(extent.get_sector()) != zone_) return false;
           if (data_block_index_ == kMaxSlotsPerZone) return false;
+          extent = data_extents_[data_block_index_];
           if (is_slot_set(record.torn_blocks, data_block_index_++)) {
             state_.map.apply_torn_block({entry.segment, extent.to_run(), record.header.commit_sequence});
             return true;
@@ -94,7 +97,8 @@ class LogReplayer {
   uint32_t zone_;
   uint32_t next_zone_;
   uint64_t tail_bytes_ = 0;
-  uint32_t data_block_index_ = 0;  // In the current record.
+  std::vector<HashedEntry> data_extents_;  // Of the current record.
+  uint32_t data_block_index_ = 0;
 };
 
 // Damage that hides the end of the log leaves later records in free zones. The log reuses their sequences, so
@@ -169,16 +173,17 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
   if (end->torn_record) {
     mark_coverage("store_torn_record");
     spdlog::warn("drive {}: commit {} has torn blocks", drive.get_path(), end->position.commit_sequence);
-    state.superblock.format_version = kTornBlocksFormatVersion;
+    if (!state.superblock.is_redundant()) state.superblock.format_version = kTornBlocksFormatVersion;
     *std::ranges::find(state.superblock.torn_records, 0U, &TornRecord::record_sequence) = *end->torn_record;
   }
+  state.needs_checkpoint |= end->has_degraded_record;
   end->position.discarded_record_count = state.superblock.log_start.discarded_record_count;
   state.log.start(end->position, replayer.get_tail_bytes());
 
   // The other copy may be older, and refer to space that is about to be reused. A superblock fits in one
   // sector, so rewriting the intact copy cannot tear it.
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await state.write_superblocks());
-  co_return co_await truncate_log(drive, state.geometry, end->position);
+  co_return co_await truncate_log(drive, state.geometry, *end);
 }
 
 }  // namespace twinblock::store

@@ -37,7 +37,9 @@ struct StoreState {
         order(shard),
         space_changes(shard),
         checkpoint_progress(shard),
-        superblock_lock(shard, 1) {}
+        superblock_lock(shard, 1) {
+    if (loaded.is_redundant()) budget.checkpoint_copy_count = 2;
+  }
 
   // One copy after the other, so that one is intact after a crash. Precondition: superblock_lock is held, or
   // the store is being opened.
@@ -63,7 +65,8 @@ struct StoreState {
   WaitQueue space_changes;
   WaitQueue checkpoint_progress;
   Semaphore superblock_lock;
-  std::vector<Sector> checkpoint_sectors;
+  std::vector<Sector> checkpoint_sectors;  // Each page is followed by its copy, if the superblock names one.
+  bool needs_checkpoint = false;  // Opening has found only one intact copy of a record or checkpoint page.
   // Every read waits for this log record: the last that deletes a segment or changes the torn blocks.
   uint64_t read_barrier_sequence = 0;
   bool has_unreplaced_damaged_page = false;

@@ -30,8 +30,8 @@ Task<Status> TornBlockEditor::add_block(TornBlock block) {
   operation.finish();
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.log.wait_until_durable(state_.log.get_appended_sequence()));
   const auto permit = co_await state_.superblock_lock.acquire();
-  if (std::exchange(state_.superblock.format_version, kTornBlocksFormatVersion) == kTornBlocksFormatVersion)
-    co_return Status();
+  if (state_.superblock.format_version != kFormatVersion) co_return Status();
+  state_.superblock.format_version = kTornBlocksFormatVersion;
   co_return co_await state_.write_superblocks();
 }
 
@@ -58,13 +58,13 @@ Task<Status> TornBlockEditor::rewrite_previous_content(TornBlock block, Version 
   Buffer data;
   {
     const AddressPins::Pin pin(state_.pins);
-    const std::optional<MapEntry> extent = co_await reader_.find_extent(segment, block_index);
+    const std::optional<HashedEntry> extent = co_await reader_.find_extent(segment, block_index);
     if (extent) run = extent->to_run();
     // A checkpoint may have saved the torn version as the unsettled one.
     const bool is_unsettled = segment.unsettled.find(block_index).starts_before(block_index + 1);
     if (run.has_flag(kRunSuspect) || (run.version <= mirrored_version && !is_unsettled)) co_return Status();
     if (extent && extent->has_data()) {
-      data = co_await state_.drive.reread_block(extent->get_sector(), extent->checksum);
+      data = co_await state_.drive.reread_block(*extent);
       if (data.empty()) run.flags = kRunDamaged;
     }
   }

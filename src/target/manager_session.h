@@ -51,6 +51,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
 
   void on_feature_level(FeatureLevel level) override {
     shard_.feature_level = std::max(shard_.feature_level, level);
+    for (const auto& drive : drives_) drive->upgrade_format();
   }
   void on_leader_connected() override { send_registration(); }
   void on_leader_message(pb::ControlMessage& message) override;

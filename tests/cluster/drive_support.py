@@ -42,6 +42,12 @@ def find_offset(path, content):
     return offset_bytes if offset_bytes >= 0 else None
 
 
+def read_header_salts(path):
+    """Returns bytes 8 to 15 of each log record's header, and of the copy of that header."""
+    salt = read_bytes(path, 24, 8)
+    return salt, bytes(byte ^ 0x55 for byte in salt)
+
+
 def get_checkpoint_offset(path):
     """Returns 0 before the first checkpoint (docs/store-format.md)."""
     return struct.unpack("<Q", read_bytes(path, 56, 8))[0] * SECTOR_SIZE

@@ -117,7 +117,6 @@ def test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data(s
         assert result != OLD_BLOCK
 
 
-@known_issue("a confirmation returns old data after the last commit was zeroed", is_strict=False)
 def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_cluster, open_node):
     """The write must still be the last log record at the power loss, which a late pause misses."""
     cluster, (damaged_id, lost_id) = start_with_one_group(start_cluster, targets=3)
@@ -131,9 +130,7 @@ def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_c
     start_processes(cluster, *(set(cluster.list_process_ids()) - {lost_id}))
     wait_for_running_targets(cluster, 2)
     cluster.run("cluster", "confirm-drives")
-    result = attempt_read(open_node("reader"))
-    with expect_defect():
-        assert result != OLD_BLOCK
+    assert attempt_read(open_node("reader")) == NEW_BLOCK
 
 
 @known_issue("the metadata and all targets that it lists are restored while newer targets are absent")

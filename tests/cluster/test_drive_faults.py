@@ -12,6 +12,7 @@ import zlib
 import nbd
 import pytest
 
+from drive_support import flip_bit, read_header_salts
 from harness.history import History
 from harness.machine import wait_until
 from operations_support import get_problems, scrape_metrics
@@ -124,7 +125,7 @@ def test_corrupt_map_page_is_restored_or_reported(start_cluster, target_ids):
 
 
 def corrupt_first_log_record(drive_path):
-    """Damages the first record that a restart replays, and returns its sequence (docs/store-format.md).
+    """Damages both headers of the first record that a restart replays, and returns its sequence.
 
     Changes nothing and returns None if a recent checkpoint left it without two successors.
     """
@@ -137,9 +138,9 @@ def corrupt_first_log_record(drive_path):
             content = os.pread(file.fileno(), zone_size_bytes, index * zone_size_bytes)
             offsets = [content.find(struct.pack("<QQ", salt, sequence + count)) for count in range(3)]
             if min(offsets) >= 0:
-                commit_sequence_offset = offsets[0] + 16
-                damaged_byte = bytes([content[commit_sequence_offset] ^ 1])
-                os.pwrite(file.fileno(), damaged_byte, index * zone_size_bytes + commit_sequence_offset)
+                for header_salt in read_header_salts(drive_path):
+                    commit_sequence_offset = content.index(header_salt + struct.pack("<Q", sequence)) + 16
+                    flip_bit(drive_path, index * zone_size_bytes + commit_sequence_offset)
                 return sequence
     return None
 

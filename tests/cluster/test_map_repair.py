@@ -140,7 +140,7 @@ def test_rejoining_mirror_restores_the_pages_of_many_successive_repairs(start_cl
     cluster.start(targets=3)
     cluster.wait_until_healthy()
     cluster.run("target", "stop", "target-2")
-    path, blocks_per_page = cluster.get_drive_path("target-1"), 128
+    path, blocks_per_page = cluster.get_drive_path("target-1"), 113
     with open_volume(cluster, "data") as handle:
         write_pattern(handle, "data", 64 * MIB, 32 * MIB)
         start_targets(cluster, "target-2")

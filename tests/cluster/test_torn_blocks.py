@@ -7,7 +7,7 @@ import mmap
 import nbd
 import pytest
 
-from drive_support import find_offset, read_block
+from drive_support import find_offset, read_block, read_header_salts
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
@@ -28,11 +28,11 @@ SECTOR_SIZE = 512
 def erase_records_after(drive_path, pattern):
     """Erases the records without data that an idle store appends, as if it had crashed before them."""
     with open(drive_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as content:
-        salt = content[24:32]
+        salts = read_header_salts(drive_path)
         start = content.find(pattern)
         assert start > 0
         for offset in range(start, start + MIB, SECTOR_SIZE):
-            if content[offset + 8 : offset + 16] == salt:
+            if content[offset + 8 : offset + 16] in salts:
                 content[offset : offset + SECTOR_SIZE] = bytes(SECTOR_SIZE)
 
 

@@ -37,7 +37,7 @@ std::vector<Segment*> BlockMap::list_segments(GroupId group_id, std::optional<Vo
   return segments;
 }
 
-void BlockMap::apply_write(Segment& segment, MapEntry extent, TimePoint time, bool is_overwrite) {
+void BlockMap::apply_write(Segment& segment, HashedEntry extent, TimePoint time, bool is_overwrite) {
   extent.entry_kind = 0;
   if (!torn_blocks_.is_empty()) [[unlikely]]
     torn_blocks_.erase_replaced(segment.id, extent.to_run());

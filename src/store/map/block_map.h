@@ -49,7 +49,7 @@ class BlockMap {
   std::set<SegmentId>& get_loss_hints() { return loss_hints_; }
 
   // `is_overwrite`: the block is known to have had data.
-  void apply_write(Segment& segment, MapEntry extent, TimePoint time, bool is_overwrite = false);
+  void apply_write(Segment& segment, HashedEntry extent, TimePoint time, bool is_overwrite = false);
   // Returns whether anything was unsettled with the version of `run`.
   bool apply_settle(Segment& segment, const BlockRun& run);
   void apply_torn_block(const TornBlock& block);

@@ -2,14 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/checksum.h"
 #include "base/simulation_hooks.h"
 
 namespace twinblock::store {
 namespace {
 
-// A full page can be written once enough extents follow it for another page of the minimum size.
-constexpr size_t kFullPageThreshold = kEntriesPerPage + kMinEntriesPerPage;
+// A full page can be written once enough extents follow it for two pages of the minimum size.
+constexpr size_t kFullPageThreshold = kHashedEntriesPerPage + 2 * kMinEntriesPerPage;
 constexpr size_t kMaxOutputCount = 3 * kEntriesPerPage;
 // A read of a bad sector can take seconds, so the next evacuation waits for this multiple of its duration.
 constexpr int kEvacuationDelayFactor = 100;
@@ -20,14 +19,16 @@ uint32_t get_limit_block(const Segment& segment, size_t leaf_index) {
                                                 : kMaxSegmentBlockCount;
 }
 
-bool can_coalesce(const MapEntry& left, const MapEntry& right) {
+uint64_t count_pages(size_t extent_count) { return divide_rounding_up(extent_count, kHashedEntriesPerPage); }
+
+bool can_coalesce(const HashedEntry& left, const HashedEntry& right) {
   return !right.has_data() && left.flags == right.flags && left.get_end_block() == right.get_first_block() &&
          left.version == right.version && left.applied_epoch == right.applied_epoch &&
          left.checksum == right.checksum;
 }
 
 // The target restores marked blocks from another replica. The running checkpoint stores the mark.
-void mark_damaged_block(StoreState& state, const Segment& segment, const MapEntry& extent) {
+void mark_damaged_block(StoreState& state, const Segment& segment, const HashedEntry& extent) {
   const uint32_t block = extent.get_first_block();
   DamageMarks& marks = state.map.get_damage_marks();
   // A repair since the snapshot has the same version, so the mark would apply to its intact data.
@@ -56,7 +57,7 @@ Task<bool> try_copy_corrupt_block(StoreState& state, Leaf leaf, SlotWriter::Fail
   Buffer block(kBlockSize);
   Buffer reread_block(kBlockSize);
   if (!(co_await state.drive.read_uncached(offset_bytes, block)).is_ok()) co_return false;
-  if ((co_await state.pages.reread_page(leaf)).empty()) co_return false;
+  if ((co_await state.pages.reread_page(leaf)).extents.empty()) co_return false;
   if (!(co_await state.drive.read_uncached(offset_bytes, reread_block)).is_ok()) co_return false;
   if (!std::ranges::equal(block, reread_block)) co_return false;
   const DriveWrite write{get_offset_bytes(copy.destination), block};
@@ -99,7 +100,7 @@ Task<> MapMerger::free_unreferenced_blocks(const BlockMap::Snapshot& snapshot) {
       // It may be readable again after a restart. The next checkpoint replaces it and repeats the scan.
       if (state_.pages.is_damaged(leaf) || !state_.drive.get_failure().is_ok()) co_return;
       state_.zones.mark_reference(references, leaf.get_sector());
-      for (const MapEntry& extent : state_.pages.find_page(leaf)) {
+      for (const HashedEntry& extent : state_.pages.find_page(leaf)) {
         if (!extent.has_data()) continue;
         state_.zones.mark_reference(references, extent.get_sector());
         ++block_count;
@@ -117,7 +118,7 @@ Task<> MapMerger::free_segment(Segment& segment) {
   for (size_t index = 0; index < segment.leaves.size(); ++index) {
     const Leaf& leaf = segment.leaves[index];
     if (state_.pages.find_page(leaf).empty()) co_await load_pages(segment, index, true);
-    for (const MapEntry& extent : state_.pages.find_page(leaf)) {
+    for (const HashedEntry& extent : state_.pages.find_page(leaf)) {
       if (extent.has_data()) state_.zones.remove_reference(extent.get_sector());
     }
     free_page(leaf);
@@ -149,12 +150,12 @@ Task<> MapMerger::merge_segment(Segment& segment) {
   Cursor overlay = segment.frozen.extents.find(0);
   for (size_t index = 0; index < std::max<size_t>(segment.leaves.size(), 1); ++index) {
     const uint32_t limit_block = get_limit_block(segment, index);
-    std::span<const MapEntry> page;
+    std::span<const HashedEntry> page;
     const Leaf* leaf = index < segment.leaves.size() ? &segment.leaves[index] : nullptr;
     if (leaf != nullptr) {
-      // Output that is too short for a page of its own absorbs the next page.
+      // Output that is too short for pages of the minimum size absorbs the next page.
       bool is_changed = overlay.starts_before(limit_block) || output_end_block_ > leaf->first_block ||
-                        (!output_.empty() && output_.size() < kMinEntriesPerPage) ||
+                        output_.size() < count_pages(output_.size()) * kMinEntriesPerPage ||
                         state_.pages.needs_rewrite(*leaf);
       if (is_changed || is_evacuating_) {
         if (state_.pages.find_page(*leaf).empty()) co_await load_pages(segment, index, is_evacuating_);
@@ -185,8 +186,8 @@ Task<> MapMerger::merge_segment(Segment& segment) {
   if (writer_.is_empty()) co_await install_merged_segments();
 }
 
-bool MapMerger::has_evacuating_block(std::span<const MapEntry> page) const {
-  return std::ranges::any_of(page, [&](const MapEntry& extent) {
+bool MapMerger::has_evacuating_block(std::span<const HashedEntry> page) const {
+  return std::ranges::any_of(page, [&](const HashedEntry& extent) {
     return extent.has_data() && state_.zones.is_evacuating(extent.get_sector());
   });
 }
@@ -197,11 +198,11 @@ void MapMerger::free_page(const Leaf& leaf) {
   state_.pages.evict_page(leaf);
 }
 
-bool MapMerger::merge_extents(std::span<const MapEntry>& page, Cursor& overlay, uint32_t limit_block) {
+bool MapMerger::merge_extents(std::span<const HashedEntry>& page, Cursor& overlay, uint32_t limit_block) {
   while (output_.size() < kMaxOutputCount) {
     const uint32_t overlay_block = overlay.is_valid() ? overlay->get_first_block() : kMaxSegmentBlockCount;
     if (!page.empty()) {
-      const MapEntry& old = page.front();
+      const HashedEntry& old = page.front();
       const uint32_t first_block = std::max(old.get_first_block(), output_end_block_);
       if (first_block >= old.get_end_block()) {
         if (old.has_data()) {
@@ -229,7 +230,7 @@ bool MapMerger::merge_extents(std::span<const MapEntry>& page, Cursor& overlay, 
   return false;
 }
 
-void MapMerger::add_output(const MapEntry& extent) {
+void MapMerger::add_output(const HashedEntry& extent) {
   output_end_block_ = extent.get_end_block();
   if (extent.is_never_written()) return;
   if (!output_.empty() && can_coalesce(output_.back(), extent)) {
@@ -241,8 +242,10 @@ void MapMerger::add_output(const MapEntry& extent) {
 
 Task<> MapMerger::write_output(size_t kept_count) {
   while (output_.size() >= kept_count) {
-    const bool needs_split = output_.size() > kEntriesPerPage && output_.size() < kFullPageThreshold;
-    const size_t count = needs_split ? output_.size() / 2 : std::min<size_t>(output_.size(), kEntriesPerPage);
+    const size_t even_count =
+        std::max<size_t>(output_.size() / count_pages(output_.size()), kMinEntriesPerPage);
+    const size_t count =
+        output_.size() >= kFullPageThreshold ? kHashedEntriesPerPage : std::min(even_count, output_.size());
     write_page(std::span(output_).first(count));
     output_.erase(output_.begin(), output_.begin() + count);
     if (writer_.is_page_batch_full()) co_await writer_.flush_pages();
@@ -251,12 +254,12 @@ Task<> MapMerger::write_output(size_t kept_count) {
   }
 }
 
-void MapMerger::write_page(std::span<MapEntry> extents) {
+void MapMerger::write_page(std::span<HashedEntry> extents) {
   Leaf leaf{.first_block = extents.front().get_first_block(),
             .end_block = extents.back().get_end_block(),
             .extent_count = static_cast<uint32_t>(extents.size())};
   leaf.sector = to_integer(writer_.allocate_slot(SlotUse::kMetadata));
-  for (MapEntry& extent : extents) {
+  for (HashedEntry& extent : extents) {
     leaf.max_version = std::max(leaf.max_version, extent.version);
     if (!is_evacuating_ || !extent.has_data() || !state_.zones.is_evacuating(extent.get_sector())) continue;
     const Sector destination = writer_.allocate_slot(SlotUse::kData);
@@ -268,28 +271,24 @@ void MapMerger::write_page(std::span<MapEntry> extents) {
   current_.leaves.push_back(leaf);
 }
 
-void MapMerger::store_page(Leaf& leaf, std::span<const MapEntry> extents) {
-  leaf.checksum = compute_crc32c(std::as_bytes(extents));
-  writer_.add_page(leaf.get_sector(), std::as_bytes(extents));
+void MapMerger::store_page(Leaf& leaf, std::span<const HashedEntry> extents) {
+  writer_.add_page(leaf.get_sector(), encode_map_page(extents, leaf));
   state_.pages.add_written_page(leaf, extents);
 }
 
 Task<> MapMerger::revert_copies(const Segment& segment, Leaf& leaf,
                                 std::span<const SlotWriter::FailedCopy> copies) {
   mark_coverage("store_evacuation_reverted");
-  Buffer page;
-  page.append(std::as_bytes(state_.pages.find_page(leaf)));
-  if (page.empty()) page = co_await state_.pages.reread_page(leaf);
-  if (page.empty()) {
+  const std::span<const HashedEntry> cached_page = state_.pages.find_page(leaf);
+  std::vector extents(cached_page.begin(), cached_page.end());
+  if (extents.empty()) extents = (co_await state_.pages.reread_page(leaf)).extents;
+  if (extents.empty()) {
     std::ignore = state_.drive.record_result(make_error(ErrorCode::kIoError,
                                                         "cannot read the new map page at offset {}",
                                                         get_offset_bytes(leaf.get_sector())));
     co_return;
   }
-  std::vector<MapEntry> extents(leaf.extent_count);
-  const MutableByteSpan extent_bytes = std::as_writable_bytes(std::span(extents));
-  std::copy_n(page.begin(), extent_bytes.size(), extent_bytes.begin());
-  for (MapEntry& extent : extents) {
+  for (HashedEntry& extent : extents) {
     if (!extent.has_data()) continue;
     const auto copy = std::ranges::find(copies, extent.get_sector(), &SlotWriter::FailedCopy::destination);
     if (copy == copies.end()) continue;

@@ -24,21 +24,21 @@ class MapMerger {
     std::vector<Leaf> leaves;
     uint32_t block_count = 0;
   };
-  using Cursor = EntryMap<MapEntry>::Cursor;
+  using Cursor = EntryMap<HashedEntry>::Cursor;
 
   Task<> free_segment(Segment& segment);
   Task<> merge_segment(Segment& segment);
   // Reads the page of a leaf, and later pages of the segment that are likely to be needed.
   Task<> load_pages(const Segment& segment, size_t leaf_index, bool is_every_page_needed);
-  bool has_evacuating_block(std::span<const MapEntry> page) const;
+  bool has_evacuating_block(std::span<const HashedEntry> page) const;
   void free_page(const Leaf& leaf);
   // Consumes `page` and the overlay extents before `limit_block`. Returns false if the output filled first.
-  bool merge_extents(std::span<const MapEntry>& page, Cursor& overlay, uint32_t limit_block);
-  void add_output(const MapEntry& extent);
+  bool merge_extents(std::span<const HashedEntry>& page, Cursor& overlay, uint32_t limit_block);
+  void add_output(const HashedEntry& extent);
   // Writes the output until fewer than `kept_count` extents remain.
   Task<> write_output(size_t kept_count);
-  void write_page(std::span<MapEntry> extents);
-  void store_page(Leaf& leaf, std::span<const MapEntry> extents);
+  void write_page(std::span<HashedEntry> extents);
+  void store_page(Leaf& leaf, std::span<const HashedEntry> extents);
   // Points the page of an uninstalled leaf back at the blocks that evacuation could not read.
   Task<> revert_copies(const Segment& segment, Leaf& leaf, std::span<const SlotWriter::FailedCopy> copies);
   Task<> revert_failed_copies(MergedSegment& merged, const SlotWriter::FailedCopies& copies);
@@ -53,8 +53,8 @@ class MapMerger {
   bool has_freed_damaged_page_ = false;
   MergedSegment current_;
   uint32_t output_end_block_ = 0;
-  std::vector<MapEntry> output_;
-  std::vector<MapEntry> remaining_input_;
+  std::vector<HashedEntry> output_;
+  std::vector<HashedEntry> remaining_input_;
   std::vector<MergedSegment> uninstalled_;  // Their pages or blocks may not be readable yet.
 };
 

@@ -17,7 +17,7 @@ class PageCache {
   uint64_t get_capacity() const { return capacity_; }
 
   // Returns an empty span on a miss. The result is valid until the cache changes.
-  std::span<const MapEntry> find(Sector sector) {
+  std::span<const HashedEntry> find(Sector sector) {
     const auto found = pages_.find(sector);
     if (found == pages_.end()) return {};
     Page& page = *found->second;
@@ -27,7 +27,7 @@ class PageCache {
   }
 
   // Returns the cached copy.
-  std::span<const MapEntry> insert(Sector sector, std::span<const MapEntry> extents) {
+  std::span<const HashedEntry> insert(Sector sector, std::span<const HashedEntry> extents) {
     erase(sector);
     if (pages_.size() == capacity_) erase(use_order_.front().sector);
     std::unique_ptr<Page> page = spare_page_ ? std::move(spare_page_) : std::make_unique<Page>();
@@ -50,7 +50,7 @@ class PageCache {
   struct Page : AutoUnlinkHook {
     Sector sector{};
     uint32_t extent_count = 0;
-    std::array<MapEntry, kEntriesPerPage> extents;
+    std::array<HashedEntry, kEntriesPerPage> extents;
   };
 
   const uint64_t capacity_;

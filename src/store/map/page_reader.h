@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "store/map/map_page.h"
 #include "store/map/page_cache.h"
 #include "store/store_drive.h"
 
@@ -21,7 +22,7 @@ class PageReader {
   uint64_t get_cache_size_bytes() const { return cache_.get_size_bytes(); }
   uint64_t get_capacity() const { return cache_.get_capacity(); }
   // Returns an empty span if the page must be loaded. The result is valid until the next suspension.
-  std::span<const MapEntry> find_page(const Leaf& leaf) {
+  std::span<const HashedEntry> find_page(const Leaf& leaf) {
     if (!retained_pages_.empty()) [[unlikely]] {
       if (const auto page = retained_pages_.find(leaf.get_sector()); page != retained_pages_.end())
         return page->second;
@@ -31,8 +32,8 @@ class PageReader {
   // Reads the pages in parallel. When it returns, the first is cached. A damaged page is reported once, and
   // reads as one suspect extent.
   Task<> load_pages(SegmentId segment, std::vector<Leaf> leaves);
-  // Reads a page from the medium, and records no damage. Empty if a few attempts fail.
-  Task<Buffer> reread_page(const Leaf& leaf);
+  // Reads a page from the medium, and records no damage. Returns the best of a few attempts.
+  Task<MapPage> reread_page(Leaf leaf);
   bool is_damaged(const Leaf& leaf) const { return damaged_sectors_.contains(leaf.get_sector()); }
   // Reads a cached page from the medium. If it is damaged there, retains the cached copy and returns false.
   Task<bool> verify_cached_page(Leaf leaf);
@@ -40,18 +41,17 @@ class PageReader {
     return is_damaged(leaf) || retained_pages_.contains(leaf.get_sector());
   }
 
-  void add_written_page(const Leaf& leaf, std::span<const MapEntry> extents);
+  void add_written_page(const Leaf& leaf, std::span<const HashedEntry> extents);
   void evict_page(const Leaf& leaf) { cache_.erase(leaf.get_sector()); }
 
  private:
-  bool is_intact(const Leaf& leaf, std::span<const MapEntry> extents) const;
-
   StoreDrive& drive_;
   const Geometry geometry_;
   PageCache cache_;
   DamageCallback on_damage_;
   std::set<Sector> damaged_sectors_;
-  std::map<Sector, std::vector<MapEntry>> retained_pages_;  // Intact only here, until the sector is reused.
+  std::map<Sector, std::vector<HashedEntry>>
+      retained_pages_;  // Intact only here, until the sector is reused.
 };
 
 }  // namespace twinblock::store

@@ -29,7 +29,7 @@ struct UnsettledRun {
 
 // Extents that are not yet in the map pages.
 struct Overlay {
-  EntryMap<MapEntry> extents;
+  EntryMap<HashedEntry> extents;
   uint32_t added_block_count = 0;  // An upper bound: a write that reads no metadata may be an overwrite.
 };
 
@@ -82,7 +82,7 @@ class SegmentScanner {
  private:
   static constexpr size_t kMaxReadAheadCount = 8;
 
-  static MapEntry clip(const MapEntry& extent, uint32_t first_block, uint32_t end_block) {
+  static HashedEntry clip(const HashedEntry& extent, uint32_t first_block, uint32_t end_block) {
     return extent.get_slice(std::max(first_block, extent.get_first_block()),
                             std::min(end_block, extent.get_end_block()));
   }
@@ -91,7 +91,7 @@ class SegmentScanner {
   static uint32_t scan_overlay(const Overlay& overlay, uint32_t block, uint32_t end_block, Visitor& visit,
                                GapScanner scan_gap) {
     for (auto cursor = overlay.extents.find(block); cursor.starts_before(end_block); cursor.advance()) {
-      const MapEntry extent = clip(*cursor, block, end_block);
+      const HashedEntry extent = clip(*cursor, block, end_block);
       if (block < extent.get_first_block()) block = scan_gap(block, extent.get_first_block());
       if (block < extent.get_first_block()) return block;
       if (!extent.is_never_written() && !visit(extent)) return block;
@@ -108,7 +108,7 @@ class SegmentScanner {
     });
     for (; leaf != leaves.end() && leaf->first_block < end_block; ++leaf) {
       if (leaf->max_version < min_version_) continue;
-      const std::span<const MapEntry> page = pages_.find_page(*leaf);
+      const std::span<const HashedEntry> page = pages_.find_page(*leaf);
       if (page.empty()) {
         const auto limit = leaf + std::min<size_t>(kMaxReadAheadCount, leaves.end() - leaf);
         missing_leaves_.assign(leaf, std::find_if(leaf, limit, [&](const Leaf& later) {
@@ -116,11 +116,11 @@ class SegmentScanner {
                                }));
         return std::max<uint32_t>(first_block, leaf->first_block);
       }
-      auto extent = std::partition_point(page.begin(), page.end(), [&](const MapEntry& candidate) {
+      auto extent = std::partition_point(page.begin(), page.end(), [&](const HashedEntry& candidate) {
         return candidate.get_end_block() <= first_block;
       });
       for (; extent != page.end() && extent->get_first_block() < end_block; ++extent) {
-        const MapEntry clipped = clip(*extent, first_block, end_block);
+        const HashedEntry clipped = clip(*extent, first_block, end_block);
         if (!visit(clipped)) return clipped.get_first_block();
       }
     }

@@ -193,6 +193,7 @@ TEST_F(BlockStoreTest, DamagedDataOfTheLastWriteIsNotMistakenForATornWrite) {
 }
 
 TEST_F(BlockStoreTest, CountsEachUnknownTailDurably) {
+  use_format_version_1();
   const uint64_t record_offset_bytes = read_superblock().geometry.get_zone_offset(1);
   uint64_t expected_count = 0;
   for (const size_t offset_bytes :
@@ -213,6 +214,7 @@ TEST_F(BlockStoreTest, CountsEachUnknownTailDurably) {
 }
 
 TEST_F(BlockStoreTest, DamagedLogRecordRefusesToOpen) {
+  use_format_version_1();
   write({0, 1, 1});
   write({1, 1, 2});
   stop();
@@ -228,6 +230,7 @@ TEST_F(BlockStoreTest, SurvivesOneDamagedSuperblockButNotADamagedCheckpoint) {
     EXPECT_TRUE(has_block(0, 10));
   }
   disk->flip_bit(store::get_offset_bytes(read_superblock().checkpoint_sector) + 100);
+  disk->flip_bit(store::get_offset_bytes(read_superblock().checkpoint_copy_sector) + 100);
   EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
 }
 

@@ -1,6 +1,4 @@
 // Blocks that end with their own CRC32C all have the same CRC32C.
-#include <gtest/gtest-spi.h>
-
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -42,13 +40,65 @@ TEST(CollidingChecksums, EachStaleBlockOfTheLastCommitIsTorn) {
   }
 }
 
-TEST(KnownIssue, MisdirectedWriteOfACollidingBlockIsDetected) {
-  StoreHarness harness(16 << 20);
-  const WriteRequest request = make_colliding_write(1, 1);
-  harness.write(request);
-  replace_block(*harness.disk, request, 0);
-  const bool is_damaged = harness.read(0).runs.at(0).has_flag(kRunDamaged);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_damaged), "is_damaged");
+class MisdirectedWriteTest : public testing::Test, public StoreHarness {
+ public:
+  MisdirectedWriteTest() : StoreHarness(64 << 20) {}
+
+  void expect_detection_and_repair() {
+    replace_block(*disk, request, 1);
+    const RunBuffer result = read(0, 3);
+    for (uint32_t block = 0; block < 3; ++block)
+      EXPECT_EQ(result.runs.at(block).flags, block == 1 ? kRunDamaged : 0);
+    EXPECT_EQ(write(request), WriteOutcome::kPartlySuperseded);
+    EXPECT_TRUE(std::ranges::equal(read(0, 3).data, request.data));
+  }
+  void write_other_blocks(uint32_t block_count) {
+    for (uint32_t block = 0; block < block_count; block += 16) write({3 + block, 16, 2});
+  }
+
+  const WriteRequest request = make_colliding_write(3, 1);
+};
+
+TEST_F(MisdirectedWriteTest, IsDetectedInTheLogTail) {
+  write(request);
+  expect_detection_and_repair();
+}
+
+TEST_F(MisdirectedWriteTest, IsDetectedAfterAReplay) {
+  write(request);
+  write_other_blocks(16);
+  restart();
+  expect_detection_and_repair();
+}
+
+TEST_F(MisdirectedWriteTest, IsDetectedAfterAReplayOfZoneSummaries) {
+  write_other_blocks(4800);  // Its map pages lengthen the next tail.
+  write({5000, 1, 2, kRunZero});
+  simulation.run_for(5s);
+  for (uint64_t version = 1; version < 70; ++version) {
+    write({6000, 16, version});
+    if (version == 62) write(request);
+  }
+  const uint64_t zone_size = read_superblock().geometry.zone_size_bytes;
+  const uint64_t zone_end =
+      store::round_up(find_sector(*disk, ByteSpan(request.data).first(kBlockSize)), zone_size);
+  store::RecordHeader summary;
+  disk->read_bytes(zone_end - kBlockSize, std::as_writable_bytes(std::span(&summary, 1)));
+  ASSERT_EQ(summary.salt, store::get_summary_salt(read_superblock().salt));
+  ASSERT_TRUE(open().is_ok());
+  ASSERT_GT(get_metric("log_tail_bytes"), 32 * zone_size);
+  expect_detection_and_repair();
+}
+
+TEST_F(MisdirectedWriteTest, IsDetectedAfterItsMapPageIsRewritten) {
+  write(request);
+  for (const uint32_t block_count : {256, 512}) {
+    write_other_blocks(block_count);
+    write({3, 1, block_count, kRunZero});
+    simulation.run_for(5s);
+    restart();
+  }
+  expect_detection_and_repair();
 }
 
 }  // namespace

@@ -13,8 +13,11 @@ class EvacuationDamageTest : public testing::Test, public StoreHarness {
  public:
   EvacuationDamageTest() : StoreHarness(16 << 20) {
     for (uint32_t block = 0; block < kBlockCount; block += 2) write({block, 2, 10});
-    for (uint32_t block = 0; block < kBlockCount; block += kDamageStride)
-      damaged_offsets.push_back(find_sector(*disk, ByteSpan(make_block(block, 10)).first(24)));
+    simulation.run_for(5s);
+    for (uint32_t block = 0; block < kBlockCount; block += kDamageStride) {
+      read(block);
+      damaged_offsets.push_back(disk->statistics.last_read_offset_bytes);
+    }
   }
 
   // Overwrites half of the blocks, and none of the damaged ones. Stops at the first error.

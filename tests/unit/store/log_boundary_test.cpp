@@ -6,7 +6,7 @@ namespace {
 
 class LogBoundaryTest : public testing::Test, public StoreHarness {
  public:
-  LogBoundaryTest() : StoreHarness(16 << 20) {}
+  LogBoundaryTest() : StoreHarness(16 << 20) { use_format_version_1(); }
 
   // Returns the offset of a record that fills its zone and has many successors. Stops the store.
   uint64_t write_zone_filling_record() {

@@ -98,6 +98,17 @@ class StoreHarness {
       : simulation(seed),
         disk(simulation.create_disk("disk", size_bytes, alignment_bytes)),
         options(store_options) {
+    format();
+  }
+
+  // Replaces the store with an empty one that has one copy of its log entries and of its checkpoint.
+  void use_format_version_1() {
+    stop();
+    disk->erase_content();
+    should_upgrade_format = false;
+    format();
+  }
+  void format() {
     drive = disk->open(process);
     EXPECT_TRUE(
         simulation.run_task(format_drive(process, *drive, {"drive-1", "cluster-1"}, options, false)).is_ok());
@@ -112,8 +123,9 @@ class StoreHarness {
     stop();
     drive = disk->open(process);
     auto opened = simulation.run_task(open_block_store(process, *drive, options));
-    if (opened.is_ok()) store = std::move(*opened);
-    return opened.get_status();
+    if (!opened.is_ok()) return opened.get_status();
+    store = std::move(*opened);
+    return should_upgrade_format ? simulation.run_task(store->upgrade_format()) : Status();
   }
   // After a power loss.
   void restart() {
@@ -162,6 +174,7 @@ class StoreHarness {
   sim::Process& process = simulation.add_process("target");
   std::shared_ptr<sim::Disk> disk;
   StoreOptions options;
+  bool should_upgrade_format = true;
   std::unique_ptr<Drive> drive;
   std::unique_ptr<BlockStore> store;
 };

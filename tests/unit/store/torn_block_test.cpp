@@ -9,9 +9,9 @@ class TornBlockTest : public testing::Test, public StoreHarness {
  public:
   TornBlockTest() : StoreHarness(16 << 20) { write({kFirstBlock, 3, 1}); }
 
-  // Damages the middle one of three blocks in the last commit.
-  void tear_block(uint64_t version, uint32_t block = kFirstBlock + 1) {
-    write({block - 1, 3, version, kRunUnsettled});
+  // Damages the second block of the last write.
+  void tear_block(uint64_t version, uint32_t block = kFirstBlock + 1, uint32_t block_count = 3) {
+    write({block - 1, block_count, version, kRunUnsettled});
     stop();
     ASSERT_EQ(corrupt_block(*disk, block, version), 1);
     restart();
@@ -48,7 +48,9 @@ TEST_F(TornBlockTest, KeepsIntactBlocksAndListsTheOthersAcrossCrashesAndCheckpoi
 }
 
 TEST_F(TornBlockTest, RepairRestoresTheBlockAndTheFormatVersion) {
+  use_format_version_1();
   tear_block(2);
+  EXPECT_EQ(read_superblock().format_version, store::kTornBlocksFormatVersion);
   EXPECT_EQ(write({kFirstBlock + 1, 1, 2}), WriteOutcome::kApplied);
   restart();
   EXPECT_TRUE(list_torn_blocks().empty());
@@ -85,7 +87,8 @@ TEST_F(TornBlockTest, WitnessRollsBackOnlyLaterCommits) {
 }
 
 TEST_F(TornBlockTest, ListsTheBlocksOfMoreCrashesThanTheSuperblockHolds) {
-  for (uint32_t index = 1; index <= 10; ++index) tear_block(index + 1, index * 10);
+  // A third block could be alone in the last commit, at the start of a zone.
+  for (uint32_t index = 1; index <= 10; ++index) tear_block(index + 1, index * 10, 2);
   for (uint32_t index = 1; index <= 10; ++index) EXPECT_EQ(get_torn_version(index * 10), index + 1);
 }
 

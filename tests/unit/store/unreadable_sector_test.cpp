@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -7,10 +5,11 @@ namespace {
 
 constexpr uint32_t kRecordSize = kSectorSize + kBlockSize;
 
-// The log has two records of one block each.
+// The log has two records of one block each. metadata_copy_test.cpp covers the later format.
 class UnreadableSectorTest : public testing::Test, public StoreHarness {
  public:
   UnreadableSectorTest() : StoreHarness(16 << 20) {
+    use_format_version_1();
     write({0, 1, 1});
     write({1, 1, 2});
     stop();
@@ -165,14 +164,6 @@ TEST_F(UnreadableSectorTest, DriveWithUnreadableSuperblocksIsNotBlank) {
   disk->make_unreadable(0);
   disk->make_unreadable(kBlockSize);
   EXPECT_EQ(open().get_code(), ErrorCode::kIoError);
-}
-
-TEST(KnownIssue, StoreOpensWithAnUnreadableCheckpointSector) {
-  StoreHarness harness(16 << 20);
-  harness.write_and_checkpoint();
-  harness.disk->make_unreadable(store::get_offset_bytes(harness.read_superblock().checkpoint_sector));
-  const bool is_open = harness.open().is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
 }
 
 }  // namespace

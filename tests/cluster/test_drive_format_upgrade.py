@@ -1,0 +1,50 @@
+"""A drive changes its format only at feature level 2, and earlier releases then refuse it."""
+
+import struct
+
+from drive_support import read_bytes
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import all_releases
+from recovery_support import MIB, check_volume, fill_volume
+from test_upgrade import install_binary
+
+TARGET = "target-1"
+
+
+def read_format_versions(cluster):
+    return set(struct.unpack("<I4092xI", read_bytes(cluster.get_drive_path(TARGET), 16, 4100)))
+
+
+def restart_processes(cluster, binary_path, *process_ids):
+    cluster.kill(*process_ids)
+    install_binary(cluster, binary_path)
+    cluster.start()
+
+
+@all_releases
+def test_earlier_release_opens_a_drive_at_level_1_and_refuses_it_later(stopped_cluster, release_directory):
+    cluster, previous_binary_path = stopped_cluster, release_directory / "twinblock"
+    install_binary(cluster, previous_binary_path)
+    cluster.start(targets=2, drive_size="64M")
+    fill_volume(cluster, cluster.create_volume("old", "8M"), 8 * MIB)
+    if cluster.get_status().get("feature_level", 1) == 1:
+        restart_processes(cluster, TWINBLOCK, TARGET)
+        cluster.wait_until_healthy()
+        fill_volume(cluster, cluster.create_volume("mixed", "8M"), 8 * MIB)
+        restart_processes(cluster, previous_binary_path, TARGET)
+        cluster.wait_until_healthy()
+        cluster.verify_volume("mixed")
+
+    restart_processes(cluster, TWINBLOCK, *cluster.list_process_ids())
+    wait_until(lambda: read_format_versions(cluster) == {2}, "format version 2")
+    cluster.wait_until_healthy()
+    check_volume(cluster, "old", 8 * MIB)
+    cluster.verify_volume("old")
+
+    cluster.kill(TARGET)
+    content = cluster.get_drive_path(TARGET).read_bytes()
+    install_binary(cluster, previous_binary_path)
+    cluster.start(only=TARGET)
+    wait_until(lambda: "disk format version 2 is not supported" in cluster.read_log(TARGET), "the refusal")
+    is_unchanged = cluster.get_drive_path(TARGET).read_bytes() == content
+    assert is_unchanged

@@ -1,0 +1,142 @@
+// The second copies of log entries and checkpoint pages, and the upgrade to their format.
+#include "unit/store/store_harness.h"
+
+namespace twinblock {
+namespace {
+
+enum class Damage : uint8_t { kUnreadable, kZeroed, kFlipped };
+
+// The parameters are the sector size and the kind of damage.
+class MetadataCopyTest : public testing::TestWithParam<std::tuple<uint32_t, Damage>>, public StoreHarness {
+ public:
+  MetadataCopyTest() : StoreHarness(16 << 20, {}, get_sector_size()) {}
+
+  static uint32_t get_sector_size() { return std::get<uint32_t>(GetParam()); }
+  void damage_sector(uint64_t offset_bytes) {
+    const Damage damage = std::get<Damage>(GetParam());
+    if (damage == Damage::kUnreadable) disk->make_unreadable(offset_bytes);
+    if (damage == Damage::kZeroed) disk->write_bytes(offset_bytes, std::vector<std::byte>(get_sector_size()));
+    if (damage == Damage::kFlipped) disk->flip_bit(offset_bytes + 1);
+  }
+  // Of a record that holds only this block.
+  std::array<uint64_t, 2> find_headers(uint32_t block, uint64_t version) const {
+    const uint64_t offset_bytes = find_sector(*disk, make_block(block, version));
+    return {offset_bytes - get_sector_size(), offset_bytes + kBlockSize};
+  }
+  void put_record(const std::string& key, size_t size_bytes) {
+    ASSERT_TRUE(simulation.run_task(store->put_record(key, std::string(size_bytes, 'x'))).is_ok());
+  }
+  void verify_metadata() {
+    simulation.run_task(store->verify_recovery_metadata([](size_t) -> Task<> { co_return; }));
+  }
+};
+
+TEST_P(MetadataCopyTest, NoSectorOfTheLogOrTheCheckpointIsNeeded) {
+  put_record("checkpointed", 3 * kBlockSize);
+  write({0, 1, 1});
+  ASSERT_TRUE(simulation.run_task(store->delete_segments(kSegment.group_id, {})).is_ok());
+  simulation.run_for(5s);
+  ASSERT_GT(read_superblock().generation, 0U);
+  put_record("logged", 5000);
+  simulation.run_for(200ms);  // Appends an empty record.
+  constexpr uint32_t kBlockCount = 30;
+  write({0, kBlockCount, 2});
+  const uint64_t commit_sequence = store->get_statistics().commit_sequence;
+  const auto records = store->get_records();
+  stop();
+  const auto original = disk;
+  for (const uint64_t page_offset : original->list_written_pages()) {
+    for (uint64_t offset = page_offset; offset < page_offset + kBlockSize; offset += get_sector_size()) {
+      SCOPED_TRACE(offset);
+      stop();
+      disk = original->clone();
+      damage_sector(offset);
+      ASSERT_TRUE(open().is_ok());
+      ASSERT_EQ(store->get_statistics().commit_sequence, commit_sequence);
+      ASSERT_EQ(store->get_records(), records);
+      const RunBuffer result = read(0, kBlockCount);
+      ASSERT_EQ(std::ranges::count(result.runs, Version{2, 0}, &BlockRun::version), kBlockCount);
+      ASSERT_GE(result.data.size(), (kBlockCount - 1) * kBlockSize);
+    }
+  }
+}
+
+TEST_P(MetadataCopyTest, OpeningAndTheScrubReplaceADamagedCopy) {
+  write_and_checkpoint();
+  uint64_t version = 10;
+  for (const bool is_checkpoint : {false, true}) {
+    for (const size_t copy_index : {0, 1}) {
+      write({0, 1, ++version});
+      write({1, 1, version});
+      const store::Superblock superblock = read_superblock();
+      const std::array checkpoint_offsets{store::get_offset_bytes(superblock.checkpoint_sector),
+                                          store::get_offset_bytes(superblock.checkpoint_copy_sector)};
+      const std::array offsets = is_checkpoint ? checkpoint_offsets : find_headers(0, version);
+      damage_sector(offsets[copy_index]);
+      copy_index == 0 ? restart() : verify_metadata();
+      simulation.run_for(100ms);
+      damage_sector(offsets[1 - copy_index]);
+      ASSERT_TRUE(open().is_ok());
+      EXPECT_TRUE(has_block(0, version));
+      EXPECT_EQ(store->get_statistics().discarded_record_count, 0U);
+    }
+  }
+}
+
+TEST_P(MetadataCopyTest, RecordWithoutAnIntactCopyIsNotTakenForTheEndOfTheLog) {
+  write({0, 1, 1});
+  write({1, 1, 2});
+  stop();
+  for (const uint64_t offset_bytes : find_headers(0, 1)) damage_sector(offset_bytes);
+  EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+}
+
+TEST_P(MetadataCopyTest, LastRecordWithoutAnIntactCopyCountsOnceAsAnUnknownTail) {
+  write({0, 1, 1});
+  stop();
+  damage_sector(find_headers(0, 1)[0]);
+  disk->flip_bit(find_headers(0, 1)[1]);
+  restart();
+  restart();
+  EXPECT_TRUE(read(0).runs.empty());
+  EXPECT_EQ(store->get_statistics().discarded_record_count, 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, MetadataCopyTest,
+                         testing::Combine(testing::Values(kSectorSize, kBlockSize),
+                                          testing::Values(Damage::kUnreadable, Damage::kZeroed,
+                                                          Damage::kFlipped)));
+
+TEST(FormatUpgrade, KeepsAllWritesThroughAPowerLossAtEachStep) {
+  StoreHarness harness(16 << 20);
+  harness.use_format_version_1();
+  harness.write_and_checkpoint();
+  harness.write({0, 1, 11});
+  ASSERT_EQ(harness.read_superblock().format_version, store::kFormatVersion);
+  std::vector<std::shared_ptr<sim::Disk>> images;
+  harness.disk->write_observer = [&] { images.push_back(harness.disk->clone()); };
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->upgrade_format()).is_ok());
+  harness.write({1, 1, 12});
+  harness.simulation.run_for(1s);
+  harness.disk->write_observer = {};
+  EXPECT_EQ(harness.read_superblock().get_checkpoint_copy_count(), 2U);
+  for (const auto& image : images) {
+    harness.stop();
+    harness.disk = image;
+    harness.restart();
+    EXPECT_TRUE(harness.has_block(0, 11) && harness.has_block(1000, 10));
+  }
+}
+
+TEST(FormatUpgrade, KeepsTheSizeLimitOfRecords) {
+  StoreHarness harness(16 << 20, {}, kBlockSize);
+  for (size_t size_bytes = 24 << 10; size_bytes <= 32 << 10; size_bytes += 256) {
+    const std::string value(size_bytes - 1, 'x');
+    ASSERT_TRUE(harness.simulation.run_task(harness.store->put_record("k", value)).is_ok());
+    harness.restart();
+    ASSERT_EQ(harness.store->get_records().at("k"), value);
+  }
+}
+
+}  // namespace
+}  // namespace twinblock
