@@ -13,16 +13,19 @@ Evacuation retained the zone of each such block, and did not mark the block, so 
 ## Fix
 
 Evacuation marks the block. That alone is too slow: repairs can start seconds later, and need free space themselves. So
-retained zones are limited, and beyond the limit a block that repeatedly reads the same wrong bytes is moved as it is.
+its zone becomes a slot zone, whose other slots take moved blocks. A first fix limited the retained zones, and beyond the limit
+moved a block that read the same wrong bytes twice. That lost a last copy to a transient fault, and did not help with read errors.
+
+A zone is still retained if the log cannot spare it.
 The repair of a retained block may use the space reserved for discards. At first it still failed, because evacuation had
 taken that space; evacuation now leaves it while many zones are retained.
 
 ## Tests
 
-`EvacuationDamageTest.*`.
+`EvacuationDamageTest` and `ExhaustedZonesTest`.
 
 ## Cost and limits
 
-Beyond the limit, a block that is misread seven times, the last two identically, while a map page reads correctly, needs
-another replica. Blocks with read errors are never moved, so many of them still block writes until they are restored
-(`KnownIssueOfEvacuation.UnreadableBlocksLeaveSpaceForOverwrites`).
+An unaligned damaged block takes 8 KiB, and a sparse file keeps its zone until that is empty. On a drive that is over about 95% full,
+damaged blocks in nearly all zones still block writes until they are restored
+(`KnownIssueOfEvacuation.UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive`).

@@ -191,22 +191,26 @@ class CheckpointReader {
       case CheckpointTag::kRecord: {
         const std::string_view text = to_text(item.subspan(sizeof(CheckpointRecord)));
         const uint32_t key_size = load_object<CheckpointRecord>(item).key_size_bytes;
-        restore_record(text.substr(0, key_size), text.substr(key_size));
-        return true;
+        return restore_record(text.substr(0, key_size), text.substr(key_size));
       }
     }
     return false;
   }
 
-  void restore_record(std::string_view key, std::string_view value) {
+  bool restore_record(std::string_view key, std::string_view value) {
     if (key == DamageMarks::kRecordKey) {
       state_.map.get_damage_marks().restore_marks(value);
     } else if (key == BlockMap::kLossHintsKey) {
       for (; value.size() >= sizeof(SegmentId); value.remove_prefix(sizeof(SegmentId)))
         state_.map.get_loss_hints().insert(load_object<SegmentId>(to_bytes(value)));
+    } else if (key == ZoneAllocator::kUnalignedBlocksKey) {
+      for (; value.size() >= sizeof(Sector); value.remove_prefix(sizeof(Sector))) {
+        if (!state_.zones.restore_unaligned_block(load_object<Sector>(to_bytes(value)))) return false;
+      }
     } else {
       state_.map.apply_record(std::string(key), std::string(value));
     }
+    return true;
   }
 
   bool restore_segment(ByteSpan item) {
@@ -284,6 +288,11 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
   for (const SegmentId& segment_id : state.map.get_loss_hints())
     loss_hints += to_text(get_object_bytes(segment_id));
   if (!loss_hints.empty()) co_await stream.append_record(std::string(BlockMap::kLossHintsKey), loss_hints);
+  std::string unaligned_blocks;
+  for (const Sector sector : state.zones.get_unaligned_blocks())
+    unaligned_blocks += to_text(get_object_bytes(sector));
+  if (!unaligned_blocks.empty())
+    co_await stream.append_record(std::string(ZoneAllocator::kUnalignedBlocksKey), unaligned_blocks);
 
   const auto& records = state.map.get_records();
   for (auto record = records.begin(); record != records.end();) {

@@ -53,13 +53,14 @@ uint64_t SpaceBudget::get_metadata_bound(uint64_t added_entry_count) const {
   const uint64_t checkpoint_bytes = page_count * sizeof(Leaf) + segment_count * sizeof(CheckpointSegment) +
                                     map_.get_unsettled_count() * sizeof(BlockRun) + map_.get_record_bytes() +
                                     added_entry_count * 2 * sizeof(BlockRun) +
+                                    zones_.get_unaligned_blocks().size() * sizeof(Sector) +
                                     zones_.get_zone_limit() * sizeof(CheckpointZone);
   return page_count + checkpoint_copy_count * (checkpoint_bytes / kCheckpointPayloadSize + 1) + 1;
 }
 
 uint64_t SpaceBudget::get_used_block_count() const {
-  return map_.get_block_count_bound() + std::max(2 * get_metadata_bound(0), metadata_allowance_) -
-         metadata_allowance_;
+  return map_.get_block_count_bound() + zones_.get_unaligned_blocks().size() +
+         std::max(2 * get_metadata_bound(0), metadata_allowance_) - metadata_allowance_;
 }
 
 bool SpaceBudget::has_capacity(uint64_t added_block_count, WriteClass write_class) const {

@@ -69,7 +69,13 @@ bool ZoneAllocator::restore_tail_zone(uint32_t zone_index) {
   return true;
 }
 
+bool ZoneAllocator::restore_unaligned_block(Sector sector) {
+  unaligned_blocks_.insert(sector);
+  return geometry_.is_valid_block(sector) && to_integer(sector) % kSectorsPerBlock != 0;
+}
+
 void ZoneAllocator::finish_restore() {
+  std::erase_if(unaligned_blocks_, [&](Sector sector) { return get_state(sector) != ZoneState::kSlots; });
   // The file may have become sparse since the checkpoint, so every free zone is backed again before its use.
   // Those that had space go first, because that succeeds on a full file system.
   for (uint32_t index = zones_.size() - 1; index > 0; --index) {
@@ -168,7 +174,7 @@ void ZoneAllocator::mark_evacuating(uint32_t zone) {
 
 void ZoneAllocator::retain_block(Sector sector, TimePoint retry_time) {
   retained_blocks_[sector] = retry_time;
-  retained_zones_.insert(geometry_.get_zone(sector));
+  retained_zones_[geometry_.get_zone(sector)].push_back(sector);
 }
 
 void ZoneAllocator::cancel_incomplete_evacuations() {
@@ -250,11 +256,29 @@ void ZoneAllocator::remove_unmarked_references(const std::vector<SlotBitmap>& re
   }
 }
 
-void ZoneAllocator::add_slot_zone(uint32_t zone) {
+SlotBitmap ZoneAllocator::collect_needed_slots(uint32_t zone) {
+  SlotBitmap slots = zones_[zone].used_slots;
+  auto block = unaligned_blocks_.lower_bound(get_sector_at(geometry_.get_zone_offset(zone)));
+  while (block != unaligned_blocks_.end() && geometry_.get_zone(*block) == zone) {
+    if (is_slot_set(zones_[zone].used_slots, get_slot_index(*block))) {
+      set_slot(slots, get_slot_index(*block++) + 1);
+    } else {
+      block = unaligned_blocks_.erase(block);
+    }
+  }
+  return slots;
+}
+
+uint32_t ZoneAllocator::add_slot_zone(uint32_t zone) {
+  if (const auto retained = retained_zones_.extract(zone)) {
+    for (const Sector sector : retained.mapped()) {
+      if (to_integer(sector) % kSectorsPerBlock != 0) unaligned_blocks_.insert(sector);
+    }
+  }
   ++slot_zone_count_;
   zones_[zone].state = ZoneState::kSlots;
   zones_[zone].reserved_count = geometry_.get_slots_per_zone();
-  release_freed_space(zone);
+  return release_freed_space(zone);
 }
 
 bool ZoneAllocator::try_convert_to_slots(uint32_t index) {
@@ -264,7 +288,6 @@ bool ZoneAllocator::try_convert_to_slots(uint32_t index) {
     return false;
   }
   mark_coverage("store_zone_converted");
-  retained_zones_.erase(index);
   add_slot_zone(index);
   return true;
 }
@@ -281,16 +304,18 @@ uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
   if (zone.state == ZoneState::kLog) {
     zone.unmerged_count = 0;
     zone.is_needed_for_replay = false;
+    if (retained_zones_.contains(index) && can_add_slot_zone()) return add_slot_zone(index);
   }
   if (zone.state != ZoneState::kSlots) return 0;
 
-  const uint32_t used_count = zone.count_used_slots();
+  const SlotBitmap needed_slots = collect_needed_slots(index);
+  const uint32_t used_count = count_slots(needed_slots);
   TWINBLOCK_CHECK(used_count <= zone.reserved_count);
   const uint32_t released_count = zone.reserved_count - used_count;
   if (released_count == 0) return 0;
   zones_by_hole_count_[to_integer(zone.use)].erase({get_zone_hole_count(zone), index});
   std::ranges::replace(open_slot_zones_, index, 0U);
-  zone.reserved_slots = zone.used_slots;
+  zone.reserved_slots = needed_slots;
   zone.reserved_count = used_count;
   hole_count_ += released_count;
   if (used_count > 0) {

@@ -61,6 +61,7 @@ class ZoneAllocator {
   bool restore_zone(const CheckpointZone& saved);
   bool restore_slot(Sector sector);
   bool restore_tail_zone(uint32_t zone);
+  bool restore_unaligned_block(Sector sector);
   void finish_restore();
 
   bool has_unbacked_zone() const { return get_backed_zone_count() + 1 < geometry_.zone_count; }
@@ -102,6 +103,10 @@ class ZoneAllocator {
     return retained_zones_.contains(geometry_.get_zone(sector));
   }
   uint32_t get_retained_zone_count() const { return retained_zones_.size(); }
+  // A retained zone becomes a slot zone if the log can spare it. Each of its unaligned blocks then takes a
+  // second slot. A checkpoint saves them as a record with this key, which earlier releases ignore.
+  static constexpr std::string_view kUnalignedBlocksKey = "unaligned-blocks/1";
+  const std::set<Sector>& get_unaligned_blocks() const { return unaligned_blocks_; }
   // After the merge: the zones of the retained blocks are log zones again, in which only those are live.
   void cancel_incomplete_evacuations();
 
@@ -135,7 +140,10 @@ class ZoneAllocator {
   uint32_t take_free_zone(ZoneState state);
   uint32_t open_slot_zone(SlotUse use);
   void free_zone(uint32_t zone);
-  void add_slot_zone(uint32_t zone);
+  uint32_t add_slot_zone(uint32_t zone);
+  // Forgets the unaligned blocks of the zone that are no longer live, and adds the second slots of the
+  // others.
+  SlotBitmap collect_needed_slots(uint32_t zone);
 
   StoreDrive& drive_;
   const Geometry geometry_;
@@ -147,7 +155,8 @@ class ZoneAllocator {
   std::vector<uint32_t> free_zones_;     // The last is used first, while it may still be in a cache.
   std::set<uint32_t> formerly_backed_zones_;
   std::map<Sector, TimePoint> retained_blocks_;
-  std::set<uint32_t> retained_zones_;
+  std::map<uint32_t, std::vector<Sector>> retained_zones_;  // With their blocks.
+  std::set<Sector> unaligned_blocks_;
   std::deque<uint32_t> tail_zones_;
   // By SlotUse: the hole count and index of each slot zone that has holes and is not open.
   std::array<std::set<std::pair<uint32_t, uint32_t>>, 2> zones_by_hole_count_;

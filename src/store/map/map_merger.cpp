@@ -42,28 +42,6 @@ void mark_damaged_block(StoreState& state, const Segment& segment, const HashedE
   marks.set_mark(segment.id, block, extent.version, state.environment.get_time());
 }
 
-// Overwrites keep enough space if retained zones take 1/8 of the log reserve, or 1/4 of the unused capacity.
-bool can_retain_block(const StoreState& state, Sector sector) {
-  const uint64_t zone_count = state.zones.get_retained_zone_count() + 1;
-  return state.zones.is_in_retained_zone(sector) || zone_count <= state.geometry.log_zone_count / 8 ||
-         state.budget.has_capacity(4 * zone_count * state.geometry.get_slots_per_zone(),
-                                   WriteClass::kForeground);
-}
-
-// Copies the source unverified if its corruption is on the medium: two reads return the same bytes, and the
-// drive reads the new page of `leaf` correctly between them. Returns whether it did.
-Task<bool> try_copy_corrupt_block(StoreState& state, Leaf leaf, SlotWriter::FailedCopy copy) {
-  const uint64_t offset_bytes = get_offset_bytes(copy.source);
-  Buffer block(kBlockSize);
-  Buffer reread_block(kBlockSize);
-  if (!(co_await state.drive.read_uncached(offset_bytes, block)).is_ok()) co_return false;
-  if ((co_await state.pages.reread_page(leaf)).extents.empty()) co_return false;
-  if (!(co_await state.drive.read_uncached(offset_bytes, reread_block)).is_ok()) co_return false;
-  if (!std::ranges::equal(block, reread_block)) co_return false;
-  const DriveWrite write{get_offset_bytes(copy.destination), block};
-  co_return (co_await state.drive.write({&write, 1})).is_ok();
-}
-
 }  // namespace
 
 Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
@@ -293,9 +271,6 @@ Task<> MapMerger::revert_copies(const Segment& segment, Leaf& leaf,
     const auto copy = std::ranges::find(copies, extent.get_sector(), &SlotWriter::FailedCopy::destination);
     if (copy == copies.end()) continue;
     mark_damaged_block(state_, segment, extent);
-    if (!can_retain_block(state_, copy->source)) {
-      if (co_await try_copy_corrupt_block(state_, leaf, *copy)) continue;
-    }
     extent.payload = to_integer(copy->source);
     state_.zones.remove_reference(copy->destination);
     const Duration delay = std::max(kMinEvacuationDelay, kEvacuationDelayFactor * copy->read_time);

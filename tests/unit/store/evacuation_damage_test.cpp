@@ -6,15 +6,14 @@
 namespace twinblock {
 namespace {
 
-constexpr uint32_t kBlockCount = 2560;
 constexpr uint32_t kDamageStride = 8;
 
 class EvacuationDamageTest : public testing::Test, public StoreHarness {
  public:
-  EvacuationDamageTest() : StoreHarness(16 << 20) {
-    for (uint32_t block = 0; block < kBlockCount; block += 2) write({block, 2, 10});
+  explicit EvacuationDamageTest(uint32_t count = 2560) : StoreHarness(16 << 20), block_count(count) {
+    for (uint32_t block = 0; block < block_count; block += 2) write({block, 2, 10});
     simulation.run_for(5s);
-    for (uint32_t block = 0; block < kBlockCount; block += kDamageStride) {
+    for (uint32_t block = 0; block < block_count; block += kDamageStride) {
       read(block);
       damaged_offsets.push_back(disk->statistics.last_read_offset_bytes);
     }
@@ -22,11 +21,12 @@ class EvacuationDamageTest : public testing::Test, public StoreHarness {
 
   // Overwrites half of the blocks, and none of the damaged ones. Stops at the first error.
   Status overwrite_intact_blocks(uint64_t version) {
-    for (uint32_t block = 1; block < kBlockCount; block += kDamageStride)
+    for (uint32_t block = 1; block < block_count; block += kDamageStride)
       TWINBLOCK_RETURN_IF_ERROR(try_write({block, kDamageStride / 2, version}).get_status());
     return {};
   }
 
+  const uint32_t block_count;
   std::vector<uint64_t> damaged_offsets;
 };
 
@@ -36,23 +36,33 @@ TEST_F(EvacuationDamageTest, CorruptBlocksAreMarkedAndLeaveSpaceForOverwrites) {
   EXPECT_FALSE(store->list_damaged_blocks({}, 1).empty());
 
   simulation.run_for(5s);
-  for (uint32_t block = kBlockCount; try_write({block, 4, 15}).is_ok();) block += 4;
+  for (uint32_t block = block_count; try_write({block, 4, 15}).is_ok();) block += 4;
   for (uint64_t version = 16; version < 19; ++version) ASSERT_TRUE(overwrite_intact_blocks(version).is_ok());
   restart();
-  for (uint32_t block = 0; block < kBlockCount; block += kDamageStride) {
+  for (uint32_t block = 0; block < block_count; block += kDamageStride) {
     EXPECT_EQ(read(block).runs.at(0).flags, kRunDamaged);
     EXPECT_TRUE(has_block(block + 1, 18));
     EXPECT_TRUE(has_block(block + kDamageStride - 1, 10));
   }
 }
 
-TEST_F(EvacuationDamageTest, UnreadableBlocksCanBeRestoredAfterTheyExhaustTheFreeZones) {
-  for (const uint64_t offset : damaged_offsets) disk->make_unreadable(offset);
-  ASSERT_EQ(overwrite_intact_blocks(11).get_code(), ErrorCode::kNoSpace);
-  for (uint32_t block = 1; block < kBlockCount && try_write({block, 1, 12}).is_ok();) block += kDamageStride;
+// The drive is 99% full, and each of its zones has an unreadable block.
+class ExhaustedZonesTest : public EvacuationDamageTest {
+ public:
+  ExhaustedZonesTest() : EvacuationDamageTest(3500) {
+    for (const uint64_t offset : damaged_offsets) disk->make_unreadable(offset);
+  }
+};
 
-  const std::vector<BlockRange> blocks = store->list_damaged_blocks({}, kBlockCount);
+TEST_F(ExhaustedZonesTest, UnreadableBlocksCanBeRestored) {
+  ASSERT_EQ(overwrite_intact_blocks(11).get_code(), ErrorCode::kNoSpace);
+  for (uint32_t block = 1; block < block_count && try_write({block, 1, 12}).is_ok();) block += kDamageStride;
+
+  const std::vector<BlockRange> blocks = store->list_damaged_blocks({}, block_count);
   ASSERT_FALSE(blocks.empty());
+  // The first pass restores the blocks of the retained zones, which makes space for the others.
+  for (const BlockRange& block : blocks)
+    std::ignore = try_write({block.first_block, 1, 10}, kSegment, WriteClass::kRepair);
   for (const BlockRange& block : blocks) {
     ASSERT_TRUE(try_write({block.first_block, 1, 10}, kSegment, WriteClass::kRepair).is_ok());
     EXPECT_TRUE(has_block(block.first_block, 10));
@@ -60,12 +70,29 @@ TEST_F(EvacuationDamageTest, UnreadableBlocksCanBeRestoredAfterTheyExhaustTheFre
   EXPECT_TRUE(try_write({1, kDamageStride / 2, 13}).is_ok());
 }
 
-using KnownIssueOfEvacuation = EvacuationDamageTest;
+using KnownIssueOfEvacuation = ExhaustedZonesTest;
 
-TEST_F(KnownIssueOfEvacuation, UnreadableBlocksLeaveSpaceForOverwrites) {
-  for (const uint64_t offset : damaged_offsets) disk->make_unreadable(offset);
+TEST_F(KnownIssueOfEvacuation, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
   const bool is_written = overwrite_intact_blocks(11).is_ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+}
+
+TEST_F(EvacuationDamageTest, UnreadableBlocksLeaveSpaceForOverwrites) {
+  for (const uint64_t offset : damaged_offsets) disk->make_unreadable(offset);
+  for (uint64_t version = 11; version < 15; ++version) ASSERT_TRUE(overwrite_intact_blocks(version).is_ok());
+}
+
+// Flipping a bit twice stands for a drive that returns the same wrong bytes for a while.
+TEST_F(EvacuationDamageTest, BlocksReturnAfterIdenticalMisreads) {
+  for (const uint64_t offset : damaged_offsets) disk->flip_bit(offset);
+  for (uint64_t version = 11; version < 15; ++version) {
+    ASSERT_TRUE(overwrite_intact_blocks(version).is_ok());
+    restart();
+  }
+  for (uint32_t block = block_count; try_write({block, 4, 15}).is_ok();) block += 4;
+  for (const uint64_t offset : damaged_offsets) disk->flip_bit(offset);
+  for (uint32_t block = 0; block < block_count; block += kDamageStride)
+    ASSERT_TRUE(has_block(block, 10)) << block;
 }
 
 }  // namespace
