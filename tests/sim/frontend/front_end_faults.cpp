@@ -142,6 +142,17 @@ class FrontEndFaults final : public Extension {
   // The user removes the device under load, which fails its requests, and later detaches the volume.
   Task<> disconnect_host(Victim victim) {
     co_await start_requests(victim);
+    co_await remove_host(victim);
+  }
+
+  // The daemon then finds the close together with the commands and with the replies of the targets.
+  Task<> disconnect_from_paused_daemon(Victim victim) {
+    co_await start_requests(victim);
+    injector_.pause_node(victim.machine.get_client(), 64 * request_time_);
+    co_await remove_host(victim);
+  }
+
+  Task<> remove_host(Victim victim) {
     victim.session.end_session(false);
     co_await run_bursts();
     co_await sleep_for(process_, draw_duration(random_, 10ms, 2s));
@@ -204,16 +215,51 @@ class FrontEndFaults final : public Extension {
     return victim.machine.get_client().get_reservations().execute_command(attachment, request);
   }
 
+  std::unique_ptr<ClientNode> create_other_node() {
+    if (preemptor_ == nullptr) preemptor_ = &context_.simulation.add_process("preemptor", Role::kClient);
+    return create_client_node(*preemptor_, preemptor_->get_networks(),
+                              {preemptor_->get_name(), list_manager_addresses(context_.scenario)});
+  }
+
+  Task<Result<std::unique_ptr<history::RecordedAttachment>>> attach_other_node(ClientNode& node,
+                                                                               const VolumeScenario& volume) {
+    const AttachOptions options{.volume_name = volume.name, .mode = pb::ATTACHMENT_MODE_SHARED};
+    return history::RecordedAttachment::attach(node, preemptor_->get_name(), options, context_.recording);
+  }
+
+  // Another node attaches, reads and writes while the resends of completed writes wait for the targets.
+  Task<> attach_during_resend(Victim victim) {
+    if (victim.session.get_host().get_mode() != pb::ATTACHMENT_MODE_SHARED) co_return;
+    const Duration duration = std::min<Duration>(200ms + 64 * request_time_, 3s);
+    injector_.exclude_time(victim.machine.get_client(), 2 * duration);
+    for (const auto& connection : victim.session.get_host().list_connections())
+      connection->stall_delivery(Side::kHost, duration);
+    victim.session.start_burst();
+    co_await sleep_for(process_, duration / 4);
+    for (TargetNode& target : components_.cluster.targets) {
+      context_.simulation.get_fabric().stall_connections(victim.machine.get_client().get_process(),
+                                                         target.get_process(), duration);
+    }
+    victim.session.get_host().cut_connection();
+    co_await sleep_for(process_, duration / 4);
+    const auto node = create_other_node();
+    const auto recorded = co_await attach_other_node(*node, find_volume(victim));
+    if (!recorded.is_ok()) co_return;
+    history::BlockValue value{};
+    for (const auto kind : {history::OperationKind::kRead, history::OperationKind::kWrite})
+      std::ignore = co_await (*recorded)->execute_request(kind, {0, history::kSectorCount}, &value);
+    co_await sleep_for(process_, duration);
+    std::ignore = co_await (*recorded)->execute_request(history::OperationKind::kRead,
+                                                        {0, history::kSectorCount}, &value);
+    std::ignore = co_await (*recorded)->detach();
+  }
+
   // Another node preempts and aborts while commands wait in the daemon, reads, and gives the access back.
   Task<> preempt_and_abort(Victim victim) {
     const VolumeScenario& volume = find_volume(victim);
     if (volume.use != VolumeUse::kReservations) co_return;
-    if (preemptor_ == nullptr) preemptor_ = &context_.simulation.add_process("preemptor", Role::kClient);
-    const auto node = create_client_node(*preemptor_, preemptor_->get_networks(),
-                                         {preemptor_->get_name(), list_manager_addresses(context_.scenario)});
-    const AttachOptions options{.volume_name = volume.name, .mode = pb::ATTACHMENT_MODE_SHARED};
-    const auto recorded = co_await history::RecordedAttachment::attach(*node, preemptor_->get_name(), options,
-                                                                       context_.recording);
+    const auto node = create_other_node();
+    const auto recorded = co_await attach_other_node(*node, volume);
     if (!recorded.is_ok()) co_return;
     Attachment& attachment = (*recorded)->get_attachment();
     Host& host = victim.session.get_host();
@@ -254,6 +300,8 @@ std::span<const FrontEndFaults::FaultKind> FrontEndFaults::get_fault_kinds() {
       {"host_stall", &FrontEndFaults::stall_host},
       {"host_cut", &FrontEndFaults::cut_connection},
       {"host_disconnect", &FrontEndFaults::disconnect_host},
+      {"paused_disconnect", &FrontEndFaults::disconnect_from_paused_daemon},
+      {"resend_attach", &FrontEndFaults::attach_during_resend},
       {"export_detach", &FrontEndFaults::detach_volume},
       {"export_fence", &FrontEndFaults::fence_export},
       {"export_preempt", &FrontEndFaults::preempt_and_abort},

@@ -96,7 +96,7 @@ void Host::observe_command(const RequestPointer& request, const std::shared_ptr<
         const int64_t time_ns = context.get_time_ns();
         ambiguous_writes.add_transmission(*current, link->shared_from_this(), tag);
         for (history::Operation* operation : current->operations) {
-          if (!current->was_read) operation->invoke_ns = time_ns;
+          if (!current->was_read && !current->failure_ns) operation->invoke_ns = time_ns;
           operation->attachment_id = to_integer(attachment_id);
         }
       });
@@ -178,13 +178,26 @@ void Host::check_continuity(const HostRequest& request, Status& status, Duration
           to_integer(get_id()), request.ranges.front().offset_bytes, status));
 }
 
-Task<> Host::wait_for_daemon_close(RequestPointer request) {
+Task<bool> Host::wait_for_connections(RequestPointer request, bool (*is_done)(const HostConnection&)) {
   for (const std::shared_ptr<HostConnection>& connection : request->connections) {
-    for (Duration delay = 10us; connection->is_open(HostConnection::Side::kDaemon); delay += delay / 4) {
-      if (is_removed_) co_return;
+    for (Duration delay = 10us; !is_done(*connection); delay += delay / 4) {
+      if (is_removed_) co_return false;
       co_await sleep_for(process_, delay);
     }
   }
+  co_return true;
+}
+
+Task<> Host::wait_for_daemon_close(RequestPointer request) {
+  const auto is_close_visible = [](const HostConnection& connection) {
+    return connection.is_close_visible();
+  };
+  const auto is_closed = [](const HostConnection& connection) {
+    return !connection.is_open(HostConnection::Side::kDaemon);
+  };
+  if (!co_await wait_for_connections(request, is_close_visible)) co_return;
+  request->failure_ns = context_.get_time_ns();
+  if (!co_await wait_for_connections(request, is_closed)) co_return;
   request->resolve_deferral();
   if (request->was_read) co_return context_.count_event("front_end.request_failed_by_host");
   // The checker allows a failed read no effect.
@@ -213,6 +226,12 @@ Task<Status> Host::execute_request(RequestPointer request) {
     co_await wait_for_daemon_close(request);
     target_.observer.exclude_time_since(submission_time);
     status = Status(ErrorCode::kUnavailable, "the host has lost its connection");
+    // The recorder is about to store the current time.
+    context_.simulation.schedule_event(
+        0s, [operations = request->operations, failure_ns = request->failure_ns] {
+          for (history::Operation* operation : operations)
+            operation->response_ns = failure_ns.value_or(operation->response_ns);
+        });
   }
   if (!status->is_ok() && status->get_code() != ErrorCode::kMiscompare && !is_export_working())
     status = make_error(ErrorCode::kFenced, "the export has ended: {}", *status);

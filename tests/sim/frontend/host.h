@@ -3,8 +3,8 @@
 // recorder run on it. Two times in the record follow the daemon, which cannot act on what it has not seen:
 //
 // - A request begins when the daemon reads its command. A transmission whose data it never read is ignored.
-// - A request that the host fails without a reply ends once the daemon has closed its connections. If the
-//   daemon never read it, it must have no effect.
+// - A request that the host fails without a reply ends with the close of a Unix socket, and once the daemon
+//   has closed a TCP connection. If the daemon never reads it, it must have no effect.
 #pragma once
 
 #include "frontend/write_table.h"
@@ -32,7 +32,8 @@ struct HostRequest {
   // The connection's restart count when the daemon deferred the command. The next process starts the command,
   // and receives its data even while it is draining itself.
   std::optional<size_t> command_deferral_restart_count;
-  bool overlaps_write = false;  // Another write to one of its sectors was in flight at the same time.
+  bool overlaps_write = false;        // Another write to one of its sectors was in flight at the same time.
+  std::optional<int64_t> failure_ns;  // When it ended without a reply.
   std::optional<Status> result;
 
   void resolve_deferral() {
@@ -141,6 +142,8 @@ class Host : public Attachment {
   RequestPointer make_request(history::OperationKind kind, ByteRange range);
   Task<bool> wait_until_connected();
   Task<Status> execute_request(RequestPointer request);
+  // Returns false if the device is removed first.
+  Task<bool> wait_for_connections(RequestPointer request, bool (*is_done)(const HostConnection&));
   Task<> wait_for_daemon_close(RequestPointer request);
   void note_overlaps(const RequestPointer& request);
   void check_continuity(const HostRequest& request, Status& status, Duration latency);

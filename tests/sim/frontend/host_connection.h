@@ -60,6 +60,10 @@ class HostConnection : public std::enable_shared_from_this<HostConnection> {
   HostConnection(RunContext& context, Transport transport);
 
   bool is_open(Side side) const { return ends_.at(to_integer(side)).endpoint != nullptr; }
+  // The daemon has closed its end, or a system call would show it that the host has.
+  bool is_close_visible() const {
+    return !is_open(Side::kDaemon) || (transport_ == Transport::kUnix && !is_open(Side::kHost));
+  }
   // How many planned restarts the connection has passed through.
   size_t get_restart_count() const { return restart_count_; }
   // The same at the time at which the daemon last consumed input.
