@@ -52,9 +52,13 @@ void Connection::restore_session(const pb::ConnectionState& state) {
   check_access();
 }
 
-ExportRequest Connection::bind_request(uint64_t tag) {
+ExportSession& Connection::get_session() {
   TWINBLOCK_CHECK(session_.has_value());
-  ExportRequest request(*session_, tag);
+  return *session_;
+}
+
+ExportRequest Connection::bind_request(uint64_t tag) {
+  ExportRequest request(get_session(), tag);
   if (aborted_input_bytes_ > 0) request.abort_writes();
   return request;
 }
@@ -158,8 +162,14 @@ void Connection::record_unread_input(ExportRequest& request, size_t /*unread_byt
 void Connection::close() {
   if (is_closed()) return;
   if (session_) session_->poll_final_delivery();
-  if (session_ && !is_disconnected_ && owner_ != nullptr && owner_->loss_callback_)
-    owner_->loss_callback_(session_->get_export(), stream_->has_peer_closed() && has_answered_all_requests());
+  if (session_ && owner_ != nullptr && owner_->loss_callback_) {
+    if (session_->may_have_interrupted_client(is_disconnected_)) {
+      owner_->loss_callback_(session_->get_export(), false);
+    } else if (!is_disconnected_) {
+      owner_->loss_callback_(session_->get_export(),
+                             stream_->has_peer_closed() && has_answered_all_requests());
+    }
+  }
   // F4: an abort covers the resends of unread commands. Only a shared export outlasts another node's write.
   if (session_ && !is_disconnected_ && session_->get_export().is_shared() &&
       stream_->get_unread_bytes() > 0) {

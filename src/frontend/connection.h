@@ -78,10 +78,15 @@ class Connection : public StreamHandler, private ExportSession::Transport {
     if (stream_ != nullptr) stream_->send(bytes);
     sent_bytes_ += bytes.size();
   }
+  Environment& get_environment() const { return environment_; }
+  // Precondition: the connection is open.
+  Stream& get_stream() const { return *stream_; }
   // The parameters are those of ExportSession.
   ExportSession& open_session(std::shared_ptr<Export> exported, WriteRecord::Protocol protocol,
                               uint32_t queue_depth, uint32_t client_id = 0);
-  // Binds the command that handle_message is being given. Precondition: open_session has been called.
+  // Precondition: open_session has been called.
+  ExportSession& get_session();
+  // Binds the command that handle_message is being given to that session.
   ExportRequest bind_request(uint64_t tag);
   // The client has stated that it ends the connection, so it will resend nothing.
   void mark_disconnected() { is_disconnected_ = true; }
@@ -160,7 +165,7 @@ class ConnectionSet {
   ~ConnectionSet();
 
   // Called when a connection with a session ends, unless its client has stated that it disconnects.
-  // `was_closed_while_idle`: the client closed it, after it had read the reply to every request.
+  // `was_closed_while_idle`: the client, not a proxy, closed it after it had read the reply to every request.
   using LossCallback = std::function<void(const Export& exported, bool was_closed_while_idle)>;
   void set_loss_callback(LossCallback callback) { loss_callback_ = std::move(callback); }
 

@@ -55,6 +55,7 @@ void Export::close() {
 
 void Export::stop_io(std::string_view cause) {
   status_ = Status(ErrorCode::kFenced, std::string(cause));
+  client_processes_.stop_polling();
   if (is_rule_enabled(ProtocolRule::kF4AbortOnFailure)) attachment_->abort_io();
 }
 
@@ -99,25 +100,40 @@ uint8_t Export::get_foreign_flags(uint32_t attach_count) const {
   return was_alone && attach_count != 0 ? 0 : kConflictFlags;
 }
 
+bool Export::is_harmless(const WriteRecord& record) const {
+  return (record.flags & (WriteRecord::kInvisible | WriteRecord::kAborted)) == WriteRecord::kInvisible &&
+         record.access_generation >= attachment_->get_access_generation();
+}
+
+// A process can be paused for any time, and its records end with it.
+bool Export::can_expire(const WriteTable::Entry& entry) {
+  const WriteRecord& record = writes_.get_record(entry);
+  return is_harmless(record) || record.matches_any_data() ||
+         (record.has_resend_window != 0 && entry.process_id == 0);
+}
+
 void Export::limit_abandoned_writes() {
-  const auto is_over_limit = [this] {
-    return writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount;
+  const auto is_matched = [](const WriteRecord& record) {
+    return (record.flags & WriteRecord::kMatched) != 0;
   };
   if (!writes_.has_abandoned_entries()) return;
-  if (is_over_limit()) {
-    // The oldest first, and more than needed, so that the table is not scanned for each lost connection.
-    writes_.remove_abandoned_entries([this](const WriteTable::Entry& entry) {
-      return writes_.get_record(entry).was_delivered != 0 &&
-             writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount / 8 * 7;
-    });
-  }
-  if (matched_record_deadline_ && (environment_.get_time() >= *matched_record_deadline_ || is_over_limit())) {
+  if (matched_record_deadline_ && environment_.get_time() >= *matched_record_deadline_) {
     matched_record_deadline_.reset();
-    writes_.remove_abandoned_entries([this](const WriteTable::Entry& entry) {
-      return (writes_.get_record(entry).flags & WriteRecord::kMatched) != 0;
+    writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
+      return is_matched(writes_.get_record(entry)) && can_expire(entry);
     });
   }
-  if (is_over_limit())
+  if (writes_.get_abandoned_count() <= WriteTable::kEvictionCount ||
+      std::exchange(eviction_sequence_, writes_.get_abandon_sequence()) == writes_.get_abandon_sequence())
+    return;
+  client_processes_.remove_writes_of_exited_clients();
+  // The oldest first, and more than needed, so that the table is not scanned for each lost connection.
+  writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
+    const WriteRecord& record = writes_.get_record(entry);
+    return (record.was_delivered != 0 || (is_matched(record) && is_harmless(record))) &&
+           writes_.get_abandoned_count() > WriteTable::kEvictionCount / 8 * 7;
+  });
+  if (writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount)
     fail(fmt::format("lost connections have left more than {} unconfirmed writes",
                      WriteTable::kMaxAbandonedCount));
 }

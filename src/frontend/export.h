@@ -7,8 +7,8 @@
 
 #include "client/attachment.h"
 #include "frontend/cancelled_requests.h"
+#include "frontend/client_process_watcher.h"
 #include "frontend/operation_gate.h"
-#include "frontend/peer_process.h"
 #include "frontend/volume_state_query.h"
 #include "frontend/write_table.h"
 
@@ -53,7 +53,6 @@ class Export {
     default_name_callbacks_ = std::move(callbacks);
   }
   WriteTable& get_write_table() { return writes_; }
-  ClientProcessWatcher& get_client_processes() { return client_processes_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
 
   // Fails all started and future IO. Only the first `cause` is kept.
@@ -98,8 +97,11 @@ class Export {
   void retain_matched_records() {
     matched_record_deadline_ = environment_.get_time() + kMatchedRecordTimeout;
   }
-  // Removes the matched records at their deadline. At the limit it removes delivered records, then matched
-  // ones, and then fails the export.
+  // Whether it fails no resend, unless a later reservation aborts it.
+  bool is_harmless(const WriteRecord& record) const;
+  // Whether matched_record_deadline_ applies to an abandoned write.
+  bool can_expire(const WriteTable::Entry& entry);
+  // Removes the expired records, and applies the limits of WriteTable.
   void limit_abandoned_writes();
   void handle_attachment_change();
   void stop_io(std::string_view cause);
@@ -109,7 +111,8 @@ class Export {
   uint64_t instance_id_;
   uint64_t reported_size_bytes_;
   Status status_;
-  std::optional<TimePoint> matched_record_deadline_;  // Empty while matched records do not apply.
+  std::optional<TimePoint> matched_record_deadline_;  // Empty once it has passed.
+  uint64_t eviction_sequence_ = 0;  // WriteTable::get_abandon_sequence() at the last eviction.
   bool was_selected_as_default_ = false;
   std::function<void()> failure_callback_;
   std::function<void()> resize_callback_;

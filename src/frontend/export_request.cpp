@@ -10,7 +10,7 @@
 // attachment since the original, that counts as a read of it, and on a shared volume as a write too.
 //
 // The write may also be a new one that has overtaken the resend. So its original stays, marked as matched,
-// for the sessions that may still be resending.
+// for the sessions that may still be resending. Only Linux and QEMU are known to finish that within a window.
 //
 // A resend runs alone in its range, so that no read or write changes these facts after they were checked.
 #include "frontend/export_request.h"
@@ -98,7 +98,8 @@ bool ExportRequest::approve_transmission() {
   const bool has_other_writers =
       export_.is_shared() || &export_.sessions_.front() != &export_.sessions_.back();
   // This also stops the writes of an ended export, so the simulator disables it for those with the abort.
-  const bool is_enabled = is_rule_enabled(ProtocolRule::kF4AbortOnFailure) || export_.get_status().is_ok();
+  const bool is_enabled = is_rule_enabled(ProtocolRule::kF4OpenConnection) &&
+                          (is_rule_enabled(ProtocolRule::kF4AbortOnFailure) || export_.get_status().is_ok());
   if (is_enabled && has_other_writers && session_.get_transport().has_client_hung_up()) return false;
   may_have_written_ = true;
   return true;
@@ -232,6 +233,7 @@ void ExportRequest::record_unparsed_write(Kind kind) {
 Task<Status> ExportRequest::execute_write(Write write) {
   if (write.range.size_bytes == 0) co_return check_write(write.range);
   write.checksum = write.compute_checksum(write.range);
+  session_.update_peer_kind();
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
   close_lost_sessions(write);
   bool is_resend = !find_originals(write).empty();
@@ -315,6 +317,9 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
     flags = kConflictFlags;
   }
   const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ExportRequest::was_aborted, this));
+  const bool is_late = std::ranges::any_of(originals, [this](const Entry* original) {
+    return may_resend_late(original) && original->process_id == 0;
+  });
   const Result<Entry*> entry = record_write_start(write, flags, originals);
   if (!entry.is_ok()) co_return entry.get_status();
   // A write that changes nothing may be a new one, so the real resend must still find its original.
@@ -326,7 +331,8 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   if (is_aborted) {
     status = ErrorCode::kReservationConflict;
   } else if (flags != kConflictFlags) {
-    const bool needs_comparison = export_.is_shared() && has_visible_original;
+    const bool needs_comparison =
+        export_.is_shared() && has_visible_original && is_rule_enabled(ProtocolRule::kF5SharedResend);
     status =
         co_await (needs_comparison ? apply_shared_resend(write, operation, **entry) : apply_write(write));
     // This write explains every later read of its data, so the originals may take effect at any other time.
@@ -341,6 +347,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
+  session_.has_refused_late_resend_ |= is_late && (is_aborted || status.get_code() == ErrorCode::kMiscompare);
   if (status.get_code() != ErrorCode::kMiscompare) co_return status;
   // A miscompare states that the original wrote nothing either.
   if (!has_visible_original) {
@@ -350,8 +357,9 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   mark_coverage("f5_resend_refused");
   spdlog::warn(
       "export {}: failed a write of size_bytes={} at offset_bytes={}, because it repeats a write of a lost "
-      "connection, and the range has changed since",
-      export_.get_name(), write.range.size_bytes, write.range.offset_bytes);
+      "connection, and the range has changed since{}",
+      export_.get_name(), write.range.size_bytes, write.range.offset_bytes,
+      is_late ? ". Equal writes fail until the volume is detached and attached again" : "");
   co_return ErrorCode::kIoError;
 }
 
@@ -390,19 +398,28 @@ void ExportRequest::close_lost_sessions(const Write& write) const {
   for (const ExportSession* session : sessions) session->get_transport().close_if_lost();
 }
 
+// A record that matches any data would make its range unwritable.
+bool ExportRequest::may_resend_late(const Entry* original) const {
+  const WriteRecord& record = export_.writes_.get_record(*original);
+  return record.has_resend_window == 0 && !session_.has_resend_window() && !record.matches_any_data();
+}
+
+bool ExportRequest::may_be_overtaken_resend(const Entry& original) const {
+  if (!export_.matched_record_deadline_ && export_.can_expire(original)) return false;
+  return arrived_in_resend_window_ || session_.may_be_resending() || may_resend_late(&original);
+}
+
 WriteTable::Entries ExportRequest::find_originals(const Write& write) const {
   if (!export_.writes_.has_abandoned_entries() || !is_rule_enabled(ProtocolRule::kF5ResendCheck)) return {};
   WriteTable::Entries originals;
   ByteRange checksum_range;
   uint32_t checksum = 0;
-  const bool includes_matched = (arrived_in_resend_window_ || session_.may_be_resending()) &&
-                                export_.matched_record_deadline_.has_value();
   for (Entry* entry : export_.writes_.find_abandoned_entries(write.range)) {
     const WriteRecord& record = export_.writes_.get_record(*entry);
     if (record.kind != write.kind || record.protocol != session_.protocol_) continue;
     const uint8_t match_flags =
         WriteRecord::kMatched | (record.range == write.range ? 0 : WriteRecord::kMatchedInside);
-    if ((record.flags & match_flags) != 0 && !includes_matched) continue;
+    if ((record.flags & match_flags) != 0 && !may_be_overtaken_resend(*entry)) continue;
     if (record.range == WriteRecord::kUnknownRange) {
       if (was_aborted(entry)) originals.push_back(entry);
       continue;
@@ -499,16 +516,19 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
 
 Result<Entry*> ExportRequest::add_record(const Write& write, uint8_t flags) {
   const pb::VolumeState& volume = export_.attachment_->get_volume_state();
-  Result<Entry*> entry = export_.writes_.add_entry({.range = write.range,
-                                                    .checksum = write.checksum,
-                                                    .attach_count = volume.attach_count(),
-                                                    .kind = write.kind,
-                                                    .flags = flags,
-                                                    .protocol = session_.protocol_,
-                                                    .access_generation = access_generation_.value_or(0)});
+  Result<Entry*> entry =
+      export_.writes_.add_entry({.range = write.range,
+                                 .checksum = write.checksum,
+                                 .attach_count = volume.attach_count(),
+                                 .kind = write.kind,
+                                 .flags = flags,
+                                 .protocol = session_.protocol_,
+                                 .has_resend_window = static_cast<uint8_t>(session_.has_resend_window()),
+                                 .access_generation = access_generation_.value_or(0)});
   if (entry.is_ok()) {
     (*entry)->session = &session_;
     (*entry)->client_id = session_.client_id_;
+    export_.writes_.set_process(**entry, session_.process_id_);
     writes_.push_back(**entry);
     if (session_.may_resend_on_other_session()) export_.writes_.index_content(**entry);
   }

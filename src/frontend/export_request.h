@@ -89,6 +89,10 @@ class ExportRequest final : private WriteGuard {
   Task<Status> write_differences(const Write& write, const Differences& differences);
 
   void close_lost_sessions(const Write& write) const;
+  // Whether this request could be the resend of `original` outside a resend window.
+  bool may_resend_late(const WriteTable::Entry* original) const;
+  // Whether it could be that resend although an equal write has arrived before.
+  bool may_be_overtaken_resend(const WriteTable::Entry& original) const;
   WriteTable::Entries find_originals(const Write& write) const;
   void mark_originals_matched(const WriteTable::Entries& originals, const ByteRange& range) const;
   bool is_visible(const WriteTable::Entry* original) const;

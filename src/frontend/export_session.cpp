@@ -30,6 +30,51 @@ bool ExportSession::update_access() {
   return std::exchange(access_generation_, generation) < generation || was_preempted;
 }
 
+void ExportSession::set_peer_process(const PeerProcess& process) {
+  if (peer_process_ && process.get_kind() == PeerKind::kExited) return;
+  peer_process_ = process;
+  release_process();
+  set_peer_kind(process.get_kind());
+  if (ends_with_process(process.get_kind()) && export_->client_processes_.add_session(process.get_id()))
+    process_id_ = process.get_id();
+  update_answered_writes();
+}
+
+// For the writes that the session has from the previous process.
+void ExportSession::update_answered_writes() {
+  for (WriteTable::Entry& entry : answered_writes_) {
+    export_->writes_.set_process(entry, process_id_);
+    if (has_resend_window()) export_->writes_.get_record(entry).has_resend_window = 1;
+  }
+  schedule_poll();
+}
+
+void ExportSession::update_peer_kind() {
+  if (!peer_process_) return;
+  const bool is_inspected = peer_process_->update_kind();
+  PeerKind kind = peer_process_->get_kind();
+  // A socket that outlives its process has passed to another.
+  if (!is_inspected && process_id_ != 0 && export_->client_processes_.has_exited(process_id_) &&
+      !transport_.has_client_hung_up()) {
+    kind = PeerKind::kUnknown;
+    peer_process_.reset();
+  }
+  if (kind == peer_kind_) return;
+  set_peer_kind(kind);
+  if (process_id_ != 0) export_->writes_.clear_process(*this);
+  release_process();
+}
+
+void ExportSession::release_process() {
+  if (process_id_ != 0) export_->client_processes_.remove_session(std::exchange(process_id_, 0));
+}
+
+// A new export name is also what ends the refusals of a record that does not expire.
+bool ExportSession::may_have_interrupted_client(bool has_disconnected) const {
+  return has_refused_late_resend_ ||
+         (has_disconnected ? is_nbd_server() : peer_kind_ && has_own_clients(*peer_kind_));
+}
+
 // An NVMe host resends only on a new controller, and that closes the old one first.
 bool ExportSession::may_resend_on_other_session() const { return protocol_ == WriteRecord::Protocol::kNbd; }
 
@@ -63,7 +108,7 @@ void ExportSession::advance_resend_window() {
 void ExportSession::record_command(uint64_t tag) {
   advance_resend_window();
   if (const Reply& reply = get_last_reply(tag); reply.tag == tag && reply.number != 0) {
-    ignores_delivery_ = protocol_ == WriteRecord::Protocol::kNbd && !trusts_delivery();
+    ignores_delivery_ |= protocol_ == WriteRecord::Protocol::kNbd && !trusts_delivery();
     confirm_replies(reply.number);
   }
   if (std::exchange(has_unpolled_discard_, false)) poll_delivery();
@@ -108,8 +153,7 @@ void ExportSession::poll_delivery() {
 
 void ExportSession::poll_final_delivery() {
   poll_delivery();
-  // An NBD server confirms nothing by its disconnect, so its records would make the export fail in plain use.
-  if (export_->is_shared() && may_be_proxy() && peer_kind_ != PeerKind::kNbdServer) return;
+  if (may_be_proxy()) return;
   for (WriteTable::Entry* entry : list_delivered_writes()) {
     WriteRecord& record = export_->writes_.get_record(*entry);
     record.was_delivered = 1;
@@ -150,6 +194,7 @@ void ExportSession::run_scheduled_poll() {
 void ExportSession::abandon_writes() {
   answered_writes_.splice(answered_writes_.end(), held_writes_);
   while (!answered_writes_.empty()) export_->writes_.abandon_entry(answered_writes_.front());
+  release_process();
 }
 
 void ExportSession::save_state(pb::SessionState& state) const {
@@ -175,7 +220,7 @@ void ExportSession::restore_state(const pb::SessionState& state) {
     answered_writes_.push_back(*entry);
     if (may_resend_on_other_session()) export_->writes_.index_content(*entry);
   }
-  schedule_poll();
+  update_answered_writes();
 }
 
 }  // namespace twinblock

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "frontend/export.h"
+#include "frontend/peer_process.h"
 #include "protocol/frontend.pb.h"
 
 namespace twinblock {
@@ -34,7 +35,7 @@ class ExportSession : public AutoUnlinkHook {
     virtual bool has_client_hung_up() const { return false; }
   };
 
-  // A client must resend within this much active time on a new session, or on one that was already open.
+  // Linux and QEMU resend within this much active time on a new session, or on one that was already open.
   // Linux NBD does the latter at its request timeout, by default 30 s.
   static constexpr Duration kNewSessionResendTime = 5s;
   static constexpr Duration kOpenSessionResendTime = 60s;
@@ -61,12 +62,17 @@ class ExportSession : public AutoUnlinkHook {
   }
   // The peer has stated that it ends the session.
   void record_disconnect() {
-    if (peer_kind_ != PeerKind::kNbdServer) confirm_all_replies();
+    if (!is_nbd_server()) confirm_all_replies();
   }
   void set_peer_kind(PeerKind kind) {
     peer_kind_ = kind;
     ignores_delivery_ = may_be_proxy();
   }
+  void set_peer_process(const PeerProcess& process);
+  // Whether the commands show that they come from Linux, whatever lies in between.
+  void set_linux_client(bool is_linux) { has_linux_client_ = is_linux; }
+  // F3: whether a client may hold writes although the peer has ended the session with none outstanding.
+  bool may_have_interrupted_client(bool has_disconnected) const;
   // Confirms the replies that the transport has delivered.
   void poll_delivery();
   // The same at the end of the session. It marks the delivered replies that it cannot confirm.
@@ -87,8 +93,17 @@ class ExportSession : public AutoUnlinkHook {
   static constexpr int kReplyIndexBits = 9;
 
   // The reader is known to be the client. Linux's nbd driver reuses a cookie now and then, by chance.
-  bool trusts_delivery() const { return peer_kind_ == PeerKind::kNbdClient; }
-  bool may_be_proxy() const { return peer_kind_ && !trusts_delivery() && peer_kind_ != PeerKind::kQemuTool; }
+  bool trusts_delivery() const { return peer_kind_ && is_final_reader(*peer_kind_); }
+  bool may_be_proxy() const { return peer_kind_ && !trusts_delivery(); }
+  bool has_resend_window() const {
+    return has_linux_client_ || !peer_kind_ || resends_within_window(*peer_kind_);
+  }
+  // It also sends NBD_CMD_DISC when it has lost its client.
+  bool is_nbd_server() const { return peer_kind_ == PeerKind::kNbdServer; }
+  // Call it before each write.
+  void update_peer_kind();
+  void update_answered_writes();
+  void release_process();
   bool may_resend_on_other_session() const;
   // Whether the latest command can be a resend that an equal write has overtaken.
   bool may_be_resending() const;
@@ -120,7 +135,11 @@ class ExportSession : public AutoUnlinkHook {
   uint64_t abandon_sequence_ = export_->writes_.get_abandon_sequence();
   // Also set once an NBD client has reused a cookie, because it then confirms its own replies.
   bool ignores_delivery_ = false;
-  std::optional<PeerKind> peer_kind_;  // Empty if the transport has no peer process.
+  std::optional<PeerKind> peer_kind_;  // Empty if the transport is no socket of the kernel.
+  std::optional<PeerProcess> peer_process_;
+  int process_id_ = 0;  // For WriteTable::Entry.
+  bool has_linux_client_ = false;
+  bool has_refused_late_resend_ = false;
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
   bool has_unpolled_discard_ = false;

@@ -1,44 +1,53 @@
 #include "frontend/peer_process.h"
 
-#include <poll.h>
-#include <sys/syscall.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
-#include <iterator>
-#include <set>
-#include <sstream>
+#include <map>
+#include <thread>
+
+#include "frontend/process_channels.h"
 
 namespace twinblock {
 namespace {
 
-constexpr Duration kPollInterval = 1s;
+constexpr int kFirstVncPort = 5900;
 
-bool has_listening_socket(const std::filesystem::path& process_directory) {
-  struct SocketTable {
-    const char* path;
-    size_t state_column;
-    std::string_view listening_state;
-    size_t inode_column;
-  };
-  constexpr SocketTable kTables[] = {
-      {"net/unix", 3, "00010000", 6}, {"net/tcp", 3, "0A", 9}, {"net/tcp6", 3, "0A", 9}};
-  std::set<std::string> open_files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator file(process_directory / "fd", error), end; file != end;
-       file.increment(error)) {
-    open_files.insert(std::filesystem::read_symlink(*file, error));
-  }
-  for (const SocketTable& table : kTables) {
-    std::ifstream rows(process_directory / table.path);
-    for (std::string row; std::getline(rows, row);) {
-      if (row.find(table.listening_state) == std::string::npos) continue;
-      std::istringstream text(row);
-      const std::vector<std::string> columns(std::istream_iterator<std::string>(text), {});
-      if (columns.size() > table.inode_column && columns[table.state_column] == table.listening_state &&
-          open_files.contains("socket:[" + columns[table.inode_column] + "]"))
-        return true;
+ProcessImage read_image(int process_id) {
+  ProcessImage image;
+  std::ifstream command_line(fmt::format("/proc/{}/cmdline", process_id));
+  for (std::string argument; std::getline(command_line, argument, '\0');) image.arguments.push_back(argument);
+  std::ifstream mappings(fmt::format("/proc/{}/maps", process_id));
+  for (std::string line; !image.uses_libnbd && std::getline(mappings, line);)
+    image.uses_libnbd = line.find("/libnbd.so") != std::string::npos;
+  return image;
+}
+
+// Such a qemu-nbd has one client, the kernel, which fails its requests when that process ends.
+bool serves_local_device(const ProcessImage& image) {
+  return std::ranges::any_of(image.arguments, [](const std::string& argument) {
+    return argument.starts_with("-c") || argument.starts_with("--connect");
+  });
+}
+
+// An emulator starts an NBD server only by a monitor command, so such a listener belongs to something else.
+bool is_on_command_line(const ProcessImage& image, const ProcessChannel& listener) {
+  for (size_t index = 1; index < image.arguments.size(); ++index) {
+    const std::string& option = image.arguments[index - 1];
+    const std::string& value = image.arguments[index];
+    const auto has_field_end = [fields = value + ','](const std::string& text) {
+      return fields.find(text + ',') != std::string::npos;
+    };
+    if (option == "-chardev" && has_field_end(fmt::format(",fd={}", listener.descriptor))) return true;
+    if (listener.port == 0) {
+      if (has_field_end("unix:" + listener.path) || has_field_end(",path=" + listener.path)) return true;
+    } else if (has_field_end(fmt::format(":{}", listener.port - (option == "-vnc" ? kFirstVncPort : 0))) ||
+               has_field_end(fmt::format("port={}", listener.port)) ||
+               value.find(fmt::format(":{}-", listener.port), value.find("hostfwd=")) != std::string::npos) {
+      return true;
     }
   }
   return false;
@@ -46,43 +55,82 @@ bool has_listening_socket(const std::filesystem::path& process_directory) {
 
 }  // namespace
 
-PeerKind identify_peer_process(int process_id) {
-  if (process_id == getpid()) return PeerKind::kNbdClient;  // The socket pair of an nbd-device.
-  const std::filesystem::path directory = "/proc/" + std::to_string(process_id);
-  std::error_code error;
-  const std::string program = std::filesystem::read_symlink(directory / "exe", error).filename();
-  // A process of another PID namespace has the id 0.
-  if (process_id != 0 && error == std::errc::no_such_file_or_directory) return PeerKind::kExited;
-  // QEMU's other programs, the emulators included, have an NBD server.
-  if (program == "qemu-io" || program == "qemu-img") return PeerKind::kQemuTool;
-  if (program == "nbdkit") return PeerKind::kNbdServer;  // With --single it has no listening socket.
-  if (program == "nbd-client") return PeerKind::kNbdClient;
-  std::ifstream mappings(directory / "maps");
-  for (std::string line; std::getline(mappings, line);) {
-    if (line.find("/libnbd.so") != std::string::npos)
-      return has_listening_socket(directory) ? PeerKind::kNbdServer : PeerKind::kNbdClient;
+std::future<ProcessImage> start_image_read(int process_id) {
+  // The future of std::async would wait for the thread when it is destroyed.
+  const auto image = std::make_shared<std::promise<ProcessImage>>();
+  std::future<ProcessImage> result = image->get_future();
+  try {
+    std::thread([image, process_id] { image->set_value(read_image(process_id)); }).detach();
+  } catch (const std::system_error&) {
+    image->set_value({});
   }
-  return PeerKind::kUnknown;
+  return result;
 }
 
-void ClientProcessWatcher::watch_process(int process_id) {
-  remove_writes_of_exited_clients();  // The id may have been reused.
-  const auto descriptor = static_cast<int>(syscall(SYS_pidfd_open, process_id, 0));
-  if (descriptor < 0 && errno != ESRCH) return;
-  processes_[process_id] = FileDescriptor(descriptor);
-  environment_.arm_timer(poll_timer_, environment_.get_time());
+PeerProcess::PeerProcess(int process_id, ProcessImage image, uint64_t tcp_inode)
+    : process_id_(process_id), image_(std::move(image)), tcp_inode_(tcp_inode), kind_(identify_program()) {
+  descriptor_count_.reset();  // A proxy may get its client only after it has connected here.
 }
 
-void ClientProcessWatcher::remove_writes_of_exited_clients() {
-  if (processes_.empty()) return;
-  std::erase_if(processes_, [this](const auto& process) {
-    pollfd state{.fd = process.second.get(), .events = POLLIN};
-    if (process.second.is_valid() && poll(&state, 1, 0) <= 0) return false;
-    writes_.remove_abandoned_entries(
-        [&](const WriteTable::Entry& entry) { return entry.client_id == get_client_id(process.first); });
-    return true;
+PeerKind PeerProcess::identify_program() {
+  // The proxies among these can work without a socket for their client.
+  static const std::map<std::string_view, PeerKind> kKindsByProgram = {
+      {"fio", PeerKind::kDirectClient},
+      {"nbd-client", PeerKind::kLinux},
+      {"nbdcopy", PeerKind::kDirectClient},
+      {"nbdkit", PeerKind::kNbdServer},
+      {"nc", PeerKind::kProxy},
+      {"ncat", PeerKind::kProxy},
+      {"qemu-img", PeerKind::kQemuClient},
+      {"qemu-io", PeerKind::kQemuClient},
+
+      {"qemu-storage-daemon", PeerKind::kQemuServer},
+      {"socat", PeerKind::kProxy}};
+  if (process_id_ == 0) return PeerKind::kUnknown;
+  if (process_id_ == getpid()) return PeerKind::kLinux;  // The socket pair of an nbd-device.
+  std::error_code error;
+  std::string name =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process_id_), error).filename();
+  if (error == std::errc::no_such_file_or_directory) return PeerKind::kExited;
+  name = name.substr(0, name.find_first_of(". "));  // As in "nc.openbsd" and "fio (deleted)".
+  if (name == "qemu-nbd") {
+    program_ = Program::kQemuNbd;
+    return serves_local_device(image_) ? PeerKind::kQemuClient : PeerKind::kQemuServer;
+  }
+  if (const auto found = kKindsByProgram.find(name); found != kKindsByProgram.end()) return found->second;
+  if (name.starts_with("qemu-system-") || name == "qemu-kvm") {
+    program_ = Program::kEmulator;
+  } else {
+    program_ = image_.uses_libnbd ? Program::kLibnbd : Program::kOther;
+  }
+  return inspect_channels().value_or(PeerKind::kUnknown);
+}
+
+std::optional<PeerKind> PeerProcess::inspect_channels() {
+  using Kind = ProcessChannel::Kind;
+  const size_t descriptor_count = count_descriptors(process_id_);
+  const std::optional<std::vector<ProcessChannel>> channels = list_channels(process_id_, tcp_inode_);
+  if (!channels) return std::nullopt;
+  descriptor_count_ = descriptor_count;
+  const bool is_server = std::ranges::any_of(*channels, [this](const ProcessChannel& channel) {
+    if (program_ == Program::kEmulator)
+      return channel.kind == Kind::kListener && !is_on_command_line(image_, channel);
+    if (program_ == Program::kLibnbd) return channel.kind == Kind::kListener || !channel.path.empty();
+    return channel.kind != Kind::kOther;
   });
-  environment_.arm_timer(poll_timer_, environment_.get_time() + kPollInterval);
+  if (program_ == Program::kEmulator) return is_server ? PeerKind::kQemuServer : PeerKind::kQemuClient;
+  if (channels->empty()) return PeerKind::kDirectClient;
+  if (program_ == Program::kLibnbd) return is_server ? PeerKind::kNbdServer : PeerKind::kNbdClient;
+  return is_server ? PeerKind::kProxy : PeerKind::kUnknown;
+}
+
+bool PeerProcess::update_kind() {
+  if (program_ == Program::kNone || program_ == Program::kQemuNbd || !is_final_reader(kind_) ||
+      count_descriptors(process_id_) == descriptor_count_)
+    return true;
+  const std::optional<PeerKind> kind = inspect_channels();
+  if (kind && (ends_with_process(kind_) || !ends_with_process(*kind))) kind_ = *kind;
+  return kind.has_value();
 }
 
 }  // namespace twinblock

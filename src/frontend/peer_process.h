@@ -1,42 +1,77 @@
-// What the process at the other end of a Unix socket proves about resends (F5).
+// What the other end of a connection proves about resends (F5).
 #pragma once
 
-#include <map>
-
-#include "base/file_descriptor.h"
-#include "frontend/write_table.h"
+#include <cstdint>
+#include <future>
+#include <optional>
+#include <string>
+#include <vector>
 
 namespace twinblock {
 
 enum class PeerKind : uint8_t {
-  kUnknown,    // It may be a proxy, so neither its read of a reply nor its exit proves anything.
-  kExited,     // Linux or another process has taken the socket over.
-  kNbdClient,  // Linux, or a program that uses libnbd and has no listening socket.
-  kNbdServer,  // It uses libnbd for its own clients, and also sends NBD_CMD_DISC when it has lost one.
-  kQemuTool,   // It cannot serve clients, so the requests that it may resend exist only in its memory.
+  kUnknown,       // It may be a proxy, so neither its read of a reply nor its exit proves anything.
+  kExited,        // Linux or another process has taken the socket over.
+  kLinux,         // A driver of this machine's kernel.
+  kQemuClient,    // QEMU without an NBD server.
+  kDirectClient,  // Another program that cannot have a client of its own.
+  kNbdClient,     // Any other program that uses libnbd and accepts no connections.
+  kQemuServer,    // QEMU with an NBD server, or with a listening socket that may be one.
+  kNbdServer,     // It uses libnbd for its own clients.
+  kProxy,         // Another program with a listening socket, or a connection that may be a client's.
 };
 
-PeerKind identify_peer_process(int process_id);
+// The requests that it may resend exist only in the memory of its process.
+constexpr bool ends_with_process(PeerKind kind) {
+  return kind == PeerKind::kQemuClient || kind == PeerKind::kDirectClient;
+}
+// It has a reply once that has left the socket.
+constexpr bool is_final_reader(PeerKind kind) {
+  return ends_with_process(kind) || kind == PeerKind::kLinux || kind == PeerKind::kNbdClient;
+}
+constexpr bool resends_within_window(PeerKind kind) {
+  return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuServer;
+}
+constexpr bool has_own_clients(PeerKind kind) {
+  return kind == PeerKind::kQemuServer || kind == PeerKind::kNbdServer || kind == PeerKind::kProxy;
+}
 
-// Removes the abandoned writes of clients that have exited, and so can resend nothing.
-class ClientProcessWatcher {
+// What only the address space of a process tells.
+struct ProcessImage {
+  std::vector<std::string> arguments;
+  bool uses_libnbd = false;
+};
+
+// Reads it on a new thread: that takes a lock which the process may hold while it waits for IO, even for this
+// daemon's. The result is empty if the thread cannot start.
+std::future<ProcessImage> start_image_read(int process_id);
+
+class PeerProcess {
  public:
-  ClientProcessWatcher(Environment& environment, WriteTable& writes)
-      : environment_(environment), writes_(writes) {}
+  // `process_id` is 0 if it is unknown. `tcp_inode` is that of the peer's end of a TCP connection.
+  PeerProcess(int process_id, ProcessImage image, uint64_t tcp_inode = 0);
 
-  // The WriteTable::Entry::client_id of a process. NVMe controllers count theirs from 1.
-  static uint32_t get_client_id(int process_id) { return 1U << 31 | static_cast<uint32_t>(process_id); }
-  // Call it before the writes of its connection are abandoned.
-  void watch_process(int process_id);
-  void remove_writes_of_exited_clients();
+  // Whether its kind depends on `image`. An empty one gives the least trust.
+  bool needs_image() const { return program_ != Program::kNone; }
+  int get_id() const { return process_id_; }
+  PeerKind get_kind() const { return kind_; }
+  // A client can become a server at any time, and then counts as one for good. Returns false if the process
+  // is exiting or cannot be inspected any more.
+  bool update_kind();
 
  private:
-  Environment& environment_;
-  WriteTable& writes_;
-  std::map<int, FileDescriptor>
-      processes_;  // The pidfd by process id. It is invalid if the process had exited.
-  Callback poll_callback_{[this] { remove_writes_of_exited_clients(); }};
-  Timer poll_timer_{poll_callback_};
+  // The programs whose kind does not follow from their name.
+  enum class Program : uint8_t { kNone, kQemuNbd, kEmulator, kLibnbd, kOther };
+
+  PeerKind identify_program();
+  std::optional<PeerKind> inspect_channels();
+
+  int process_id_;
+  ProcessImage image_;
+  uint64_t tcp_inode_;
+  Program program_ = Program::kNone;
+  std::optional<size_t> descriptor_count_;  // At the last inspection.
+  PeerKind kind_;
 };
 
 }  // namespace twinblock

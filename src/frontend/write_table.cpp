@@ -1,5 +1,6 @@
 #include "frontend/write_table.h"
 
+#include <array>
 #include <atomic>
 #include <bit>
 
@@ -7,6 +8,7 @@ namespace twinblock {
 namespace {
 
 constexpr int kBitsPerSizeClass = 4;
+constexpr int kProcessSlotCount = 32;
 
 }  // namespace
 
@@ -17,14 +19,22 @@ WriteTable::SizeClassAndOffset::type WriteTable::SizeClassAndOffset::operator()(
 
 WriteTable::WriteTable(std::unique_ptr<WriteRecordStorage> storage)
     : storage_(std::move(storage)), records_(storage_->get_records()) {
+  std::array<int, kProcessSlotCount> process_ids{};
   for (const WriteRecord& record : records_) {
     Entry& entry = append_entry();
+    if (record.protocol == WriteRecord::Protocol::kSavedProcess && record.process_slot != 0) {
+      entry.AutoUnlinkHook::unlink();
+      process_ids[record.process_slot] = static_cast<int>(record.checksum);
+      saved_processes_[process_ids[record.process_slot]] = &entry;
+      continue;
+    }
     if (record.kind == WriteRecord::Kind::kUnused) continue;
     index_entry(entry);
     entry.end_sequence = 0;
     if ((record.flags & WriteRecord::kReplaced) != 0) entry.replacement_sequence = 0;
     abandon_entry(entry);
   }
+  for (Entry& entry : abandoned_entries_) set_process(entry, process_ids[get_record(entry).process_slot]);
 }
 
 WriteTable::Entry& WriteTable::append_entry() {
@@ -40,18 +50,23 @@ void WriteTable::index_entry(Entry& entry) {
   entry.checksum = get_record(entry).checksum;
   entry.reply_number = entry.end_sequence = entry.replacement_sequence = kNever;
   entry.reply_end_bytes = kNever;
+  entry.process_id = 0;
   overlap_index_.insert(entry);
   used_size_classes_ |= 1U << SizeClassAndOffset()(entry).first;
 }
 
-Result<WriteTable::Entry*> WriteTable::add_entry(const WriteRecord& record) {
-  if (unused_entries_.empty()) {
-    if (entries_.size() == records_.size()) {
-      TWINBLOCK_RETURN_IF_ERROR(storage_->grow_to(std::max(kInitialRecordCount, 2 * records_.size())));
-      records_ = storage_->get_records();
-    }
-    append_entry();
+Status WriteTable::reserve_entry() {
+  if (!unused_entries_.empty()) return {};
+  if (entries_.size() == records_.size()) {
+    TWINBLOCK_RETURN_IF_ERROR(storage_->grow_to(std::max(kInitialRecordCount, 2 * records_.size())));
+    records_ = storage_->get_records();
   }
+  append_entry();
+  return {};
+}
+
+Result<WriteTable::Entry*> WriteTable::add_entry(const WriteRecord& record) {
+  TWINBLOCK_RETURN_IF_ERROR(reserve_entry());
   Entry& entry = unused_entries_.front();
   get_record(entry) = record;
   get_record(entry).ends_with_export = is_inheritance_disabled_ ? 1 : 0;
@@ -106,6 +121,54 @@ void WriteTable::inherit_entries(uint32_t attach_count) {
     // That includes a reservation, which the access generation of the new attachment does not show.
     if ((record.flags & kConflictFlags) == kConflictFlags) record.flags &= ~WriteRecord::kInvisible;
     record.attach_count = attach_count;
+  }
+}
+
+void WriteTable::save_process(const SavedProcess& process) {
+  uint32_t used_slots = 1;
+  for (const auto& [process_id, entry] : saved_processes_)
+    used_slots |= 1U << get_record(*entry).process_slot;
+  const auto slot = static_cast<uint8_t>(std::countr_one(used_slots));
+  if (slot == kProcessSlotCount || !reserve_entry().is_ok()) return;
+  Entry& entry = unused_entries_.front();
+  entry.AutoUnlinkHook::unlink();
+  saved_processes_[process.id] = &entry;
+  get_record(entry) = {.checksum = static_cast<uint32_t>(process.id),
+                       .attach_count = process.namespace_id,
+                       .process_slot = slot};
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // A kill must not leave a part of it.
+  get_record(entry).protocol = WriteRecord::Protocol::kSavedProcess;
+}
+
+std::vector<WriteTable::SavedProcess> WriteTable::list_saved_processes() const {
+  std::vector<SavedProcess> processes;
+  processes.reserve(saved_processes_.size());
+  for (const auto& [process_id, entry] : saved_processes_)
+    processes.push_back({process_id, records_[entry->index].attach_count});
+  return processes;
+}
+
+void WriteTable::remove_process(int process_id) {
+  for (Entry& entry : abandoned_entries_) {
+    if (entry.process_id == process_id) set_process(entry, 0);
+  }
+  const auto saved = saved_processes_.extract(process_id);
+  if (!saved) return;
+  get_record(*saved.mapped()).protocol = {};
+  unused_entries_.push_front(*saved.mapped());
+}
+
+void WriteTable::set_process(Entry& entry, int process_id) {
+  entry.process_id = process_id;
+  const auto saved = saved_processes_.find(process_id);
+  get_record(entry).process_slot =
+      saved == saved_processes_.end() ? 0 : get_record(*saved->second).process_slot;
+}
+
+void WriteTable::clear_process(const ExportSession& session) {
+  for (Entry& entry : entries_) {
+    if (entry.session == &session && get_record(entry).kind != WriteRecord::Kind::kUnused)
+      set_process(entry, 0);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <deque>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -29,7 +30,8 @@ struct ByteRange {
 // saved state.
 struct WriteRecord {
   enum class Kind : uint8_t { kUnused, kData, kZeroes, kCompareAndWrite };
-  enum class Protocol : uint8_t { kNbd, kNvme, kUblk };
+  // With Kind::kUnused, kSavedProcess marks a WriteTable::SavedProcess in `checksum` and `attach_count`.
+  enum class Protocol : uint8_t { kNbd, kNvme, kUblk, kSavedProcess };
   enum Flag : uint8_t {
     kObserved = 1,       // A read may have returned its data to someone who lacks its reply.
     kOverwritten = 2,    // Another write may have changed a part of its range afterwards.
@@ -37,7 +39,7 @@ struct WriteRecord {
     kMatchedInside = 8,  // As kMatched, but only for larger writes.
     kAborted = 16,       // A reservation failed it, so its resend fails even if the access has returned.
     kInvisible = 32,     // It never started, or a repeat replaced it unread. Only an abort fails its resend.
-    kMatched = 64,       // An equal write has arrived, so it applies only to sessions that may be resending.
+    kMatched = 64,       // An equal write has arrived, so a resend window may limit it.
     kAnyData = 128,      // Its data is unknown, so every checksum matches.
   };
   // The checksums of Kind::kZeroes. Earlier releases saved only the first.
@@ -50,11 +52,13 @@ struct WriteRecord {
   Kind kind = Kind::kUnused;
   uint8_t flags = 0;
   Protocol protocol = Protocol::kNbd;
-  uint8_t ends_with_export : 1 = 0;  // 1 if its client cannot reach a later export.
-  uint8_t was_delivered : 1 = 0;     // 1 if its reply was read from the socket, perhaps only by a proxy.
-  uint8_t reserved_bits : 6 = 0;
+  uint8_t ends_with_export : 1 = 0;   // 1 if its client cannot reach a later export.
+  uint8_t was_delivered : 1 = 0;      // 1 if its reply was read from the socket, by a peer that is no proxy.
+  uint8_t has_resend_window : 1 = 0;  // 1 if its client is known to resend within a resend window.
+  uint8_t process_slot : 5 = 0;       // Of the saved process that it ends with, or 0.
   uint32_t access_generation = 0;
 
+  bool matches_any_data() const { return (flags & kAnyData) != 0 || range == kUnknownRange; }
   bool operator==(const WriteRecord& other) const = default;
 };
 static_assert(sizeof(WriteRecord) == 32);
@@ -101,7 +105,10 @@ class WriteTable {
  public:
   static constexpr size_t kInitialRecordCount = 1024;
   // Beyond it, the export fails, because a resend of a forgotten write could replace newer data.
-  static constexpr size_t kMaxAbandonedCount = 1 << 16;
+  // The deallocations in the full queues of one NVMe controller have half as many ranges.
+  static constexpr size_t kMaxAbandonedCount = 1 << 20;
+  // Beyond it, the export removes the records that no resend needs.
+  static constexpr size_t kEvictionCount = 1 << 16;
   static constexpr uint64_t kNever = UINT64_MAX;
 
   // It is in the list of its request, then in that of its session, and abandoned if that session ends.
@@ -111,6 +118,7 @@ class WriteTable {
     uint32_t checksum = 0;
     ExportSession* session = nullptr;  // Null once abandoned.
     uint32_t client_id = 0;
+    int process_id = 0;                 // Of the client, if nobody can resend the write after its exit.
     uint64_t reply_number = kNever;     // Counts the replies of `session`.
     uint64_t reply_end_bytes = kNever;  // In the output of `session`.
     // On the scale of Export's operation sequence:
@@ -119,6 +127,10 @@ class WriteTable {
   };
   using EntryList = IntrusiveList<Entry>;
   using Entries = boost::container::small_vector<Entry*, 8>;
+  struct SavedProcess {
+    int id = 0;
+    uint32_t namespace_id = 0;
+  };
 
   // The records that `storage` already has become abandoned writes.
   explicit WriteTable(std::unique_ptr<WriteRecordStorage> storage);
@@ -143,6 +155,15 @@ class WriteTable {
   void disable_inheritance() { is_inheritance_disabled_ = true; }
   // Takes over the abandoned writes of an earlier export, for the attachment that made `attach_count`.
   void inherit_entries(uint32_t attach_count);
+
+  // Lets Entry::process_id outlast this table. Does nothing if the slots or the storage are full.
+  void save_process(const SavedProcess& process);
+  std::vector<SavedProcess> list_saved_processes() const;
+  // Its writes then belong to no process. Precondition: all of them are abandoned.
+  void remove_process(int process_id);
+  void set_process(Entry& entry, int process_id);
+  // The writes of `session` then belong to no process.
+  void clear_process(const ExportSession& session);
 
   // Omits the writes that were replaced before `oldest_sequence`, which must never decrease.
   Entries find_overlapping_entries(const ByteRange& range, uint64_t oldest_sequence);
@@ -172,13 +193,16 @@ class WriteTable {
                                            boost::intrusive::constant_time_size<false>>;
 
   Entry& append_entry();
+  // Makes sure that unused_entries_ is not empty.
+  Status reserve_entry();
   void index_entry(Entry& entry);
 
   std::unique_ptr<WriteRecordStorage> storage_;
   std::span<WriteRecord> records_;
   std::deque<Entry> entries_;  // Parallel to the start of records_.
   EntryList unused_entries_;
-  EntryList abandoned_entries_;  // Oldest first.
+  EntryList abandoned_entries_;            // Oldest first.
+  std::map<int, Entry*> saved_processes_;  // By process id. These entries are in no list.
   size_t abandoned_count_ = 0;
   uint64_t abandon_sequence_ = 0;
   bool is_inheritance_disabled_ = false;

@@ -1,5 +1,6 @@
 """Connections that their client has closed or half-closed, with requests unread (rule F4)."""
 
+import re
 import socket
 import struct
 from pathlib import Path
@@ -9,8 +10,9 @@ import pytest
 from frontend_support import Daemon
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from nvme_queue_support import connect_queues, serve_nvme
+from nvme_queue_support import NvmeQueue, connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, DISCONNECT, MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
+from test_resend_evidence import start_proxy
 
 
 @pytest.fixture
@@ -45,6 +47,14 @@ def get_tcp_state(connection):
     return struct.unpack("B", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1))[0]
 
 
+class RemoteQueue(NvmeQueue):
+    """The daemon cannot look up a socket that is bound to an interface, nor one of another machine."""
+
+    def start_receiver(self):
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        super().start_receiver()
+
+
 def count_writes_replaced_by_closed_queues(cluster, is_remote):
     write_count, fin_wait1, closed = 31, 4, 7
     other = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
@@ -54,10 +64,10 @@ def count_writes_replaced_by_closed_queues(cluster, is_remote):
     server = serve_nvme(cluster, mode="shared")
     replaced_count = 0
     for first_offset_bytes in range(0, 20 * MIB, MIB):
-        admin_queue, queue = connect_queues(server)
+        admin_queue = NvmeQueue(server.port, server.subsystem_nqn, 0, 0xFFFF)
+        queue_type = RemoteQueue if is_remote else NvmeQueue
+        queue = queue_type(server.port, server.subsystem_nqn, 1, admin_queue.controller_id)
         queue.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
-        if is_remote:  # The daemon cannot look up such a socket, as it cannot that of another machine.
-            queue.connection.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
         assert queue.write(32 * MIB + first_offset_bytes, OLD_BLOCK)[0] == "ok"
         server.pause()
         commands = b""
@@ -68,7 +78,7 @@ def count_writes_replaced_by_closed_queues(cluster, is_remote):
         queue.close()
         expected = NEW_BLOCK * 2 * write_count
         assert writer.write_bytes(expected, first_offset_bytes) == 0
-        assert get_tcp_state(queue.connection) == fin_wait1
+        assert is_remote or get_tcp_state(queue.connection) == fin_wait1
         server.resume()
         wait_until(lambda queue=queue: get_tcp_state(queue.connection) == closed, "the end of the connection")
         replaced_count += writer.read_bytes(len(expected), first_offset_bytes) != expected
@@ -80,13 +90,30 @@ def test_nvme_queue_whose_fin_is_behind_unsent_data_replaces_no_later_write(clus
     assert count_writes_replaced_by_closed_queues(cluster, is_remote=False) == 0
 
 
-@known_issue(
-    "the close of a remote NVMe host is not seen while its FIN is behind unsent data", is_strict=False
-)
 def test_closed_queue_of_a_remote_nvme_host_replaces_no_later_write(cluster):
-    replaced_count = count_writes_replaced_by_closed_queues(cluster, is_remote=True)
+    assert count_writes_replaced_by_closed_queues(cluster, is_remote=True) == 0
+
+
+@known_issue("the close of an NVMe queue is not seen while the network or a proxy delays its FIN")
+def test_nvme_write_that_arrives_before_a_delayed_fin_replaces_no_later_write(cluster):
+    other = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
+    writer = PipelinedNbdClient(other.socket_path)
+    server = serve_nvme(cluster, mode="shared")
+    proxy = start_proxy(cluster, "TCP-LISTEN:4421,bind=127.0.0.1", f"TCP:127.0.0.1:{server.port}")
+    _, queue = connect_queues(server, 4421)
+    server.pause()
+    queue.send_bytes(queue.encode_command(100, 1, queue.encode_range(0, 2 * BLOCK_SIZE), OLD_BLOCK * 2))
+    unread_bytes = 72 + 2 * BLOCK_SIZE
+    row = rf":{server.port:04X} \S+ 01 \w+:{unread_bytes:08X} "
+    wait_until(lambda: re.search(row, Path("/proc/net/tcp").read_text()), "the arrival of the command")
+    proxy.pause()
+    queue.close()
+    assert writer.write_bytes(NEW_BLOCK) == 0
+    server.resume()
+    wait_until(lambda: writer.read_bytes(offset_bytes=BLOCK_SIZE) == OLD_BLOCK, "the write")
+    data = writer.read_bytes()
     with expect_defect():
-        assert replaced_count == 0
+        assert data == NEW_BLOCK
 
 
 def test_write_before_a_disconnect_and_a_half_close_is_executed(daemon):

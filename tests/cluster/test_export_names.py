@@ -6,9 +6,10 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd, make_fio_command, run_program
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import assert_refused
+from pipelined_nbd_support import PipelinedNbdClient
+from test_resend_evidence import start_nbd_server, start_proxy
 
 BLOCK = b"x" * 4096
 
@@ -126,10 +127,23 @@ def test_start_that_is_killed_before_it_listens_deletes_no_write_record(cluster)
     assert other.pread(len(BLOCK), 0) == bytes(len(BLOCK))
 
 
-@known_issue("a proxy that ends while its connection is idle cannot be told from a client that has exited")
-def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, daemon):
+@pytest.mark.parametrize("program", ["socat", "nbdkit", "qemu-nbd"])
+def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, daemon, program):
     daemon.attach("volume")
-    connect_nbd(daemon.get_uri("volume")).flush()  # The proxy then ends with the client's write unread.
+    if program == "socat":
+        path = cluster.work_directory / "proxy.sock"
+        proxy = start_proxy(cluster, f"UNIX-LISTEN:{path}", f"UNIX-CONNECT:{daemon.socket_path}")
+    else:
+        proxy = start_nbd_server(cluster, daemon, program)
+        path = proxy.socket_path
+    client = PipelinedNbdClient(path)
+    client.read_bytes()
+    # The client is taken to have sent a write that the proxy never reads.
+    if program == "nbdkit":
+        client.close()  # nbdkit then sends NBD_CMD_DISC.
+        proxy.terminate()
+    else:
+        proxy.kill()
     daemon.run("detach", "volume")
     other = cluster.serve("volume", node="other")
     connect_nbd(other.get_uri()).pwrite(BLOCK, 0)
@@ -138,5 +152,4 @@ def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, 
     with contextlib.suppress(nbd.Error):
         connect_nbd(daemon.get_uri("volume")).pwrite(bytes(len(BLOCK)), 0)
     data = connect_nbd(daemon.get_uri(new_name)).pread(len(BLOCK), 0)
-    with expect_defect():
-        assert data == BLOCK
+    assert data == BLOCK

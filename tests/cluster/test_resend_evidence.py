@@ -1,6 +1,7 @@
 """The evidence by which a front end tells a resend from a new write of the same data (rule F5)."""
 
 import errno
+import itertools
 import socket
 import subprocess
 import time
@@ -63,17 +64,35 @@ def test_direct_client_that_has_read_its_reply_can_repeat_the_write(daemon):
     assert client.read_bytes() == OLD_BLOCK
 
 
-@pytest.mark.parametrize("reuses_cookie", [False, True])
-def test_delivered_write_of_an_idle_client_does_not_outlive_a_crash(daemon, reuses_cookie):
+def check_repeat_after_crash(daemon):
     record_size, kind_offset = 32, 24
-    client = PipelinedNbdClient(daemon.socket_path, reuses_cookie=reuses_cookie)
-    for offset_bytes in (BLOCK_SIZE, 0):
-        assert client.write_bytes(OLD_BLOCK, offset_bytes) == 0
     (path,) = daemon.state_directory.glob("*.writes")
     wait_until(lambda: not any(path.read_bytes()[kind_offset::record_size]), "the removal of the records")
     daemon.process.kill()
     daemon.start()
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
+
+
+@pytest.mark.parametrize("reuses_cookie", [False, True])
+def test_delivered_write_of_an_idle_client_does_not_outlive_a_crash(daemon, reuses_cookie):
+    client = PipelinedNbdClient(daemon.socket_path, reuses_cookie=reuses_cookie)
+    for offset_bytes in (BLOCK_SIZE, 0):
+        assert client.write_bytes(OLD_BLOCK, offset_bytes) == 0
+    check_repeat_after_crash(daemon)
+
+
+@known_issue("a write whose reply is read after the daemon's last check before a crash cannot be repeated")
+def test_write_whose_reply_is_read_just_before_a_crash_can_be_repeated(daemon):
+    client = PipelinedNbdClient(daemon.socket_path)
+    client.send_write(OLD_BLOCK)
+    client.wait_for_unread_replies()
+    daemon.process.pause()
+    assert client.receive_reply()[0] == 0
+    daemon.process.kill()
+    daemon.start()
+    error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
+    with expect_defect():
+        assert error_number == 0
 
 
 def check_resend_behind_socat(cluster, daemon, upgrades_daemon):
@@ -163,24 +182,6 @@ def test_resend_through_a_running_qemu_nbd_does_not_replace_a_newer_write(cluste
         assert data == NEW_BLOCK
 
 
-@known_issue("after an emulator is killed, a new write that equals its last one fails")
-def test_last_write_of_a_killed_emulator_can_be_repeated(daemon):
-    command = "qemu-system-x86_64 -machine none -nodefaults -display none -monitor stdio -drive".split()
-    drive = f"if=none,id=disk,format=raw,file={daemon.get_uri('volume')}"
-    with subprocess.Popen([*command, drive], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as emulator:
-        try:
-            emulator.stdin.write(f'qemu-io disk "write -P {OLD_BLOCK[0]} 0 4k"\n'.encode())
-            emulator.stdin.flush()
-            reader = PipelinedNbdClient(daemon.socket_path)
-            wait_until(lambda: reader.read_bytes() == OLD_BLOCK, "the write")
-        finally:
-            emulator.kill()
-    error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
-    with expect_defect():
-        assert error_number == 0
-
-
-@known_issue("a local NVMe/TCP proxy's read of a completion counts as that of the host")
 def test_completion_that_only_an_nvme_proxy_has_read_confirms_nothing(cluster):
     cluster.create_volume("volume")
     server = serve_nvme(cluster)
@@ -191,21 +192,29 @@ def test_completion_that_only_an_nvme_proxy_has_read_confirms_nothing(cluster):
     proxy.kill()
     admin_queue.close()
     connect_queues(server)[1].write(0, OLD_BLOCK)
-    with expect_defect():
-        assert client.read_bytes() == NEW_BLOCK
+    assert client.read_bytes() == NEW_BLOCK
 
 
-@known_issue("after a daemon crash, a new write that equals an unconfirmed one fails")
+@pytest.mark.parametrize("is_linux", [False, True])
+def test_reused_tag_of_a_linux_host_confirms_a_completion_through_a_proxy(cluster, is_linux):
+    cluster.create_volume("volume")
+    server = serve_nvme(cluster)
+    start_proxy(cluster, "TCP-LISTEN:4421,bind=127.0.0.1", f"TCP:127.0.0.1:{server.port}")
+    _, queue = connect_queues(server, 4421)
+    queue.request_ids = itertools.cycle(range(1, 1 << 16, 1 << 12 if is_linux else 1 << 11))
+    for _ in range(20):
+        queue.read(MIB, BLOCK_SIZE)
+    queue.write(0, OLD_BLOCK)
+    queue.read(MIB, BLOCK_SIZE)
+    read_and_overwrite(server)
+    assert (connect_queues(server)[1].write(0, OLD_BLOCK)[0] == "ok") == is_linux
+
+
 def test_last_write_of_qemu_from_before_a_crash_can_be_repeated(cluster, daemon):
     start_idle_qemu(cluster, daemon, f"write -P {OLD_BLOCK[0]} 0 4k")
-    daemon.process.kill()
-    daemon.start()
-    error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
-    with expect_defect():
-        assert error_number == 0
+    check_repeat_after_crash(daemon)
 
 
-@known_issue("a resend that follows an equal write and its resend window replaces a newer write")
 def test_late_resend_does_not_replace_a_newer_write(daemon):
     abandon_write(daemon.socket_path, OLD_BLOCK)
     client = PipelinedNbdClient(daemon.socket_path)
@@ -216,7 +225,5 @@ def test_late_resend_does_not_replace_a_newer_write(daemon):
     for _ in range(520):  # A full queue, and 5 s.
         resender.read_bytes(offset_bytes=MIB)
         time.sleep(0.01)
-    resender.write_bytes(OLD_BLOCK)
-    data = client.read_bytes()
-    with expect_defect():
-        assert data == NEW_BLOCK
+    assert resender.write_bytes(OLD_BLOCK) == errno.EIO
+    assert client.read_bytes() == NEW_BLOCK

@@ -13,6 +13,7 @@ using nbd::big_uint32_t;
 
 constexpr size_t kMaxOptionSizeBytes = 64 << 10;
 constexpr Duration kSizeQueryTimeout = 500ms;
+constexpr Duration kMaxImagePollInterval = 1s;  // The intervals add up to 2 s.
 
 nbd::ExportDetails get_export_details(const Export& exported) {
   return {.size_bytes = exported.get_size_bytes(), .flags = get_nbd_transmission_flags(exported)};
@@ -89,12 +90,27 @@ NbdConnection::NbdConnection(Environment& environment, std::unique_ptr<Stream> s
 // NBD negotiates no queue depth. Of the clients that resend, QEMU has 16 requests outstanding and Linux 128.
 void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
   export_ = std::move(exported);
+  ExportSession& session = open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount);
   const std::optional<int> process_id = get_peer_process_id();
-  if (process_id) peer_kind_ = identify_peer_process(*process_id);
-  ExportSession& session =
-      open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount,
-                   peer_kind_ == PeerKind::kQemuTool ? ClientProcessWatcher::get_client_id(*process_id) : 0);
-  if (process_id) session.set_peer_kind(peer_kind_);
+  if (!process_id) return;
+  const PeerProcess process(*process_id, {});
+  session.set_peer_process(process);
+  if (!process.needs_image()) return;
+  peer_image_ = start_image_read(*process_id);
+  get_environment().arm_timer(image_timer_, get_environment().get_time() + image_poll_interval_);
+}
+
+// Requests wait meanwhile, so that their records get the final kind of the peer.
+void NbdConnection::poll_peer_image() {
+  if (is_closed()) return;
+  if (peer_image_.wait_for(0s) == std::future_status::ready) {
+    get_session().set_peer_process(PeerProcess(get_peer_process_id().value_or(0), peer_image_.get()));
+  } else if (image_poll_interval_ < kMaxImagePollInterval) {
+    image_poll_interval_ *= 2;
+    return get_environment().arm_timer(image_timer_, get_environment().get_time() + image_poll_interval_);
+  }
+  peer_image_ = {};
+  update_state();
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {
@@ -103,8 +119,8 @@ bool NbdConnection::save_state(pb::ConnectionState& state) const {
 }
 
 size_t NbdConnection::handle_message(ByteSpan bytes) {
-  if (export_ != nullptr) return handle_request(bytes);
-  if (is_selecting_export_) {
+  if (export_ != nullptr && !peer_image_.valid()) return handle_request(bytes);
+  if (export_ != nullptr || is_selecting_export_) {
     pause_receiving();
     return 0;
   }
@@ -120,8 +136,6 @@ void NbdConnection::handle_drain_timeout() {
 }
 
 void NbdConnection::handle_close() {
-  if (peer_kind_ == PeerKind::kQemuTool)
-    export_->get_client_processes().watch_process(*get_peer_process_id());
   // The daemon itself creates the socket pair of a device.
   if (export_ != nullptr && !is_disconnected() && get_peer_process_id() == getpid())
     export_->report_lost_device_connection();

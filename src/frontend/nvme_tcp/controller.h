@@ -3,6 +3,7 @@
 #include <map>
 
 #include "frontend/export.h"
+#include "frontend/nvme_tcp/command_id_pattern.h"
 #include "frontend/nvme_tcp/io_commands.h"
 #include "io/environment.h"
 #include "protocol/frontend.pb.h"
@@ -27,6 +28,7 @@ class NvmeController {
   uint16_t get_id() const { return state_.controller_id(); }
   // Identifies its write records. They outlive it, and a later controller can get the same controller id.
   uint32_t get_client_id() const { return client_id_; }
+  CommandIdPattern& get_command_ids() { return command_ids_; }
   std::string get_subsystem_nqn() const;
   bool is_enabled() const;
   nvme::IoContext get_io_context(ExportRequest& request) const {
@@ -58,6 +60,7 @@ class NvmeController {
   std::shared_ptr<Export> export_;
   pb::NvmeControllerState state_;
   uint32_t client_id_;
+  CommandIdPattern command_ids_;
   // A closed queue stays here until its commands have completed, so that its id cannot be reused before.
   std::map<uint16_t, NvmeQueue*> queues_;
   bool is_keep_alive_overdue_ = false;

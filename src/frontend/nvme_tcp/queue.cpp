@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "frontend/nvme_tcp/linux_host.h"
 #include "frontend/nvme_tcp/server.h"
+#include "frontend/process_channels.h"
 
 namespace twinblock {
 namespace {
@@ -70,9 +72,20 @@ void NvmeQueue::bind_controller(std::shared_ptr<NvmeController> controller) {
   controller_ = std::move(controller);
   controller_->add_queue(queue_id_, *this);
   if (queue_id_ != 0 && get_export() != nullptr)
-    open_session(controller_->get_export(), WriteRecord::Protocol::kNvme, entry_count_,
-                 controller_->get_client_id());
+    identify_host(open_session(controller_->get_export(), WriteRecord::Protocol::kNvme, entry_count_,
+                               controller_->get_client_id()));
   complete_handshake();
+}
+
+void NvmeQueue::identify_host(ExportSession& session) {
+  const std::string address = get_local_address();
+  if (address.empty()) return;
+  const std::optional<uint64_t> inode = get_stream().get_peer_socket_inode();
+  // F4: the close of a remote host is seen only by its FIN, which a full receive window would hold back.
+  if (!inode)
+    get_stream().set_receive_buffer_bytes(static_cast<int>((entry_count_ + 1) * nvme::kMaxTransferBytes));
+  if (is_connected_by_linux(*controller_, address)) return session.set_peer_kind(PeerKind::kLinux);
+  session.set_peer_process(PeerProcess(inode ? find_socket_owner(*inode) : 0, {}, inode.value_or(0)));
 }
 
 void NvmeQueue::handle_close() {
@@ -142,6 +155,7 @@ std::optional<FatalError> NvmeQueue::handle_initialization(const nvme::Initializ
 
 std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) {
   const nvme::Command command = load_object<nvme::CommandPdu>(pdu.bytes).command;
+  if (controller_ != nullptr) controller_->get_command_ids().record_command(queue_id_, command.command_id);
   ByteSpan data = pdu.data;
   nvme::StatusCode status = resolve_data_pointer(command, data);
   if (!pdu.is_data_intact) status = nvme::kTransientTransportError;
@@ -152,7 +166,7 @@ std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) 
   }
   // Data for started commands may follow this capsule. The admin queue goes on, for the host's keep-alives.
   if (is_draining() && queue_id_ != 0 && !unpaired_key_) {
-    ExportRequest request = bind_request(command.command_id);
+    ExportRequest request = bind_command(command);
     // A host that exceeds its queue size must not take unbounded memory.
     if (++held_command_count_ <= entry_count_) nvme::record_held_command(request, command, data);
     defer_message(pdu.bytes);
@@ -173,7 +187,7 @@ std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) 
 
   const bool is_fused = queue_id_ != 0 && (command.get_fusion() == nvme::kFusedFirst || unpaired_key_);
   Transfer transfer{command, status, get_host_data_bytes(command, status)};
-  if (queue_id_ != 0) transfer.request.emplace(bind_request(command.command_id));
+  if (queue_id_ != 0) transfer.request.emplace(bind_command(command));
   if (!is_fused && data.size() >= transfer.size_bytes) {
     start_command(transfer, data);
     return std::nullopt;
@@ -185,6 +199,12 @@ std::optional<FatalError> NvmeQueue::handle_capsule(const nvme::ParsedPdu& pdu) 
   if (is_over_limit) return FatalError{nvme::kPduSequenceError};
   add_transfer(std::move(transfer), data);
   return std::nullopt;
+}
+
+ExportRequest NvmeQueue::bind_command(const nvme::Command& command) {
+  const CommandIdPattern& command_ids = controller_->get_command_ids();
+  get_session().set_linux_client(command_ids.is_linux());
+  return bind_request(command_ids.get_tag(command.command_id));
 }
 
 void NvmeQueue::add_transfer(Transfer new_transfer, ByteSpan capsule_data) {
@@ -322,12 +342,14 @@ void NvmeQueue::complete_command(const nvme::Command& command, nvme::CommandResu
                                .command_id = command.command_id,
                                .size_bytes = command.sgl_size_bytes},
              result.data);
-    if (omits_response) return;
+    if (omits_response)
+      return controller_->get_command_ids().record_completion(queue_id_, command.command_id);
   }
   send_response(command.command_id, result.status, result.value);
 }
 
 void NvmeQueue::send_response(uint16_t command_id, nvme::StatusCode status, uint64_t value) {
+  if (controller_ != nullptr) controller_->get_command_ids().record_completion(queue_id_, command_id);
   // The client library has already retried, and a failed write may have landed, so the host must not retry.
   // The status of the other command of a fused pair decides whether the pair may be retried.
   const bool is_final = status != nvme::kSuccess && status != nvme::kTransientTransportError &&

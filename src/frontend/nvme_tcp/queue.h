@@ -46,6 +46,7 @@ class NvmeQueue final : public Connection {
   std::optional<nvme::FatalError> handle_host_data(const nvme::ParsedPdu& pdu);
   void terminate(nvme::FatalError error, ByteSpan input);
 
+  ExportRequest bind_command(const nvme::Command& command);
   void add_transfer(Transfer new_transfer, ByteSpan capsule_data);
   void start_if_complete(uint16_t key);
   void start_command(Transfer& transfer, ByteSpan data);
@@ -54,6 +55,7 @@ class NvmeQueue final : public Connection {
   Task<> execute_fused(Operation operation);
   void end_write();
   void bind_controller(std::shared_ptr<NvmeController> controller);
+  void identify_host(ExportSession& session);
 
   void complete_command(const nvme::Command& command, nvme::CommandResult result);
   template <typename Pdu>

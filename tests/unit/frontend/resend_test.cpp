@@ -495,19 +495,36 @@ TEST_F(ResendTest, QueueOfComparisonsThatMakesProgressDoesNotTimeOut) {
   }
 }
 
-TEST_F(ResendTest, SharedExportMayNotEvictTheRecordOfAPossibleProxy) {
-  for (const PeerKind kind : {PeerKind::kUnknown, PeerKind::kNbdClient}) {
-    replace_export(pb::ATTACHMENT_MODE_SHARED);
-    reconnect();
-    first->session.set_peer_kind(kind);
-    write_bytes(*first, old_block);
-    first->has_read_replies = true;
-    first->session.poll_final_delivery();
-    const bool is_evictable =
-        std::ranges::any_of(exports["volume"]->get_write_table().get_records(),
-                            [](const WriteRecord& record) { return record.was_delivered != 0; });
-    EXPECT_EQ(is_evictable, kind == PeerKind::kNbdClient);
+TEST_F(ResendTest, ExportMayNotEvictTheRecordOfAPossibleProxy) {
+  for (const auto mode : {pb::ATTACHMENT_MODE_SHARED, pb::ATTACHMENT_MODE_EXCLUSIVE}) {
+    for (const PeerKind kind : {PeerKind::kUnknown, PeerKind::kNbdServer, PeerKind::kNbdClient}) {
+      replace_export(mode);
+      reconnect();
+      first->session.set_peer_kind(kind);
+      write_bytes(*first, old_block);
+      first->has_read_replies = true;
+      first->session.poll_final_delivery();
+      const bool is_evictable =
+          std::ranges::any_of(exports["volume"]->get_write_table().get_records(),
+                              [](const WriteRecord& record) { return record.was_delivered != 0; });
+      EXPECT_EQ(is_evictable, kind == PeerKind::kNbdClient && mode == pb::ATTACHMENT_MODE_SHARED);
+    }
   }
+}
+
+TEST_F(ResendTest, OnlyLinuxAndQemuHaveAResendWindow) {
+  first->session.set_peer_kind(PeerKind::kUnknown);
+  write_bytes(*first, old_block);
+  read_and_overwrite();
+  crash_daemon();
+  first->session.set_peer_kind(PeerKind::kUnknown);
+  expect_refused_write();
+  end_resend_window();
+  expect_refused_write();
+  simulation.run_for(Export::kMatchedRecordTimeout);
+  expect_refused_write();
+  first->session.set_peer_kind(PeerKind::kLinux);
+  expect_applied_write();
 }
 
 TEST_F(ResendTest, UnalignedEqualWriteRewritesEachOfItsBlocks) {
@@ -626,6 +643,7 @@ TEST_F(ResendTest, ExportFailsInsteadOfForgettingAWrite) {
   write_bytes(*first, old_block);
   read_and_overwrite();
   reconnect();
+  expect_refused_write();  // That may have overtaken the resend.
   WriteTable& table = exports["volume"]->get_write_table();
   for (size_t count = 0; count < WriteTable::kMaxAbandonedCount; ++count) {
     WriteTable::Entry& entry =

@@ -1,0 +1,32 @@
+// The descriptors through which a local process could receive the requests of a client of its own.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace twinblock {
+
+struct ProcessChannel {
+  enum class Kind : uint8_t {
+    kListener,
+    kConnection,  // An accepted Unix socket, or a TCP connection.
+    kOther,       // Any other socket, a pipe from another process, or a character device.
+  };
+
+  Kind kind = Kind::kOther;
+  int descriptor = 0;
+  std::string path;   // Of a Unix socket.
+  uint16_t port = 0;  // The local one of a TCP socket.
+};
+
+// Returns 0 if the process has exited or cannot be inspected.
+size_t count_descriptors(int process_id);
+// Omits the connections to this process. `tcp_inode` is that of one such TCP connection, or 0. Returns
+// nothing if the process has exited or cannot be inspected.
+std::optional<std::vector<ProcessChannel>> list_channels(int process_id, uint64_t tcp_inode);
+// Returns 0 unless a bounded search, from the highest process id down, finds a process with that socket.
+int find_socket_owner(uint64_t inode);
+
+}  // namespace twinblock

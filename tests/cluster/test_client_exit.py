@@ -1,0 +1,157 @@
+"""The write records of a client end with its process, unless it may have had a client of its own (rule F5)."""
+
+import errno
+import json
+import os
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from harness.machine import REPOSITORY_DIRECTORY, wait_until
+from nvme_queue_support import connect_queues, serve_nvme
+from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient, abandon_write
+from test_resend_evidence import daemon, read_and_overwrite  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def start_program(cluster, *statements):
+    """Returns a Python process without libnbd that has run `statements`, and then sleeps."""
+    lines = [
+        "import os, select, socket, sys, time, types",
+        f"sys.path.append('{REPOSITORY_DIRECTORY}/tests/cluster')",
+        "from nvme_queue_support import *",
+        "from pipelined_nbd_support import *",
+        *statements,
+        "print('done', flush=True)",
+        "time.sleep(600)",
+    ]
+    program = cluster.spawn("program", [sys.executable, "-B", "-c", "\n".join(lines)])
+    wait_until(program.stdout_path.read_text, "the statements")
+    return program
+
+
+@pytest.mark.parametrize("event", ["none", "crash", "restart"])
+def test_unread_write_of_a_program_can_be_repeated_after_its_exit(cluster, daemon, event):
+    program = start_program(cluster, f"abandon_write('{daemon.socket_path}', OLD_BLOCK)")
+    if event == "crash":
+        daemon.process.kill()
+        daemon.start()
+    elif event == "restart":
+        daemon.run("daemon", "restart")
+    client = read_and_overwrite(daemon)
+    assert client.write_bytes(OLD_BLOCK) == errno.EIO
+    program.kill()
+    assert client.write_bytes(OLD_BLOCK) == 0
+
+
+@pytest.mark.parametrize(
+    "channel",
+    [
+        "socket.create_server(('127.0.0.1', 0))",
+        "socket.create_connection(('127.0.0.1', {port}))",
+        "PipelinedNbdClient('{path}', 'other')",
+        "os.popen('true')",
+    ],
+    ids=["listener", "tcp", "unix", "pipe"],
+)
+def test_program_that_opens_another_channel_confirms_nothing(cluster, daemon, channel):
+    path = cluster.serve(cluster.create_volume("other"), node="other").socket_path
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        start_program(
+            cluster,
+            f"client = PipelinedNbdClient('{daemon.socket_path}')",
+            "channel = " + channel.format(port=listener.getsockname()[1], path=path),
+            "client.write_bytes(OLD_BLOCK)",
+        ).kill()
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
+
+
+def test_exit_of_a_parent_confirms_no_write_of_its_child(cluster, daemon):
+    start_program(
+        cluster,
+        f"client, parent = PipelinedNbdClient('{daemon.socket_path}'), os.pidfd_open(os.getpid())",
+        "if os.fork(): os._exit(0)",
+        "select.select([parent], [], [])",
+        "client.write_bytes(OLD_BLOCK)",
+        "client.close()",
+        "print('done', flush=True); os._exit(0)",
+    )
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
+
+
+def test_nbd_program_that_has_read_its_reply_leaves_no_record(cluster, daemon):
+    start_program(cluster, f"PipelinedNbdClient('{daemon.socket_path}').write_bytes(OLD_BLOCK)")
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
+
+
+def test_nvme_program_that_has_read_its_completion_leaves_no_record(cluster):
+    cluster.create_volume("volume")
+    server = serve_nvme(cluster)
+    start_program(
+        cluster,
+        f"server = types.SimpleNamespace(port={server.port}, subsystem_nqn='{server.subsystem_nqn}')",
+        "queues = connect_queues(server)",
+        "queues[1].write(0, OLD_BLOCK)",
+    )
+    read_and_overwrite(server)
+    assert connect_queues(server)[1].write(0, OLD_BLOCK)[0] == "ok"
+
+
+def test_client_whose_mappings_cannot_be_read_stalls_no_export(cluster, daemon, exit_stack):
+    """An open of the FIFO waits, as a read of that file does while the client holds its mmap lock."""
+    fifo_path, maps_path = cluster.work_directory / "fifo", f"/proc/{os.getpid()}/maps"
+    os.mkfifo(fifo_path)
+    subprocess.run(["mount", "--bind", fifo_path, maps_path], check=True)
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", maps_path], check=True)
+    assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == 0
+    daemon.run("daemon", "restart")
+
+
+def test_fio_can_restore_an_earlier_pattern_beside_another_node(cluster):
+    cluster.create_volume("volume")
+    server, _ = (cluster.serve("volume", node=node, mode="shared") for node in ("first", "second"))
+    command = ["fio", "--name=job", "--ioengine=nbd", f"--uri={server.get_uri()}", "--rw=write", "--size=16k"]
+    for pattern in (1, 2, 1):
+        subprocess.run([*command, f"--buffer_pattern={pattern}"], check=True)
+
+
+def start_emulator(cluster, daemon, exit_stack):
+    """It listens for a monitor and VNC, as under libvirt. The process also has `execute_command`."""
+    path = cluster.work_directory / "monitor.sock"
+    command = "qemu-system-x86_64 -machine none -nodefaults -display none -vnc 127.0.0.1:7".split()
+    command += ["-qmp", f"unix:{path},server=on,wait=off"]
+    command += ["-drive", f"if=none,id=volume,format=raw,file={daemon.get_uri('volume')}"]
+    emulator = cluster.spawn("emulator", command)
+    connection = exit_stack.enter_context(socket.socket(socket.AF_UNIX))
+    wait_until(lambda: emulator.assert_running() or connection.connect_ex(str(path)) == 0, "the monitor")
+    messages = map(json.loads, exit_stack.enter_context(connection.makefile()))
+
+    def execute_command(name, arguments):
+        connection.sendall(json.dumps({"execute": name, "arguments": arguments}).encode())
+        assert "return" in next(message for message in messages if message.keys() & {"return", "error"})
+
+    execute_command("qmp_capabilities", {})
+    emulator.execute_command = execute_command
+    return emulator
+
+
+def test_last_write_of_a_killed_emulator_can_be_repeated(cluster, daemon, exit_stack):
+    emulator = start_emulator(cluster, daemon, exit_stack)
+    command_line = f'qemu-io volume "write -P {OLD_BLOCK[0]} 0 4k"'
+    emulator.execute_command("human-monitor-command", {"command-line": command_line})
+    emulator.kill()
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
+
+
+def test_emulator_that_has_started_an_nbd_server_confirms_nothing(cluster, daemon, exit_stack):
+    path = cluster.work_directory / "server.sock"
+    emulator = start_emulator(cluster, daemon, exit_stack)
+    emulator.execute_command("nbd-server-start", {"addr": {"type": "unix", "data": {"path": str(path)}}})
+    emulator.execute_command("nbd-server-add", {"device": "volume", "writable": True})
+    abandon_write(path, OLD_BLOCK)
+    emulator.kill()
+    read_and_overwrite(daemon)
+    assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
