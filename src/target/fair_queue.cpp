@@ -8,6 +8,7 @@ namespace {
 // The window shrinks while requests take longer than this, and than the running commit and their own.
 constexpr Duration kMaxStoreLatency = 100ms;
 constexpr int kMaxCommitLatencyPercent = 250;
+constexpr Duration kMaxGrowthLatency = 20ms;
 constexpr uint64_t kMaxLagBytes = 512 << 10;
 
 size_t get_cost_bytes(size_t size_bytes) { return kBlockSize + size_bytes; }
@@ -16,9 +17,8 @@ size_t get_cost_bytes(size_t size_bytes) { return kBlockSize + size_bytes; }
 
 FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes)
     : queue_(queue),
-      cost_bytes_(should_inject_fault("target_full_window") ? kMaxWindowBytes : get_cost_bytes(size_bytes)) {
-  queue.running_bytes_ += cost_bytes_;
-}
+      cost_bytes_(should_inject_fault("target_full_window") ? kMaxWindowBytes : get_cost_bytes(size_bytes)),
+      running_bytes_(queue.running_bytes_ += cost_bytes_) {}
 
 FairQueue::Slot::~Slot() {
   queue_.running_bytes_ -= cost_bytes_;
@@ -31,9 +31,18 @@ void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) 
   Duration& base_latency = queue_.base_commit_latency_;
   if (commit_latency > 0s && (window_bytes == kMinWindowBytes || commit_latency < base_latency))
     base_latency = commit_latency;
-  if (latency > std::max(kMaxStoreLatency, base_latency * kMaxCommitLatencyPercent / 100)) {
+  const Duration pipeline_latency = base_latency * kMaxCommitLatencyPercent / 100;
+  const Duration max_latency = std::max(kMaxStoreLatency, pipeline_latency);
+  // Beyond its initial size, the window grows only on a fast drive, which may slow down when its cache is
+  // full.
+  const Duration max_growth_latency =
+      window_bytes < kInitialWindowBytes ? max_latency : std::max(kMaxGrowthLatency, pipeline_latency);
+  if (latency > max_latency) {
     window_bytes -= std::min(cost_bytes_ / 2, window_bytes - kMinWindowBytes);
-  } else if (!queue_.entries_.empty()) {
+    // By Little's law, a larger window would have had over twice the maximum latency.
+    const auto limit_bytes = static_cast<size_t>(2 * running_bytes_ * max_latency / latency);
+    window_bytes = std::clamp(limit_bytes, kMinWindowBytes, window_bytes);
+  } else if (!queue_.entries_.empty() && latency <= max_growth_latency) {
     window_bytes = std::min(window_bytes + cost_bytes_ / 2, kMaxWindowBytes);
   }
 }

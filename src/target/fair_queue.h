@@ -27,6 +27,7 @@ class FairQueue {
    private:
     FairQueue& queue_;
     size_t cost_bytes_;
+    size_t running_bytes_;  // Of the queue, at the start of this request.
   };
 
   // A waiting request. From its turn until its destruction it holds a slot.

@@ -4,8 +4,7 @@ import contextlib
 
 from harness.filtered_drive import FilteredDrive
 from harness.history import History
-from harness.known_issue import expect_defect, known_issue
-from harness.machine import get_memory_mib, wait_until
+from harness.machine import get_memory_mib, get_stall_limit_seconds, wait_until
 
 TARGET_IDS = ["target-1", "target-2", "target-3"]
 FLOOD_FLAGS = (
@@ -49,10 +48,8 @@ def test_flood_fences_and_evicts_nobody(start_cluster):
         history.check_linearizability()
 
 
-@known_issue("the writes of a lightly used volume take seconds at the start of a flood", is_strict=False)
 def test_light_writes_get_their_share_from_the_start_of_a_flood(start_cluster):
     with start_flood(start_cluster, node_count=200) as (_, _, recorder, _):
         summary = recorder.stop_without_errors()
         # By T8, a small request waits only for the store's window, which is about 100 ms of work.
-        with expect_defect():
-            assert summary["longest_stall_ms"] < 1000
+        assert summary["longest_stall_ms"] < 1000 * get_stall_limit_seconds(1)
