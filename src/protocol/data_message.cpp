@@ -104,7 +104,13 @@ Status validate_write(const DataRequest& request) {
 Result<bool> parse_message(ByteSpan bytes, DataRequest& request) {
   return parse_data_message(bytes, request);
 }
-Result<bool> parse_message(ByteSpan bytes, DataReply& reply) { return parse_data_message(bytes, reply); }
+Result<bool> parse_message(ByteSpan bytes, DataReply& reply) {
+  Result<bool> is_complete = parse_data_message(bytes, reply);
+  if (is_complete.is_ok() && *is_complete && reply.header.data_checksum != 0 &&
+      compute_crc32c(reply.data) != reply.header.data_checksum)
+    return Status(ErrorCode::kInvalidArgument, "reply data checksum mismatch");
+  return is_complete;
+}
 
 Status validate_runs(const BlockRange& range, RunSpan runs) {
   uint64_t previous_end = range.first_block;
@@ -130,7 +136,8 @@ Status verify_run_data(RunSpan runs, ByteSpan data) {
   for (const BlockRun& run : runs) {
     if (!run.has_data()) continue;
     if (compute_crc32c(data.first(kBlockSize)) != run.checksum) {
-      return make_error(ErrorCode::kDataLoss, "checksum mismatch in block {} of a message", run.first_block);
+      // The sender still has the data, and repeats a request after this error.
+      return make_error(ErrorCode::kIoError, "checksum mismatch in block {} of a message", run.first_block);
     }
     data = data.subspan(kBlockSize);
   }
@@ -189,6 +196,7 @@ void send_message(Stream& stream, RequestHeader header, RunSpan runs, ByteSpan d
 }
 
 void send_message(Stream& stream, ReplyHeader header, RunSpan runs, ByteSpan data) {
+  if (runs.empty() && !data.empty()) header.data_checksum = compute_crc32c(data);
   send_data_message(stream, header, runs, data);
 }
 

@@ -124,13 +124,6 @@ enum ReplyFlag : uint8_t {
   kReplyLeader = 1 << 5,  // T7, kToken: other writes wait until this one is settled.
 };
 
-// All zero in this release, and ignored by its clients.
-struct ReservedReplyFields {
-  uint64_t layer_id = 0;
-  uint32_t queue_delay_us = 0;
-  uint32_t capability_flags = 0;  // Which of the ReservedRequestFields the target implements.
-};
-
 // With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another
 // error, it may be a message.
 struct ReplyHeader {
@@ -150,7 +143,10 @@ struct ReplyHeader {
   // depends on, and the one at which this incarnation opened the drive.
   uint64_t commit_sequence = 0;
   uint64_t opened_commit_sequence = 0;
-  ReservedReplyFields reserved_fields;
+  uint64_t layer_id = 0;  // Reserved.
+  // CRC32C of the data of a reply without runs. Earlier releases send zero, which is not checked.
+  uint32_t data_checksum = 0;
+  uint32_t capability_flags = 0;  // Reserved: which of the ReservedRequestFields the target implements.
 };
 static_assert(sizeof(ReplyHeader) == 80);
 
@@ -165,7 +161,7 @@ using DataRequest = DataMessage<RequestHeader>;
 using DataReply = DataMessage<ReplyHeader>;
 
 // Parses the message at the start of `bytes`. Returns false if it is incomplete. An error means that the
-// framing is lost: wrong version, limit exceeded or header checksum mismatch. Fields that the version of the
+// framing is lost: wrong version, limit exceeded or checksum mismatch. Fields that the version of the
 // message lacks are zero.
 Result<bool> parse_message(ByteSpan bytes, DataRequest& request);
 Result<bool> parse_message(ByteSpan bytes, DataReply& reply);
@@ -177,7 +173,7 @@ Status verify_run_data(RunSpan runs, ByteSpan data);
 // Checks that the runs are sorted, disjoint and inside `range`.
 Status validate_runs(const BlockRange& range, RunSpan runs);
 
-// Fills in the sizes and the header checksum, and omits the fields that header.protocol_version lacks.
+// Fills in the sizes and the checksums, and omits the fields that header.protocol_version lacks.
 void send_message(Stream& stream, RequestHeader header, RunSpan runs = {}, ByteSpan data = {});
 void send_message(Stream& stream, ReplyHeader header, RunSpan runs = {}, ByteSpan data = {});
 
