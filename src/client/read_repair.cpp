@@ -43,9 +43,9 @@ int choose_primary(const EpochContext& context, const BlockRange& range) {
   return primary;
 }
 
-ReplicaMask get_fetch_mask(const ResolvedParts& parts) {
+ReplicaMask combine_masks(const ResolvedParts& parts, ReplicaMask ResolvedPart::* member) {
   ReplicaMask mask = 0;
-  for (const ResolvedPart& part : parts) mask |= part.fetch_mask;
+  for (const ResolvedPart& part : parts) mask |= part.*member;
   return mask;
 }
 
@@ -54,17 +54,22 @@ bool needs_repair(const ResolvedParts& parts) {
       parts, [](const ResolvedPart& part) { return (part.fetch_mask | part.lagging_mask) != 0; });
 }
 
-// Reads data from more replicas until no part lacks it. Each replica is read at most once.
+// Reads data from more replicas until no part lacks it. Each replica is read at most twice.
 Task<Status> fetch_missing_data(const EpochContext& context, BlockRange range, bool needs_data,
                                 ReplicaViews& views, ResolvedParts& parts) {
-  while (const ReplicaMask fetch_mask = get_fetch_mask(parts)) {
+  for (ReplicaMask reread_mask = 0;;) {
+    ReplicaMask fetch_mask = combine_masks(parts, &ResolvedPart::fetch_mask);
+    if (fetch_mask == 0) {
+      fetch_mask = combine_masks(parts, &ResolvedPart::outdated_mask) & ~reread_mask;
+      reread_mask |= fetch_mask;
+    }
+    if (fetch_mask == 0) co_return Status();
     mark_coverage("client_repair_fetch");
     ReplicaFanOut fan_out(context, range, &views);
     fan_out.send(fetch_mask, Opcode::kRead, ReadMode::kData);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
     parts = resolve_parts(views, context.members, range, needs_data);
   }
-  co_return Status();
 }
 
 // The content of one repair write and of its settle message.

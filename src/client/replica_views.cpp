@@ -52,6 +52,9 @@ ResolvedPart resolve_part(const ViewScanner& scanner, const ReplicaViews& views,
     part.data = {};
     part.fetch_mask = members.all & ~data_mask;  // R4
     part.awaits_rejoin = part.fetch_mask == 0 && is_damaged_half_write(scanner, members, part.run);
+    for (int index = 0; index < replica_count && !part.awaits_rejoin; ++index) {
+      if (scanner.get_state(index).run.version < part.run.version) part.outdated_mask |= to_mask(index);
+    }
     return part;
   }
 

@@ -63,7 +63,9 @@ struct ResolvedPart {
   ByteSpan data;
   ReplicaMask fetch_mask = 0;    // Replicas whose data must be read before the part is resolved.
   ReplicaMask lagging_mask = 0;  // Replicas that may hold less than `run`.
-  bool is_unsettled = false;     // On any replica.
+  // If `run` is damaged: replicas that showed a lower version, perhaps before its write reached them.
+  ReplicaMask outdated_mask = 0;
+  bool is_unsettled = false;  // On any replica.
   bool awaits_rejoin =
       false;  // R4: it is a damaged write that was never acknowledged, so its holder drops it.
 
