@@ -21,3 +21,9 @@ An entry is valid only until its group's next salvage or acceptance.
 ## Cost
 
 None.
+
+## A write that crosses the acceptance
+
+A second tester showed that the fix missed a node that learns of the acceptance during the write. Such a write now reads its block
+again, and fails with "data loss" if its base is gone. That costs a copy of 4 KiB per exclusive partial write.
+`CompareAndWriteThatLearnsOfTheAcceptanceDoesNotMatchTheDroppedContent` shows it.

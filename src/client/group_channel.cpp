@@ -71,8 +71,25 @@ Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, B
   return write_exclusively(io, range, data, is_rule_enabled(ProtocolRule::kExclusiveLocalLock));
 }
 
+// R7: an operator may have returned the block to its previous content. An earlier transmission may also have
+// been applied.
+Task<Status> GroupChannel::verify_base(const IoContext& io, UpdateBase& base, ByteSpan written_block) {
+  base.salvage_epoch = group_->get_last_salvage_epoch();
+  const BlockRange range = base.update.range;
+  RunBuffer content;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, range, ReadKind::kProbed, content));
+  Buffer block;
+  block.resize(kBlockSize);
+  TWINBLOCK_CO_RETURN_IF_ERROR(copy_read_result(content, range, 0, block));
+  if (std::ranges::equal(block, written_block) ||
+      (apply_update(base.update, block) && std::ranges::equal(block, base.updated_block)))
+    co_return Status();
+  co_return Status(ErrorCode::kDataLoss,
+                   "the content on which this partial write builds was dropped as torn");
+}
+
 Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange range, ByteSpan data,
-                                             bool needs_local_lock) {
+                                             bool needs_local_lock, UpdateBase* base) {
   std::optional<LocalBlockLocks::Lock> local_lock;
   if (needs_local_lock && !local_lock.emplace(local_locks_, io, range, false).is_granted()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
@@ -92,6 +109,11 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     }
     if (!rollback_guard_.admits_io())
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
+    needs_version = false;
+    if (base != nullptr && base->salvage_epoch != group_->get_last_salvage_epoch()) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await verify_base(io, *base, data));
+      continue;
+    }
     const EpochContext context(io, *group_);
     ReplicaFanOut fan_out(context, range);
     fan_out.set_payload(to_span(write.runs), data);
@@ -132,8 +154,9 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   } else {
     mark_coverage("client_cached_base");
   }
+  UpdateBase base{update, Buffer(ByteSpan(block)), salvage_epoch};
   local_lock.merge_waiting_updates(block);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false, &base));
   local_lock.complete_merged_updates();
   io_state_.written_blocks.add_block(update.range, std::move(block), salvage_epoch);
   co_return Status();

@@ -40,7 +40,15 @@ class GroupChannel {
   Task<Status> read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind, RunBuffer& result);
   bool has_exclusive_token() const;
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
-  Task<Status> write_exclusively(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock);
+  // What a partial write has assumed about its block.
+  struct UpdateBase {
+    const BlockUpdate& update;
+    Buffer updated_block;  // The base with only `update` applied.
+    Epoch salvage_epoch;   // The group's last when the base was valid.
+  };
+  Task<Status> verify_base(const IoContext& io, UpdateBase& base, ByteSpan written_block);
+  Task<Status> write_exclusively(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock,
+                                 UpdateBase* base = nullptr);
 
   AttachmentIoState& io_state_;
   std::shared_ptr<MirrorGroup> group_;

@@ -51,6 +51,24 @@ class RollbackTest : public ClientTest {
     wait_until_healthy();
   }
 
+  // Replaces the value 1 by 2 in a compare-and-write, and damages that commit on both mirrors.
+  void tear_cached_block(Client& client) {
+    ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+    stop_manager_and_take_images();
+    ASSERT_EQ(wait_for(start_io(client.volume->compare_and_write(0, make_bytes(1), make_bytes(2)))),
+              ErrorCode::kOk);
+    for (const int index : {0, 1}) corrupt_block(index, 2);
+    restart_mirrors({});
+    simulation_.run_for(5s);
+  }
+
+  void accept_torn_blocks() {
+    pb::AdminRequest request;
+    request.mutable_confirm_drives()->set_accept_torn_blocks(true);
+    run_admin(request);
+    simulation_.run_for(5s);
+  }
+
   ErrorCode get_read_result(Client& client, uint64_t offset_bytes = 0) {
     read_bytes(client, offset_bytes);
     return statuses_.back()->get_code();
@@ -125,20 +143,26 @@ TEST_F(RollbackTest, RefusesOnlyTheVolumeThatLostAWriteInAGroupOfSeveral) {
 
 TEST_F(RollbackTest, CompareAndWriteSeesTheContentOfAnAcceptedTornBlock) {
   Client& client = attach(kExclusive);
-  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
-  stop_manager_and_take_images();
-  ASSERT_EQ(wait_for(start_io(client.volume->compare_and_write(0, make_bytes(1), make_bytes(2)))),
-            ErrorCode::kOk);
-  for (const int index : {0, 1}) corrupt_block(index, 2);
-  restart_mirrors({});
-  simulation_.run_for(5s);
-  pb::AdminRequest request;
-  request.mutable_confirm_drives()->set_accept_torn_blocks(true);
-  run_admin(request);
-  simulation_.run_for(5s);
+  tear_cached_block(client);
+  accept_torn_blocks();
   ASSERT_TRUE(read_bytes(client, 0) == make_bytes(1));
   EXPECT_EQ(wait_for(start_io(client.volume->compare_and_write(0, make_bytes(2), make_bytes(3)))),
             ErrorCode::kMiscompare);
+}
+
+TEST_F(RollbackTest, CompareAndWriteThatLearnsOfTheAcceptanceDoesNotMatchTheDroppedContent) {
+  Client& client = attach(kExclusive);
+  tear_cached_block(client);
+  fabric_.partition(client.process, manager_process_);
+  for (const Target* mirror : mirrors_) fabric_.partition(client.process, mirror->process);
+  accept_torn_blocks();
+  const Bytes dropped_data = make_bytes(2);
+  const Bytes new_data = make_bytes(3);
+  const PendingStatus& status = start_io(client.volume->compare_and_write(0, dropped_data, new_data));
+  simulation_.run_for(1ms);
+  fabric_.heal();
+  EXPECT_EQ(wait_for(status), ErrorCode::kDataLoss);
+  EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
 }
 
 TEST_F(RollbackTest, SequencesRevealARollbackWhoseNewestBlockWasOverwritten) {
