@@ -175,6 +175,21 @@ def test_deletion_is_protected_and_confirmed_on_a_terminal(cluster):
     assert delete_on_terminal(b"y\n") == 0 and list_volume_names(cluster) == []
 
 
+def test_answer_on_a_terminal_deletes_no_later_volume_of_that_name(cluster):
+    controller, terminal = pty.openpty()
+    command = [cluster.binary_path, "volume", "delete", cluster.create_volume("data")]
+    with subprocess.Popen(
+        [*command, "--cluster", cluster.directory], stdin=terminal, stderr=terminal
+    ) as deletion:
+        assert b"Delete volume data" in os.read(controller, 4096)
+        cluster.run("volume", "delete", "data")
+        cluster.create_volume("data")
+        os.write(controller, b"y\n")
+    os.close(controller)
+    os.close(terminal)
+    assert deletion.returncode == 1 and list_volume_names(cluster) == ["data"]
+
+
 def test_rack_is_stopped_and_drained(start_cluster):
     cluster = start_cluster(targets=6, racks=3)
     cluster.create_volume("data")

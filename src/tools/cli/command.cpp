@@ -198,8 +198,10 @@ void add_confirmation_flag(CLI::App& command, bool& is_confirmed) {
   command.add_flag("-y,--yes", is_confirmed, "Do not ask on a terminal");
 }
 
+bool is_on_terminal() { return isatty(STDIN_FILENO) != 0 && isatty(STDERR_FILENO) != 0; }
+
 Status confirm_on_terminal(const std::string& question) {
-  if (isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) return {};
+  if (!is_on_terminal()) return {};
   std::cerr << question << " [y/N] ";
   std::string answer;
   std::getline(std::cin, answer);

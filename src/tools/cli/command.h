@@ -66,6 +66,7 @@ void add_duration_option(CLI::App& command, const std::string& name,
 void add_confirmation_flag(CLI::App& command, bool& is_confirmed);
 // Fails unless the user agrees. Succeeds at once if the standard input or error is no terminal.
 Status confirm_on_terminal(const std::string& question);
+bool is_on_terminal();
 // Adds --metrics ADDRESS:PORT, for start_metrics_server().
 void add_metrics_option(CLI::App& command, std::string& address);
 CLI::Validator make_validator(std::function<Status(const std::string&)> validate);

@@ -205,11 +205,16 @@ Result<pb::AdminReply> execute_request(AdminSession& session, const VolumeOption
                                   : session.send_request(request, kLongAdminTimeout);
 }
 
-Status prepare_request(AdminSession& session, const VolumeOptions& options, const pb::AdminRequest& request) {
+Status prepare_request(AdminSession& session, const VolumeOptions& options, pb::AdminRequest& request) {
   if (!options.allowed_nodes.empty()) warn_about_unknown_nodes(session, options.allowed_nodes);
-  if (request.has_delete_volume() && !options.is_confirmed)
-    return confirm_on_terminal(fmt::format("Delete volume {} and all its data?", options.name));
-  return {};
+  if (!request.has_delete_volume() || options.is_confirmed || !is_on_terminal()) return {};
+  // The name may be reused before the answer.
+  pb::AdminRequest query;
+  query.mutable_show_volume()->set_name(options.name);
+  const Result<pb::AdminReply> reply = session.send_request(query);
+  if (!reply.is_ok()) return reply.get_status();
+  request.mutable_delete_volume()->set_volume_id(reply->volume().volume().volume_id());
+  return confirm_on_terminal(fmt::format("Delete volume {} and all its data?", options.name));
 }
 
 class VolumeCommands {
