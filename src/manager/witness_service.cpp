@@ -21,15 +21,15 @@ pb::AdminReply make_reply(const std::string& message) {
   return reply;
 }
 
-// C1: IO needs every replica of the epoch, so one that is sealed or known to have stopped ends it.
+// C1: IO needs every replica of the epoch, so one that is sealed, failed or restarted ends it. A closed
+// connection proves no exit, because a firewall can reset it.
 bool may_serve_io(const Group& group) {
   return group.has_data() && std::ranges::all_of(group.assignments, [](const ReplicaAssignment& assignment) {
            const Drive& drive = *assignment.drive;
            return assignment.replica == nullptr ||
                   (assignment.replica->incarnation() == drive.stored->incarnation() &&
-                   !has_final_witness(drive, drive.stored->incarnation()) && !drive.target->is_known_dead &&
-                   drive.report.health() != pb::DRIVE_HEALTH_FAILED &&
-                   (drive.shard == nullptr || drive.shard->protocol_version >= kFirstSealingProtocolVersion));
+                   !has_final_witness(drive, drive.stored->incarnation()) &&
+                   drive.report.health() != pb::DRIVE_HEALTH_FAILED);
          });
 }
 
@@ -71,8 +71,8 @@ Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
   if (std::ranges::any_of(state_.groups, [](const auto& entry) { return may_serve_io(entry.second); })) {
     co_return make_error(
         ErrorCode::kBusy,
-        "only {}, and {} may still serve IO; repeat the command when the manager reaches them, "
-        "or stop their processes",
+        "only {}, and {} may still serve IO, because they are disconnected or run release 1.0.0; "
+        "make sure that their processes have stopped",
         message, fmt::join(unsealed_targets, ", "));
   }
   if (!unsealed_targets.empty()) {

@@ -69,6 +69,13 @@ def test_cluster_stop_fails_while_a_group_may_serve_io(start_cluster):
     assert_refused(cluster.run("cluster", "stop", check=False), "may still serve IO")
 
 
+def test_cluster_stop_takes_no_closed_connection_for_an_exit(start_cluster):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=2)
+    # To the manager, this equals a reset by a firewall.
+    cluster.kill(*target_ids)
+    assert_refused(cluster.run("cluster", "stop", check=False), "may still serve IO")
+
+
 def test_rolling_restart_includes_a_target_that_was_silent_at_its_start(start_cluster):
     cluster = start_cluster(targets=3, drive_size="256M")
     manager_pid, target_pid = cluster.get_pid("manager-1"), cluster.get_pid("target-3")
