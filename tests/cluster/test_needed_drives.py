@@ -143,6 +143,17 @@ def test_concurrent_additions_list_every_drive(start_cluster):
     assert sorted(list_configured_drives(cluster, "target-1")) == [path.name for path in paths]
 
 
+def test_manager_without_metadata_beside_a_blank_target_confirms_no_format(start_cluster):
+    cluster, (blank_id, mirror_id) = start_with_one_group(start_cluster, targets=2)
+    cluster.kill("manager-1", blank_id, mirror_id)
+    erase_metadata(cluster)
+    assert format_drive(cluster, blank_id, skip_last_copy_check=True).returncode == 0
+    for process_id in ("manager-1", blank_id):
+        cluster.start(only=process_id)
+    wait_until(lambda: cluster.get_status()["targets"], "the blank target")
+    assert_refused(format_drive(cluster, mirror_id), "may have lost its metadata")
+
+
 def test_manager_without_metadata_confirms_no_drain_and_no_format(start_cluster):
     cluster, (drained_id, mirror_id) = start_with_one_group(start_cluster)
     for target_id in (drained_id, mirror_id):

@@ -92,6 +92,13 @@ Status check_no_last_copy(const std::string& drive_uuid, const std::string& path
   // The metadata may then be outdated, and not even list the drive.
   if (parse_health(status->health()) == Health::kUnavailable || status->targets().empty())
     return {ErrorCode::kBusy, "the cluster is unavailable"};
+  const std::string& target_name = config.cluster.credential.identity.name;
+  if (status->volume_count() == 0 &&
+      std::ranges::count(status->targets(), target_name, &pb::TargetStatus::id) == 0) {
+    return make_error(ErrorCode::kBusy,
+                      "the manager knows no volume and no target {}, so it may have lost its metadata",
+                      target_name);
+  }
   for (const pb::TargetStatus& target : status->targets()) {
     for (const pb::DriveStatus& drive : target.drives()) {
       if (drive.uuid() != drive_uuid || !is_drive_needed(*status, drive)) continue;
