@@ -118,11 +118,16 @@ void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
 
 void NodeLoop::pause_thread() {
   if (is_halted_ || is_loop_thread()) return;
-  is_pause_requested_ = true;
-  post([this] {
+  // Otherwise successive forks could keep the loop from running at all.
+  is_paused_.wait(true);
+  post([this, resume_count = resume_count_.load()] {
+    if (resume_count_ != resume_count) return;
+    is_paused_ = true;
     activity_mutex_.unlock();
-    is_pause_requested_.wait(true);
+    resume_count_.wait(resume_count);
     activity_mutex_.lock();
+    is_paused_ = false;
+    is_paused_.notify_one();
   });
   // ThreadSanitizer does not know the function that a deadline on the steady clock uses.
   pause_lock_ = std::unique_lock(activity_mutex_, std::chrono::system_clock::now() + kHaltTimeout);
@@ -130,8 +135,8 @@ void NodeLoop::pause_thread() {
 
 void NodeLoop::resume_thread() {
   pause_lock_ = {};
-  is_pause_requested_ = false;
-  is_pause_requested_.notify_one();
+  ++resume_count_;
+  resume_count_.notify_one();
 }
 
 void NodeLoop::halt_thread() {

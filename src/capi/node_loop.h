@@ -91,7 +91,8 @@ class NodeLoop {
   // The library's thread holds it except in the application's callbacks and while it is paused.
   std::timed_mutex activity_mutex_;
   std::unique_lock<std::timed_mutex> pause_lock_;
-  std::atomic<bool> is_pause_requested_ = false;
+  std::atomic<uint32_t> resume_count_ = 0;
+  std::atomic<bool> is_paused_ = false;
   std::optional<ProcessHook> process_hook_;
   std::thread thread_;
 };

@@ -32,6 +32,25 @@ TEST(Library, ChildrenForkedDuringAHandshakeOpenNodes) {
     ASSERT_EXIT(fork_workers_after_opening_a_node(), testing::ExitedWithCode(0), "");
 }
 
+TEST(Library, IoContinuesDuringSuccessiveForks) {
+  constexpr int kFlushCount = 50;
+  Node node({.node_name = "node-1"});
+  Volume volume(node, "data", kShared);
+  // A large heap makes the loop's thread fall asleep in each fork.
+  const std::string heap(256 << 20, 'x');
+  std::atomic<int> flush_count = 0;
+  std::thread flusher([&] {
+    for (; flush_count < kFlushCount; ++flush_count) EXPECT_EQ(volume.flush(), TWINBLOCK_OK);
+  });
+  for (int fork_count = 0; fork_count < 20 * kFlushCount && flush_count < kFlushCount; ++fork_count) {
+    if (fork() == 0) _exit(heap[fork_count]);
+  }
+  EXPECT_EQ(flush_count, kFlushCount);
+  flusher.join();
+  while (wait(nullptr) > 0) {
+  }
+}
+
 void cause_log_message(Node& node) {
   Volume fenced(node, "data");
   const Volume successor(node, "data", {.preempt = true});

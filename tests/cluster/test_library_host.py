@@ -10,6 +10,7 @@ from test_library import run_program, run_scenario
     "scenario",
     [
         "ChildrenForkedDuringAHandshakeOpenNodes",
+        "IoContinuesDuringSuccessiveForks",
         "LogsAfterTheProgramDropsItsLogger",
         "RefusesAThreadWithAReusedId",
     ],
