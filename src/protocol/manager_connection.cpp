@@ -18,6 +18,16 @@ constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kMinimumBackoff = 20ms;
 constexpr Duration kMaximumBackoff = 500ms;
 
+// Release 1.0.0 would close the connection for the query, and would ignore the other fields.
+bool needs_current_leader(const pb::ControlMessage& message) {
+  const pb::AdminRequest& request = message.admin_request();
+  const pb::UpdateVolume& update = request.update_volume();
+  return message.has_attachment_query() || message.attach_request().expected_attachment_id() != 0 ||
+         request.list_volumes().ByteSizeLong() != 0 || !request.create_volume().labels().empty() ||
+         update.has_copy_count() || update.has_is_protected() || !update.labels().empty() ||
+         !update.removed_label_keys().empty() || request.change_target().deferral_seconds() != 0;
+}
+
 }  // namespace
 
 void apply_revocations(const pb::CredentialRevocations& revocations, std::set<uint64_t>& serials) {
@@ -262,12 +272,12 @@ void ManagerConnection::replace_silent_links() {
 
 void ManagerConnection::transmit_call(PendingCall& call) {
   if (leader_ == nullptr) return;
-  // Release 1.0.0 would close the connection for the query, and would preempt without the condition.
-  if (leader_protocol_version_ == kControlProtocolVersion &&
-      (call.request.has_attachment_query() || call.request.attach_request().expected_attachment_id() != 0)) {
-    *call.reply.mutable_error() =
-        encode_error({ErrorCode::kUnsupportedVersion,
-                      "the leading manager runs release 1.0.0, which lacks this request; upgrade it"});
+  if (leader_protocol_version_ == kControlProtocolVersion && needs_current_leader(call.request)) {
+    const bool was_sent = call.request.admin_request().has_first_sent_after_sequence();
+    *call.reply.mutable_error() = encode_error(
+        make_error(ErrorCode::kUnsupportedVersion,
+                   "the leading manager runs release 1.0.0, which lacks this request or option; upgrade it{}",
+                   was_sent ? " (the previous leader may have applied the command)" : ""));
     call.completion.notify_one();
   }
   if (call.reply.has_error()) return;
