@@ -28,14 +28,6 @@ bool needs_target_set(const pb::AdminRequest& request) {
          request.has_stop_cluster() || request.recover_metadata().allow_missing_targets();
 }
 
-// Release 1.0.0 would ignore these fields.
-bool needs_current_leader(const pb::AdminRequest& request) {
-  const pb::UpdateVolume& update = request.update_volume();
-  return request.list_volumes().ByteSizeLong() != 0 || !request.create_volume().labels().empty() ||
-         update.has_copy_count() || update.has_is_protected() || !update.labels().empty() ||
-         !update.removed_label_keys().empty() || request.change_target().deferral_seconds() != 0;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& cluster_path) {
@@ -65,12 +57,6 @@ Result<pb::AdminReply> AdminSession::send_request(pb::AdminRequest request, Dura
     const Result<pb::ClusterStatus> status = fetch_status();
     if (!status.is_ok()) return status.get_status();
     request.set_expected_target_set_id(status->target_set_id());
-  }
-  if (needs_current_leader(request)) {
-    if (!connection_->is_connected()) TWINBLOCK_RETURN_IF_ERROR(fetch_status().get_status());
-    if (connection_->get_leader_protocol_version() == kControlProtocolVersion)
-      return Status(ErrorCode::kUnsupportedVersion,
-                    "the leading manager runs release 1.0.0, which lacks this option; upgrade it");
   }
   // Only a reachable leader gets the long timeout.
   if (timeout > kAdminTimeout && !connection_->is_connected() && !request.has_recover_metadata())
