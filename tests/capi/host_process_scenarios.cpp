@@ -1,6 +1,7 @@
 // The library in a program that shares threads, locks and spdlog with it. The setup is that of
 // library_scenarios.cpp.
 #include <gmock/gmock.h>
+#include <sched.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
@@ -34,10 +35,15 @@ TEST(Library, ChildrenForkedDuringAHandshakeOpenNodes) {
 
 TEST(Library, IoContinuesDuringSuccessiveForks) {
   constexpr int kFlushCount = 50;
+  // The loop's thread then cannot run between two forks, unless the forking thread waits for it.
+  cpu_set_t cores{};
+  CPU_SET(sched_getcpu(), &cores);
+  const sched_param parameters{};
+  ASSERT_EQ(sched_setaffinity(0, sizeof(cores), &cores), 0);
+  ASSERT_EQ(sched_setscheduler(0, SCHED_BATCH, &parameters), 0);
   Node node({.node_name = "node-1"});
   Volume volume(node, "data", kShared);
-  // A large heap makes the loop's thread fall asleep in each fork.
-  const std::string heap(256 << 20, 'x');
+  const std::string heap(256 << 20, 'x');  // Makes each fork slow.
   std::atomic<int> flush_count = 0;
   std::thread flusher([&] {
     for (; flush_count < kFlushCount; ++flush_count) EXPECT_EQ(volume.flush(), TWINBLOCK_OK);
