@@ -93,8 +93,9 @@ class CounterFiles final : public CommitCounters {
     drive_uuid.copy(content.drive_uuid.data(), content.drive_uuid.size() - 1);
     drive_directory.copy(content.drive_directory.data(), content.drive_directory.size() - 1);
 
-    const std::string name =
-        fmt::format("{}{}-{}", get_name_prefix(drive_uuid), incarnation, ++created_count_);
+    // Successive processes create revision counters with the same `incarnation`.
+    const std::string name = fmt::format("{}{}-{}-{}", get_name_prefix(drive_uuid), incarnation,
+                                         content.creation_time_ns, ++created_count_);
     FileDescriptor file(openat(directory_.get(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     struct flock lock{.l_type = F_WRLCK};
     // The lock precedes the content, so no reader takes a new counter as final. The write allocates the page,

@@ -9,6 +9,7 @@
 #include "config/local_cluster.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
+#include "protocol/status_states.h"
 #include "server/admin/access_token.h"
 #include "server/transport/revocation_list.h"
 #include "tools/cli/cluster_status.h"
@@ -156,6 +157,17 @@ bool warn_if_in_use(AdminSession& session, const std::vector<uint64_t>& serials)
   return is_in_use;
 }
 
+std::string describe_disconnected_targets(AdminSession& session) {
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return "; it is unknown which targets have received the revocation";
+  std::vector<std::string> names;
+  for (const pb::TargetStatus& target : status->targets()) {
+    if (parse_target_state(target.state()) == TargetState::kDown) names.push_back(target.id());
+  }
+  if (names.empty()) return {};
+  return fmt::format("; it stays valid on {} until the manager reaches them", fmt::join(names, ", "));
+}
+
 Status revoke_credentials(const CredentialOptions& options, const GlobalOptions& global) {
   const auto serials = select_serials(options.selector, global);
   if (!serials.is_ok()) return serials.get_status();
@@ -171,7 +183,8 @@ Status revoke_credentials(const CredentialOptions& options, const GlobalOptions&
     const std::string& directory = (*session)->get_config().local_directory;
     if (!directory.empty()) TWINBLOCK_RETURN_IF_ERROR(record_revocations(directory, {serial}));
   }
-  print_message(global, fmt::format("revoked serial {}", fmt::join(*serials, ", ")));
+  print_message(global, fmt::format("revoked serial {}{}", fmt::join(*serials, ", "),
+                                    describe_disconnected_targets(**session)));
   return {};
 }
 

@@ -392,8 +392,14 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   const bool is_same_path = is_same_drive(new_path, old_path);
   TWINBLOCK_RETURN_IF_ERROR(check_reloadable(**session, options));
 
-  TWINBLOCK_RETURN_IF_ERROR(is_same_path ? format_path(target->config, new_path, options, global)
-                                         : format_and_list_drive(target->path, new_path, options, global));
+  const std::optional<DriveState> old_state = parse_drive_state(old_drive->drive.state());
+  const bool is_repetition = (old_state == DriveState::kDraining || old_state == DriveState::kDrained) &&
+                             !check_unlisted(*target, new_path).is_ok();
+  if (is_same_path) {
+    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
+  } else if (!is_repetition) {
+    TWINBLOCK_RETURN_IF_ERROR(format_and_list_drive(target->path, new_path, options, global));
+  }
   DriveOptions step = options;
   step.drive = old_drive->drive.uuid();
   TWINBLOCK_RETURN_IF_ERROR(apply_drive_list(**session, step));

@@ -50,6 +50,15 @@ TEST_F(CounterFilesTest, CounterSurvivesAKilledProcess) {
   EXPECT_THAT(open_counters()->read_counters("../other"), IsEmpty());
 }
 
+TEST_F(CounterFilesTest, SecondProcessContinuesTheCounterOfATerm) {
+  create_counter(7, 42);
+  auto counter = open_counters()->create_counter("uuid", root / "cluster/drive", 7);
+  ASSERT_TRUE(counter.is_ok());
+  (*counter)->store_sequence(43);
+  counter->reset();
+  EXPECT_THAT(read_counters(), ElementsAre(Pair(7, 43)));
+}
+
 TEST_F(CounterFilesTest, CounterInUseIsNoWitness) {
   auto counter = create_counter(7, 42);
   EXPECT_THAT(read_counters(), IsEmpty());

@@ -1,0 +1,22 @@
+"""Commands that cannot complete say so, and can be repeated."""
+
+from maintenance_support import block_copies, pause_until_down, start_with_one_group
+from operations_support import issue_credential
+
+
+def test_revocation_names_the_target_that_lacks_it(cluster):
+    issue_credential(cluster, "client", "retired")
+    with pause_until_down(cluster, "target-1"):
+        assert "stays valid on target-1" in cluster.run("credential", "revoke", "client:retired").stdout
+
+
+def test_interrupted_replacement_can_be_repeated(start_cluster):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=3)
+    old_path, new_path = (cluster.get_drive_path(target_ids[0], number) for number in (1, 2))
+    command = ["drive", "replace", target_ids[0], old_path, new_path]
+    for target_id in target_ids:
+        block_copies(cluster, target_id)
+    assert cluster.run(*command, size="256M", timeout=3, check=False).returncode == 1
+    cluster.network.heal()
+    cluster.run(*command, size="256M")
+    assert [drive["path"] for drive in cluster.get_target_status(target_ids[0])["drives"]] == [str(new_path)]
