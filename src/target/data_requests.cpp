@@ -44,6 +44,12 @@ bool has_newer_run(RunSpan runs, const BlockRange& window, RunSpan stored_runs) 
   return false;
 }
 
+// Only such a write can be superseded by a version from an earlier epoch.
+bool has_old_token(const RequestHeader& header, RunSpan runs) {
+  return std::ranges::any_of(
+      runs, [&](const BlockRun& run) { return get_token_epoch(run.version.get_token()) < header.epoch; });
+}
+
 Status check_probed_lock(const RequestHeader& header, const LockTable& locks, VolumeTable& volumes) {
   if ((header.flags & kRequestTryLock) == 0) return {};
   const auto holder = locks.find_holder(header.range);
@@ -99,6 +105,8 @@ void DataConnection::execute_request(DataRequest& request, Replica* replica) {
     case Opcode::kRepairWrite:
       return handle_write(request, *replica);
     case Opcode::kSettle:
+      // R8: a version that only this replica holds must not look acknowledged.
+      if (replica->admits_clients() && !replica->admits_client_writes()) return;
       locks.get_combiner().note_settled_runs(header.range.segment, to_span(request.runs));
       return replica->get_drive().get_store().settle(header.range.segment, to_span(request.runs));
     case Opcode::kProbe:
@@ -162,15 +170,17 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   const MemoryReservation reservation(*this, replica, data.size());
   const FairQueue::Slot slot(get_queue(replica), data.size());
   const TimePoint start_time = execution_time_;
-  const bool has_old_token =
-      header.opcode == Opcode::kWrite && get_token_epoch(runs[0].version.get_token()) < header.epoch;
+  const bool is_old = has_old_token(header, runs);
   const WriteClass write_class =
       header.opcode == Opcode::kRepairWrite ? WriteClass::kRepair : WriteClass::kForeground;
   TargetDrive& drive = replica.get_drive();
   const auto outcome = co_await drive.get_store().write(header.range.segment, runs, data, write_class);
   Status status = check_store_result(header, replica, outcome.get_status());
   const bool is_superseded = status.is_ok() && *outcome != WriteOutcome::kApplied;
-  if (is_superseded && has_old_token) status = co_await check_superseded_write(header, replica);
+  if (is_superseded && is_old) {
+    replica.get_revealed_blocks().record_superseded_write(header);
+    if (header.opcode == Opcode::kWrite) status = co_await check_superseded_write(header, replica);
+  }
   if (!status.is_ok()) co_return send_error(header, &replica, status);
   const uint8_t flags = (is_superseded ? kReplySuperseded : 0) |
                         ((header.flags & kRequestRangeLock) != 0 ? kReplyRangeLock : 0);
@@ -216,6 +226,7 @@ Task<> DataConnection::answer_write_after_grant(RequestHeader header, Replica& r
     co_return send_error(header, &replica, ErrorCode::kRetry);
   }
   locks.get_retried_writes().remove_write(header.range, runs.front().version);
+  if (has_old_token(header, to_span(runs))) replica.get_revealed_blocks().record_superseded_write(header);
   send_reply(header, &replica, {.flags = kReplySuperseded});
 }
 
@@ -263,6 +274,8 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
   status = check_store_result(header, replica, status);
   if (!status.is_ok()) co_return send_error(header, &replica, status);
   reply.covered_block_count = content.covered_block_count;
+  const Token token = replica.get_revealed_blocks().record_read(header, to_span(content.runs));
+  if (token != Token{}) reply.token = token;
   send_reply(header, &replica, reply, to_span(content.runs), content.data);
   if (is_paced) {
     const size_t reply_bytes = content.data.size() + content.runs.size() * sizeof(BlockRun);

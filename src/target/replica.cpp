@@ -68,6 +68,7 @@ void Replica::transition_to(DamageState state) {
 void Replica::restore(const StoredReplica& stored) {
   transition_to(ServiceState::kFormer);
   installed_epoch_ = Epoch{stored.report.installed_epoch()};
+  revealed_blocks_.add_all_blocks(installed_epoch_);
   active_record_ = stored.report.active_record();
   const auto& drive_uuids = stored.report.installed_drive_uuids();
   installed_drive_uuids_.assign(drive_uuids.begin(), drive_uuids.end());
@@ -176,9 +177,10 @@ Task<> Replica::complete_activation(pb::GroupRecord record) {
     const auto replica =
         std::ranges::find(record.replicas(), store.get_identity().drive_uuid, &pb::Replica::drive_uuid);
     const int replica_index = static_cast<int>(replica - record.replicas().begin());
-    ReplicaContext context{
-        shard_.agent,      store,        drive_.get_budget(), unreadable_blocks_, retained_blocks_,
-        std::move(record), replica_index};
+    ReplicaContext context{shard_.agent,        store,
+                           drive_.get_budget(), unreadable_blocks_,
+                           retained_blocks_,    has_unique_content_,
+                           std::move(record),   replica_index};
     context.copy_observer = std::bind_front(&Replica::record_versions, this);
     if (!co_await prepare_service(context) || !is_current(epoch) || drive_.is_failed()) co_return;
     if (damage_state_ == DamageState::kUnhandled) {
@@ -239,6 +241,7 @@ Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
 Task<> Replica::join_group(ReplicaContext& context) {
   mark_coverage("replica_joined");
   copy_.reset();
+  has_unique_content_ = false;
   if (is_rule_enabled(ProtocolRule::kRejoinDropsLocks)) locks_.release_all();
   co_await retained_blocks_.load_unsettled_blocks(shard_.environment, context.store, group_id_);
   if (has_damage()) transition_to(DamageState::kResynchronizing);
@@ -461,6 +464,7 @@ Task<> Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
   completion.set_epoch(to_integer(installed_epoch_));
   completion.set_disproved_source_mask(service_->context.disproved_source_mask);
   completion.set_rolled_back_source_mask(service_->context.rolled_back_source_mask);
+  completion.set_has_unique_content(has_unique_content_ && !is_own_replica_in_sync(service_->context));
   for (pb::LostRange& range : lost_ranges) *completion.add_lost_ranges() = std::move(range);
   shard_.reporter->request_heartbeat();
 }

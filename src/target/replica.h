@@ -16,6 +16,7 @@
 #include "target/lock_table.h"
 #include "target/recovery/replica_copy.h"
 #include "target/recovery/replica_repair.h"
+#include "target/recovery/revealed_blocks.h"
 #include "target/replica_state.h"
 #include "target/shard_context.h"
 
@@ -82,6 +83,7 @@ class Replica : public AutoUnlinkHook {
 
   TargetDrive& get_drive() const { return drive_; }
   LockTable& get_locks() { return locks_; }
+  RevealedBlocks& get_revealed_blocks() { return revealed_blocks_; }
   pb::ReplicaReport make_report() const;
   // Joins ShardContext::reporting_replicas.
   void start_reporting() {
@@ -157,6 +159,8 @@ class Replica : public AutoUnlinkHook {
   DamageState damage_state_ = DamageState::kIntact;
   UnreadableBlockList unreadable_blocks_;
   RetainedBlocks retained_blocks_;
+  RevealedBlocks revealed_blocks_{unreadable_blocks_};
+  bool has_unique_content_ = false;  // See pb::CopyComplete. Since the last join.
 
   pb::CopyPermission copy_permission_;
   std::unique_ptr<ReplicaCopy> copy_;  // R2: survives an epoch change that keeps the join epoch.

@@ -32,10 +32,9 @@ def test_block_returns_after_a_transient_fault_in_its_last_copy(start_cluster):
     wait_until(lambda: cluster.run("volume", "verify", "data", check=False).returncode == 0, "the repair")
 
 
-def write_to_one_mirror(start_cluster, receiver_id, other_id):
-    """Returns a cluster with OLD_BLOCK on both targets, NEW_BLOCK on one, and target-2 and the node dead."""
-    cluster = start_cluster(targets=2)
-    with open_volume(cluster, cluster.create_volume("data")) as handle:
+def write_to_one_mirror(cluster, receiver_id, other_id):
+    """Leaves OLD_BLOCK on one target and NEW_BLOCK on the other, and kills the node."""
+    with open_volume(cluster, "data") as handle:
         handle.pwrite(OLD_BLOCK, 0)
     server = cluster.serve("data", source_host=NODE_HOST)
     handle = connect_nbd(server.get_uri())
@@ -44,9 +43,20 @@ def write_to_one_mirror(start_cluster, receiver_id, other_id):
     handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0)
     wait_until(lambda: find_offset(cluster.get_drive_path(receiver_id), NEW_BLOCK), "the write")
     server.kill()
+
+
+def kill_second_target(cluster):
     cluster.kill("target-2")
     cluster.wait_until_removed("target-2", "data")
     cluster.network.allow_new_connections()
+
+
+def start_with_half_write(start_cluster, receiver_id, other_id):
+    """Returns a cluster in which target-1 serves alone."""
+    cluster = start_cluster(targets=2)
+    cluster.create_volume("data")
+    write_to_one_mirror(cluster, receiver_id, other_id)
+    kill_second_target(cluster)
     return cluster
 
 
@@ -57,18 +67,37 @@ def read_after_rejoin(cluster):
     return read_block(connect_nbd(server.get_uri()), 0)
 
 
-@known_issue("a damaged, unacknowledged write replaces the intact block of a returning mirror")
 def test_damaged_half_write_leaves_the_block_of_the_mirror(start_cluster):
-    cluster = write_to_one_mirror(start_cluster, "target-1", "target-2")
+    cluster = start_with_half_write(start_cluster, "target-1", "target-2")
     flip_block_bit(cluster, "target-1", NEW_BLOCK)
-    block = read_after_rejoin(cluster)
-    with expect_defect():
-        assert block == OLD_BLOCK
+    assert read_after_rejoin(cluster) == OLD_BLOCK
+
+
+def test_damaged_half_write_leaves_the_block_of_a_mirror_that_was_replaced(start_cluster):
+    cluster = start_with_spare_target(start_cluster, ["data"])
+    write_to_one_mirror(cluster, "target-1", "target-2")
+    flip_block_bit(cluster, "target-1", NEW_BLOCK)
+    kill_second_target(cluster)
+    cluster.wait_until_healthy()
+    handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
+    assert read_block(handle, 0) is None
+    cluster.start()
+    wait_until(lambda: read_block(handle, 0) == OLD_BLOCK, "the block of the mirror")
+
+
+def test_damaged_half_write_that_was_read_is_undone_only_by_an_operator(start_cluster):
+    cluster = start_with_half_write(start_cluster, "target-1", "target-2")
+    reader = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
+    assert read_block(reader, 0) == NEW_BLOCK
+    flip_block_bit(cluster, "target-1", NEW_BLOCK)
+    assert read_after_rejoin(cluster) is None
+    cluster.run("cluster", "confirm-drives", accept_torn_blocks=True)
+    wait_until(lambda: read_block(reader, 0) == OLD_BLOCK, "the block of the mirror")
 
 
 @known_issue("a rejoin drops the unacknowledged write that has replaced the last intact copy")
 def test_half_write_over_the_last_intact_copy_leaves_a_readable_block(start_cluster):
-    cluster = write_to_one_mirror(start_cluster, "target-2", "target-1")
+    cluster = start_with_half_write(start_cluster, "target-2", "target-1")
     flip_block_bit(cluster, "target-1", OLD_BLOCK)
     block = read_after_rejoin(cluster)
     with expect_defect():

@@ -194,6 +194,40 @@ void FaultInjector::corrupt_half_written_block() {
   corrupt_pages(disk, list_changed_pages(disk, *snapshot), draw_corruption());
 }
 
+void FaultInjector::corrupt_differing_blocks(Disk& disk, const Disk& other_disk) {
+  const DriveImage image = damage_.get_image(disk);
+  const DriveImage other_image = damage_.get_image(other_disk);
+  std::vector<uint64_t> offsets;
+  for (const auto& [block, run] : image.runs) {
+    if (!run.has_data() || !other_image.installed_epochs.contains(block.segment.group_id) ||
+        other_image.find_version(block) == run.version)
+      continue;
+    if (const std::optional<uint64_t> offset_bytes = find_block_data(disk, block))
+      offsets.push_back(*offset_bytes);
+  }
+  if (offsets.empty()) return;
+  spdlog::info("FAULT a bit flips at the offsets {} of {}", fmt::join(offsets, " "), disk.get_path());
+  damage_disk(DamageKind::kCorruption, disk, [&] {
+    for (const uint64_t offset_bytes : offsets) disk.flip_bit(offset_bytes);
+  });
+}
+
+// A write misses one target, and a target crashes together with the writer. The blocks in which that target
+// differs from the others then rot on those.
+void FaultInjector::corrupt_half_write_in_outage() {
+  if (context_.scenario.damage_scope != DamageScope::kAnyTarget || !provoke_trigger(Trigger::kWrite)) return;
+  ClientMachine& writer = *focused_client_;
+  TargetNode& absent_target = cluster_.targets[random_.draw_below(cluster_.targets.size())];
+  block_links({&writer.get_process()}, {&focused_target_->get_process()}, true, 200ms);
+  run_for(context_.scenario.get_request_time());
+  stop_node(writer, true);
+  stop_node(absent_target, draw_boolean(random_, 0.3), {}, 2s + draw_fault_duration());
+  run_for(draw_duration(random_, context_.scenario.get_request_time(), 1500ms));
+  for (TargetNode& target : cluster_.targets) {
+    if (&target != &absent_target) corrupt_differing_blocks(choose_disk(target), choose_disk(absent_target));
+  }
+}
+
 void FaultInjector::swap_drives() {
   TargetNode& target = choose_target();
   stop_node(target, false, [&] {

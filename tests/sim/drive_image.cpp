@@ -23,12 +23,12 @@ class Inspection {
     return simulation_.run_task(read_blocks(blocks));
   }
 
-  std::optional<uint64_t> find_map_page(const BlockRange& block) {
+  std::optional<uint64_t> find_last_read_offset(const BlockRange& block, ReadMode mode) {
     const auto store = simulation_.run_task(open_block_store(process_, *drive_, {}));
     if (!store.is_ok()) return std::nullopt;
     const uint64_t read_count = disk_->statistics.read_count;
-    RunBuffer metadata;
-    std::ignore = simulation_.run_task((*store)->read(block, ReadMode::kMetadata, metadata));
+    RunBuffer content;
+    std::ignore = simulation_.run_task((*store)->read(block, mode, content));
     if (disk_->statistics.read_count == read_count) return std::nullopt;
     return disk_->statistics.last_read_offset_bytes;
   }
@@ -87,7 +87,11 @@ std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode) {
 }
 
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block) {
-  return Inspection(disk, Disk::PowerLoss::kKeepAll).find_map_page(block);
+  return Inspection(disk, Disk::PowerLoss::kKeepAll).find_last_read_offset(block, ReadMode::kMetadata);
+}
+
+std::optional<uint64_t> find_block_data(const Disk& disk, const BlockRange& block) {
+  return Inspection(disk, Disk::PowerLoss::kKeepAll).find_last_read_offset(block, ReadMode::kData);
 }
 
 std::shared_ptr<Disk> copy_disk(const Disk& disk) {

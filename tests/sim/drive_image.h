@@ -27,6 +27,8 @@ DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks
 std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode = Disk::PowerLoss::kKeepAll);
 // The offset of the page that a metadata read of `block` loads, if there is one.
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block);
+// Precondition: `block` has intact data.
+std::optional<uint64_t> find_block_data(const Disk& disk, const BlockRange& block);
 
 // Unlike Disk::clone(), this draws no random number from `disk`.
 std::shared_ptr<Disk> copy_disk(const Disk& disk);

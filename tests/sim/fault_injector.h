@@ -135,6 +135,8 @@ class FaultInjector {
   void corrupt_any_map_page() { corrupt_map_page(choose_target()); }
   void corrupt_last_commit();
   void corrupt_half_written_block();
+  void corrupt_half_write_in_outage();
+  void corrupt_differing_blocks(Disk& disk, const Disk& other_disk);
   void take_snapshot();
   DiskSnapshots clone_disks();
   void restore_disk(Disk& disk, const Disk& snapshot);

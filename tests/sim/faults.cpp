@@ -75,6 +75,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"map_rot_and_rollback", &FaultInjector::roll_back_beside_damaged_maps, 1, Effect::kDestroysData},
       {"last_commit_rot", &FaultInjector::corrupt_last_commit, 3, Effect::kDestroysData},
       {"half_write_rot", &FaultInjector::corrupt_half_written_block, 2, Effect::kDestroysData},
+      {"half_write_outage", &FaultInjector::corrupt_half_write_in_outage, 1, Effect::kDestroysData},
       {"blank_only_copy", &FaultInjector::erase_only_copy, 2, Effect::kDestroysData},
       {"blank_drive", &FaultInjector::erase_drive, 3, Effect::kDestroysData},
   });

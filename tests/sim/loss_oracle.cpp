@@ -159,6 +159,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
   } else if (const auto entry = merge_end_times_ns_.find(group_id); entry != merge_end_times_ns_.end()) {
     entry->second = std::min(entry->second, context_.get_time_ns());
   }
+  rejoin_check_.inspect_record(record);
   record_repaired_blocks(record);
   std::vector<const Disk*> disks;
   bool are_all_damaged = true;

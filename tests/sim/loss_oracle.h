@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/damage_log.h"
+#include "sim/rejoin_check.h"
 
 namespace twinblock::sim {
 
@@ -102,6 +103,7 @@ class LossOracle {
   Cluster& cluster_;
   DamageLog& damage_;
   const Scenario& scenario_;
+  RejoinCheck rejoin_check_{context_, damage_};
   std::set<GroupId> lost_groups_;
   std::map<GroupId, std::set<std::string>> source_drive_uuids_;  // Of the SalvageSources of `lost_groups_`.
   std::set<GroupId> groups_without_history_;    // No replica can prove that a block was never written.

@@ -295,7 +295,7 @@ class EpochPlanner {
       const bool shares_rack = std::ranges::any_of(assignments, [&](const ReplicaAssignment* other) {
         return other != assignment && share_rack(*other->drive, drive);
       });
-      return std::tuple(&drive == group_.stored->move_source,
+      return std::tuple(!assignment->stored->has_unique_content(), &drive == group_.stored->move_source,
                         drive.stored->is_draining() || drive.stored->is_slow(), shares_rack);
     };
     while (std::ssize(assignments) > group_.get_copy_count())
@@ -419,13 +419,12 @@ class EpochPlanner {
   void describe_returned_replicas() {
     for (pb::Replica& replica : *record_.mutable_replicas()) {
       const ReplicaAssignment* assignment = group_.find_assignment(replica.drive_uuid());
-      if (is_in_sync(replica) || assignment == nullptr || assignment->has_lost_commits() ||
-          get_missing_proof(group_, *assignment) != pb::WAIT_CAUSE_NONE) {
-        continue;
-      }
-      replica.set_complete_through_epoch(group_.is_eligible(*assignment)
-                                             ? group_.get_active().epoch()
-                                             : assignment->stored->complete_through_epoch());
+      if (is_in_sync(replica) || assignment == nullptr || assignment->has_lost_commits()) continue;
+      replica.set_last_in_sync_epoch(group_.is_eligible(*assignment)
+                                         ? group_.get_active().epoch()
+                                         : assignment->stored->complete_through_epoch());
+      if (get_missing_proof(group_, *assignment) == pb::WAIT_CAUSE_NONE)
+        replica.set_complete_through_epoch(replica.last_in_sync_epoch());
     }
   }
 

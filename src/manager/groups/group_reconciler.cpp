@@ -163,6 +163,7 @@ void update_history(const Group& group, const pb::GroupRecord& next, const Repli
                            !stays_in_sync && (stored.is_rejoin_due() || !assignment.is_running()));
   if (next_replica != nullptr && next_replica->is_rolled_back()) stored.set_is_rejoin_due(true);
   stored.set_is_copy_complete(false);
+  stored.set_has_unique_content(false);
   stored.set_is_rolled_back(false);
   stored.set_is_damaged(false);
 }
@@ -236,6 +237,7 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
         return;
       }
       state_.edit_assignment(group, assignment).set_is_copy_complete(true);
+      state_.edit_assignment(group, assignment).set_has_unique_content(completion.has_unique_content());
       record_disproved_writes(state_, group, completion);
       state_.edit_assignment(group, assignment).set_may_lack_last_commit(false);
       if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING)

@@ -164,6 +164,58 @@ int select_copy_source(const pb::GroupRecord& group, const BlockStates& states, 
   return source_index;
 }
 
+// Returns the replica that has held `damaged` since `last_epoch` or earlier, unless any has settled it.
+std::optional<int> find_half_write_holder(const BlockStates& states, const BlockRun& damaged,
+                                          uint32_t last_epoch) {
+  std::optional<int> holder_index;
+  for (int index = 0; index < std::ssize(states); ++index) {
+    const BlockRun& state = states[index];
+    if (state.has_flag(kRunSuspect) || state.version != damaged.version) continue;
+    if (!state.has_flag(kRunUnsettled)) return std::nullopt;
+    if (state.flags == (kRunDamaged | kRunUnsettled) && state.applied_epoch <= last_epoch)
+      holder_index = index;
+  }
+  return holder_index;
+}
+
+// Returns the last epoch that may have acknowledged or read `damaged`. See RevealedBlocks.
+Task<Result<Epoch>> fetch_last_reveal_epoch(ReplicaContext& context, int holder_index, BlockRange block,
+                                            BlockRun damaged) {
+  const RequestHeader header{.opcode = Opcode::kRead,
+                             .read_mode = ReadMode::kMetadata,
+                             .epoch = context.get_epoch(),
+                             .range = block};
+  const auto reply =
+      co_await context.agent.copy_client->call_replica(holder_index, header, context.get_deadline());
+  if (!reply.is_ok()) co_return reply.get_status();
+  if (get_block_state(reply->content, block.first_block).version != damaged.version)
+    co_return Status(ErrorCode::kRetry, "a damaged block has changed");
+  co_return reply->header.token == Token{} ? context.get_epoch() : get_token_epoch(reply->header.token);
+}
+
+// R8: the damaged write missed this replica while it was in_sync, so it may have the only current content.
+// Returns whether it has kept that. The holder of an unacknowledged write drops it after this copy (R4).
+Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block, const BlockStates& states,
+                                       BlockRun damaged) {
+  const pb::Replica& replica = context.get_own_replica();
+  const uint32_t last_epoch = replica.last_in_sync_epoch();
+  const std::optional<int> holder_index = find_half_write_holder(states, damaged, last_epoch);
+  if (last_epoch == 0 || !holder_index) co_return false;
+  const BlockRun& local = states[context.replica_index];
+  if ((local.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 || local.applied_epoch > last_epoch) {
+    const std::optional<RetainedBlock> retained = context.retained_blocks.find_block(block);
+    if (!retained || retained->run.applied_epoch > last_epoch || retained->run.version >= damaged.version)
+      co_return false;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.restore_block(block.segment, *retained));
+  }
+  const Result<Epoch> reveal_epoch = co_await fetch_last_reveal_epoch(context, *holder_index, block, damaged);
+  if (!reveal_epoch.is_ok()) co_return reveal_epoch.get_status();
+  context.has_unique_content = true;
+  if (replica.complete_through_epoch() == 0 || *reveal_epoch > Epoch{states[*holder_index].applied_epoch})
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_without_data(context, block.segment, damaged));
+  co_return true;
+}
+
 // For a block of which this replica has a lower version, and no replica an intact copy.
 Task<Status> record_damaged_version(ReplicaContext& context, int source_index, BlockRange block,
                                     const BlockStates& states) {
@@ -177,6 +229,8 @@ Task<Status> record_damaged_version(ReplicaContext& context, int source_index, B
   // Otherwise two replicas that rejoin in turn to drop it would copy it from each other.
   if (!is_in_sync(replica) && !damaged.has_flag(kRunTorn) && find_proving_replica(context, states, damaged))
     co_return Status(ErrorCode::kRetry, "the source has yet to drop a damaged half-written block");
+  const Result<bool> is_kept = co_await keep_former_content(context, block, states, damaged);
+  if (!is_kept.is_ok() || *is_kept) co_return is_kept.get_status();
   if (is_in_sync(replica) || is_suspect) {
     // If the write was never acknowledged, this replica may hold the only copy of the current content.
     if (!is_proof && !is_suspect && damaged.flags == (kRunDamaged | kRunUnsettled))

@@ -63,6 +63,7 @@ struct ReplicaContext {
   DriveBudget& budget;
   UnreadableBlockList& unreadable_blocks;
   const RetainedBlocks& retained_blocks;
+  bool& has_unique_content;  // See pb::CopyComplete.
   pb::GroupRecord group;
   int replica_index = 0;
   uint32_t copy_priority = 0;
@@ -96,6 +97,8 @@ struct ReplicaContext {
   Task<Status> store_runs(SegmentId segment, std::span<BlockRun> runs, ByteSpan data = {});
   // The same for any number of runs.
   Task<Status> store_dataless_runs(SegmentId segment, RunList& runs);
+  // Undoes the suspect mark of a retained block. The run keeps its applied_epoch.
+  Task<Status> restore_block(SegmentId segment, RetainedBlock block);
   // Lists one block as torn, which keeps its previous content. Skipped if the volume has been deleted.
   Task<Status> store_torn_run(SegmentId segment, BlockRun run);
   // Reads the blocks of `runs` from the source and stores them, with any other block in between. Appends the

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "protocol/group_record.h"
 #include "target/recovery/damaged_blocks.h"
 
 namespace twinblock {
@@ -69,7 +70,8 @@ ReplicaRepair::ReplicaRepair(ReplicaContext& context, std::function<void()> requ
 
 void ReplicaRepair::start_watching() {
   is_watching_ = true;
-  if (context_.group.phase() == pb::GROUP_PHASE_SERVING && is_rule_enabled(ProtocolRule::kR3)) {
+  if (context_.group.phase() == pb::GROUP_PHASE_SERVING && is_writable(context_.group) &&
+      is_rule_enabled(ProtocolRule::kR3)) {
     tasks_.spawn(watch_unsettled_blocks());
   }
 }
