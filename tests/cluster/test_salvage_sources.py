@@ -111,6 +111,26 @@ def test_salvage_connects_successive_replacements(start_cluster, has_witness):
     salvage_without_loss(cluster)
 
 
+def test_salvage_keeps_the_proof_of_a_source_that_reboots(start_cluster):
+    cluster, (stopped_id, mirror_id) = start_with_one_group(start_cluster, targets=7)
+    block_copies(cluster, mirror_id)
+    prepare_stop(cluster, stopped_id)
+    replacement_id = list_replicas(cluster, "syncing")[0]["target"]
+    prepare_stop(cluster, replacement_id)
+    destroy_last_copy(cluster, mirror_id)
+    block_copies(cluster, stopped_id)
+    cluster.spawn("salvage", [TWINBLOCK, "volume", "salvage", "data"])
+    wait_until(lambda: cluster.show_volume("data")["groups"][0]["phase"] == "salvaging", "the salvage")
+    epoch = cluster.show_volume("data")["groups"][0]["epoch"]
+    cluster.kill(replacement_id)
+    cluster.erase_commit_counters()
+    start_targets(cluster, replacement_id)
+    wait_until(lambda: cluster.show_volume("data")["groups"][0]["epoch"] > epoch, "the second attempt")
+    cluster.network.heal()
+    cluster.wait_until_healthy()
+    check_volume(cluster, "data", VOLUME_BYTES)
+
+
 @pytest.mark.parametrize("shards", [1, 2])
 def test_salvage_reads_both_drives_of_a_target(start_cluster, shards):
     cluster, (target_id, mirror_id) = start_with_one_group(start_cluster, targets=2, drives=2, shards=shards)

@@ -11,8 +11,8 @@ namespace {
 constexpr int kMaxIntervalCount = 16;
 
 // An epoch that acknowledges no write has none to receive, so the interval before it includes it.
-uint32_t get_last_epoch(const Group& group, const pb::ReceivedInterval& interval, uint32_t next_epoch) {
-  const uint32_t last_epoch = get_final_epoch(interval.epochs());
+uint32_t get_last_epoch(const Group& group, const pb::EpochInterval& interval, uint32_t next_epoch) {
+  const uint32_t last_epoch = get_final_epoch(interval);
   return !group.acknowledges_writes() && last_epoch + 1 == group.get_active().epoch() ? next_epoch - 1
                                                                                       : last_epoch;
 }
@@ -31,7 +31,8 @@ uint32_t find_continuous_since_epoch(const Group& group, const ReplicaAssignment
     return get_continuous_since_epoch(group.get_active(), *assignment.replica);
   // A salvage neither acknowledges nor drops a write, so a source that it has omitted has missed nothing.
   for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
-    if (interval.ends_at_salvage() && get_last_epoch(group, interval, salvage_epoch) + 1 == salvage_epoch &&
+    if (interval.ends_at_salvage() &&
+        get_last_epoch(group, interval.epochs(), salvage_epoch) + 1 == salvage_epoch &&
         is_interval_proven(assignment, interval))
       return interval.epochs().first_epoch();
   }
@@ -70,6 +71,19 @@ void add_interval(pb::StoredAssignment& stored, uint32_t first_epoch, const pb::
   interval.set_ends_at_salvage(next.phase() == pb::GROUP_PHASE_SALVAGING);
 }
 
+// The intervals in the record of an interrupted salvage need no witness again: the source still has its
+// install record, and therefore what it held then.
+void add_recorded_intervals(const Group& group, const pb::Replica& replica, uint32_t salvage_epoch,
+                            pb::SalvageSource& source) {
+  for (pb::EpochInterval interval : replica.salvage_source().received_intervals()) {
+    if (std::ranges::count(source.received_intervals(), interval.first_epoch(),
+                           &pb::EpochInterval::first_epoch) > 0)
+      continue;
+    set_final_epoch(interval, get_last_epoch(group, interval, salvage_epoch));
+    *source.add_received_intervals() = std::move(interval);
+  }
+}
+
 }  // namespace
 
 void update_received_intervals(const Group& group, const pb::GroupRecord& next,
@@ -81,7 +95,7 @@ void update_received_intervals(const Group& group, const pb::GroupRecord& next,
       is_salvaging ? !will_salvage && !is_map_repair(group.get_active()) : group.is_eligible(assignment);
   if (assignment.has_lost_commits() || is_history_obsolete) return intervals.Clear();
   for (pb::ReceivedInterval& interval : intervals) {
-    set_final_epoch(*interval.mutable_epochs(), get_last_epoch(group, interval, next.epoch()));
+    set_final_epoch(*interval.mutable_epochs(), get_last_epoch(group, interval.epochs(), next.epoch()));
     if (!will_salvage) interval.set_ends_at_salvage(false);
   }
   if (is_salvaging) return;
@@ -126,8 +140,10 @@ pb::SalvageSource describe_salvage_source(const Group& group, const ReplicaAssig
   for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
     if (!is_interval_proven(assignment, interval)) continue;
     set_final_epoch(*source.add_received_intervals() = interval.epochs(),
-                    get_last_epoch(group, interval, salvage_epoch));
+                    get_last_epoch(group, interval.epochs(), salvage_epoch));
   }
+  if (assignment.replica != nullptr)
+    add_recorded_intervals(group, *assignment.replica, salvage_epoch, source);
   if (assignment.stored->is_damaged() && !is_proven(group, assignment)) return source;
   source.set_continuous_since_epoch(
       find_continuous_since_epoch(group, assignment, source.complete_through_epoch(), salvage_epoch));
