@@ -12,6 +12,7 @@
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/revision_quorum.h"
 #include "manager/query_pacer.h"
+#include "manager/status/node_problems.h"
 #include "manager/status/status_service.h"
 #include "manager/target_set.h"
 #include "manager/volumes/attachment_evidence.h"
@@ -279,15 +280,12 @@ class Leader final : public TermHandler {
     if (request.has_get_status() || request.has_show_credential_use() || request.has_confirm_metadata() ||
         request.has_confirm_drives() || request.has_recover_metadata())
       return {};
-    if (request.has_create_volume() && state_.cluster->last_volume_id() == 0) {
-      for (const auto& [id, node] : state_.nodes) {
-        if (node.unknown_attachments.empty()) continue;
-        return make_error(
-            ErrorCode::kUnavailable,
-            "node {} uses a volume that the metadata lacks; start all targets and run `twinblock "
-            "cluster recover-metadata`, or stop that node if the cluster is new",
-            node.name);
-      }
+    if (const auto problem = find_lost_metadata_problem(state_))
+      return make_error(ErrorCode::kUnavailable, "{}; {}", problem->description(), problem->action());
+    if (state_.drives.empty() && (request.has_stop_cluster() || request.has_fence_whole_node())) {
+      return {
+          ErrorCode::kUnavailable,
+          "no drive has registered, so the metadata may be lost and IO may continue; connect the targets"};
     }
     const bool needs_majority = request.has_create_volume() || is_deletion(request) ||
                                 request.update_volume().has_size_bytes() ||

@@ -88,6 +88,18 @@ void add_revoked_nodes(const Observations& observations, ProblemList& problems) 
 
 }  // namespace
 
+std::optional<pb::Problem> find_lost_metadata_problem(const ClusterState& state) {
+  if (state.cluster->last_volume_id() != 0) return std::nullopt;
+  for (const auto& [id, node] : state.nodes) {
+    if (node.unknown_attachments.empty()) continue;
+    return make_problem(pb::PROBLEM_CAUSE_METADATA_UNUSABLE,
+                        fmt::format("node {} uses a volume that the metadata lacks", node.name),
+                        "start all targets and run `twinblock cluster recover-metadata`, or stop that node "
+                        "if the cluster is new");
+  }
+  return std::nullopt;
+}
+
 void add_node_problems(const ClusterState& state, const Observations& observations, ProblemList& problems) {
   add_io_failures(state, observations, problems);
   add_revoked_nodes(observations, problems);

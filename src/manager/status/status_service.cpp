@@ -46,6 +46,7 @@ pb::ClusterStatus StatusService::build_status_header() const {
   // With two voters, the remaining target keeps serving reads.
   if ((!state_.quorum.is_metadata_verified || state_.voters->names_size() > 2) && find_quorum_problem(state_))
     health = Health::kUnavailable;
+  if (find_lost_metadata_problem(state_)) health = Health::kUnavailable;
   pb::ClusterStatus status;
   status.set_health(get_health_name(health));
   status.set_leader(state_.options.manager_name);
@@ -66,6 +67,7 @@ pb::ClusterStatus StatusService::inspect_cluster(ProblemList& problems) {
   status.set_pending_move_count(maintenance_.count_pending_moves());
   rebuild_.update_progress(status.pending_move_count());
   if (const auto problem = find_quorum_problem(state_)) problems.add_problem(*problem);
+  if (const auto problem = find_lost_metadata_problem(state_)) problems.add_problem(*problem);
   if (const auto problem = find_upgrade_problem(state_)) problems.add_problem(*problem);
   add_groups(state_, rebuild_, status, problems);
   add_targets(state_, observations_, status, problems);
