@@ -53,8 +53,39 @@ pb::TargetUpdateResult& ManagerSession::get_pending_result() {
 }
 
 void ManagerSession::send_pending_result() {
-  if (is_registered() && pending_result_.has_target_update_result()) connection_->send(pending_result_);
+  if (is_registered() && pending_result_.has_target_update_result()) {
+    for (pb::VolumeVersion& version : *pending_result_.mutable_target_update_result()->mutable_volumes())
+      mark_if_unstored(version);
+    connection_->send(pending_result_);
+  }
   pending_result_.Clear();
+}
+
+bool ManagerSession::is_descriptor_stored(VolumeId volume_id) const {
+  const VolumeLayout* layout = shard_.volumes.find_layout(volume_id);
+  return layout == nullptr || std::ranges::none_of(layout->get_group_ids(), [&](GroupId group_id) {
+           const Replica* replica = shard_.find_replica(group_id);
+           return replica != nullptr && replica->is_member() &&
+                  (replica->get_drive().is_failed() || replica->get_drive().is_storing_descriptor(volume_id));
+         });
+}
+
+// A fence must not wait for space, so a state is confirmed as soon as it is in force.
+void ManagerSession::mark_if_unstored(pb::VolumeVersion& version) {
+  const VolumeId volume_id{version.volume_id()};
+  if (is_descriptor_stored(volume_id)) return;
+  version.set_is_unstored(true);
+  unstored_versions_[volume_id] = std::max(unstored_versions_[volume_id], version.state_version());
+}
+
+void ManagerSession::confirm_stored_descriptors() {
+  std::erase_if(unstored_versions_, [this](const auto& entry) {
+    if (!is_descriptor_stored(entry.first)) return false;
+    pb::VolumeVersion& version = *get_pending_result().add_volumes();
+    version.set_volume_id(to_integer(entry.first));
+    version.set_state_version(entry.second);
+    return true;
+  });
 }
 
 void ManagerSession::request_heartbeat() { shard_.environment.schedule_when_idle(heartbeat_sender_); }
@@ -105,6 +136,7 @@ void ManagerSession::send_registration() {
     versions[VolumeId{pending.version.volume_id()}].set_state_version(0);
   for (auto& [volume_id, version] : versions) {
     version.set_volume_id(to_integer(volume_id));
+    mark_if_unstored(version);
     *registration.add_volumes() = std::move(version);
   }
   pending_result_.Clear();
@@ -153,6 +185,7 @@ Task<> ManagerSession::send_heartbeats() {
       for (const auto& drive : drives_) drive->close_latency_window(window_time, *latencies);
       p99_latency_ = latencies->get_quantile(0.99);
     }
+    confirm_stored_descriptors();
     send_heartbeat();
   }
 }

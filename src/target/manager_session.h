@@ -60,6 +60,9 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   Task<> send_heartbeats();
   void send_heartbeat();
   void send_pending_result();
+  bool is_descriptor_stored(VolumeId volume_id) const;
+  void mark_if_unstored(pb::VolumeVersion& version);
+  void confirm_stored_descriptors();
   template <typename AddReport>
   void report_missing_drives(AddReport add_report) const;
 
@@ -86,6 +89,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   ShardSeal seal_{shard_, drives_};
   pb::ControlMessage pending_result_;
   std::list<PendingState> pending_states_;
+  std::map<VolumeId, uint64_t> unstored_versions_;  // Confirmed with is_unstored.
   uint64_t last_drain_id_ = 0;
   std::vector<DrainState> drain_states_;  // By drive.
   Duration p99_latency_{};

@@ -74,7 +74,8 @@ class TargetDrive {
 
   // Starts storing the descriptor, unless the drive has it. Later store operations are ordered after it.
   void store_descriptor(const pb::VolumeState& descriptor);
-  // The same for the shard's metadata revision, by which a manager notices that its metadata is too old.
+  bool is_storing_descriptor(VolumeId volume_id) const { return pending_descriptors_.contains(volume_id); }
+  // Starts storing the shard's metadata revision, by which a manager notices that its metadata is too old.
   void store_metadata_revision();
   bool has_metadata_revision() const { return stored_revision_ != 0; }
   const std::set<VolumeId>& get_described_volume_ids() const { return described_volume_ids_; }

@@ -1,13 +1,13 @@
 """Requests that fail for lack of space although they add no data."""
 
 import errno
+import subprocess
 
 import nbd
 
 from drive_support import link_blank_drive, move_to_small_file_system
 from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
-from harness.machine import wait_until
 from harness.media import erase_cluster
 from recovery_support import MIB, erase_metadata, recover_with_all_targets, write_pattern
 
@@ -77,7 +77,6 @@ def test_range_of_a_write_that_fits_on_only_one_mirror_is_readable(start_cluster
         assert error_number == 0
 
 
-@known_issue("a drive whose file system is full confirms a volume change before it has stored it")
 def test_recovery_restores_a_volume_change_that_full_drives_have_confirmed(start_cluster, exit_stack):
     cluster = start_cluster(targets=2)
     erase_cluster(cluster)
@@ -90,13 +89,18 @@ def test_recovery_restores_a_volume_change_that_full_drives_have_confirmed(start
     cluster.start()
     node_names = [f"node-{index:059}" for index in range(1024)]
     updated_names = []
+
+    def are_file_systems_full():
+        return all("cannot store a metadata change" in cluster.read_log(name) for name in mount_paths)
+
     for name in [cluster.create_volume(f"data-{index}", "1M") for index in range(40)]:
-        result = cluster.run("volume", "update", name, allow_nodes=",".join(node_names), check=False)
-        if result.returncode != 0:
-            break
-        updated_names.append(name)
-    warning = "cannot store a metadata change"
-    wait_until(lambda: all(warning in cluster.read_log(name) for name in mount_paths), "full file systems")
+        try:
+            cluster.run("volume", "update", name, allow_nodes=",".join(node_names), timeout_seconds=3)
+            updated_names.append(name)
+        except subprocess.TimeoutExpired:
+            if are_file_systems_full():
+                break
+    assert are_file_systems_full()
     cluster.kill(*cluster.list_process_ids())
     erase_metadata(cluster)
     for mount_path in mount_paths.values():
@@ -104,6 +108,4 @@ def test_recovery_restores_a_volume_change_that_full_drives_have_confirmed(start
     cluster.start()
     recover_with_all_targets(cluster)
     node_counts = {len(cluster.show_volume(name)["allowed_nodes"]) for name in updated_names}
-    assert len(node_names) in node_counts
-    with expect_defect():
-        assert node_counts == {len(node_names)}
+    assert node_counts == {len(node_names)}
