@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from drive_support import find_offset
+from drive_support import find_offset, read_bytes
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from operations_support import issue_credential, write_client_config
@@ -23,18 +23,32 @@ VOLUME_BYTES = 2 * MIB
 
 def create_volume(start_cluster, copies=2, **options):
     cluster = start_cluster(groups_per_volume=16, **options)
-    cluster.create_volume("data", VOLUME_BYTES, copies=copies)
+    cluster.create_volume("data", 2 * VOLUME_BYTES, copies=copies)
     return cluster
 
 
 def crash_writer_during_cut(cluster, target_id, peer_ids):
     """The writer dies before it settles its last writes, so every group needs a repair."""
-    server = cluster.serve("data", node="writer")
+    server = cluster.serve("data", node="writer", source_host="127.5.0.1")
     handle = connect_nbd(server.get_uri())
     cluster.network.cut([cluster.get_host(target_id)], [*map(cluster.get_host, peer_ids)])
     write_pattern(handle, "data", VOLUME_BYTES)
     for offset in range(0, VOLUME_BYTES, 128 << 10):
         handle.pwrite(handle.pread(4096, offset), offset)
+    # Without the replies it cannot settle these, however late it is killed.
+    cluster.network.cut(["0.0.0.0/0"], ["127.5.0.1"], one_way=True)
+    blocks = {
+        offset: make_block("last", offset) for offset in range(VOLUME_BYTES, 2 * VOLUME_BYTES, 128 << 10)
+    }
+    for offset, block in blocks.items():
+        handle.aio_pwrite(block, offset)
+    paths = [*map(cluster.get_drive_path, cluster.list_process_ids("target"))]
+
+    def are_blocks_stored():
+        content = b"".join(read_bytes(path, 0, 16 * MIB) for path in paths)
+        return all(block in content for block in blocks.values())
+
+    wait_until(are_blocks_stored, "the last writes")
     server.kill()
 
 
