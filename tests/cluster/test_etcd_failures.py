@@ -1,6 +1,8 @@
-"""A slow etcd, and the loss of a server that runs both the leading manager and an etcd member."""
+"""A slow or full etcd, and the loss of a server that runs both the leading manager and an etcd member."""
 
+import itertools
 import json
+import re
 import subprocess
 import time
 import tomllib
@@ -8,9 +10,9 @@ import tomllib
 import pytest
 
 from drive_support import read_block
+from etcd_support import exceed_etcd_quota
 from frontend_support import connect_nbd
 from harness.history import History
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import get_stall_limit_seconds, wait_until
 
 
@@ -91,14 +93,36 @@ def test_target_and_manager_fail_over_with_300_ms_per_etcd_sync(start_cluster):
     history.check()
 
 
-@known_issue("a very slow etcd loses the leader")
-def test_leader_stays_and_fails_a_target_over_with_10_s_per_etcd_sync(start_cluster):
-    cluster = start_cluster(managers=3, targets=3)
-    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
-    leader_id, target_id = cluster.get_leader(), cluster.get_replica_targets("data")[0]
-    tracers = delay_etcd_syncs(cluster, 10_000)
+def start_sync_delay(cluster, delay_ms):
+    tracers = delay_etcd_syncs(cluster, delay_ms)
     wait_until(lambda: all("attached" in tracer.stderr_path.read_text() for tracer in tracers), "strace")
+    return tracers
+
+
+def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(start_cluster):
+    cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    expected_term_count, target_id = count_terms(cluster), cluster.get_replica_targets("data")[0]
+    start_sync_delay(cluster, 1500)
     cluster.kill(target_id)
-    data = read_block(handle, 0)
-    with expect_defect():
-        assert data is not None and " ended: " not in cluster.read_log(leader_id)
+    wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=120)
+    assert count_terms(cluster) == expected_term_count
+
+
+def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(start_cluster):
+    cluster = start_cluster(managers=3, targets=2)
+    leader_id = cluster.get_leader()
+    start_sync_delay(cluster, 10_000)
+    pattern = r" ended: |a write takes up to ([5-9]|\d\d)\d{3} ms"
+    wait_until(lambda: re.search(pattern, cluster.read_log(leader_id)), "a write latency above 5 s")
+    assert " ended: " not in cluster.read_log(leader_id)
+
+
+def test_target_fails_over_after_the_history_has_filled_etcd(start_cluster, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(4 << 20))
+    cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    target_id = cluster.get_replica_targets("data")[0]
+    exceed_etcd_quota(cluster, itertools.repeat("filler"))
+    cluster.kill(target_id)
+    wait_until(lambda: read_block(handle, 0), "the failover")

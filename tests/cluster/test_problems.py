@@ -1,12 +1,12 @@
 """Faults that leave the health `ok`, or that look like another fault, are listed with their own cause."""
 
+import itertools
 import shutil
-import subprocess
-import tomllib
 
 import nbd
 import pytest
 
+from etcd_support import exceed_etcd_quota
 from frontend_support import connect_nbd, run_program
 from harness.machine import wait_until
 from operations_support import edit_config, get_manager, get_problems, scrape_metrics, wait_for_problem
@@ -38,16 +38,14 @@ def test_dead_standby_dead_etcd_member_and_etcd_quota(start_cluster, monkeypatch
         sample.labels["cause"] for sample in samples if sample.value
     }
 
-    url = tomllib.loads((cluster.directory / "etcd-1/config.toml").read_text())["client_url"]
-    credentials = ["--cacert=etcd-authority.crt", "--cert=etcd-client.pem", "--key=etcd-client.pem"]
+    keys = (f"filler-{index}" for index in itertools.count())
 
-    def exceed_quota():
-        command = ["etcdctl", f"--endpoints={url}", *credentials, "put", "filler"]
-        result = subprocess.run(command, input=b"x" * (1 << 20), cwd=cluster.directory, capture_output=True)
-        return b"space exceeded" in result.stderr
+    def find_quota_problem():
+        """The managers disarm the alarm as long as their own writes fit."""
+        exceed_etcd_quota(cluster, keys)
+        return get_problems(cluster).get("metadata_store_full")
 
-    wait_until(exceed_quota, "the quota of etcd")
-    assert "alarm disarm" in wait_for_problem(cluster, "metadata_store_full")["action"]
+    assert "alarm disarm" in wait_until(find_quota_problem, "the report of the quota")["action"]
 
 
 def test_full_manager_disk(start_cluster, exit_stack):

@@ -22,8 +22,8 @@ pb::Problem describe_fault(const StoreFault& fault, const std::string& manager_n
     case StoreFault::Kind::kQuotaExceeded:
       return make_problem(
           pb::PROBLEM_CAUSE_METADATA_STORE_FULL, description,
-          "run `etcdctl compact` with the current revision and `etcdctl defrag --cluster`, or "
-          "raise ETCD_QUOTA_BACKEND_BYTES; then run `etcdctl alarm disarm`");
+          "the managers compact and defragment etcd; if this remains, delete other keys, or raise "
+          "ETCD_QUOTA_BACKEND_BYTES and run `etcdctl alarm disarm`");
     case StoreFault::Kind::kFailed:
       break;
   }

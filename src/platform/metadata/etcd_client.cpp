@@ -106,6 +106,7 @@ EtcdClient::~EtcdClient() = default;
 
 void EtcdClient::record_write_latency(Duration latency) {
   *write_latency_ = std::clamp(latency, write_latency_->load() / 2, kMaxEtcdWriteLatency);
+  *last_write_time_ = std::chrono::steady_clock::now();
 }
 
 Duration EtcdClient::get_timeout_extension() const {
@@ -113,15 +114,36 @@ Duration EtcdClient::get_timeout_extension() const {
   return latency < kSlowEtcdWriteLatency ? Duration::zero() : kEtcdTimeoutExtensionFactor * latency;
 }
 
+// The member list comes from memory, while the status waits for a sync. It names a missing leader or an
+// alarm.
+bool EtcdClient::is_any_member_stalled() {
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    if (!identify_member(index, kFirstAttemptTimeout).is_ok() || !endpoints_->check_majority(index).is_ok())
+      continue;
+    const Result<json> reply = send_to_member(index, "maintenance/status", json::object(), kProbeTimeout);
+    return !reply.is_ok() || get_etcd_array(*reply, "/errors").empty();
+  }
+  return false;
+}
+
+bool EtcdClient::has_timed_out(TimePoint start_time) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  const auto is_expired = [&] {
+    return now - start_time > kEtcdUnreachableTimeout + get_timeout_extension();
+  };
+  // If other writes complete, the cause lies with this request or this manager, which then has to yield.
+  if (is_expired() && now - last_write_time_->load() > kEtcdUnreachableTimeout / 2 && is_any_member_stalled())
+    *write_latency_ = std::min<Duration>(now - start_time, kMaxEtcdWriteLatency);
+  return is_expired();
+}
+
 Status EtcdClient::retry_call(const std::stop_token& stop,
-                              const std::function<Status(Duration timeout)>& attempt) const {
+                              const std::function<Status(Duration timeout)>& attempt) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   const auto get_elapsed_time = [&] { return std::chrono::steady_clock::now() - start_time; };
   while (!stop.stop_requested()) {
     Status status = attempt(std::max(kFirstAttemptTimeout + get_timeout_extension(), get_elapsed_time() / 2));
-    if (status.get_code() != ErrorCode::kUnavailable ||
-        get_elapsed_time() > kEtcdUnreachableTimeout + get_timeout_extension())
-      return status;
+    if (status.get_code() != ErrorCode::kUnavailable || has_timed_out(start_time)) return status;
     std::this_thread::sleep_for(kRetryInterval);
   }
   return {ErrorCode::kUnavailable, "the etcd call was cancelled"};
@@ -131,8 +153,9 @@ Result<json> EtcdClient::send_request(const std::string& method, const json& req
   const size_t index = *current_index_;
   const Status verification = verify_member(index, timeout);
   Result<json> reply = verification.is_ok() ? send_to_member(index, method, request, timeout) : verification;
-  // The HTTP library reconnects silently.
-  if (reply.is_ok() && !endpoints_->has_cluster_id(index, get_etcd_integer(*reply, "/header/cluster_id"))) {
+  // The HTTP library reconnects silently. In etcd 3.4, the reply to an alarm request has no header.
+  if (reply.is_ok() && method != "maintenance/alarm" &&
+      !endpoints_->has_cluster_id(index, get_etcd_integer(*reply, "/header/cluster_id"))) {
     reply = make_error(ErrorCode::kUnavailable, "etcd member {} has changed its cluster id",
                        endpoints_->get_url(index));
   }
@@ -232,6 +255,16 @@ std::vector<StoreFault> EtcdClient::check_members() {
   if (is_over_quota)
     faults.push_back({StoreFault::Kind::kQuotaExceeded, "", "etcd is over its space quota (alarm NOSPACE)"});
   return faults;
+}
+
+void EtcdClient::defragment_members(Duration timeout) {
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    verified_index_.reset();
+    Status status = verify_member(index, kFirstAttemptTimeout);
+    if (status.is_ok())
+      status = send_to_member(index, "maintenance/defragment", json::object(), timeout).get_status();
+    if (!status.is_ok()) spdlog::warn("cannot defragment an etcd member: {}", status);
+  }
 }
 
 Status EtcdClient::verify_member(size_t index, Duration timeout) {

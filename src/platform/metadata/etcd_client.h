@@ -23,8 +23,8 @@ namespace twinblock {
 
 constexpr Duration kEtcdUnreachableTimeout = 5s;
 constexpr Duration kSlowEtcdWriteLatency = 250ms;
-// etcd itself fails a request after about this time.
-constexpr Duration kMaxEtcdWriteLatency = 5s;
+// etcd fails a request after about 5 s, but may still apply it.
+constexpr Duration kMaxEtcdWriteLatency = 30s;
 constexpr int kEtcdTimeoutExtensionFactor = 3;
 
 // A blocking client of etcd's JSON gateway, with one persistent connection per member. It uses only the
@@ -43,19 +43,23 @@ class EtcdClient {
     endpoints_ = other.endpoints_;
     hosts_ = other.hosts_;
     write_latency_ = other.write_latency_;
+    last_write_time_ = other.last_write_time_;
   }
   // A maximum that decays with each sample, shared like the member choice.
   void record_write_latency(Duration latency);
   std::shared_ptr<const std::atomic<Duration>> get_write_latency() const { return write_latency_; }
   // To add to each timeout. Zero unless etcd is slow.
   Duration get_timeout_extension() const;
-  // Calls `attempt` with growing timeouts while it fails with kUnavailable, for up to the extended
-  // kEtcdUnreachableTimeout.
-  Status retry_call(const std::stop_token& stop,
-                    const std::function<Status(Duration timeout)>& attempt) const;
+  // Whether calls that have failed since `start_time` exceed the extended kEtcdUnreachableTimeout. While etcd
+  // only waits for its drives, that wait counts as write latency, which extends the timeout.
+  bool has_timed_out(TimePoint start_time);
+  // Calls `attempt` with growing timeouts while it fails with kUnavailable, until has_timed_out().
+  Status retry_call(const std::stop_token& stop, const std::function<Status(Duration timeout)>& attempt);
   std::shared_ptr<const EtcdEndpoints> get_endpoints() const { return endpoints_; }
   // Asks every member for its identity and its alarms.
   std::vector<StoreFault> check_members();
+  // Defragments the accepted members that answer, one at a time.
+  void defragment_members(Duration timeout);
 
   // Sends one request, such as "kv/txn", to the current member. After a failure, whose effect is unknown, the
   // next member that answers becomes the current one. A compacted or future revision fails with kOutOfRange.
@@ -82,6 +86,7 @@ class EtcdClient {
   Result<nlohmann::json> send_to_member(size_t index, const std::string& method,
                                         const nlohmann::json& request, Duration timeout);
   httplib::Client& prepare_client(size_t index, Duration timeout);
+  bool is_any_member_stalled();
   void leave_member(size_t failed_index);
   Status identify_member(size_t index, Duration timeout);
   // Identifies the member, and as many others as its acceptance needs.
@@ -98,6 +103,7 @@ class EtcdClient {
   std::optional<std::string> request_address_;    // From EtcdHost, for the last request.
   std::shared_ptr<std::atomic<size_t>> current_index_ = std::make_shared<std::atomic<size_t>>();
   std::shared_ptr<std::atomic<Duration>> write_latency_ = std::make_shared<std::atomic<Duration>>();
+  std::shared_ptr<std::atomic<TimePoint>> last_write_time_ = std::make_shared<std::atomic<TimePoint>>();
 };
 
 // The gateway writes bytes in base64 and 64-bit integers as strings, and omits default values. These

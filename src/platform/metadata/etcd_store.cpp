@@ -4,6 +4,7 @@
 //   heartbeat  rewritten by the leader five times a second, on condition that `leader` is its own, with
 //              the milliseconds by which a slow etcd extends the timeouts
 //   sequence   "<value of leader> <transaction count>"
+//   probe      written by a standby to measure a slow etcd
 //   format     the version of this layout
 //   data/...   the keys of the manager
 //
@@ -26,6 +27,7 @@
 #include "base/failure_streak.h"
 #include "base/quoted_text.h"
 #include "io/task_scope.h"
+#include "platform/metadata/etcd_quota.h"
 #include "platform/metadata/etcd_snapshot.h"
 #include "platform/metadata/etcd_worker.h"
 
@@ -76,7 +78,7 @@ struct Leadership {
   std::atomic<TimePoint> loop_activity_time = Clock::now();
   std::atomic<TimePoint> lease_end_time = TimePoint();  // No standby takes over before it.
   std::mutex election_error_mutex;
-  std::string election_error;  // Set while the election keeps failing.
+  std::string election_error;  // Set while the election or the heartbeats keep failing.
 
   void set_election_error(std::string_view message) {
     const std::scoped_lock lock(election_error_mutex);
@@ -140,7 +142,10 @@ class Election {
                         make_etcd_local_get(prefix_ + "data/" + kMetadataRevisionKey)};
     const Result<json> reply = client_.send_request("kv/txn", {{"success", reads}},
                                                     kHeartbeatTimeout + client_.get_timeout_extension());
-    if (!reply.is_ok()) return reply.get_status();
+    if (!reply.is_ok()) {
+      if (!unanswered_request_time_) unanswered_request_time_ = poll_time;
+      return reply.get_status();
+    }
     const std::string leader_value = get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value");
     const uint64_t revision = get_etcd_integer(*reply, "/responses/1/response_range/kvs/0/mod_revision");
     const std::string format = get_etcd_bytes(*reply, "/responses/2/response_range/kvs/0/value");
@@ -162,6 +167,7 @@ class Election {
     leadership.is_predecessor_late = poll_time - heartbeat_time_ >= kLateLeaderTime;
     const bool is_owner = owner_id == cluster_id_;
     const bool is_vacant = revision == 0 || (is_owner && leader_value == held_leader_value_);
+    if (!is_vacant && poll_time - heartbeat_time_ >= kTakeoverDelay) measure_slow_writes();
     const Duration extension =
         client_.get_timeout_extension() + (poll_time < yield_end_time_ ? kYieldDelay : Duration::zero());
     if (!is_vacant &&
@@ -182,8 +188,18 @@ class Election {
     const Result<json> takeover = client_.send_request(
         "kv/txn", {{"compare", json::array({comparison})}, {"success", writes}}, kTakeoverTimeout);
     if (takeover.is_ok()) return get_etcd_boolean(*takeover, "/succeeded");
-    if (!unanswered_takeover_time_) unanswered_takeover_time_ = poll_time;
+    if (!unanswered_request_time_) unanswered_request_time_ = poll_time;
     return takeover.get_status();
+  }
+
+  // etcd may have become fast again since the last heartbeat of a dead leader.
+  void measure_slow_writes() {
+    const Duration extension = client_.get_timeout_extension();
+    if (extension == Duration::zero()) return;
+    const TimePoint start_time = Clock::now();
+    const json request = {{"success", json::array({make_etcd_put(prefix_ + "probe", "")})}};
+    if (client_.send_request("kv/txn", request, std::min(extension, kEtcdUnreachableTimeout)).is_ok())
+      client_.record_write_latency(Clock::now() - start_time);
   }
 
   void record_heartbeat(const std::string& value) {
@@ -191,9 +207,9 @@ class Election {
     // Release 1.0.0 writes an empty value.
     const std::chrono::milliseconds extension(
         std::min<uint64_t>(std::strtoull(value.c_str(), nullptr, 10), UINT32_MAX));
-    const TimePoint takeover_time = std::exchange(unanswered_takeover_time_, {}).value_or(heartbeat_time_);
+    const TimePoint request_time = std::exchange(unanswered_request_time_, {}).value_or(heartbeat_time_);
     client_.record_write_latency(
-        std::max<Duration>(extension / kEtcdTimeoutExtensionFactor, heartbeat_time_ - takeover_time));
+        std::max<Duration>(extension / kEtcdTimeoutExtensionFactor, heartbeat_time_ - request_time));
   }
 
   EtcdClient& client_;
@@ -204,8 +220,8 @@ class Election {
   std::string held_leader_value_;  // Of this manager's previous term, which it may replace at once.
   TimePoint yield_end_time_;
   uint64_t heartbeat_revision_ = 0;
-  TimePoint heartbeat_time_;                           // When that revision was first read.
-  std::optional<TimePoint> unanswered_takeover_time_;  // Of the first one since then.
+  TimePoint heartbeat_time_;                          // When that revision was first read.
+  std::optional<TimePoint> unanswered_request_time_;  // Of the first one since then.
 };
 
 // Returns 0 if the read fails, or another manager leads.
@@ -247,7 +263,9 @@ Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadersh
         client.record_write_latency(Clock::now() - success_time);
         success_time = Clock::now();
       }
-      if (Clock::now() - success_time > kEtcdUnreachableTimeout + extension) return reply.get_status();
+      if (client.has_timed_out(success_time)) return reply.get_status();
+      const bool is_stalled = Clock::now() - success_time > kEtcdUnreachableTimeout;
+      leadership->set_election_error(is_stalled ? std::string(reply.get_status().get_message()) : "");
       std::this_thread::sleep_for(kRetryInterval);
       if (is_loop_hung()) break;
       continue;
@@ -255,6 +273,7 @@ Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadersh
     if (!get_etcd_boolean(*reply, "/succeeded"))
       return {ErrorCode::kNotLeader, "another manager has taken over"};
     success_time = Clock::now();
+    leadership->set_election_error("");
     leadership->lease_end_time = start_time + kTakeoverDelay + extension;
     known_revision = get_etcd_integer(*reply, "/header/revision");
     client.record_write_latency(success_time - start_time);
@@ -278,20 +297,29 @@ Status run_transaction(const std::string& prefix, Leadership& leadership, json o
   if (leadership.is_abandoned || stop.stop_requested()) return make_deposed_error(leadership);
   const std::string key = prefix + "sequence";
   const std::string current_value = leadership.format_sequence(leadership.transaction_count);
-  if (!operations.empty()) ++leadership.transaction_count;
+  // Unlike a read, a write that exceeds etcd's own timeout can be confirmed afterwards.
+  const bool is_write = !operations.empty() || client.get_write_latency()->load() >= kEtcdUnreachableTimeout;
+  if (is_write) ++leadership.transaction_count;
   const std::string next_value = leadership.format_sequence(leadership.transaction_count);
-  if (!operations.empty()) operations.push_back(make_etcd_put(key, next_value));
+  if (is_write) operations.push_back(make_etcd_put(key, next_value));
   const json request = {{"compare", json::array({make_etcd_value_comparison(key, current_value)})},
                         {"success", std::move(operations)},
                         {"failure", json::array({make_etcd_get(key)})}};
-  const Result<json> reply = client.send_with_retries("kv/txn", request, stop);
   // The next value without success means that an earlier attempt was applied.
-  if (reply.is_ok() && (get_etcd_boolean(*reply, "/succeeded") ||
-                        get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value") == next_value)) {
-    return {};
-  }
-  leadership.is_abandoned = true;
-  return reply.is_ok() ? make_deposed_error(leadership) : reply.get_status();
+  const auto has_next_value = [&](const Result<json>& reply) {
+    return reply.is_ok() && get_etcd_bytes(*reply, "/responses/0/response_range/kvs/0/value") == next_value;
+  };
+  Status status = client.retry_call(stop, [&](Duration timeout) {
+    const Result<json> reply = client.send_request("kv/txn", request, timeout);
+    if (reply.is_ok())
+      return get_etcd_boolean(*reply, "/succeeded") || has_next_value(reply) ? Status()
+                                                                             : make_deposed_error(leadership);
+    if (!is_write || client.get_timeout_extension() == Duration::zero()) return reply.get_status();
+    const json read = {{"success", json::array({make_etcd_local_get(key)})}};
+    return has_next_value(client.send_request("kv/txn", read, timeout)) ? Status() : reply.get_status();
+  });
+  if (!status.is_ok()) leadership.is_abandoned = true;
+  return status;
 }
 
 Status commit_mutations(const std::string& prefix, const std::shared_ptr<Leadership>& leadership,
@@ -426,6 +454,10 @@ class EtcdStore final : public MetadataStore {
       *faults = client.check_members();
       return Status();
     };
+    const EtcdWorker::Job reclaim_space = [reclaimer = std::make_shared<EtcdSpaceReclaimer>()](
+                                              EtcdClient& client, const std::stop_token& /*stop*/) {
+      return reclaimer->reclaim_space(client);
+    };
     for (std::vector<std::string> logged_descriptions;;) {
       const std::vector<StoreFault> previous_faults = std::exchange(*faults, {});
       (void)co_await member_check_worker_.run_job(find_faults);
@@ -438,6 +470,10 @@ class EtcdStore final : public MetadataStore {
       const std::vector<std::string> descriptions = list_foreign_members();
       if (std::exchange(logged_descriptions, descriptions) != descriptions) {
         for (const std::string& description : descriptions) spdlog::error("{}, and is not used", description);
+      }
+      if (std::ranges::count(member_faults_, StoreFault::Kind::kQuotaExceeded, &StoreFault::kind) > 0) {
+        const Status status = co_await member_check_worker_.run_job(reclaim_space);
+        if (!status.is_ok()) spdlog::warn("cannot reclaim space in etcd: {}", status);
       }
       co_await sleep_for(environment_, kMemberCheckInterval);
     }

@@ -1,0 +1,23 @@
+# A slow or full etcd left no leader
+
+**Found by** the developers, which are models, in a fault test. The manual listed it as a limit.
+
+**Symptom.** With 1.5 s per sync, etcd kept committing, but the term ended after 5 s and the next began 24 s later. With 3 s, the next term
+failed too. After etcd had reached its quota, no manager led until an operator ran `etcdctl`.
+
+**Cause.** The timeouts grew only with completed writes, and the first slow one took longer than the initial timeout. etcd also fails a
+request after about 5 s, although it may still apply it. Its quota alarm stays raised even if old revisions were the only cause.
+
+**Fix.**
+- While a member answers and reports no error, the time without progress counts as write latency. That does not apply while heartbeats
+  succeed, so a [leader whose commits fail](leader-with-failing-commits.md) still yields.
+- A commit that has timed out is confirmed by a local read of its sequence.
+- A standby measures the latency with writes of its own, so a dead leader's last value does not delay the takeover.
+- On the alarm, each manager compacts etcd, defragments its members one at a time, and disarms it.
+
+**Tests.** The last three of `tests/cluster/test_etcd_failures.py`.
+
+**Cost.** If etcd hangs in its drives, the leader steps down after 95 s instead of 5 s.
+
+**What no manager can do.** A failover needs two commits (E1), so at 10 s per sync it cannot end within the IO timeout. In one run at that
+latency, etcd also lost its own leader after 70 s. An etcd whose current keys exceed its quota commits nothing.
