@@ -109,7 +109,6 @@ def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_clu
         assert block == make_block("data", 0)
 
 
-@known_issue("a manager starts a map repair that a target of an earlier release cannot finish")
 @pytest.mark.skipif(
     not RELEASE_DIRECTORIES["7ba0b0d"].exists(), reason="needs scripts/build-previous-release"
 )
@@ -125,9 +124,7 @@ def test_group_on_targets_of_an_earlier_release_serves_beside_a_lost_page(start_
     damage_map_page(cluster, second_id, 0)
     cluster.binary_path = previous_binary_path
     start_targets(cluster, first_id)
-    result = cluster.run("cluster", "wait", timeout=5, check=False)
-    with expect_defect():
-        assert result.returncode == 0
+    cluster.wait_until_healthy()
     check_that_only_the_page_is_lost(cluster)
 
 

@@ -471,6 +471,7 @@ class EpochPlanner {
   void plan_salvage() {
     record_.set_phase(pb::GROUP_PHASE_SALVAGING);
     record_.set_is_automatic_salvage(group_.get_active().is_automatic_salvage() &&
+                                     !is_map_repair_stopped(group_) &&
                                      !(group_.is_salvage_requested && may_salvage(group_)));
     if (!record_.is_automatic_salvage()) record_.set_last_salvage_epoch(record_.epoch());
     for (const ReplicaAssignment* assignment : current_assignments_) add_salvage_source(*assignment);

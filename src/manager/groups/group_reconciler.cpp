@@ -227,6 +227,7 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
     visit_assignments(shard, copy.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
       // Each report wakes the group, because a salvage can move to any drive that has gained space.
       if (copy.out_of_space_epoch() != 0 || group.is_out_of_space(assignment)) state_.wake_group(group);
+      if (copy.unprovable_epoch() != assignment.copy.unprovable_epoch()) state_.wake_group(group);
       assignment.copy = copy;
     });
   }

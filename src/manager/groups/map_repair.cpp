@@ -7,6 +7,7 @@
 #include "manager/groups/salvage_request.h"
 #include "manager/groups/salvage_sources.h"
 #include "manager/health/drive_witnesses.h"
+#include "protocol/salvage_record.h"
 
 namespace twinblock::manager {
 namespace {
@@ -51,6 +52,14 @@ std::vector<const ReplicaAssignment*> find_map_repair_sources(const Group& group
     }
   }
   return sources;
+}
+
+bool is_map_repair_stopped(const Group& group) {
+  return is_map_repair(group.get_active()) &&
+         std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& source) {
+           return source.is_running() && !source.drive->shard->supports_extended_salvage &&
+                  source.copy.unprovable_epoch() == group.get_active().epoch();
+         });
 }
 
 }  // namespace twinblock::manager

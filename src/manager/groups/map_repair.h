@@ -14,5 +14,8 @@ void protect_suspect_blocks(const Group& group, pb::GroupRecord& next);
 const ReplicaAssignment* find_damaged_last_copy(const Group& group);
 // That replica first. Empty while a drive that may prove a block is absent.
 std::vector<const ReplicaAssignment*> find_map_repair_sources(const Group& group);
+// The active repair runs on a release that stops at the first block which no source proves. A salvage that
+// may mark blocks as lost completes it.
+bool is_map_repair_stopped(const Group& group);
 
 }  // namespace twinblock::manager
