@@ -82,14 +82,10 @@ class VolumeAttachment::Io {
     attachment_.byte_limiter_.release_units(size_bytes_);
   }
 
-  bool is_throttled() const { return !ticket_.is_admitted() || attachment_.is_awaiting_fence(); }
+  bool is_throttled() const { return !ticket_.is_admitted(); }
   // An IO that expires here fails in its first step, which sends nothing.
   Task<> wait_for_limits() {
     if (is_rate_limited()) co_await wait_for_rate_limits();
-    while (attachment_.is_awaiting_fence() && !context.has_expired())
-      co_await attachment_.fence_notification_.wait(context.get_deadline());
-    // F1: a later pause of this process must not extend the expired deadline.
-    if (attachment_.is_awaiting_fence()) context.set_deadline(submission_time_ - std::chrono::years(1));
     while (is_throttled() && !context.has_expired())
       co_await ticket_.wait_for_admission(context.get_deadline());
   }
@@ -287,13 +283,41 @@ void VolumeAttachment::start_resumption(AttachmentId resumed_id) {
 }
 
 Task<> VolumeAttachment::run_resumption(AttachmentId resumed_id) {
+  pb::ControlMessage message;
+  pb::DetachRequest& request = *message.mutable_detach_request();
+  request.set_attachment_id(to_integer(resumed_id));
+  request.set_volume_id(to_integer(get_volume_id()));
+  pb::FencedGroups& known_groups = *request.mutable_known_fenced_groups();
   while (is_awaiting_fence()) {
-    if ((co_await node_.detach(resumed_id, get_volume_id(), kMaxManagerCallTimeout)).is_ok()) break;
-    co_await sleep_for(environment_, kFenceQueryDelay);
+    const auto reply = co_await node_.call_manager(message, kMaxManagerCallTimeout);
+    if (!reply.is_ok()) {
+      co_await sleep_for(environment_, kFenceQueryDelay);
+      continue;
+    }
+    if (!reply->has_fenced_groups()) break;
+    for (const uint32_t group_id : reply->fenced_groups().group_ids()) {
+      if (resumed_group_ids_.insert(GroupId{group_id}).second) known_groups.add_group_ids(group_id);
+    }
+    fence_notification_.notify_all();
   }
   is_awaiting_fence_ = false;
   fence_notification_.notify_all();
   for (size_t index = 0; index < channels_.size() && !is_fenced(); ++index) send_keepalive();
+}
+
+// F1. `operation` is a lazy task, so it sends nothing before the wait has ended.
+Task<Status> VolumeAttachment::run_after_group_fence(const IoContext& io, GroupId group_id,
+                                                     Task<Status> operation) {
+  while (is_awaiting_fence() && !resumed_group_ids_.contains(group_id)) {
+    if (io.has_expired()) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "IO timed out: group {} has not fenced the attachment of the previous process",
+                           to_integer(group_id));
+    }
+    co_await fence_notification_.wait(io.get_deadline());
+  }
+  if (is_awaiting_fence()) mark_coverage("client_io_in_resumed_group");
+  co_return co_await operation;
 }
 
 // The manager answers the detach of a fenced attachment once that fence is complete.
@@ -373,6 +397,10 @@ VolumeAttachment::Chunk VolumeAttachment::locate_chunk(uint64_t offset_bytes, ui
 }
 
 Task<Status> VolumeAttachment::start_chunk(const IoContext& io, const Chunk& chunk) {
+  return start_operation(io, chunk.range, make_chunk_operation(io, chunk));
+}
+
+Task<Status> VolumeAttachment::make_chunk_operation(const IoContext& io, const Chunk& chunk) {
   GroupChannel& channel = get_channel(chunk.range);
   if (!chunk.output.empty()) return channel.read(io, chunk.range, chunk.offset_bytes, chunk.output);
   if (chunk.size_bytes >= kBlockSize) return channel.write_blocks(io, chunk.range, chunk.data);
@@ -526,7 +554,8 @@ Task<Status> VolumeAttachment::compare_and_exchange(uint64_t offset_bytes, ByteS
                            stable_data,
                            current,
                            options.allocates_zeroes};
-  Status status = co_await get_channel(update.range).update_block(io.context, update);
+  Status status = co_await start_operation(io.context, update.range,
+                                           get_channel(update.range).update_block(io.context, update));
   if (needs_complete_fence(io.context, status)) status = co_await wait_for_complete_fence(io.context);
   co_return io.complete(std::move(status));
 }

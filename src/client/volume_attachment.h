@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "client/chunk_window.h"
 #include "client/client_node.h"
@@ -25,6 +26,7 @@ class VolumeAttachment final : public Attachment {
   const pb::VolumeState& get_volume_state() const override { return state_; }
   bool is_fenced() const override { return !io_state_.requester.fence_status.is_ok(); }
   bool is_awaiting_fence() const override { return is_awaiting_fence_ && !is_fenced(); }
+  bool has_resumed_group() const override { return !is_awaiting_fence() || !resumed_group_ids_.empty(); }
   void set_change_callback(std::function<void()> callback) override {
     change_callback_ = std::move(callback);
   }
@@ -70,7 +72,7 @@ class VolumeAttachment final : public Attachment {
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
   Task<> contact_all_groups(TimePoint deadline);
-  // Holds the IO of a writable attachment until `resumed_id` is fenced, and then contacts the groups.
+  // Holds a writable attachment's IO to each group until `resumed_id` is fenced there.
   void start_resumption(AttachmentId resumed_id);
   // F2: probes the replicas of one group, a different one on each call.
   void send_keepalive();
@@ -85,6 +87,11 @@ class VolumeAttachment final : public Attachment {
   void notify_change();
   void stop_io(std::string_view reason);
   Task<> run_resumption(AttachmentId resumed_id);
+  Task<Status> run_after_group_fence(const IoContext& io, GroupId group_id, Task<Status> operation);
+  Task<Status> start_operation(const IoContext& io, const BlockRange& range, Task<Status> operation) {
+    if (!is_awaiting_fence_) return operation;
+    return run_after_group_fence(io, range.segment.group_id, std::move(operation));
+  }
   Task<> track_fence();
   Task<Status> wait_for_complete_fence(const IoContext& io);
   Status check_usable() const;
@@ -95,6 +102,7 @@ class VolumeAttachment final : public Attachment {
   }
   Chunk locate_chunk(uint64_t offset_bytes, uint64_t size_bytes, bool is_write) const;
   Task<Status> start_chunk(const IoContext& io, const Chunk& chunk);
+  Task<Status> make_chunk_operation(const IoContext& io, const Chunk& chunk);
   uint64_t get_window_cost(const Chunk& chunk) const;
   Task<Status> run_chunks(const IoContext& io, const std::vector<Chunk>& chunks);
   Task<> run_chunk(const IoContext& io, const Chunk& chunk, std::unique_ptr<ChunkWindow::Slot> slot,
@@ -129,6 +137,7 @@ class VolumeAttachment final : public Attachment {
   WriteAccess access_;                         // From state_, or a later one from a target.
   std::optional<WriteAccess> manager_access_;  // From state_.
   bool has_unconfirmed_access_ = false;
+  boost::container::flat_set<GroupId> resumed_group_ids_;  // They admit IO while is_awaiting_fence_.
   Semaphore reservation_permits_{environment_, kMaxPendingReservationCommandCount};
   std::function<void()> change_callback_;
   Callback change_notification_{[this] { notify_change(); }};

@@ -6,7 +6,6 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 
 BLOCK = b"x" * 4096
@@ -36,11 +35,7 @@ def test_unavailable_volume_does_not_delay_the_other_exports(start_cluster, rest
         handles[name] = connect_nbd(daemon.get_uri(name))
         handles[name].pwrite(BLOCK, 0)
     cluster.pause(*target_ids)
-    if restart_kind == "planned":
-        daemon.run("daemon", "restart", timeout_seconds=60)
-    else:
-        daemon.process.kill()
-        daemon.start()
+    daemon.restart(restart_kind)
 
     def check_export(name):
         assert connect_nbd(daemon.get_uri(name)).pread(4096, 0) == BLOCK
@@ -63,25 +58,29 @@ def test_unavailable_volume_does_not_delay_the_other_exports(start_cluster, rest
     check_export(unavailable_name)
 
 
-@known_issue("a resuming export fails the IO of its available groups while another group is unavailable")
-def test_planned_restart_fails_no_io_of_an_available_group(start_cluster):
-    cluster = start_cluster(targets=5, drives=1, groups_per_volume=2)
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+@pytest.mark.parametrize("outage", ["group", "majority"])
+def test_restarts_fail_no_io_of_an_available_group(start_cluster, outage, restart_kind):
+    cluster = start_cluster(targets=5, drives=1, groups_per_volume=2 if outage == "group" else 1)
     name = cluster.create_volume("volume", "256M")
     available_ids, *other_target_sets = (
         {replica["target"] for replica in group["replicas"]} for group in cluster.show_volume(name)["groups"]
     )
-    unavailable_ids = next(filter(available_ids.isdisjoint, other_target_sets))
+    if outage == "group":
+        unavailable_ids = next(filter(available_ids.isdisjoint, other_target_sets))
+    else:
+        unavailable_ids = set(cluster.list_process_ids("target")) - available_ids
     daemon = Daemon(cluster)
     daemon.attach(name)
-    handle = connect_nbd(daemon.get_uri(name))
+    connect_nbd(daemon.get_uri(name)).pwrite(BLOCK, 0)
     cluster.pause(*unavailable_ids)
-    handle.pwrite(BLOCK, 0)
-    daemon.run("daemon", "restart", timeout_seconds=60)
-    try:
-        result = handle.pread(len(BLOCK), 0)
-    except nbd.Error as error:
-        result = error.errno
+    # The fence of the first restart is incomplete at the second.
+    for index, kind in enumerate([restart_kind, "planned"]):
+        daemon.restart(kind)
+        handle = connect_nbd(daemon.get_uri(name))
+        assert handle.pread(len(BLOCK), index * len(BLOCK)) == BLOCK
+        handle.pwrite(BLOCK, (index + 1) * len(BLOCK))
+    assert daemon.get_exports()[name]["state"] == "resuming"
     cluster.resume(*unavailable_ids)
-    assert result in (BLOCK, "EIO")
-    with expect_defect():
-        assert result == BLOCK
+    wait_until(lambda: daemon.get_exports()[name]["state"] == "ok", "the resumption")
+    assert handle.pread(1 << 20, 0) == (3 * BLOCK).ljust(1 << 20, b"\0")

@@ -18,12 +18,13 @@ enum class FenceKind : uint8_t {
   kRevocation,  // A node loses access that it may still use: a majority.
 };
 
-// The progress of one fence (F1) in one group.
+// The progress of a volume's fences (F1) in one group.
 struct GroupFence {
+  uint64_t completed_version = 0;
+  uint64_t running_version = 0;
   Epoch epoch{};
   boost::container::flat_map<uint64_t, SessionId> repairs;  // Outstanding, by repair id.
   bool is_out_of_space = false;
-  bool is_complete = false;
 };
 
 // What the metadata store holds of a volume. See metadata/volume_records.h.
@@ -65,6 +66,9 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t running_fence_revision = 0;
   std::vector<GroupFence> group_fences;  // Parallel to groups.
   uint64_t completed_fence_version = 0;
+  uint64_t resume_fence_version = 0;  // A group that has completed the running fence continues with this one.
+  // If the later fences only resume attachments: the last one that a reservation report awaits.
+  std::optional<uint64_t> report_fence_version;
   WaitQueue changes;
 
   const pb::VolumeState& get_state() const { return stored->state(); }

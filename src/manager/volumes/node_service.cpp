@@ -188,7 +188,11 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
     return make_error(ErrorCode::kBusy, "volume {} has reached the limit of {} attachments",
                       volume.get_name(), kMaxAttachmentCount);
   }
+  const uint64_t report_fence_version = volume.report_fence_version.value_or(volume.stored->fence_version());
   for (const auto& [attachment, reason] : revocations) registry_.revoke_attachment(*attachment, reason);
+  if (request.resume_kind() == pb::RESUME_KIND_REPLACE && request.node_awaits_fence() &&
+      revocations.size() == 1)
+    volume.report_fence_version = report_fence_version;
   if (preempted_id != AttachmentId{}) {
     remember_key(*state_.edit_volume(volume).mutable_preemption_keys(), request.idempotency_key(),
                  kMaxPreemptionKeyCount);
@@ -308,6 +312,15 @@ Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id
         "during `twinblock cluster recover-metadata`",
         request.attachment_id(), request.volume_id());
   }
+  if (volume != nullptr && request.has_known_fenced_groups()) {
+    auto groups =
+        co_await reconciler_.wait_for_fenced_groups(volume->shared_from_this(), request.known_fenced_groups(),
+                                                    state_.environment.get_time() + kRequestTimeout);
+    if (!groups.is_ok()) co_return groups.get_status();
+    pb::ControlMessage reply;
+    if (!groups->group_ids().empty()) *reply.mutable_fenced_groups() = std::move(*groups);
+    co_return reply;
+  }
   if (volume != nullptr) {
     const Status status = co_await reconciler_.wait_for_fence(
         volume->shared_from_this(), state_.environment.get_time() + kRequestTimeout);
@@ -378,7 +391,7 @@ Task<Result<pb::ControlMessage>> NodeService::change_reservation(SessionId sessi
   *reply.mutable_reservation_reply() = build_node_view(attachment);
   *reply.mutable_reservation_reply()->mutable_reservation() = volume->get_state().reservation();
   const TimePoint deadline = state_.environment.get_time() + kRequestTimeout;
-  auto fence = is_report ? reconciler_.wait_for_fence(volume, deadline)
+  auto fence = is_report ? reconciler_.wait_for_access_changes(volume, deadline)
                          : reconciler_.wait_for_stored_fence(volume, deadline);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fence);
   // A node that is being preempted has probably failed, and must not delay the failover.

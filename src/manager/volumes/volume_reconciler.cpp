@@ -22,6 +22,20 @@ uint64_t get_stored_version(ClusterState& state, Volume& volume, const Group& gr
   return version;
 }
 constexpr Duration kDelegationInterval = 1s;
+// A healthy volume completes its fence sooner, and so needs only one reply.
+constexpr Duration kPartialFenceDelay = 100ms;
+
+pb::FencedGroups list_fenced_groups(const Volume& volume, uint64_t version) {
+  pb::FencedGroups groups;
+  for (size_t index = 0; index < volume.groups.size(); ++index) {
+    const bool is_fenced =
+        version == kInitialFenceVersion
+            ? volume.groups[index]->is_serving()
+            : index < volume.group_fences.size() && volume.group_fences[index].completed_version >= version;
+    if (is_fenced) groups.add_group_ids(to_integer(volume.groups[index]->get_id()));
+  }
+  return groups;
+}
 
 }  // namespace
 
@@ -71,10 +85,11 @@ void VolumeReconciler::finish_repairs(Volume& volume, size_t group_index) {
     group.is_epoch_requested = true;
     state_.wake_group(group);
   }
-  fence.is_complete =
+  const bool is_complete =
       !fence.is_out_of_space ||
       (!group.needs_epoch() && std::ranges::count(group.get_active().unrepaired_volume_ids(), volume_id) > 0);
-  if (!fence.is_complete) reset_group_fence(fence);
+  if (is_complete) fence.completed_version = fence.running_version;
+  reset_group_fence(fence);
   state_.wake_volume(volume);
 }
 
@@ -122,9 +137,11 @@ void VolumeReconciler::reconcile(Volume& volume) {
   if (volume.running_fence_version == 0 && volume.stored->fence_version() != 0) {
     volume.running_fence_version = volume.stored->fence_version();
     volume.running_fence_revision = volume.fence_kind == FenceKind::kReader ? 0 : state_.request_majority();
-    // Groups that a later resize adds have never admitted the revoked attachments.
     volume.group_fences.resize(volume.groups.size());
   }
+  // Groups that a later resize adds have never admitted the revoked attachments.
+  if (volume.running_fence_version != 0)
+    volume.group_fences.resize(volume.groups.size(), {.completed_version = volume.running_fence_version});
   // M1. Metadata without this layout would take the groups for empty, and replace their replicas.
   uint64_t distributed_version =
       state_.poll_majority(volume, volume.layout_revision) ? volume.get_version() : 0;
@@ -143,9 +160,13 @@ void VolumeReconciler::reconcile(Volume& volume) {
   volume.needs_reconciliation = !are_groups_serving ||
                                 std::min(distributed_version, volume.stored_version) < volume.get_version() ||
                                 volume.running_fence_version != 0;
-  if (volume.running_fence_version != 0 &&
-      std::ranges::all_of(volume.group_fences, &GroupFence::is_complete) && state_.poll_fence_votes(volume)) {
+  const auto is_complete = [&](const GroupFence& fence) {
+    return fence.completed_version >= volume.running_fence_version;
+  };
+  if (volume.running_fence_version != 0 && std::ranges::all_of(volume.group_fences, is_complete) &&
+      state_.poll_fence_votes(volume)) {
     volume.completed_fence_version = std::exchange(volume.running_fence_version, 0);
+    cancel_fence(volume);
     volume.group_fences = std::vector<GroupFence>();
     if (volume.stored->recovered_version() != 0) state_.edit_volume(volume).clear_recovered_version();
     if (volume.stored->fence_version() == volume.completed_fence_version) {
@@ -172,13 +193,16 @@ uint64_t VolumeReconciler::distribute_state(Volume& volume, const Group& group) 
 void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_t confirmed_version) {
   GroupFence& fence = volume.group_fences[group_index];
   const Group& group = *volume.groups[group_index];
-  if (fence.is_complete) return;
+  const uint64_t version = fence.completed_version < volume.running_fence_version
+                               ? volume.running_fence_version
+                               : volume.resume_fence_version;
+  if (fence.completed_version >= version) return;
   const auto is_session_lost = [&](const auto& repair) { return !state_.shards.contains(repair.second); };
   if (fence.epoch != group.get_active_epoch() || std::ranges::any_of(fence.repairs, is_session_lost)) {
     reset_group_fence(fence);
   }
-  if (fence.epoch != Epoch{} || !group.is_serving() || confirmed_version < volume.running_fence_version)
-    return;
+  if (fence.epoch != Epoch{} || !group.is_serving() || confirmed_version < version) return;
+  fence.running_version = version;
   fence.epoch = group.get_active_epoch();
   for (const ReplicaAssignment& assignment : group.assignments) {
     if (assignment.replica == nullptr) continue;
@@ -194,7 +218,7 @@ void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_
 
 void VolumeReconciler::reset_group_fence(GroupFence& fence) {
   for (const auto& [repair_id, session_id] : fence.repairs) repairs_.erase(repair_id);
-  fence = {};
+  fence = {.completed_version = fence.completed_version};
 }
 
 void VolumeReconciler::cancel_fence(Volume& volume) {
@@ -203,6 +227,7 @@ void VolumeReconciler::cancel_fence(Volume& volume) {
 
 void VolumeReconciler::start_fence(Volume& volume, FenceKind kind) {
   volume.fence_kind = volume.stored->fence_version() == 0 ? kind : std::max(volume.fence_kind, kind);
+  volume.report_fence_version.reset();
   state_.publish_volume(volume);
   state_.edit_volume(volume).set_fence_version(volume.get_version());
 }
@@ -210,6 +235,29 @@ void VolumeReconciler::start_fence(Volume& volume, FenceKind kind) {
 Task<Status> VolumeReconciler::wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline) {
   const uint64_t version = std::max(volume->stored->fence_version(), kInitialFenceVersion);
   return wait_for_version(std::move(volume), &Volume::completed_fence_version, version, deadline);
+}
+
+Task<Status> VolumeReconciler::wait_for_access_changes(std::shared_ptr<Volume> volume, TimePoint deadline) {
+  const uint64_t version =
+      std::max(volume->report_fence_version.value_or(volume->stored->fence_version()), kInitialFenceVersion);
+  return wait_for_version(std::move(volume), &Volume::completed_fence_version, version, deadline);
+}
+
+Task<Result<pb::FencedGroups>> VolumeReconciler::wait_for_fenced_groups(std::shared_ptr<Volume> volume,
+                                                                        pb::FencedGroups known,
+                                                                        TimePoint deadline) {
+  const uint64_t version = std::max(volume->stored->fence_version(), kInitialFenceVersion);
+  volume->resume_fence_version = version;
+  std::ranges::sort(*known.mutable_group_ids());
+  std::ignore = co_await wait_for_fence(volume, state_.environment.get_time() + kPartialFenceDelay);
+  while (!volume->is_deleted && volume->completed_fence_version < version) {
+    pb::FencedGroups groups = list_fenced_groups(*volume, version);
+    std::ranges::sort(*groups.mutable_group_ids());
+    if (!std::ranges::includes(known.group_ids(), groups.group_ids())) co_return groups;
+    if (!co_await volume->changes.wait(deadline))
+      co_return Status(ErrorCode::kTimeout, "no further group has completed the fence");
+  }
+  co_return pb::FencedGroups();
 }
 
 Task<Status> VolumeReconciler::wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline) {

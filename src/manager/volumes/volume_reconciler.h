@@ -30,6 +30,12 @@ class VolumeReconciler {
   // These fail with kTimeout, or with kNotFound if the volume is deleted.
   // Waits for the fences that have been started so far, and until all groups have served in this term.
   Task<Status> wait_for_fence(std::shared_ptr<Volume> volume, TimePoint deadline);
+  // The same, but not for the fences that only resume an attachment, which change nobody's access.
+  Task<Status> wait_for_access_changes(std::shared_ptr<Volume> volume, TimePoint deadline);
+  // As wait_for_fence(), which yields no groups. If that takes long, it yields the groups that have completed
+  // those fences, once `known` lacks one. They need no vote: each of their replicas has stored the revision.
+  Task<Result<pb::FencedGroups>> wait_for_fenced_groups(std::shared_ptr<Volume> volume,
+                                                        pb::FencedGroups known, TimePoint deadline);
   // Waits until all groups have had an epoch and the running replicas have confirmed the current state.
   Task<Status> wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline);
   // As the previous two, and then until all replicas of one group have stored the state. A metadata recovery

@@ -23,11 +23,7 @@ void ClientTest::SetUp() {
   restart_manager();
   admin_connection_ = std::make_unique<ManagerConnection>(administrator_, administrator_.get_network(),
                                                           std::vector<std::string>{kManagerAddress}, nullptr);
-  for (const std::string name : {"target-1", "target-2", "target-3"}) {
-    targets_.push_back(
-        {simulation_.add_process(name, Role::kTarget), simulation_.create_disk(name, 256 << 20)});
-    start_target(targets_.back());
-  }
+  for (const char* name : {"target-1", "target-2", "target-3"}) add_target(name);
   simulation_.run_for(2s);
   create_volume("data", 16 << 20);
   fabric_.send_observer = [this](const sim::Process& source, const sim::Process& destination, ByteSpan bytes,
@@ -42,6 +38,12 @@ void ClientTest::record_requests(const sim::Process& source, const sim::Process&
     if (!is_complete.is_ok() || !*is_complete) return;
     requests_.push_back({&destination, request.header});
   }
+}
+
+void ClientTest::add_target(const std::string& name) {
+  targets_.push_back(
+      {simulation_.add_process(name, Role::kTarget), simulation_.create_disk(name, 256 << 20)});
+  start_target(targets_.back());
 }
 
 void ClientTest::start_target(Target& target) {

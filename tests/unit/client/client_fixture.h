@@ -41,6 +41,7 @@ class ClientTest : public testing::Test {
   void SetUp() override;
 
   void restart_manager();
+  void add_target(const std::string& name);
   void start_target(Target& target);
   // Adds a shard without drives to the target of a replica.
   std::unique_ptr<TargetShard> start_second_shard(int replica_index);
