@@ -16,18 +16,25 @@ The manager replies as soon as the preemption is committed, and the node then wa
 timeout. The confirming request also expires after 5 s on the leader's clock. If it gets no reply, the node waits for a
 cancellation only until 25 s after sending it.
 
-## Rejected
+A second tester, also a model, froze the manager's file system for 32 s. The attach failed, and the stalled commit then fenced the holder.
+The first request had been answered without a write. It now waits for one, so a stalled store never gets the second. That one also expires
+at the attach's timeout, if that is earlier.
 
-Returning at any timeout: the node cannot tell a dead leader from one that has decided and is still committing, so a
-short timeout would be followed by the fence. That remains possible for a leader that takes over 20 s from its decision
-to the commit and keeps its term.
+## Not fixed
+
+If the manager becomes unreachable, or its store stalls, within the one round trip of the second request, the call outlasts its timeout by
+up to 20 s, and a longer stall is followed by the fence. The error says so. The node cannot tell a leader that never got the request from one
+that has decided and is still committing, and no store can withdraw a commit at a deadline. An error at the timeout is wrong in the second
+history, and a wait has no bound in the first. A further round trip only moves the last message.
+
+A fence that the targets refuse after a deadline, and that the manager then undoes, would serve. It was not built: a fence would depend on
+clocks (G6), and every other command that has seen the revocation would have to be undone with it.
 
 ## Test
 
-`tests/unit/client/preemption_timeout_test.cpp`, and `ExpiredPreemptionFencesNobody` in
-`tests/unit/manager/node_claim_test.cpp`.
+`tests/unit/client/preemption_timeout_test.cpp`, `StalledStoreTest`, and `ExpiredPreemptionFencesNobody` in
+`tests/unit/manager/node_claim_test.cpp`. `tests/unit/client/failed_attach_test.cpp` has the two expected failures.
 
 ## Cost
 
-One more round trip. A timeout below 25 s is exceeded if all managers become unreachable within that one request. The
-audit entry now records the preemption, and not the result of the attach.
+One more round trip and commit. The audit entry now records the preemption, and not the result of the attach.

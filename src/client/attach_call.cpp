@@ -14,6 +14,8 @@ constexpr Duration kPreemptionLifetime = 5s;
 // Above the time after which a leader that cannot commit loses its term. The sum is below the default
 // timeout.
 constexpr Duration kMaxCommitTime = 20s;
+// Half of the silence after which a manager takes an attachment that a replica has not seen for lost (F2).
+constexpr Duration kMaxContactDelay = 4s;
 
 // The caller takes a refused resume as the end of its old attachment, so it waits for a leader that can
 // decide. A corrupt TLS record gives the same error as a refused credential.
@@ -68,20 +70,22 @@ Task<Result<pb::ControlMessage>> AttachCall::send_request(TimePoint deadline) {
   return manager_.call(std::move(message), deadline);
 }
 
-void AttachCall::confirm_preemption(const pb::AttachReply& reply) {
+void AttachCall::confirm_preemption(const pb::AttachReply& reply, TimePoint attach_deadline) {
   mark_coverage("client_confirmed_preemption");
   request_.set_last_preemptible_attachment_id(reply.last_preemptible_attachment_id());
   request_.clear_preemption_deadline();
   preemption_end_time_ = kNoDeadline;
   if (!reply.has_leader_time()) return;
   pb::LeaderTime& deadline = *request_.mutable_preemption_deadline() = reply.leader_time();
-  deadline.set_time_ns(deadline.time_ns() + kPreemptionLifetime / 1ns);
-  preemption_end_time_ = environment_.get_time() + kPreemptionLifetime + kMaxCommitTime;
+  const Duration lifetime = std::min(kPreemptionLifetime, attach_deadline - environment_.get_time());
+  deadline.set_time_ns(deadline.time_ns() + lifetime / 1ns);
+  preemption_end_time_ = environment_.get_time() + lifetime + kMaxCommitTime;
 }
 
 Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest request, Duration timeout) {
   const TimePoint deadline = environment_.get_time() + timeout;
   request_ = std::move(request);
+  const bool is_preemption = request_.preempt();
   if (request_.idempotency_key() == 0) request_.set_idempotency_key(environment_.get_random()());
   if (is_rule_enabled(ProtocolRule::kConfirmPreemption)) request_.set_last_preemptible_attachment_id(0);
   needs_cancellation_ = is_rule_enabled(ProtocolRule::kCancelAttach);
@@ -106,21 +110,43 @@ Task<Result<pb::AttachReply>> AttachCall::request_attachment(pb::AttachRequest r
       reply = Status(ErrorCode::kTimeout, "the manager did not complete the request in time");
       break;
     }
-    if (!has_preempted) confirm_preemption(reply->attach_reply());
+    if (!has_preempted) confirm_preemption(reply->attach_reply(), deadline);
     reply = co_await send_request(deadline);
   }
-  if (reply.is_ok() && reply->has_attach_reply()) {
+  if (reply.is_ok() && reply->has_attach_reply()) co_return std::move(*reply->mutable_attach_reply());
+  // The only transmission was refused, so there is nothing to cancel.
+  if ((reply.get_code() == ErrorCode::kBusy || reply.get_code() == ErrorCode::kNotFound) &&
+      session_count_ == first_session_ && request_.preempt() == is_preemption)
     needs_cancellation_ = false;
-    co_return std::move(*reply->mutable_attach_reply());
-  }
   if (needs_cancellation_ && environment_.get_time() < preemption_end_time_) {
     spdlog::warn("the preemption of volume {} has failed; waiting until a manager has cancelled it",
                  request_.volume_name());
     needs_cancellation_ =
         !co_await deliver_cancellation(environment_, manager_, create_cancellation(), preemption_end_time_);
+    if (needs_cancellation_ && !reply.is_ok()) {
+      co_return make_error(reply.get_code(),
+                           "{}; the preemption may have started: see `twinblock volume show {}`",
+                           reply.get_status(), request_.volume_name());
+    }
   }
   co_return reply.is_ok() ? Status(ErrorCode::kIoError, "the manager's reply has no attachment")
                           : reply.get_status();
+}
+
+Task<Status> AttachCall::confirm_receipt(AttachmentId attachment_id, bool has_contacted_replicas,
+                                         TimePoint deadline) {
+  if (request_.node_contacts_replicas() &&
+      (!has_contacted_replicas || environment_.get_time() > start_time_ + kMaxContactDelay)) {
+    request_.set_node_contacts_replicas(false);
+    request_.set_preempt(false);
+    request_.set_expected_attachment_id(
+        to_integer(attachment_id));  // It must not attach again after a fence.
+    const Status status = (co_await send_request(deadline)).get_status();
+    // Release 1.0.0 fences no unused attachment.
+    if (status.get_code() != ErrorCode::kUnsupportedVersion) TWINBLOCK_CO_RETURN_IF_ERROR(status);
+  }
+  needs_cancellation_ = false;
+  co_return Status();
 }
 
 }  // namespace twinblock

@@ -91,7 +91,8 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void on_leader_message(pb::ControlMessage& message) override;
   void fill_report(pb::PeerReport& report) override;
 
-  Task<Result<std::unique_ptr<VolumeAttachment>>> create_attachment(const AttachOptions& options);
+  Task<Result<std::unique_ptr<VolumeAttachment>>> create_attachment(const AttachOptions& options,
+                                                                    AttachCall& call);
   void send_to_manager(const pb::ControlMessage& message);
   void register_node();
   void apply_delta(const pb::TopologyDelta& delta);
@@ -126,7 +127,8 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   TaskScope cancellations_{environment_};
 };
 
-Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const AttachOptions& options) {
+Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const AttachOptions& options,
+                                                                        AttachCall& call) {
   pb::AttachRequest request;
   request.set_volume_name(options.volume_name);
   request.set_mode(options.mode);
@@ -136,16 +138,15 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
   request.set_idempotency_key(options.resume_key);
   request.set_node_awaits_fence(options.returns_before_fence);
+  request.set_node_contacts_replicas(options.mode == pb::ATTACHMENT_MODE_EXCLUSIVE &&
+                                     options.resumed_attachment_id == AttachmentId{} &&
+                                     !options.returns_before_fence);
 
   DeltaLog log;
   delta_logs_.push_back(log);
   const uint64_t first_session = std::max<uint64_t>(session_count_, 1);
-  AttachCall call(environment_, manager_, cancellations_, manager_message_count_);
   const auto reply = co_await call.request_attachment(std::move(request), options.attach_timeout);
-  if (!reply.is_ok()) {
-    cancellation_timeout_ = std::min(options.attach_timeout, kMaxManagerCallTimeout);
-    co_return reply.get_status();
-  }
+  if (!reply.is_ok()) co_return reply.get_status();
 
   NodeServices& services = *this;
   auto attachment = std::make_unique<VolumeAttachment>(services, options, *reply);
@@ -163,12 +164,23 @@ Task<Result<std::unique_ptr<Attachment>>> Node::attach(AttachOptions options) {
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", name_));
   TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume", options.volume_name));
   const TimePoint deadline = environment_.get_time() + options.attach_timeout;
-  auto attachment = co_await create_attachment(options);
-  if (!attachment.is_ok()) co_return attachment.get_status();
-  if (options.returns_before_fence) {
-    (*attachment)->start_resumption(options.resumed_attachment_id);
-  } else {
-    co_await (*attachment)->contact_all_groups(deadline);
+  AttachCall call(environment_, manager_, cancellations_, manager_message_count_, session_count_);
+  auto attachment = co_await create_attachment(options, call);
+  Status status = attachment.get_status();
+  if (status.is_ok()) {
+    bool has_contacted_replicas = false;
+    if (options.returns_before_fence) {
+      (*attachment)->start_resumption(options.resumed_attachment_id);
+    } else {
+      // The other half of the time is for the manager.
+      has_contacted_replicas =
+          co_await (*attachment)->contact_all_groups(deadline - (deadline - environment_.get_time()) / 2);
+    }
+    status = co_await call.confirm_receipt((*attachment)->get_id(), has_contacted_replicas, deadline);
+  }
+  if (!status.is_ok()) {
+    cancellation_timeout_ = std::min(options.attach_timeout, kMaxManagerCallTimeout);
+    co_return status;
   }
   co_return std::unique_ptr<Attachment>(std::move(*attachment));
 }

@@ -619,18 +619,22 @@ Task<Status> VolumeAttachment::detach() {
   co_return status;
 }
 
-Task<> VolumeAttachment::contact_group(GroupChannel& channel, TimePoint deadline) {
+Task<> VolumeAttachment::contact_group(GroupChannel& channel, TimePoint deadline, bool* has_failed) {
   const IoContext io(io_state_.requester, io_state_.clock,
                      std::min(deadline, io_state_.clock.observe_time() + kContactTimeout));
   // A failure surfaces in the first IO to that group.
-  static_cast<void>(co_await channel.contact_replicas(io, get_volume_id()));
+  const Status status = co_await channel.contact_replicas(io, get_volume_id());
+  if (!status.is_ok() && has_failed != nullptr) *has_failed = true;
 }
 
-Task<> VolumeAttachment::contact_all_groups(TimePoint deadline) {
+Task<bool> VolumeAttachment::contact_all_groups(TimePoint deadline) {
   const ChannelUse channel_use(*this);
+  bool has_failed = false;
   TaskScope tasks(environment_);
-  for (const auto& [group_id, channel] : channels_) tasks.spawn(contact_group(*channel, deadline));
+  for (const auto& [group_id, channel] : channels_)
+    tasks.spawn(contact_group(*channel, deadline, &has_failed));
   co_await tasks.wait_for_all();
+  co_return !has_failed;
 }
 
 void VolumeAttachment::send_keepalive() {

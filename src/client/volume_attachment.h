@@ -71,7 +71,8 @@ class VolumeAttachment final : public Attachment {
   // Fails all started and future IO (C2).
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
-  Task<> contact_all_groups(TimePoint deadline);
+  // Yields whether all replicas have answered.
+  Task<bool> contact_all_groups(TimePoint deadline);
   // Holds a writable attachment's IO to each group until `resumed_id` is fenced there.
   void start_resumption(AttachmentId resumed_id);
   // F2: probes the replicas of one group, a different one on each call.
@@ -107,7 +108,7 @@ class VolumeAttachment final : public Attachment {
   Task<Status> run_chunks(const IoContext& io, const std::vector<Chunk>& chunks);
   Task<> run_chunk(const IoContext& io, const Chunk& chunk, std::unique_ptr<ChunkWindow::Slot> slot,
                    Status& first_error, WaitQueue& completions);
-  Task<> contact_group(GroupChannel& channel, TimePoint deadline);
+  Task<> contact_group(GroupChannel& channel, TimePoint deadline, bool* has_failed = nullptr);
   void release_groups();
 
   NodeServices& node_;

@@ -213,7 +213,8 @@ void ManagerSession::report_silence(AttachmentId attachment_id) {
   // The query is answered even if no attachment in it has been used.
   pb::TargetUpdateResult& result = get_pending_result();
   const AttachmentEntry* attachment = shard_.volumes.find_attachment(attachment_id);
-  if (attachment == nullptr || attachment->connection_id == 0) return;
+  if (attachment == nullptr) return;
+  if (attachment->connection_id == 0) return result.add_unused_attachment_ids(to_integer(attachment_id));
   const std::optional<TimePoint> request_time = server_.find_last_request_time(attachment->connection_id);
   if (!request_time) return;
   const Duration silence = shard_.environment.get_time() - *request_time;

@@ -116,6 +116,21 @@ def test_preempted_export_refuses_writes_until_it_registers(cluster, attach_volu
     assert host.write_data(b"2" * 4096) == "ok"
 
 
+def test_registration_of_another_attachment_does_not_admit_a_preempted_export(cluster, attach_volume):
+    host, survivor, successor = NvmeHost(cluster, "a"), attach_volume("b"), attach_volume("a")
+    host.change_reservation(REGISTER, other_key=1)
+    survivor.change_reservation(REGISTER, other_key=2)
+    survivor.change_reservation(PREEMPT_AND_ABORT, 2, 1)
+    assert survivor.write_data(NEW_BLOCK) == "OK"
+    successor.change_reservation(REGISTER, other_key=1)
+    assert host.write_data(b"1" * 4096) == NVME_CONFLICT
+    host.change_reservation(ACQUIRE, 1)  # It may have been queued too.
+    assert host.write_data(b"2" * 4096) == NVME_CONFLICT
+    assert survivor.read_block() == NEW_BLOCK
+    host.change_reservation(REGISTER, other_key=1)
+    assert host.write_data(b"3" * 4096) == "ok"
+
+
 def test_preempted_export_refuses_a_write_that_arrives_with_the_nbd_handshake(cluster, attach_volume):
     host, survivor = NvmeHost(cluster, "a"), attach_volume("b")
     host.change_reservation(REGISTER, other_key=1)

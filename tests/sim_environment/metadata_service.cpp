@@ -35,6 +35,7 @@ class SimulatedMetadataStore final : public MetadataStore {
   }
 
   Task<Status> commit(std::vector<Mutation> mutations) override {
+    while (service_.are_writes_stalled && !mutations.empty()) co_await sleep_for(process_, 100ms);
     std::span<Mutation> remaining = mutations;
     do {
       if (!co_await transfer_message(process_, service_.process_) || draw_failure()) {

@@ -18,6 +18,7 @@ class MetadataService {
   Duration latency = 1ms;
   Duration lease_duration = 2s;
   size_t max_transaction_size = 128;      // In mutations.
+  bool are_writes_stalled = false;        // As on a frozen file system, where SQLite answers an empty commit.
   double commit_failure_probability = 0;  // Per transaction, before or after it is applied.
   uint64_t transaction_count = 0;
   std::function<void()> transaction_observer;  // Called after each transaction that has mutations.

@@ -45,6 +45,21 @@ boost::container::flat_set<SessionId> list_running_shards(const Volume& volume) 
   return ids;
 }
 
+// Epochs only rise, so an equal sum means the same replicas and incarnations.
+uint64_t get_epoch_sum(const Volume& volume) {
+  uint64_t sum = 0;
+  for (const Group* group : volume.groups) sum += group->get_active().epoch();
+  return sum;
+}
+
+// F2: if its node has received the attachment, it has sent a request to each current replica.
+bool is_receipt_known_to_replicas(const Attachment& attachment) {
+  const Volume& volume = *attachment.volume;
+  const uint64_t sum =
+      volume.stored->attachment_keys(volume.get_attachment_index(attachment)).contact_epoch_sum();
+  return sum != 0 && sum == get_epoch_sum(volume);
+}
+
 // Restored metadata can lack the node's attachment, and even all volumes of the group.
 bool may_use_group(const Node& node, const Group& group) {
   return group.volumes.empty() || std::ranges::any_of(group.volumes, [&](const auto& entry) {
@@ -190,6 +205,7 @@ void AttachmentRegistry::bind_attachment(Attachment& attachment, Node& node) {
   if (attachment.node != nullptr) attachment.node->attachments.erase(attachment.id);
   unbound_attachments_.erase(attachment.id);
   unclaimed_attachments_.erase(attachment.id);
+  unused_report_times_.erase(attachment.id);
   attachment.is_abandoned = false;
   attachment.node = &node;
   attachment.was_disconnected = false;
@@ -200,7 +216,11 @@ void AttachmentRegistry::bind_attachment(Attachment& attachment, Node& node) {
 
 void AttachmentRegistry::unbind_attachment(Attachment& attachment) {
   if (Node* node = std::exchange(attachment.node, nullptr)) node->attachments.erase(attachment.id);
-  if (attachment.mode != pb::ATTACHMENT_MODE_EXCLUSIVE) unbound_attachments_.insert(attachment.id);
+  if (attachment.mode == pb::ATTACHMENT_MODE_EXCLUSIVE) {
+    unused_report_times_[attachment.id] = TimePoint::min();
+  } else {
+    unbound_attachments_.insert(attachment.id);
+  }
   unheard_attachments_.insert(attachment.id);
 }
 
@@ -220,7 +240,9 @@ Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const
   record.set_mode(request.mode());
   record.set_principal(node.principal);
   update_access(volume_state.reservation(), record);
-  state_.edit_volume(volume).add_attachment_keys()->set_attach_key(request.idempotency_key());
+  pb::StoredAttachmentKeys& keys = *state_.edit_volume(volume).add_attachment_keys();
+  keys.set_attach_key(request.idempotency_key());
+  if (request.node_contacts_replicas()) keys.set_contact_epoch_sum(get_epoch_sum(volume));
   state_.publish_volume(volume);
   outbox_.notify_attachment_count(volume);
   Attachment& attachment = state_.index_attachment(volume, record);
@@ -258,6 +280,7 @@ void AttachmentRegistry::remove_attachment(Attachment& attachment, FenceKind kin
   unbind_attachment(attachment);
   unbound_attachments_.erase(id);
   unclaimed_attachments_.erase(id);
+  unused_report_times_.erase(id);
   unheard_attachments_.erase(id);
   state_.attachments.erase(id);
   reconciler_.start_fence(volume, is_reader ? FenceKind::kReader : kind);
@@ -344,6 +367,12 @@ void AttachmentRegistry::handle_update_result(const Shard& shard, const pb::Targ
     // An earlier release does not identify the query that it answers.
     answered_query_times_[shard.id] = outbox_.get_sent_batch_time();
   }
+  for (const uint64_t id : result.unused_attachment_ids()) {
+    const auto entry = unused_report_times_.find(AttachmentId{id});
+    if (entry != unused_report_times_.end() &&
+        list_running_shards(*state_.attachments.at(entry->first).volume).contains(shard.id))
+      entry->second = std::max(entry->second, answered_query_times_[shard.id]);
+  }
   for (const pb::AttachmentAge& silence : result.attachment_silences()) {
     if (Attachment* attachment = state_.find_attachment(silence.attachment_id())) {
       attachment->last_target_contact_time =
@@ -410,7 +439,22 @@ void AttachmentRegistry::update_abandoned_attachments() {
   });
 }
 
+// F2. It finds the exclusive attachments whose reply was lost, also those of an earlier leader.
+void AttachmentRegistry::mark_unused_attachments() {
+  std::erase_if(unused_report_times_, [&](const auto& entry) {
+    Attachment& attachment = state_.attachments.at(entry.first);
+    if (!is_receipt_known_to_replicas(attachment)) return true;
+    if (!poll_silence(attachment, kAttachmentSilenceLimit, kQueryInterval)) return false;
+    if (entry.second < get_last_session_contact(attachment) + kAttachmentSilenceLimit) return true;
+    // Until then, the metadata may be a backup that lacks a later epoch or the node's receipt.
+    if (!std::ranges::all_of(attachment.volume->groups, &Group::is_serving)) return false;
+    mark_unclaimed(attachment);
+    return true;
+  });
+}
+
 void AttachmentRegistry::fence_silent_attachments() {
+  mark_unused_attachments();
   std::vector<AttachmentId> candidates(unbound_attachments_.begin(), unbound_attachments_.end());
   size_t silent_count = 0;
   for (auto& [id, node] : state_.nodes) {

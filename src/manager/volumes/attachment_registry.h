@@ -57,6 +57,7 @@ class AttachmentRegistry {
   void query_targets(Attachment& attachment);
   bool have_targets_answered(const Volume& volume, TimePoint query_time);
   void update_abandoned_attachments();
+  void mark_unused_attachments();
 
   ClusterState& state_;
   FailureDetector& detector_;
@@ -72,6 +73,8 @@ class AttachmentRegistry {
   // Skipped before the first attachment of a term. No drive knows of an attachment made while its replicas
   // were down, so a leader on an old backup would otherwise issue that id again. So would a second
   // history (metadata/history_id.h), whose targets would then admit the IO of a client of the first.
+  // For the exclusive attachments that have no session and may be unused: when a replica last reported that.
+  std::map<AttachmentId, TimePoint> unused_report_times_;
   uint64_t id_gap_ = 0;
   bool are_most_nodes_silent_ = false;
 };

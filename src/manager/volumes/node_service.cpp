@@ -131,7 +131,11 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
   if (Attachment* attachment = find_earlier_result(volume, node, request.idempotency_key())) {
     registry_.bind_attachment(*attachment, node);
     attachment->is_idle = node.protocol_version >= kDeltaProtocolVersion;
-    return AttachAttempt{attachment};
+    const int index = volume.get_attachment_index(*attachment);
+    const bool is_receipt =
+        !request.node_contacts_replicas() && volume.stored->attachment_keys(index).contact_epoch_sum() != 0;
+    if (is_receipt) state_.edit_volume(volume).mutable_attachment_keys(index)->clear_contact_epoch_sum();
+    return AttachAttempt{.attachment = attachment, .is_receipt = is_receipt};
   }
   if (contains_key(volume.stored->preemption_keys(), request.idempotency_key())) {
     return make_error(ErrorCode::kFenced, "the attachment of volume {} was fenced before its reply arrived",
@@ -141,8 +145,11 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
   const AttachmentId preempted_id = find_last_preempted_id(volume, request);
   if (request.has_last_preemptible_attachment_id() &&
       preempted_id >
-          AttachmentId{has_preemption_expired(request) ? 0 : request.last_preemptible_attachment_id()})
+          AttachmentId{has_preemption_expired(request) ? 0 : request.last_preemptible_attachment_id()}) {
+    // The reply waits for a write, so that no preemption is confirmed to a leader whose store has stalled.
+    state_.edit_volume(volume);
     return AttachAttempt{.unconfirmed_id = preempted_id};
+  }
 
   std::vector<std::pair<Attachment*, std::string_view>> revocations;
   Attachment* resumed_attachment = nullptr;
@@ -266,6 +273,7 @@ Task<Result<pb::ControlMessage>> NodeService::attach_volume(SessionId session_id
     reply.mutable_attach_reply()->set_has_preempted(true);
     co_return reply;
   }
+  if (result->is_receipt) co_return make_attach_reply(*result->attachment);
   if (node_awaits_fence) {
     // F5: its IO starts after that fence, so the attachment that it resumes is no peer.
     result->attachment->peer_fence_version = 0;
@@ -345,6 +353,8 @@ Status NodeService::execute_reservation_command(const Attachment& attachment,
   TWINBLOCK_RETURN_IF_ERROR(apply_reservation_request(sender.node_name(), request, volume_state));
   remember_key(*sender.mutable_reservation_keys(), request.idempotency_key(),
                kMaxPendingReservationCommandCount);
+  // F7. The command shows nothing about the queued writes of the node's other attachments.
+  if (is_registration(request)) sender.set_is_preempted(false);
   for (const AttachmentId id : displaced_ids) {
     mark_coverage("manager_reservation_takeover");
     registry_.revoke_attachment(

@@ -34,6 +34,7 @@ class NodeService {
     Attachment* attachment = nullptr;
     AttachmentId unconfirmed_id{};  // The highest that the request would preempt without having named it.
     bool has_preempted = false;
+    bool is_receipt = false;  // See AttachRequest.node_contacts_replicas.
 
     bool is_decided() const { return attachment != nullptr || unconfirmed_id != AttachmentId{}; }
   };

@@ -215,6 +215,11 @@ bool is_preemption(const pb::ReservationRequest& request) {
          request.action() == pb::RESERVATION_ACTION_PREEMPT_AND_ABORT;
 }
 
+bool is_registration(const pb::ReservationRequest& request) {
+  return request.action() == pb::RESERVATION_ACTION_REGISTER ||
+         request.action() == pb::RESERVATION_ACTION_REPLACE;
+}
+
 Status apply_reservation_request(const std::string& node_name, const pb::ReservationRequest& request,
                                  pb::VolumeState& state) {
   ReservationCommand command(node_name, request, *state.mutable_reservation());
@@ -226,8 +231,6 @@ Status apply_reservation_request(const std::string& node_name, const pb::Reserva
       attachment.set_access_generation(generation + 1);
       attachment.set_is_preempted(true);
     }
-    // Only a registration succeeds for a node that is not registered.
-    if (attachment.node_name() == node_name) attachment.set_is_preempted(false);
     if (!command.is_removed(attachment.node_name())) continue;
     const uint64_t key = command.get_removed_key(attachment.node_name());
     if (!may_have_lost_key(attachment, key)) attachment.add_removed_registration_keys(key);

@@ -13,6 +13,7 @@ namespace twinblock::manager {
 constexpr int kMaxRegistrantCount = 1024;
 
 bool is_preemption(const pb::ReservationRequest& request);
+bool is_registration(const pb::ReservationRequest& request);
 
 // Applies the request of `node_name` to the reservation and to the access of each attachment. Fails with
 // kReservationConflict or kInvalidArgument, and then changes nothing.
