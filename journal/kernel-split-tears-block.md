@@ -1,16 +1,32 @@
 # Linux can split a direct write inside a block
 
-**Found by** a tester, which is a model. **Not fixed.**
+**Found by** a tester, which is a model. A direct write of 2 MiB of whole blocks, from a buffer with 512-byte alignment, showed blocks that
+mixed two writes, on all three kernel front ends.
 
-**Symptom.** A direct write of 2 MiB of whole blocks, from a buffer with 512-byte alignment, showed blocks that mixed two writes, on all three kernel front ends.
+**Cause.** Linux ends a bio after 256 pages, and rounds that to the logical block size, which was 512 bytes. The daemon got two independent
+partial writes.
 
-**Cause.** Linux ends a request where its list of pages is full, rounded to the logical block size of 512 bytes. The daemon gets two independent partial writes.
+**Fix.** `volume create --sector-size 4096` gives a volume's devices a logical block size of 4,096 bytes, inside which Linux never splits. An
+export saves the size at its attach, so the upgrade of a daemon that ignored it does not change it under a connected host.
 
-| Option, from reading | Result |
-|---|---|
-| A DMA alignment of a page | Neither the nbd nor the nvme-tcp driver lets a server set it, nor does ublk on Linux 6.12. It would refuse such writes. |
-| A boundary or maximum size of requests | It adds splits, and does not remove the one at the end of the pages. |
-| Hold a partial write until its other half arrives | Nothing marks it as a half, and the kernel may send the other only after the reply. |
-| A logical block size of 4,096 bytes | Correct, but partition tables and file systems with 512-byte sectors would no longer open. It needs a new volume option. |
+With 512-byte sectors, ublk and NVMe/TCP now advertise a request boundary every 512 KiB. The end of one bio and the start of the next then
+fit in one request, and Linux merges them. An earlier reading had rejected a boundary, and a run in the guest showed that to be wrong.
 
-**Test.** `tests/guest/test_split_writes.py`, an expected failure.
+**Not fixed with 512-byte sectors,** which remain the default. The merge fails if the writer sleeps between the two bios, for a page fault or
+a full queue, and the nbd driver has no boundary. No server can cure that:
+
+1. Take two histories on such a device. In the first, a program writes a whole block, and Linux sends sectors 0 to 6 as the end of one request
+   and sector 7 in another. In the second, a program writes only the data of that first request, and waits for it.
+2. Until the server replies, it can have received the same bytes in both. NBD, NVMe and ublk have no field that relates two requests, and Linux
+   may send the second request only after that reply, as when the first has the last free tag.
+3. In the second history the server must reply with success, because the write is valid and nothing else will arrive. From then on every read, on
+   any node, must return those seven sectors.
+4. So it does the same in the first history, where a read before the second request returns a mixed block.
+
+An error fails a valid write of the second history. A wait has no bound in the first, so any finite one fails there. Nothing can be recorded
+earlier, because the first request is the first event that the server sees. A DMA alignment of a page would refuse valid writes, and no driver of
+Linux 6.12 lets a server set it. A default of 4,096 bytes would break disk images with 512-byte partition tables, and 512-byte direct IO.
+
+**Tests.** `tests/guest/test_split_writes.py`, with an expected failure for an `nbd-device` with 512-byte sectors, and `tests/cluster/test_sector_size.py`.
+
+**Cost.** A request that crosses a 512 KiB boundary becomes two, between blocks.

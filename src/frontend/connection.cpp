@@ -215,6 +215,14 @@ Task<> ConnectionSet::run_connection(std::unique_ptr<Connection> owned_connectio
   removals_.notify_all();
 }
 
+Connection* ConnectionSet::find_connection(const Export& exported, int process_id) const {
+  const auto found = std::ranges::find_if(connections_, [&](const auto& connection) {
+    return connection->get_export() == &exported && !connection->is_closed() &&
+           connection->get_peer_process_id() == process_id;
+  });
+  return found == connections_.end() ? nullptr : found->get();
+}
+
 bool ConnectionSet::has_open_connection(const Export& exported) const {
   return std::ranges::any_of(connections_, [&](const auto& connection) {
     return connection->get_export() == &exported && !connection->is_closed();

@@ -39,6 +39,8 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   bool is_closed() const { return stream_ == nullptr; }
   std::string get_local_address() const { return is_closed() ? "" : stream_->get_local_address(); }
   std::optional<int> get_peer_process_id() const { return peer_process_id_; }
+  // Whether the peer has read a reply to each request that it has sent.
+  bool has_answered_all_requests() const;
   // Precondition: the caller is not a request of this connection.
   void close();
   // The client has stated that it will not resend the requests that have been answered.
@@ -128,7 +130,6 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   void open_account(ConnectionBudget& budget);
   bool has_capacity() const;
   bool is_idle() const;
-  bool has_answered_all_requests() const;
 
   Environment& environment_;
   ConnectionSet* owner_ = nullptr;
@@ -171,6 +172,8 @@ class ConnectionSet {
 
   // Closes `connection` if there are already kMaxConnectionCount.
   void add(std::unique_ptr<Connection> connection);
+  // Returns null unless `exported` has an open connection from `process_id`.
+  Connection* find_connection(const Export& exported, int process_id) const;
   bool has_open_connection(const Export& exported) const;
   // Waits until the clients of `exported`, which must have failed or been closed, have read an error for each
   // of their requests. Returns false if one takes too long: it may resend once its connection is closed.

@@ -5,6 +5,7 @@
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +13,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <fstream>
 #include <iostream>
+#include <thread>
 
 #include "base/file_descriptor.h"
 #include "frontend/nbd/nbd_device.h"
@@ -19,6 +21,10 @@
 
 namespace twinblock {
 namespace {
+
+constexpr char kFreezeNotification = '\0';
+// For a kernel that does not name the function in which a thread waits.
+constexpr Duration kMaxFreezeDelay = 2s;
 
 Result<pid_t> spawn_helper(const pb::DeviceCall& call, const FileDescriptor& input,
                            const FileDescriptor& output) {
@@ -39,8 +45,30 @@ Result<pid_t> spawn_helper(const pb::DeviceCall& call, const FileDescriptor& inp
   return process_id;
 }
 
+// Runs beside the main thread. A stop request means that its call has returned.
+void send_freeze_reply(const std::stop_token& stop_token, const std::string& reply) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kMaxFreezeDelay;
+  while (!stop_token.stop_requested() && std::chrono::steady_clock::now() < deadline) {
+    std::string function_name;
+    std::ifstream("/proc/self/wchan") >> function_name;
+    if (function_name.starts_with("blk_mq_freeze_queue")) break;
+    std::this_thread::sleep_for(100us);
+  }
+  if (reply.empty() || send(STDIN_FILENO, reply.data(), reply.size(), MSG_NOSIGNAL) == std::ssize(reply))
+    std::ignore = write(STDOUT_FILENO, &kFreezeNotification, 1);
+}
+
+Status read_first_block(const std::string& path) {
+  alignas(kBlockSize) std::array<std::byte, kBlockSize> block{};
+  const FileDescriptor device(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  if (device.is_valid() && read(device.get(), block.data(), block.size()) >= 0) return {};
+  return make_system_error(errno, "read " + path);
+}
+
 Status execute_call(const pb::DeviceCall& call) {
   if (getppid() != call.daemon_process_id()) return {ErrorCode::kUnavailable, "the daemon has exited"};
+  std::jthread freeze_watcher;
+  if (call.has_freeze_reply()) freeze_watcher = std::jthread(send_freeze_reply, call.freeze_reply());
   switch (call.call_case()) {
     case pb::DeviceCall::kSysfsWrite: {
       const std::string& path = call.sysfs_write().path();
@@ -49,7 +77,11 @@ Status execute_call(const pb::DeviceCall& call) {
     }
     case pb::DeviceCall::kUblkCommand:
       return execute_ublk_command(call.ublk_command().opcode(), call.ublk_command().device_index());
+    case pb::DeviceCall::kDirectReadPath:
+      return read_first_block(call.direct_read_path());
     case pb::DeviceCall::kNbdResize:
+      if (!call.nbd_resize().timeout_attributes().empty())
+        TWINBLOCK_RETURN_IF_ERROR(reconfigure_nbd_device(to_bytes(call.nbd_resize().timeout_attributes())));
       return reconfigure_nbd_device(to_bytes(call.nbd_resize().size_attributes()));
     case pb::DeviceCall::kExclusiveOpenPath: {
       const FileDescriptor device(open(call.exclusive_open_path().c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
@@ -68,7 +100,8 @@ Status execute_call(const pb::DeviceCall& call) {
 
 }  // namespace
 
-Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call, FileDescriptor input) {
+Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call, FileDescriptor input,
+                                std::function<void()> freeze_callback) {
   call.set_daemon_process_id(getpid());
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) co_return make_system_error(errno, "pipe2");
@@ -78,12 +111,14 @@ Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall ca
     const FileDescriptor child_end(descriptors[1]);
     co_await environment.run_blocking([&] { process_id = spawn_helper(call, input, child_end); });
   }
+  input = FileDescriptor();
   if (!process_id.is_ok()) co_return process_id.get_status();
 
   std::string message;
   std::array<char, 512> buffer{};
   while (const ssize_t size_bytes = read(output.get(), buffer.data(), buffer.size())) {
     if (size_bytes > 0) message.append(buffer.data(), size_bytes);
+    if (std::erase(message, kFreezeNotification) > 0 && freeze_callback) freeze_callback();
     co_await environment.wait_until_readable(output.get());
   }
   int wait_status = 0;

@@ -5,6 +5,7 @@
 // child executes this program anew, so it shares no file and no mapping with the daemon.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "platform/uring/uring_environment.h"
@@ -15,9 +16,10 @@ namespace twinblock {
 // argv[0] of the child. main() must then return run_device_helper(argv[1]).
 constexpr std::string_view kDeviceHelperName = "twinblock-device-helper";
 
-// Cancellation does not end the child. A valid `input` becomes its standard input.
-Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call,
-                                FileDescriptor input = {});
+// Cancellation does not end the child. A valid `input` becomes its standard input. `freeze_callback` runs
+// once the child has sent call.freeze_reply().
+Task<Status> call_device_helper(UringEnvironment& environment, pb::DeviceCall call, FileDescriptor input = {},
+                                std::function<void()> freeze_callback = {});
 // Returns the exit status, which is an ErrorCode.
 int run_device_helper(const std::string& encoded_call);
 

@@ -37,6 +37,9 @@ class Export {
   const std::string& get_name() const { return get_volume().name(); }
   const pb::VolumeRecord& get_volume() const { return attachment_->get_volume_state().volume(); }
   uint64_t get_size_bytes() const { return get_volume().size_bytes(); }
+  // The logical block size of the kernel devices and the NVMe namespace.
+  uint32_t get_sector_size_bytes() const { return sector_size_bytes_; }
+  void set_sector_size_bytes(uint32_t size_bytes) { sector_size_bytes_ = size_bytes; }
   uint64_t get_instance_id() const { return instance_id_; }
   bool is_read_only() const { return attachment_->get_mode() == pb::ATTACHMENT_MODE_READ_ONLY; }
   bool is_shared() const { return attachment_->get_mode() == pb::ATTACHMENT_MODE_SHARED; }
@@ -110,6 +113,7 @@ class Export {
   std::unique_ptr<Attachment> attachment_;
   uint64_t instance_id_;
   uint64_t reported_size_bytes_;
+  uint32_t sector_size_bytes_ = kSectorSize;
   Status status_;
   std::optional<TimePoint> matched_record_deadline_;  // Empty once it has passed.
   uint64_t eviction_sequence_ = 0;  // WriteTable::get_abandon_sequence() at the last eviction.

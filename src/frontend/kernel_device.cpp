@@ -48,13 +48,17 @@ Task<Status> LinuxDevice::set_request_timeout(Duration timeout) const {
 }
 
 // The kernel freezes the queue to store any of its limits. This one keeps its default.
-Task<Status> LinuxDevice::drain_queue() const { return write_attribute("add_random", 0); }
+Task<Status> LinuxDevice::drain_queue(std::function<void()> freeze_callback) const {
+  return write_attribute("add_random", 0, std::move(freeze_callback));
+}
 
-Task<Status> LinuxDevice::write_attribute(const char* name, int64_t value) const {
+Task<Status> LinuxDevice::write_attribute(const char* name, int64_t value,
+                                          std::function<void()> freeze_callback) const {
   pb::DeviceCall call;
   call.mutable_sysfs_write()->set_path(get_attribute_path(name));
   call.mutable_sysfs_write()->set_value(value);
-  return call_device_helper(environment_, std::move(call));
+  if (freeze_callback) call.set_freeze_reply("");
+  return call_device_helper(environment_, std::move(call), {}, std::move(freeze_callback));
 }
 
 Task<Duration> LinuxDevice::read_request_timeout() const {

@@ -66,8 +66,9 @@ class LinuxDevice : public KernelDevice {
   // Applies to later requests only.
   Task<Status> set_request_timeout(Duration timeout) const;
   Task<Duration> read_request_timeout() const;
-  // On Linux 6.12, waits for the requests in flight and holds new ones meanwhile.
-  Task<Status> drain_queue() const;
+  // On Linux 6.12, waits for the requests in flight and holds new ones meanwhile. `freeze_callback` runs
+  // once it holds them.
+  Task<Status> drain_queue(std::function<void()> freeze_callback = {}) const;
 
   UringEnvironment& environment_;
 
@@ -75,7 +76,8 @@ class LinuxDevice : public KernelDevice {
   std::string get_attribute_path(const char* name) const {
     return "/sys/block/" + get_name() + "/queue/" + name;
   }
-  Task<Status> write_attribute(const char* name, int64_t value) const;
+  Task<Status> write_attribute(const char* name, int64_t value,
+                               std::function<void()> freeze_callback = {}) const;
 };
 
 }  // namespace twinblock

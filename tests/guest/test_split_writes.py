@@ -15,24 +15,47 @@ os.pwrite(os.open(sys.argv[1], os.O_WRONLY | os.O_DIRECT), memoryview(memory)[51
 """
 
 
-@known_issue(
-    "Linux splits a direct write from a buffer that is not page-aligned inside a block", is_strict=False
-)
-def test_direct_write_of_whole_blocks_tears_no_block(cluster, node):
-    cluster.run("volume", "update", cluster.create_volume("volume"), iops_limit=4)
-    reader = connect_nbd(cluster.serve("volume", node="reader", mode="read-only").get_uri())
-    device = node.attach_device("volume", "ublk")
+def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
+    """Returns the offsets of the blocks that another node has read half-written."""
+    name = f"{frontend}-{sector_size_bytes}"
+    options = {} if sector_size_bytes == 512 else {"sector_size": sector_size_bytes}
+    cluster.run("volume", "create", name, size="16M", **options)
+    device = node.attach_device(name, frontend)
+    assert node.run_script(f"blockdev --getss --getsize64 {device}") == f"{sector_size_bytes}\n{16 << 20}"
+    cluster.run("volume", "update", name, iops_limit=8)
+    reader = connect_nbd(cluster.serve(name, node=f"reader-{name}", mode="read-only").get_uri())
     (node.exchange_directory / "writer.py").write_text(WRITER_PROGRAM)
-    node.start_job("writer", f"/usr/bin/python3 /mnt/writer.py {device}")
-    torn_offsets = []
+    node.start_job(name, f"/usr/bin/python3 -S /mnt/writer.py {device}")
+    torn_offsets = set()
 
     def is_write_complete():
         data = reader.pread(SIZE_BYTES, 0)
-        torn_offsets.extend(
+        torn_offsets.update(
             offset for offset in range(0, SIZE_BYTES, 4096) if data[offset] != data[offset + 4095]
         )
         return 0 not in data
 
     wait_until(is_write_complete, "the write")
+    node.run_script(
+        f"blkdiscard -f -o 4096 -l 4096 {device}; blkdiscard -f --zeroout -o 12288 -l 4096 {device}"
+    )
+    assert reader.pread(5 * 4096, 0) == (b"n" * 4096 + bytes(4096)) * 2 + b"n" * 4096
+    return torn_offsets
+
+
+def test_direct_write_of_whole_blocks_tears_no_block(cluster, node):
+    for frontend in ("ublk", "nvme-tcp", "nbd-device"):
+        assert not find_torn_blocks(cluster, node, frontend, 4096), frontend
+    # With a request boundary, Linux merges the two parts unless the writer sleeps between them.
+    for frontend in ("ublk", "nvme-tcp"):
+        assert not find_torn_blocks(cluster, node, frontend, 512), frontend
+
+
+@known_issue(
+    "with 512-byte sectors, Linux splits a direct write from an unaligned buffer inside a block",
+    is_strict=False,
+)
+def test_direct_write_to_an_nbd_device_with_small_sectors_tears_no_block(cluster, node):
+    torn_offsets = find_torn_blocks(cluster, node, "nbd-device", 512)
     with expect_defect():
         assert not torn_offsets

@@ -162,9 +162,8 @@ def test_exports_resume_after_a_crash_during_an_nbd_resize(image, cluster, node)
     node.wait_for_size(device, 384 << 20)
 
 
-@pytest.mark.extended
-@known_issue("a crash during the resize of an nbd-device stalls all others for about 40 s")
-def test_other_exports_resume_if_the_interrupted_resize_holds_the_netlink_lock(cluster, node):
+def crash_while_resize_holds_the_netlink_lock(cluster, node, kills_helper):
+    """Returns whether a request of the resized device has failed, which ends a wait under that lock."""
     devices = start_writers(cluster, node)
     device = node.attach_device(cluster.create_volume("resized"), "nbd-device")
     # Stops the helper of the netlink command, whose argument contains the device's identifier, so that a slow
@@ -180,10 +179,20 @@ def test_other_exports_resume_if_the_interrupted_resize_holds_the_netlink_lock(c
     )
     cluster.run("volume", "resize", "resized", size="384M")
     helper_pid = int(node.wait_for_job("stop")[1])
-    start_slow_request(cluster, node, device)
-    node.run_script(f"kill -CONT {helper_pid}")
-    wait_until(lambda: "freeze_queue" in node.run_script(f"cat /proc/{helper_pid}/wchan"), "the resize")
-    node.signal_daemon("KILL")
+    cluster.run("volume", "update", "resized", bandwidth_limit="256K")
+    node.start_job("zero", f"fallocate --zero-range --keep-size --length 32M {device}")
+    # The helper reads wchan before it answers the withheld request, so a delay of that open extends the lock.
+    node.run_script(
+        f"""
+        until grep -qs "(fallocate) D" /proc/[0-9]*/stat; do sleep 0.1; done
+        strace -f -P /proc/self/wchan -e inject=openat:delay_enter=5s:when=1 -p {helper_pid} &>/dev/null &
+        while grep -q 'TracerPid:.0$' /proc/{helper_pid}/status; do sleep 0.1; done
+        daemon_pid=$(awk '/^PPid/ {{ print $2 }}' /proc/{helper_pid}/status)
+        kill -CONT {helper_pid}
+        until [[ $(</proc/{helper_pid}/wchan) == *freeze_queue* ]]; do kill -0 {helper_pid}; done
+        kill -KILL $daemon_pid {helper_pid if kills_helper else ""}
+        """
+    )
     cluster.run("volume", "update", "resized", bandwidth_limit="0")
 
     node.wait_for_automatic_restart()
@@ -191,6 +200,17 @@ def test_other_exports_resume_if_the_interrupted_resize_holds_the_netlink_lock(c
     status, _ = node.wait_for_job("zero")
     node.wait_for_size(device, 384 << 20)
     node.run_script(f"dd if={device} of=/dev/null count=1 iflag=direct")
-    # The netlink lock is released only when that request fails, at its timeout.
+    return status != 0 or f"I/O error, dev {device.removeprefix('/dev/')}," in node.run_script("dmesg")
+
+
+@pytest.mark.extended
+def test_crash_while_a_resize_holds_the_netlink_lock_fails_no_request(cluster, node):
+    assert not crash_while_resize_holds_the_netlink_lock(cluster, node, kills_helper=False)
+
+
+@pytest.mark.extended
+@known_issue("a kill of the helper at the instant of an nbd-device's resize stalls all others for about 40 s")
+def test_kill_of_the_helper_that_holds_the_netlink_lock_fails_no_request(cluster, node):
+    has_failed = crash_while_resize_holds_the_netlink_lock(cluster, node, kills_helper=True)
     with expect_defect():
-        assert status == 0
+        assert not has_failed

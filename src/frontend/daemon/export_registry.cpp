@@ -182,6 +182,10 @@ Status ExportRegistry::create_export(Entry& entry, std::unique_ptr<Attachment>& 
   entry.record.clear_write_records();
   entry.exported = std::make_shared<Export>(environment_, std::move(attachment), entry.record.instance_id(),
                                             std::move(*storage));
+  // A resumed export keeps the size that its host knows, because an earlier release has used 512.
+  if (is_new_export) entry.record.set_sector_size_bytes(volume.volume().sector_size_bytes());
+  if (entry.record.sector_size_bytes() != 0)
+    entry.exported->set_sector_size_bytes(entry.record.sector_size_bytes());
   entry.exported->set_failure_callback([this] { std::ignore = save_state_(); });
   if (entry.record.was_selected_as_default()) std::ignore = entry.exported->mark_selected_as_default();
   entry.exported->set_default_name_callbacks({save_state_});

@@ -136,6 +136,7 @@ void NbdConnection::handle_drain_timeout() {
 }
 
 void NbdConnection::handle_close() {
+  if (interceptor_ != nullptr) std::exchange(interceptor_, nullptr)->handle_close();
   // The daemon itself creates the socket pair of a device.
   if (export_ != nullptr && !is_disconnected() && get_peer_process_id() == getpid())
     export_->report_lost_device_connection();
@@ -282,7 +283,7 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
     if (skipped_payload_bytes_ == 0) send_reply(oversized_request_, nbd::kInvalid);
     return size_bytes;
   }
-  if (is_draining()) {
+  if (is_draining() || (interceptor_ != nullptr && interceptor_->holds_requests())) {
     pause_receiving();
     return 0;
   }
@@ -340,7 +341,11 @@ Task<> NbdConnection::execute_request(nbd::Request request, ByteSpan payload) {
                              : bound_request.write_zeroes(request.offset_bytes, request.size_bytes));
   }
   bound_request.record_reply();
-  send_reply(request, to_nbd_error(status.get_code(), request.command));
+  const nbd::Error error = to_nbd_error(status.get_code(), request.command);
+  if (interceptor_ != nullptr && request.offset_bytes == 0 && read_data.size() == kBlockSize &&
+      interceptor_->intercept_reply({.error = error, .cookie = request.cookie}, read_data))
+    co_return;
+  send_reply(request, error);
   if (status.is_ok() && !read_data.empty()) send(read_data);
 }
 

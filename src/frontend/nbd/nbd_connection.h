@@ -11,12 +11,31 @@ uint16_t get_nbd_transmission_flags(const Export& exported);
 // that FUA, flush and multi-connection require.
 class NbdConnection final : public Connection {
  public:
+  // See WithheldReply.
+  class ReplyInterceptor {
+   public:
+    virtual ~ReplyInterceptor() = default;
+    // Is offered the replies to reads of the first block. Returns whether it has taken this one.
+    virtual bool intercept_reply(const nbd::Reply& header, ByteSpan data) = 0;
+    virtual bool holds_requests() const = 0;
+    virtual void handle_close() = 0;
+  };
+
   // Starts with the handshake. `exports` must outlive the connection.
   NbdConnection(Environment& environment, std::unique_ptr<Stream> stream, const ExportTable& exports);
   // Starts in the transmission phase.
   NbdConnection(Environment& environment, std::unique_ptr<Stream> stream, std::shared_ptr<Export> exported);
+  ~NbdConnection() override {
+    if (interceptor_ != nullptr) interceptor_->handle_close();
+  }
 
   const Export* get_export() const override { return export_.get(); }
+  void set_interceptor(ReplyInterceptor* interceptor) {
+    interceptor_ = interceptor;
+    update_state();
+  }
+  using Connection::get_stream;
+  using Connection::send;
 
  private:
   size_t handle_message(ByteSpan bytes) override;
@@ -43,6 +62,7 @@ class NbdConnection final : public Connection {
   void send_reply(const nbd::Request& request, nbd::Error error);
 
   const ExportTable* exports_ = nullptr;
+  ReplyInterceptor* interceptor_ = nullptr;
   std::optional<uint32_t> client_flags_;
   std::shared_ptr<Export> export_;
   bool is_selecting_export_ = false;

@@ -12,6 +12,7 @@
 #include "frontend/device_helper.h"
 #include "frontend/nbd/nbd_connection.h"
 #include "frontend/nbd/netlink.h"
+#include "frontend/nbd/withheld_reply.h"
 
 namespace twinblock {
 namespace {
@@ -29,6 +30,7 @@ constexpr int kKernelSendBufferBytes = 160 << 20;
 constexpr Duration kResizeRequestTimeout = 30s;
 constexpr uint64_t kResizeDeadConnectionTimeoutSeconds = 5;
 constexpr Duration kMaxLatencyForResize = kResizeRequestTimeout / 3;
+constexpr Duration kResizePollInterval = 20ms;
 
 // Linux 6.1 does not wait. In other releases, drain_queue() is not known to wait either, without
 // which enable_request_failure() could fail a request after 2 s.
@@ -54,7 +56,7 @@ class NbdDevice final : public LinuxDevice {
     index_.reset();
     NetlinkAttributes attributes = make_device_attributes();
     attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, exported->get_size_bytes());
-    attributes.add_integer<uint64_t>(NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize);
+    attributes.add_integer<uint64_t>(NBD_ATTR_BLOCK_SIZE_BYTES, exported->get_sector_size_bytes());
     attributes.add_integer<uint64_t>(NBD_ATTR_SERVER_FLAGS, get_nbd_transmission_flags(*exported));
     attributes.add_integer<uint64_t>(NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadConnectionTimeoutSeconds);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await connect_socket(NBD_CMD_CONNECT, std::move(attributes), exported));
@@ -94,7 +96,7 @@ class NbdDevice final : public LinuxDevice {
     uint64_t applied_size_bytes = read_size_bytes();
     while (exported->get_status().is_ok() && applied_size_bytes != exported->get_size_bytes()) {
       const uint64_t size_bytes = exported->get_size_bytes();
-      const Status status = co_await resize(size_bytes);
+      const Status status = co_await resize(*exported, size_bytes);
       if (!status.is_ok()) spdlog::warn("cannot resize {}: {}", get_path(), status);
       if (status.get_code() != ErrorCode::kTimeout) {
         applied_size_bytes = size_bytes;
@@ -106,6 +108,12 @@ class NbdDevice final : public LinuxDevice {
   }
 
  private:
+  struct QueueFreeze {
+    bool has_started = false;
+    Status status;
+    TaskScope helpers;
+  };
+
   void watch_connection(const std::shared_ptr<Export>& exported) {
     watched_export_ = exported;
     exported->set_device_loss_callback(
@@ -135,39 +143,76 @@ class NbdDevice final : public LinuxDevice {
     }
   }
 
-  Task<Status> resize(uint64_t size_bytes) {
-    const bool needs_timeout = does_resize_wait_for_requests();
-    Status status;
-    if (needs_timeout) status = co_await enable_request_failure();
-    if (status.is_ok()) {
-      NetlinkAttributes attributes = make_device_attributes();
-      attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, size_bytes);
-      if (needs_timeout) add_normal_timeouts(attributes);  // The kernel applies them after the size.
-      pb::DeviceCall call;
-      call.mutable_nbd_resize()->set_size_attributes(std::string(to_text(attributes.get_bytes())));
-      status = co_await call_device_helper(environment_, std::move(call));
-    }
-    if (needs_timeout) co_await restore_timeouts();
+  Task<Status> resize(const Export& exported, uint64_t size_bytes) {
+    const bool needs_empty_queue = does_resize_wait_for_requests();
+    NetlinkAttributes attributes = make_device_attributes();
+    attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, size_bytes);
+    if (needs_empty_queue) add_normal_timeouts(attributes);  // The kernel applies them after the size.
+    pb::DeviceCall call;
+    call.mutable_nbd_resize()->set_size_attributes(std::string(to_text(attributes.get_bytes())));
+    if (!needs_empty_queue) co_return co_await call_device_helper(environment_, std::move(call));
+
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await set_request_timeout(kResizeRequestTimeout));
+    QueueFreeze freeze{.helpers = TaskScope(environment_)};
+    const Status status = co_await resize_with_empty_queue(exported, std::move(call), freeze);
+    co_await freeze.helpers.wait_for_all();
+    co_await restore_timeouts();
     co_return status;
   }
 
   // A resize waits for the requests in flight while it holds the lock of all generic netlink commands. If the
-  // daemon dies meanwhile, no NBD device can reconnect until those requests end, so they must be able to
-  // fail.
-  Task<Status> enable_request_failure() {
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await set_request_timeout(kResizeRequestTimeout));
-    const TimePoint start_time = environment_.get_time();
-    // This waits without that lock, and leaves no request with the short timeout.
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await drain_queue());
-    if (const Duration duration = environment_.get_time() - start_time; duration > kMaxLatencyForResize) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "its requests took {} s; retrying until they take at most {} s", duration / 1s,
-                           kMaxLatencyForResize / 1s);
+  // daemon died meanwhile, no NBD device could reconnect. So it starts only when the queue admits no request,
+  // and has only one in flight, which the helper answers itself.
+  Task<Status> resize_with_empty_queue(const Export& exported, pb::DeviceCall call, QueueFreeze& freeze) {
+    auto* connection = dynamic_cast<NbdConnection*>(connections_.find_connection(exported, getpid()));
+    if (connection == nullptr) {
+      if (!has_own_identifier()) co_return {ErrorCode::kNotFound, "it is disconnected"};
+      co_await sleep_for(environment_, kRequestTimeout);
+      co_return {ErrorCode::kTimeout, "it has no connection; retrying"};
     }
-    NetlinkAttributes attributes = make_device_attributes();
-    attributes.add_integer<uint64_t>(NBD_ATTR_TIMEOUT, kResizeRequestTimeout / 1s);
-    attributes.add_integer<uint64_t>(NBD_ATTR_DEAD_CONN_TIMEOUT, kResizeDeadConnectionTimeoutSeconds);
-    co_return (co_await run_command(NBD_CMD_RECONFIGURE, std::move(attributes))).get_status();
+    WithheldReply reply(*connection);
+    freeze.helpers.spawn(read_first_block(freeze));
+    TimePoint deadline = environment_.get_time() + kMaxLatencyForResize;
+    while (reply.get_bytes().empty())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await poll_freeze(reply, freeze, deadline));
+
+    freeze.helpers.spawn(freeze_queue(freeze));
+    deadline = environment_.get_time() + kMaxLatencyForResize;
+    // Twice in a row, because a completion can release requests that the kernel has queued.
+    for (int idle_count = 0; idle_count < 2;) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await poll_freeze(reply, freeze, deadline));
+      idle_count = freeze.has_started && reply.is_last_reply() ? idle_count + 1 : 0;
+    }
+    Result<FileDescriptor> socket = reply.hand_over();
+    if (!socket.is_ok()) co_return socket.get_status();
+    call.set_freeze_reply(std::string(to_text(reply.get_bytes())));
+    // If the helper is killed before it has answered, only the failure of the read releases the lock.
+    NetlinkAttributes timeouts = make_device_attributes();
+    timeouts.add_integer<uint64_t>(NBD_ATTR_TIMEOUT, kResizeRequestTimeout / 1s);
+    timeouts.add_integer<uint64_t>(NBD_ATTR_DEAD_CONN_TIMEOUT, kResizeDeadConnectionTimeoutSeconds);
+    call.mutable_nbd_resize()->set_timeout_attributes(std::string(to_text(timeouts.get_bytes())));
+    co_return co_await call_device_helper(environment_, std::move(call), std::move(*socket),
+                                          [&reply] { reply.confirm_delivery(); });
+  }
+
+  Task<> read_first_block(QueueFreeze& freeze) {
+    pb::DeviceCall call;
+    call.set_direct_read_path(get_path());
+    const Status status = co_await call_device_helper(environment_, std::move(call));
+    if (!status.is_ok()) freeze.status = status;
+  }
+
+  Task<> freeze_queue(QueueFreeze& freeze) {
+    const Status status = co_await drain_queue([&freeze] { freeze.has_started = true; });
+    if (!status.is_ok()) freeze.status = status;
+  }
+
+  Task<Status> poll_freeze(const WithheldReply& reply, const QueueFreeze& freeze, TimePoint deadline) {
+    co_await sleep_for(environment_, kResizePollInterval);
+    if (!reply.is_connected()) co_return {ErrorCode::kTimeout, "it has lost its connection; retrying"};
+    if (environment_.get_time() < deadline) co_return freeze.status;
+    co_return make_error(ErrorCode::kTimeout, "retrying until its requests take at most {} s",
+                         kMaxLatencyForResize / 1s);
   }
 
   Task<> restore_timeouts() {

@@ -13,8 +13,8 @@ enum IdentifySelector : uint8_t {
   kSelectCommandSetController = 6,
 };
 
-// Sizes in these structures are in sectors, minus 1.
-constexpr uint16_t kBlockSectorLimit = kBlockSize / kSectorSize - 1;
+// Below the 256 pages after which Linux splits a direct write.
+constexpr uint32_t kOptimalBoundaryBytes = 512 << 10;
 
 Buffer build_controller_structure(std::string_view subsystem_nqn, const Export* exported,
                                   uint16_t controller_id) {
@@ -52,9 +52,10 @@ Buffer build_controller_structure(std::string_view subsystem_nqn, const Export* 
 }
 
 Buffer build_namespace_structure(const Export& exported) {
+  const uint32_t sector_size_bytes = exported.get_sector_size_bytes();
   StructureBuilder structure(kIdentifySizeBytes);
   for (const size_t offset : {0, 8, 16}) {  // NSZE, NCAP, NUSE
-    structure.set<uint64_t>(offset, exported.get_size_bytes() / kSectorSize);
+    structure.set<uint64_t>(offset, exported.get_size_bytes() / sector_size_bytes);
   }
   structure.set<uint8_t>(24, 1 << 1 | 1 << 4);  // NSFEAT: the atomic and preferred sizes are valid
   structure.set<uint8_t>(30, 1);                // NMIC: may be shared
@@ -62,11 +63,13 @@ Buffer build_namespace_structure(const Export& exported) {
   structure.set<uint8_t>(33, 1 | 1 << 3);       // DLFEAT: deallocated sectors read as zeros
   // NAWUN, NAWUPF, NACWU, NABSN, NABSPF: a block is atomic (G2). NPWG, NPWA, NPDG, NPDA, NOWS: and preferred.
   for (const size_t offset : {34, 36, 38, 40, 44, 64, 66, 68, 70, 72}) {
-    structure.set<uint16_t>(offset, kBlockSectorLimit);
+    structure.set<uint16_t>(offset, kBlockSize / sector_size_bytes - 1);  // In sectors, minus 1.
   }
+  // NOIOB leaves room in a request to merge the two parts of a block that Linux's direct IO has split.
+  structure.set<uint16_t>(46, kOptimalBoundaryBytes / sector_size_bytes);
   structure.set<uint8_t>(99, exported.is_read_only() ? 1 : 0);       // NSATTR
   structure.set_bytes(104, to_bytes(exported.get_volume().uuid()));  // NGUID
-  structure.set<uint8_t>(130, std::countr_zero(kSectorSize));        // LBADS of format 0
+  structure.set<uint8_t>(130, std::countr_zero(sector_size_bytes));  // LBADS of format 0
   return structure.take_bytes();
 }
 
@@ -114,9 +117,12 @@ CommandResult execute_identify(const Command& command, std::string_view subsyste
       StructureBuilder structure(kIdentifySizeBytes);
       structure.set<uint8_t>(1, 13);  // WZSL: 2^13 pages, the most that a Write Zeroes command can name
       // Without these, Linux deallocates up to 2 TiB with one command, which can exceed its 30 s timeout.
-      structure.set<uint8_t>(3, UINT8_MAX);                // DMRL
-      structure.set<uint32_t>(4, kMaxDiscardSectorCount);  // DMRSL
-      structure.set<uint64_t>(8, kMaxDiscardSectorCount);  // DMSL
+      structure.set<uint8_t>(3, UINT8_MAX);  // DMRL
+      const uint32_t max_sector_count =
+          kMaxDiscardSectorCount /
+          (exported == nullptr ? 1 : exported->get_sector_size_bytes() / kSectorSize);
+      structure.set<uint32_t>(4, max_sector_count);  // DMRSL
+      structure.set<uint64_t>(8, max_sector_count);  // DMSL
       return structure.take_bytes();
     }
     default:

@@ -31,34 +31,41 @@ StatusCode to_status_code(const Status& status) {
 }
 
 // Saturates, so that a huge sector number is out of range instead of wrapping around.
-uint64_t to_bytes_saturated(uint64_t sector_count) {
-  return std::min(sector_count, UINT64_MAX / kSectorSize) * kSectorSize;
+uint64_t to_bytes_saturated(const ExportRequest& request, uint64_t sector_count) {
+  const uint64_t sector_size_bytes = request.get_export().get_sector_size_bytes();
+  return std::min(sector_count, UINT64_MAX / sector_size_bytes) * sector_size_bytes;
 }
-uint64_t get_offset_bytes(const Command& command) { return to_bytes_saturated(command.get_first_sector()); }
-uint64_t get_size_bytes(const Command& command) { return to_bytes_saturated(command.get_sector_count()); }
+uint64_t get_offset_bytes(const ExportRequest& request, const Command& command) {
+  return to_bytes_saturated(request, command.get_first_sector());
+}
+uint64_t get_size_bytes(const ExportRequest& request, const Command& command) {
+  return to_bytes_saturated(request, command.get_sector_count());
+}
 
 Task<CommandResult> execute_compare(ExportRequest& request, Command command, Buffer expected) {
   Buffer stored(expected.size());
-  const Status status = co_await request.read(get_offset_bytes(command), stored);
+  const Status status = co_await request.read(get_offset_bytes(request, command), stored);
   if (!status.is_ok()) co_return to_status_code(status);
   co_return std::ranges::equal(stored, expected) ? kSuccess : kCompareFailure;
 }
 
 // Returns the ranges to deallocate, or nothing if `data` is too short.
-std::optional<std::vector<ByteRange>> parse_deallocated_ranges(const Command& command, ByteSpan data) {
+std::optional<std::vector<ByteRange>> parse_deallocated_ranges(const ExportRequest& request,
+                                                               const Command& command, ByteSpan data) {
   const size_t range_count = (command.dword10 & 0xff) + 1;
   if (data.size() < range_count * sizeof(DatasetRange)) return std::nullopt;
   std::vector<ByteRange> ranges;
   if ((command.dword11 & kDatasetDeallocate) == 0) return ranges;  // The other attributes are hints.
   for (size_t index = 0; index < range_count; ++index) {
     const auto range = load_object<DatasetRange>(data.subspan(index * sizeof(DatasetRange)));
-    ranges.push_back({to_bytes_saturated(range.first_sector), to_bytes_saturated(range.sector_count)});
+    ranges.push_back(
+        {to_bytes_saturated(request, range.first_sector), to_bytes_saturated(request, range.sector_count)});
   }
   return ranges;
 }
 
 Task<CommandResult> execute_dataset_management(ExportRequest& request, Command command, ByteSpan data) {
-  const std::optional<std::vector<ByteRange>> ranges = parse_deallocated_ranges(command, data);
+  const std::optional<std::vector<ByteRange>> ranges = parse_deallocated_ranges(request, command, data);
   if (!ranges) co_return kInvalidSglLength;
   for (const ByteRange& range : *ranges) {
     const Status status = request.get_export().check_range(range.offset_bytes, range.size_bytes);
@@ -127,10 +134,10 @@ Task<CommandResult> execute_reservation_report(IoContext context, Command comman
   co_return report.take_bytes();
 }
 
-StatusCode check_transfer(const Command& command) {
+StatusCode check_transfer(const ExportRequest& request, const Command& command) {
   if (command.namespace_id != kNamespaceId) return kInvalidNamespace;
-  if (get_size_bytes(command) > kMaxTransferBytes) return kInvalidField;
-  return get_size_bytes(command) == command.sgl_size_bytes ? kSuccess : kInvalidSglLength;
+  if (get_size_bytes(request, command) > kMaxTransferBytes) return kInvalidField;
+  return get_size_bytes(request, command) == command.sgl_size_bytes ? kSuccess : kInvalidSglLength;
 }
 
 }  // namespace
@@ -143,14 +150,14 @@ void record_held_command(ExportRequest& request, const Command& command, ByteSpa
   // The first command of a pair has its range, and the second may not have arrived.
   if (command.opcode == kCompare && command.get_fusion() == kFusedFirst) {
     return request.record_held_write(WriteRecord::Kind::kCompareAndWrite,
-                                     {get_offset_bytes(command), get_size_bytes(command)});
+                                     {get_offset_bytes(request, command), get_size_bytes(request, command)});
   }
   if (!is_data_modifying(command) || command.get_fusion() != kNotFused) return;
   if (command.opcode == kDatasetManagement && data.size() < command.sgl_size_bytes)
     return request.record_unparsed_write(WriteRecord::Kind::kZeroes);
-  std::vector<ByteRange> ranges{{get_offset_bytes(command), get_size_bytes(command)}};
+  std::vector<ByteRange> ranges{{get_offset_bytes(request, command), get_size_bytes(request, command)}};
   if (command.opcode == kDatasetManagement)
-    ranges = parse_deallocated_ranges(command, data).value_or(std::vector<ByteRange>());
+    ranges = parse_deallocated_ranges(request, command, data).value_or(std::vector<ByteRange>());
   for (const ByteRange& range : ranges) {
     request.record_held_write(
         command.opcode == kWrite ? WriteRecord::Kind::kData : WriteRecord::Kind::kZeroes, range);
@@ -161,7 +168,7 @@ Task<CommandResult> execute_io_command(IoContext context, Command command, ByteS
   ExportRequest& request = context.request;
   Export& exported = request.get_export();
   if (command.opcode == kRead || command.opcode == kWrite || command.opcode == kCompare) {
-    if (const StatusCode status = check_transfer(command); status != kSuccess) co_return status;
+    if (const StatusCode status = check_transfer(request, command); status != kSuccess) co_return status;
   } else if (command.namespace_id != kNamespaceId &&
              (command.opcode != kFlush || command.namespace_id != kAllNamespaces)) {
     co_return kInvalidNamespace;
@@ -169,17 +176,17 @@ Task<CommandResult> execute_io_command(IoContext context, Command command, ByteS
   switch (command.opcode) {
     case kRead: {
       CommandResult result{Buffer(command.sgl_size_bytes)};
-      result.status = to_status_code(co_await request.read(get_offset_bytes(command), result.data));
+      result.status = to_status_code(co_await request.read(get_offset_bytes(request, command), result.data));
       co_return result;
     }
     case kWrite:
-      co_return to_status_code(co_await request.write(get_offset_bytes(command), data));
+      co_return to_status_code(co_await request.write(get_offset_bytes(request, command), data));
     case kFlush:
       if (exported.has_write_conflict()) co_return kReservationConflict;
       co_return to_status_code(co_await exported.flush());
     case kWriteZeroes:
-      co_return to_status_code(
-          co_await request.write_zeroes(get_offset_bytes(command), get_size_bytes(command)));
+      co_return to_status_code(co_await request.write_zeroes(get_offset_bytes(request, command),
+                                                             get_size_bytes(request, command)));
     case kCompare:
       co_return co_await execute_compare(request, command, Buffer(data));
     case kDatasetManagement:
@@ -202,11 +209,11 @@ Task<FusedStatuses> execute_compare_and_write(ExportRequest& request, Command co
       compare.get_sector_count() != write.get_sector_count()) {
     co_return {kInvalidField, kInvalidField};
   }
-  if (const StatusCode status = check_transfer(compare); status != kSuccess)
+  if (const StatusCode status = check_transfer(request, compare); status != kSuccess)
     co_return {status, kFusedCommandFailed};
-  if (const StatusCode status = check_transfer(write); status != kSuccess)
+  if (const StatusCode status = check_transfer(request, write); status != kSuccess)
     co_return {kFusedCommandFailed, status};
-  const uint64_t offset_bytes = get_offset_bytes(write);
+  const uint64_t offset_bytes = get_offset_bytes(request, write);
   if (offset_bytes % kBlockSize + data.size() > kBlockSize)
     co_return {kAtomicWriteUnitExceeded, kAtomicWriteUnitExceeded};
   const StatusCode status = to_status_code(co_await request.compare_and_write(offset_bytes, expected, data));

@@ -36,21 +36,22 @@ constexpr Duration kQuiescePollInterval = 10ms;
 
 ublk_params make_parameters(const Export& exported) {
   constexpr uint8_t kBlockShift = std::countr_zero(kBlockSize);
-  return {.len = sizeof(ublk_params),
-          .types = UBLK_PARAM_TYPE_BASIC | UBLK_PARAM_TYPE_DISCARD,
-          .basic = {.attrs = exported.is_read_only() ? UBLK_ATTR_READ_ONLY : 0U,
-                    .logical_bs_shift = std::countr_zero(kSectorSize),
-                    .physical_bs_shift = kBlockShift,
-                    .io_opt_shift = kBlockShift,
-                    .io_min_shift = kBlockShift,
-                    .max_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
-                    // Leaves room in a request to merge the two parts of a block that direct IO has split.
-                    .chunk_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
-                    .dev_sectors = exported.get_size_bytes() / kSectorSize},
-          .discard = {.discard_granularity = kBlockSize,
-                      .max_discard_sectors = kMaxDiscardSectorCount,
-                      .max_write_zeroes_sectors = kMaxDiscardSectorCount,
-                      .max_discard_segments = 1}};
+  return {
+      .len = sizeof(ublk_params),
+      .types = UBLK_PARAM_TYPE_BASIC | UBLK_PARAM_TYPE_DISCARD,
+      .basic = {.attrs = exported.is_read_only() ? UBLK_ATTR_READ_ONLY : 0U,
+                .logical_bs_shift = static_cast<uint8_t>(std::countr_zero(exported.get_sector_size_bytes())),
+                .physical_bs_shift = kBlockShift,
+                .io_opt_shift = kBlockShift,
+                .io_min_shift = kBlockShift,
+                .max_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
+                // Leaves room in a request to merge the two parts of a block that direct IO has split.
+                .chunk_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
+                .dev_sectors = exported.get_size_bytes() / kSectorSize},
+      .discard = {.discard_granularity = kBlockSize,
+                  .max_discard_sectors = kMaxDiscardSectorCount,
+                  .max_write_zeroes_sectors = kMaxDiscardSectorCount,
+                  .max_discard_segments = 1}};
 }
 
 // Returns a negative errno value on failure. The kernel may write to `payload`.

@@ -37,6 +37,12 @@ Status validate_size(uint64_t size_bytes) {
                     size_bytes, kBlockSize, kMaxVolumeBytes >> 40);
 }
 
+Status validate_sector_size(uint32_t size_bytes) {
+  if (size_bytes == 0 || size_bytes == kSectorSize || size_bytes == kBlockSize) return {};
+  return make_error(ErrorCode::kInvalidArgument, "sector size {} is invalid: it must be {} or {}", size_bytes,
+                    kSectorSize, kBlockSize);
+}
+
 Status validate_copy_count(uint32_t copy_count) {
   if (copy_count >= kDefaultCopyCount && copy_count <= kMaxCopyCount) return {};
   return make_error(ErrorCode::kInvalidArgument, "copy count {} is invalid: it must be 2 or 3", copy_count);
@@ -141,6 +147,7 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   TWINBLOCK_RETURN_IF_ERROR(validate_node_names(request.allowed_nodes()));
   const uint32_t copy_count = request.copy_count() == 0 ? kDefaultCopyCount : request.copy_count();
   TWINBLOCK_RETURN_IF_ERROR(validate_copy_count(copy_count));
+  TWINBLOCK_RETURN_IF_ERROR(validate_sector_size(request.sector_size_bytes()));
   const Result<Labels> labels = change_labels({}, request.labels());
   if (!labels.is_ok()) return labels.get_status();
   auto extent = placement_.allocate_extent(request.size_bytes(), copy_count);
@@ -155,6 +162,7 @@ Status VolumeService::add_volume(const pb::CreateVolume& request, uint64_t idemp
   record.set_uuid(uuid.begin(), uuid.size());
   record.set_size_bytes(request.size_bytes());
   record.set_copy_count(copy_count);
+  record.set_sector_size_bytes(request.sector_size_bytes());
   *record.add_extents() = std::move(*extent);
   *record.mutable_allowed_nodes() = request.allowed_nodes();
   *record.mutable_labels() = *labels;

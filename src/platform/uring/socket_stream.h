@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <poll.h>
 
 #include "io/network.h"
@@ -15,6 +16,9 @@ class SocketStream final : public Stream {
  public:
   SocketStream(LoopContext& context, FileDescriptor socket, ByteSpan unconsumed_input);
   ~SocketStream() override;
+
+  // Invalid, with errno set, on failure.
+  FileDescriptor duplicate_socket() const { return FileDescriptor(fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0)); }
 
   void set_handler(StreamHandler& handler) override;
   void send(ByteSpan bytes) override;

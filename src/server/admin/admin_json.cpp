@@ -3,6 +3,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "base/ids.h"
+
 namespace twinblock {
 namespace {
 
@@ -88,6 +90,7 @@ Json convert_to_json(const Message& message) {
 
 Json convert_volume_to_json(const pb::AdminReply& reply) {
   Json volume = convert_to_json(reply.volume().volume());
+  if (volume["sector_size_bytes"] == 0) volume["sector_size_bytes"] = kSectorSize;
   volume["used_bytes"] = reply.used_bytes();
   volume["reservation"] = convert_to_json(reply.volume().reservation());
   volume["attachments"] = convert_to_json(reply.volume())["attachments"];

@@ -20,6 +20,7 @@ struct VolumeOptions {
   std::string name;
   uint64_t size_bytes = 0;
   uint32_t copy_count = 2;
+  uint32_t sector_size_bytes = kSectorSize;
   std::string node_name;
   std::vector<std::string> allowed_nodes;
   bool allows_all_nodes = false;
@@ -44,6 +45,7 @@ void print_volume(const pb::AdminReply& reply) {
        {"size:", fmt::format("{} ({} bytes)", format_size(volume.size_bytes()), volume.size_bytes())},
        {"used:", format_size(reply.used_bytes())},
        {"copies:", std::to_string(volume.copy_count())},
+       {"sector size:", std::to_string(std::max<uint32_t>(volume.sector_size_bytes(), kSectorSize))},
        {"protected:", volume.is_protected() ? "yes" : "no"},
        {"labels:", volume.labels().empty() ? "none" : fmt::to_string(fmt::join(volume.labels(), ", "))},
        {"allowed nodes:",
@@ -217,6 +219,17 @@ Status prepare_request(AdminSession& session, const VolumeOptions& options, pb::
   return confirm_on_terminal(fmt::format("Delete volume {} and all its data?", options.name));
 }
 
+// A manager of an earlier release ignores the field.
+Status check_sector_size(const pb::CreateVolume& request, const pb::VolumeRecord& volume) {
+  if (request.sector_size_bytes() == 0 || request.sector_size_bytes() == volume.sector_size_bytes())
+    return {};
+  return make_error(
+      ErrorCode::kUnsupportedVersion,
+      "volume {} was created with 512-byte sectors, because the leading manager lacks --sector-size; "
+      "upgrade the managers, delete the volume and create it again",
+      volume.name());
+}
+
 class VolumeCommands {
  public:
   explicit VolumeCommands(CommandLine& command_line) : command_line_(command_line) {
@@ -229,19 +242,20 @@ class VolumeCommands {
   CLI::App& add_command(const std::string& name, const std::string& description,
                         RequestBuilder build_request) {
     const CLI::App& group = command_line_.get_group("volume");
-    CLI::App& command =
-        add_admin_command(command_line_, "volume " + name, description,
-                          [options = options_, &group, name, build_request](
-                              AdminSession& session, const GlobalOptions& global) -> Status {
-                            pb::AdminRequest request;
-                            build_request(*options, *group.get_subcommand(name), request);
-                            TWINBLOCK_RETURN_IF_ERROR(prepare_request(session, *options, request));
-                            const Result<pb::AdminReply> reply = execute_request(session, *options, request);
-                            if (!reply.is_ok()) return reply.get_status();
-                            global.is_json ? print_json(convert_reply_to_json(request, *reply))
-                                           : print_reply(*options, request, *reply);
-                            return {};
-                          });
+    CLI::App& command = add_admin_command(
+        command_line_, "volume " + name, description,
+        [options = options_, &group, name, build_request](AdminSession& session,
+                                                          const GlobalOptions& global) -> Status {
+          pb::AdminRequest request;
+          build_request(*options, *group.get_subcommand(name), request);
+          TWINBLOCK_RETURN_IF_ERROR(prepare_request(session, *options, request));
+          const Result<pb::AdminReply> reply = execute_request(session, *options, request);
+          if (!reply.is_ok()) return reply.get_status();
+          TWINBLOCK_RETURN_IF_ERROR(check_sector_size(request.create_volume(), reply->volume().volume()));
+          global.is_json ? print_json(convert_reply_to_json(request, *reply))
+                         : print_reply(*options, request, *reply);
+          return {};
+        });
     if (name != "list")
       command.add_option("NAME", options_->name, "Volume name")
           ->required()
@@ -288,12 +302,20 @@ class VolumeCommands {
           volume.set_name(options.name);
           volume.set_size_bytes(options.size_bytes);
           volume.set_copy_count(options.copy_count);
+          if (options.sector_size_bytes != kSectorSize)
+            volume.set_sector_size_bytes(options.sector_size_bytes);
           volume.mutable_labels()->Assign(options.labels.begin(), options.labels.end());
           volume.mutable_allowed_nodes()->Assign(options.allowed_nodes.begin(), options.allowed_nodes.end());
         });
     add_size_option(create, "--size", options_->size_bytes, "Size, a multiple of 4 KiB")->required();
     create.add_option("--copies", options_->copy_count, "Number of copies")
         ->check(CLI::Range(2, 3))
+        ->capture_default_str();
+    create
+        .add_option(
+            "--sector-size", options_->sector_size_bytes,
+            "Logical block size of the kernel devices. With 4096, Linux splits no write inside a block")
+        ->check(CLI::IsMember({"512", "4096"}))
         ->capture_default_str();
     add_allowed_nodes_option(create);
     add_label_option(create, "Add a label");
