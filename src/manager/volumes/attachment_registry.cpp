@@ -430,9 +430,11 @@ void AttachmentRegistry::update_abandoned_attachments() {
     Attachment& attachment = state_.attachments.at(id);
     const bool is_heard = attachment.node != nullptr && !attachment.node->is_silent;
     const bool takes_share = attachment.volume->has_limits() && !attachment.is_idle;
-    const bool is_abandoned =
-        !is_heard && (attachment.is_abandoned ||
-                      (takes_share && poll_silence(attachment, kNodeSilenceThreshold, kQueryInterval)));
+    const bool is_silent =
+        !is_heard && takes_share && poll_silence(attachment, kNodeSilenceThreshold, kQueryInterval);
+    const bool is_heard_by_target =
+        state_.get_time() - attachment.last_target_contact_time < kNodeSilenceThreshold;
+    const bool is_abandoned = is_silent || (attachment.is_abandoned && !is_heard && !is_heard_by_target);
     if (std::exchange(attachment.is_abandoned, is_abandoned) != is_abandoned)
       outbox_.update_limit_shares(*attachment.volume);
     return is_heard;

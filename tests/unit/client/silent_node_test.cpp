@@ -57,6 +57,21 @@ TEST_F(SilentNodeTest, ReaderKeepsItsShareWhileTheTargetsHearIt) {
   EXPECT_NEAR(count_writes(writer, 1s), 100, 5);
 }
 
+TEST_F(SilentNodeTest, ReaderThatOnlyTargetsHearRegainsItsShareAfterAPause) {
+  Client& reader = attach_active_reader();
+  fabric_.partition(reader.process, manager_process_);
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  reader.process.pause();
+  count_writes(writer, 5s);
+  reader.process.resume();
+  for (int count = 0; count < 4; ++count) {
+    read_bytes(reader, 0);
+    count_writes(writer, 1s);
+  }
+  read_bytes(reader, 0);
+  EXPECT_LT(count_writes(writer, 1s), 65);
+}
+
 TEST_F(SilentNodeTest, AttachmentWhoseReplyWasLostEnds) {
   Client& client = attach(pb::ATTACHMENT_MODE_READ_ONLY);
   metadata_.latency = 100ms;
