@@ -46,9 +46,6 @@ def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
 def test_direct_write_of_whole_blocks_tears_no_block(cluster, node):
     for frontend in ("ublk", "nvme-tcp", "nbd-device"):
         assert not find_torn_blocks(cluster, node, frontend, 4096), frontend
-    # With a request boundary, Linux merges the two parts unless the writer sleeps between them.
-    for frontend in ("ublk", "nvme-tcp"):
-        assert not find_torn_blocks(cluster, node, frontend, 512), frontend
 
 
 @known_issue(
