@@ -14,6 +14,8 @@ class AgentMirrorClient final : public MirrorClient {
 
   void update_group(const pb::GroupRecord& record) override {
     const GroupId id{record.group_id()};
+    if (record.replicas_size() > kMaxReplicaCount) return split_group(record);
+    split_groups_.erase(id);
     std::shared_ptr<MirrorGroup>& group = groups_[id];
     if (!group) group = std::make_shared<MirrorGroup>(connections_, id);
     group->update(record);
@@ -25,6 +27,7 @@ class AgentMirrorClient final : public MirrorClient {
     record.set_group_id(to_integer(group_id));
     record.set_epoch(std::numeric_limits<uint32_t>::max());
     if (const auto entry = groups_.extract(group_id)) entry.mapped()->update(record);
+    split_groups_.erase(group_id);
   }
 
   std::vector<std::string> list_unreachable_targets() const override {
@@ -34,7 +37,11 @@ class AgentMirrorClient final : public MirrorClient {
 
   Task<Result<ReplicaReply>> call_replica(int replica_index, RequestHeader header,
                                           TimePoint deadline) override {
-    const auto group = find_group(header.range, header.epoch);
+    auto group = find_group(header.range, header.epoch);
+    if (const auto parts = split_groups_.find(header.range.segment.group_id); parts != split_groups_.end()) {
+      group = parts->second.at(std::exchange(replica_index, 0));
+      if ((*group)->get_membership().epoch != header.epoch) co_return ErrorCode::kStaleEpoch;
+    }
     if (!group.is_ok()) co_return group.get_status();
     const IoContext io(requester_, clock_, deadline);
     const EpochContext context(io, **group);
@@ -90,6 +97,18 @@ class AgentMirrorClient final : public MirrorClient {
   }
 
  private:
+  // R5: a salvage can have more sources than one MirrorGroup holds, and calls them only one at a time.
+  void split_group(const pb::GroupRecord& record) {
+    const GroupId id{record.group_id()};
+    std::vector<std::shared_ptr<MirrorGroup>>& parts = split_groups_[id] = {};
+    pb::GroupRecord part = record;
+    for (const pb::Replica& replica : record.replicas()) {
+      part.clear_replicas();
+      *part.add_replicas() = replica;
+      parts.emplace_back(std::make_shared<MirrorGroup>(connections_, id))->update(part);
+    }
+  }
+
   Result<std::shared_ptr<MirrorGroup>> find_group(const BlockRange& range, Epoch epoch) const {
     const auto entry = groups_.find(range.segment.group_id);
     if (entry == groups_.end() || entry->second->get_membership().epoch != epoch)
@@ -101,6 +120,7 @@ class AgentMirrorClient final : public MirrorClient {
   PauseClock clock_;
   Requester requester_;
   std::map<GroupId, std::shared_ptr<MirrorGroup>> groups_;
+  std::map<GroupId, std::vector<std::shared_ptr<MirrorGroup>>> split_groups_;
 };
 
 }  // namespace

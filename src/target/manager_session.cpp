@@ -113,6 +113,7 @@ void ManagerSession::send_registration() {
   registration.set_address(get_advertised_address(server_.get_address(), options.advertised_host));
   registration.set_rack(options.rack);
   registration.set_supports_extended_salvage(true);
+  registration.set_supports_fence_history(true);
   usage_reporters_.clear();
   voter_.add_to_registration(registration);
   std::map<VolumeId, pb::VolumeVersion> versions;

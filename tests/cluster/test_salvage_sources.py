@@ -170,14 +170,14 @@ def test_salvage_keeps_the_last_write_of_a_crashed_replica(start_cluster):
         assert lost_ranges == []
 
 
-@known_issue("a salvage reads at most five drives of a group")
 def test_salvage_connects_five_replacements(start_cluster):
     cluster, (stopped_id, mirror_id) = start_with_one_group(start_cluster, targets=7)
     block_copies(cluster, mirror_id)
     prepare_stop(cluster, stopped_id)
     for _ in range(4):
         prepare_stop(cluster, list_replicas(cluster, "syncing")[0]["target"])
+        write_while_degraded(cluster)
+    reader = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
     destroy_last_copy(cluster, mirror_id)
-    lost_ranges = cluster.run_json("volume", "salvage", "data")["lost_ranges"]
-    with expect_defect():
-        assert sum(lost_range["size_bytes"] for lost_range in lost_ranges) < VOLUME_BYTES
+    salvage_without_loss(cluster)
+    check_pattern(reader, "degraded", MIB)

@@ -36,8 +36,7 @@ LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
     }
     for (const pb::Replica& replica : record.replicas()) {
       if (record.epoch() >= first_covered_epoch || is_in_sync(replica) ||
-          damage_.has_damage(replica.drive_uuid()) || !can_merge(group_id, replica) ||
-          last_record.replicas_size() + std::ssize(earlier_syncing_disks) >= kMaxReplicaCount)
+          damage_.has_damage(replica.drive_uuid()) || !can_merge(group_id, replica))
         continue;
       earlier_syncing_disks.insert(find_disk(replica));
       first_covered_epoch = replica.join_epoch();

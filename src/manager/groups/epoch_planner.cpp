@@ -107,10 +107,17 @@ class EpochPlanner {
     return std::ranges::any_of(members_, [&](const Drive* member) { return member->target == drive.target; });
   }
 
+  // R5: a salvage has room for every source that may prove a block, and for its destination.
+  bool is_record_full(const Drive& drive) const {
+    return std::ssize(members_) >= kMaxReplicaCount &&
+           (record_.phase() != pb::GROUP_PHASE_SALVAGING || !drive.shard->supports_fence_history ||
+            !std::ranges::all_of(members_, &Shard::supports_fence_history, &Drive::shard));
+  }
+
   // Does nothing if the record is full or the target is used: a drive may have been moved to its mirror's
   // target.
   pb::Replica* add_replica(Drive& drive, pb::ReplicaState replica_state) {
-    if (is_target_used(drive) || std::ssize(members_) == kMaxReplicaCount) return nullptr;
+    if (is_target_used(drive) || is_record_full(drive)) return nullptr;
     members_.push_back(&drive);
     pb::Replica& replica = *record_.add_replicas();
     replica.set_drive_uuid(drive.get_uuid());
@@ -487,7 +494,8 @@ class EpochPlanner {
     if (std::ranges::none_of(members_, has_space)) {
       Drive* drive = placement_.choose_replacement(group_, members_, kMinSalvageSpaceBytes);
       if (drive != nullptr && (members_.empty() || has_space(drive))) {
-        if (std::ssize(members_) == kMaxReplicaCount) remove_least_complete_source();
+        if (std::ssize(members_) == kMaxReplicaCount && is_record_full(*drive))
+          remove_least_complete_source();
         add_replica(*drive, pb::REPLICA_STATE_IN_SYNC);
       }
     }
@@ -514,7 +522,9 @@ class EpochPlanner {
   }
 
   void add_salvage_source(const ReplicaAssignment& assignment) {
-    if (!assignment.drive->is_reachable()) return;
+    if (!assignment.drive->is_reachable() ||
+        (std::ssize(members_) >= kMaxReplicaCount && !may_prove_blocks(assignment)))
+      return;
     pb::Replica* replica = add_replica(*assignment.drive, pb::REPLICA_STATE_IN_SYNC);
     if (replica == nullptr) return;
     *replica->mutable_salvage_source() = describe_salvage_source(group_, assignment, record_.epoch());

@@ -163,4 +163,17 @@ bool needs_extended_salvage(const Group& group) {
   });
 }
 
+bool may_prove_blocks(const ReplicaAssignment& assignment) {
+  return assignment.replica != nullptr || assignment.stored->complete_through_epoch() != 0 ||
+         !assignment.stored->received_intervals().empty();
+}
+
+bool needs_large_salvage(const Group& group) {
+  return kMaxReplicaCount < std::ranges::count_if(
+                                group.assignments,
+                                [](const ReplicaAssignment& source) {
+                                  return source.drive->is_reachable() && may_prove_blocks(source);
+                                });
+}
+
 }  // namespace twinblock::manager

@@ -14,11 +14,15 @@ namespace twinblock::manager {
 void update_received_intervals(const Group& group, const pb::GroupRecord& next,
                                const ReplicaAssignment& assignment, pb::StoredAssignment& stored);
 
-// The reachable assignments. A record has room for only a few, so those that prove most come first.
+// The reachable assignments. Those that prove most come first.
 std::vector<const ReplicaAssignment*> rank_salvage_sources(const Group& group);
 pb::SalvageSource describe_salvage_source(const Group& group, const ReplicaAssignment& assignment,
                                           uint32_t salvage_epoch);
 // Whether the sources need RegisterShard.supports_extended_salvage.
 bool needs_extended_salvage(const Group& group);
+// It is a member, or has received every write of some epoch.
+bool may_prove_blocks(const ReplicaAssignment& assignment);
+// Whether the sources exceed kMaxReplicaCount, which needs RegisterShard.supports_fence_history.
+bool needs_large_salvage(const Group& group);
 
 }  // namespace twinblock::manager

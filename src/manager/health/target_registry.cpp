@@ -242,6 +242,7 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
     target.replaced_incarnation = find_replaced_incarnation(target, registration);
   shard.address = registration.address();
   shard.supports_extended_salvage = registration.supports_extended_salvage();
+  shard.supports_fence_history = registration.supports_fence_history();
   target.shards[shard.index] = &shard;
   spdlog::info("target {} shard {} registered at {} with {} drives", target.get_name(), shard.index,
                quote_text(shard.address), registration.drives_size());

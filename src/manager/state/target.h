@@ -38,6 +38,7 @@ struct Shard {
   uint32_t shard_count = 0;
   uint32_t protocol_version = 0;  // Of the control protocol. Release 1.0.0 has 1.
   bool supports_extended_salvage = false;
+  bool supports_fence_history = false;
   ShardVote vote;
   std::string address;
   std::vector<Drive*> drives;

@@ -40,10 +40,12 @@ Status check_assumed_lost(const ClusterState& state, const pb::SalvageVolume& re
 
 // An older target would ignore some proofs, and mark intact blocks as lost. Any target may store the result.
 Status check_target_releases(const ClusterState& state, const std::vector<Group*>& groups) {
-  if (std::ranges::none_of(groups, [](const Group* group) { return needs_extended_salvage(*group); }))
-    return {};
+  const auto get_group = [](const Group* group) -> const Group& { return *group; };
+  const bool is_large = std::ranges::any_of(groups, needs_large_salvage, get_group);
+  if (!is_large && std::ranges::none_of(groups, needs_extended_salvage, get_group)) return {};
   for (const auto& [id, shard] : state.shards) {
-    if (shard.supports_extended_salvage || shard.is_silent) continue;
+    if ((is_large ? shard.supports_fence_history : shard.supports_extended_salvage) || shard.is_silent)
+      continue;
     return make_error(
         ErrorCode::kBusy,
         "target {} runs a release that cannot use all sources of this salvage; upgrade it first",
