@@ -179,8 +179,8 @@ def crash_while_resize_holds_the_netlink_lock(cluster, node, kills_helper):
     )
     cluster.run("volume", "resize", "resized", size="384M")
     helper_pid = int(node.wait_for_job("stop")[1])
-    cluster.run("volume", "update", "resized", bandwidth_limit="256K")
-    node.start_job("zero", f"fallocate --zero-range --keep-size --length 32M {device}")
+    cluster.run("volume", "update", "resized", bandwidth_limit="16K")
+    node.start_job("zero", f"fallocate --zero-range --keep-size --length 2M {device}")
     # The helper reads wchan before it answers the withheld request, so a delay of that open extends the lock.
     node.run_script(
         f"""

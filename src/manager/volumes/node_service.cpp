@@ -351,10 +351,12 @@ Status NodeService::execute_reservation_command(const Attachment& attachment,
   for (const pb::AttachmentRecord& record : volume_state.attachments())
     previous_access[record.attachment_id()] = get_write_access(record);
   TWINBLOCK_RETURN_IF_ERROR(apply_reservation_request(sender.node_name(), request, volume_state));
+  // F7. A registration shows nothing about the queued writes of the node's other attachments.
+  const bool stays_preempted = sender.is_preempted() && !is_registration(request);
+  set_preempted(sender, false);
   remember_key(*sender.mutable_reservation_keys(), request.idempotency_key(),
                kMaxPendingReservationCommandCount);
-  // F7. The command shows nothing about the queued writes of the node's other attachments.
-  if (is_registration(request)) sender.set_is_preempted(false);
+  set_preempted(sender, stays_preempted);
   for (const AttachmentId id : displaced_ids) {
     mark_coverage("manager_reservation_takeover");
     registry_.revoke_attachment(
