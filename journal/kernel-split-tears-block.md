@@ -9,11 +9,11 @@ partial writes.
 **Fix.** `volume create --sector-size 4096` gives a volume's devices a logical block size of 4,096 bytes, inside which Linux never splits. An
 export saves the size at its attach, so the upgrade of a daemon that ignored it does not change it under a connected host.
 
-With 512-byte sectors, ublk and NVMe/TCP now advertise a request boundary every 512 KiB. The end of one bio and the start of the next then
-fit in one request, and Linux merges them. An earlier reading had rejected a boundary, and a run in the guest showed that to be wrong.
+**Tried.** With 512-byte sectors, ublk and NVMe/TCP advertised a request boundary every 512 KiB, so that the end of one bio and the start of the
+next would fit in one request. One run passed by chance, and the change was committed. A trace then showed all 12 of 12 writes still split,
+because Linux never merges the part that it has cut off a bio. It was reverted, and the test now reads that trace.
 
-**Not fixed with 512-byte sectors,** which remain the default. The merge fails if the writer sleeps between the two bios, for a page fault or
-a full queue, and the nbd driver has no boundary. No server can cure that:
+**Not fixed with 512-byte sectors,** which remain the default. No server can cure that:
 
 1. Take two histories on such a device. In the first, a program writes a whole block, and Linux sends sectors 0 to 6 as the end of one request
    and sector 7 in another. In the second, a program writes only the data of that first request, and waits for it.
@@ -29,4 +29,4 @@ Linux 6.12 lets a server set it. A default of 4,096 bytes would break disk image
 
 **Tests.** `tests/guest/test_split_writes.py`, with an expected failure for an `nbd-device` with 512-byte sectors, and `tests/cluster/test_sector_size.py`.
 
-**Cost.** A request that crosses a 512 KiB boundary becomes two, between blocks.
+**Cost.** Optional fields in the volume record and the saved export. A volume cannot change its sector size later.

@@ -1,10 +1,13 @@
 """Linux splits a large direct write into requests."""
 
+import re
+
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 
 SIZE_BYTES = 2 << 20
+TRACE_DIRECTORY = "/sys/kernel/tracing"
 # The buffer has the alignment of a sector, and its pages are not physically contiguous.
 WRITER_PROGRAM = f"""
 import mmap, os, random, sys
@@ -16,7 +19,7 @@ os.pwrite(os.open(sys.argv[1], os.O_WRONLY | os.O_DIRECT), memoryview(memory)[51
 
 
 def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
-    """Returns the offsets of the blocks that another node has read half-written."""
+    """Returns the offsets of the blocks at which Linux has split the write, or that were read half-written."""
     name = f"{frontend}-{sector_size_bytes}"
     options = {} if sector_size_bytes == 512 else {"sector_size": sector_size_bytes}
     cluster.run("volume", "create", name, size="16M", **options)
@@ -25,6 +28,13 @@ def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
     cluster.run("volume", "update", name, iops_limit=8)
     reader = connect_nbd(cluster.serve(name, node=f"reader-{name}", mode="read-only").get_uri())
     (node.exchange_directory / "writer.py").write_text(WRITER_PROGRAM)
+    node.run_script(
+        f"""
+        mountpoint -q {TRACE_DIRECTORY} || mount -t tracefs tracefs {TRACE_DIRECTORY}
+        echo >{TRACE_DIRECTORY}/trace
+        echo 1 >{TRACE_DIRECTORY}/events/block/block_rq_issue/enable
+        """
+    )
     node.start_job(name, f"/usr/bin/python3 -S /mnt/writer.py {device}")
     torn_offsets = set()
 
@@ -36,6 +46,9 @@ def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
         return 0 not in data
 
     wait_until(is_write_complete, "the write")
+    first_sectors = re.findall(r"issue: \S+ W.* (\d+) \+ ", node.run_script(f"cat {TRACE_DIRECTORY}/trace"))
+    assert len(first_sectors) > 1
+    torn_offsets.update(sector // 8 * 4096 for sector in map(int, first_sectors) if sector % 8)
     node.run_script(
         f"blkdiscard -f -o 4096 -l 4096 {device}; blkdiscard -f --zeroout -o 12288 -l 4096 {device}"
     )

@@ -13,9 +13,6 @@ enum IdentifySelector : uint8_t {
   kSelectCommandSetController = 6,
 };
 
-// Below the 256 pages after which Linux splits a direct write.
-constexpr uint32_t kOptimalBoundaryBytes = 512 << 10;
-
 Buffer build_controller_structure(std::string_view subsystem_nqn, const Export* exported,
                                   uint16_t controller_id) {
   const bool is_io_controller = subsystem_nqn != kDiscoveryNqn;
@@ -65,8 +62,6 @@ Buffer build_namespace_structure(const Export& exported) {
   for (const size_t offset : {34, 36, 38, 40, 44, 64, 66, 68, 70, 72}) {
     structure.set<uint16_t>(offset, kBlockSize / sector_size_bytes - 1);  // In sectors, minus 1.
   }
-  // NOIOB leaves room in a request to merge the two parts of a block that Linux's direct IO has split.
-  structure.set<uint16_t>(46, kOptimalBoundaryBytes / sector_size_bytes);
   structure.set<uint8_t>(99, exported.is_read_only() ? 1 : 0);       // NSATTR
   structure.set_bytes(104, to_bytes(exported.get_volume().uuid()));  // NGUID
   structure.set<uint8_t>(130, std::countr_zero(sector_size_bytes));  // LBADS of format 0

@@ -45,8 +45,6 @@ ublk_params make_parameters(const Export& exported) {
                 .io_opt_shift = kBlockShift,
                 .io_min_shift = kBlockShift,
                 .max_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
-                // Leaves room in a request to merge the two parts of a block that direct IO has split.
-                .chunk_sectors = UblkChannel::kMaxRequestBytes / kSectorSize,
                 .dev_sectors = exported.get_size_bytes() / kSectorSize},
       .discard = {.discard_granularity = kBlockSize,
                   .max_discard_sectors = kMaxDiscardSectorCount,
