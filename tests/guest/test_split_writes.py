@@ -19,7 +19,7 @@ os.pwrite(os.open(sys.argv[1], os.O_WRONLY | os.O_DIRECT), memoryview(memory)[51
 
 
 def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
-    """Returns the offsets of the blocks at which Linux has split the write, or that were read half-written."""
+    """Returns the blocks in which Linux has split the write, or that were read half-written."""
     name = f"{frontend}-{sector_size_bytes}"
     options = {} if sector_size_bytes == 512 else {"sector_size": sector_size_bytes}
     cluster.run("volume", "create", name, size="16M", **options)
