@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "store/block_reader.h"
 #include "store/block_writer.h"
+#include "store/log_watermark.h"
 #include "store/metadata_verifier.h"
 #include "store/store_recovery.h"
 #include "store/torn_block_editor.h"
@@ -60,7 +61,8 @@ class LogStructuredStore final : public BlockStore {
   Task<Status> upgrade_format() override {
     if (state_.superblock.is_redundant()) co_return Status();
     const auto permit = co_await state_.superblock_lock.acquire();
-    if (!co_await space_.reserve_checkpoint_copy()) {
+    const Status allocation = co_await state_.drive.allocate(kWatermarkOffset, kBlockSize);
+    if (!allocation.is_ok() || !co_await space_.reserve_checkpoint_copy()) {
       co_return make_error(ErrorCode::kNoSpace, "drive {} has no space for format version {}",
                            state_.drive.get_path(), kRedundantFormatVersion);
     }

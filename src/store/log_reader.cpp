@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "store/block_hashes.h"
+#include "store/log_watermark.h"
 #include "store/partial_read.h"
 
 namespace twinblock::store {
@@ -45,6 +46,8 @@ class LogReader {
     LogEnd end{.position = superblock_.log_start};
     // A successor proves that a record was completely written, so only the data of the last is verified.
     std::optional<LogRecord> last;
+    LogPosition last_position;
+    watermark_ = co_await read_watermark(drive_, superblock_);
     for (uint32_t reread_count = 0;;) {
       auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();
@@ -66,7 +69,7 @@ class LogReader {
       reread_count = 0;
       end.has_degraded_record |= last->is_degraded;
       end.stale_copy_offsets.clear();
-      end.position = get_position_after(*last);
+      last_position = std::exchange(end.position, get_position_after(*last));
       if (const TornRecord* torn = find_torn_record(last->header.record_sequence))
         last->torn_blocks = torn->torn_blocks;
     }
@@ -79,6 +82,14 @@ class LogReader {
            count < kMaxRereadCount && find_damaged_blocks(*last, record_bytes) != SlotBitmap{}; ++count) {
         TWINBLOCK_CO_RETURN_IF_ERROR(large_area_error_);
         co_await reread_damaged_blocks(*last, record_bytes);
+      }
+      if (is_above_watermark(last->header.record_sequence) &&
+          find_damaged_blocks(*last, record_bytes) != SlotBitmap{}) {
+        mark_coverage("store_interrupted_record");
+        end.position = last_position;
+        if (last->header.has_copy != 0)
+          end.stale_copy_offsets = {get_offset(*last) + get_copy_offset(geometry_, last->header)};
+        co_return end;
       }
       record_bytes.resize(last->header.head_size_bytes + last->header.data_block_count * kBlockSize);
       encode_record(geometry_, last->header, last->entries, record_bytes);
@@ -105,6 +116,10 @@ class LogReader {
   }
 
  private:
+  bool is_above_watermark(uint64_t record_sequence) const {
+    return watermark_ && record_sequence > watermark_->record_sequence;
+  }
+
   const TornRecord* find_torn_record(uint64_t record_sequence) const {
     const auto* found =
         std::ranges::find(superblock_.torn_records, record_sequence, &TornRecord::record_sequence);
@@ -211,7 +226,7 @@ class LogReader {
     co_return summary;
   }
 
-  // Returns whether a record may have been written at `end.position`. Fails if a later one is intact.
+  // Returns whether a record may have become durable at `end.position`. Fails if a later one is intact.
   Task<Result<bool>> inspect_log_end(LogEnd& end) {
     const LogPosition position = end.position;
     bool may_have_record = false;
@@ -241,7 +256,8 @@ class LogReader {
                              drive_.get_path(), position.record_sequence, *successor);
       }
     }
-    co_return may_have_record;
+    if (watermark_ && watermark_->commit_sequence > position.commit_sequence) co_return true;
+    co_return may_have_record && !is_above_watermark(position.record_sequence);
   }
 
   // The record is rewritten as it was read, which would make a transient fault permanent.
@@ -285,6 +301,7 @@ class LogReader {
   Drive& drive_;
   const Superblock& superblock_;
   const Geometry geometry_;
+  std::optional<LogWatermark> watermark_;
   uint32_t loaded_zone_ = 0;
   Buffer zone_bytes_;
   std::vector<size_t> unreadable_offsets_;

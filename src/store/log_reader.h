@@ -35,7 +35,8 @@ struct LogEnd {
 };
 
 // Calls `apply` for each record after the checkpoint whose entries are intact, and makes those records
-// durable. Fails with kDataLoss if a record before the last is unreadable.
+// durable. Omits a damaged record above the watermark. Fails with kDataLoss if a record before the last is
+// unreadable.
 Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
                                 std::function<Status(const LogRecord&)> apply);
 

@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "store/block_hashes.h"
+#include "store/log_watermark.h"
 
 namespace twinblock::store {
 
@@ -28,14 +29,20 @@ LogWriter::LogWriter(Environment& environment, StoreDrive& drive, ZoneAllocator&
       is_redundant_(superblock.is_redundant()),
       zone_limit_bytes_(geometry_.zone_size_bytes),
       summary_writes_(environment),
+      watermark_writes_(environment),
       commits_(environment) {}
 
 void LogWriter::start(const LogPosition& position, uint64_t tail_bytes) {
   position_ = position;
-  appended_sequence_ = requested_sequence_ = durable_sequence_ = position.record_sequence - 1;
+  appended_sequence_ = requested_sequence_ = written_sequence_ = durable_sequence_ =
+      position.record_sequence - 1;
   unlisted_commit_sequence_ = durable_commit_sequence_ = position.commit_sequence;
   tail_bytes_ = tail_bytes;
   is_last_record_unconfirmed_ = tail_bytes > 0;
+}
+
+void LogWriter::enable_redundancy() {
+  if (!std::exchange(is_redundant_, true)) watermark_writes_.spawn(write_watermarks());
 }
 
 bool LogWriter::can_copy_entries(uint64_t entry_count) const {
@@ -214,32 +221,51 @@ void LogWriter::notify_failure() {
 
 void LogWriter::start_commits() {
   commit_callback_.unlink();
-  if (commits_.is_empty() && drive_.get_failure().is_ok()) commits_.spawn(write_records());
+  if (commits_.is_empty() && written_sequence_ < get_last_sequence() && drive_.get_failure().is_ok())
+    commits_.spawn(write_records());
+}
+
+Task<Status> LogWriter::write_bytes(uint64_t offset_bytes, ByteSpan bytes) {
+  if (is_rule_enabled(ProtocolRule::kSync)) co_return co_await drive_.write_durably(offset_bytes, bytes);
+  const DriveWrite write{offset_bytes, bytes};
+  co_return co_await drive_.write({&write, 1});
 }
 
 Task<> LogWriter::write_records() {
   do {
-    Record& record = *records_.front();
+    Record& record = *records_[written_sequence_ - durable_sequence_];
     if (&record == open_record_) close_record();
     const TimePoint start = environment_.get_time();
-    if (is_rule_enabled(ProtocolRule::kSync)) {
-      if (!(co_await drive_.write_durably(record.offset_bytes, record.bytes)).is_ok()) co_return;
-    } else {
-      const DriveWrite write{record.offset_bytes, record.bytes};
-      if (!(co_await drive_.write({&write, 1})).is_ok()) co_return;
+    if (!(co_await write_bytes(record.offset_bytes, record.bytes)).is_ok()) co_return;
+    commit_latencies_.record(environment_.get_time() - start);
+    ++written_sequence_;
+    if (!is_redundant_) {
+      complete_record();
+    } else if (watermark_writes_.is_empty()) {
+      watermark_writes_.spawn(write_watermarks());
     }
-    complete_record(environment_.get_time() - start);
-  } while (!records_.empty() && records_.front().get() != open_record_);
+  } while (written_sequence_ + 1 < position_.record_sequence);
   // The open record keeps growing until the shard is idle.
-  if (requested_sequence_ > durable_sequence_) environment_.schedule_when_idle(commit_callback_);
+  if (requested_sequence_ > written_sequence_) environment_.schedule_when_idle(commit_callback_);
 }
 
-void LogWriter::complete_record(Duration latency) {
+Task<> LogWriter::write_watermarks() {
+  do {
+    const uint64_t record_count = written_sequence_ - durable_sequence_;
+    const LogWatermark watermark{written_sequence_, record_count == 0
+                                                        ? durable_commit_sequence_
+                                                        : records_[record_count - 1]->header.commit_sequence};
+    const Buffer bytes = encode_watermark(geometry_, salt_, watermark);
+    if (!(co_await write_bytes(kWatermarkOffset, bytes)).is_ok()) co_return;
+    while (durable_sequence_ < watermark.record_sequence) complete_record();
+  } while (durable_sequence_ < written_sequence_);
+}
+
+void LogWriter::complete_record() {
   Record& record = *records_.front();
   durable_sequence_ = record.header.record_sequence;
   durable_commit_sequence_ = record.header.commit_sequence;
   queued_block_count_ -= record.header.data_block_count;
-  commit_latencies_.record(latency);
   mean_record_size_bytes_ = (7 * mean_record_size_bytes_ + record.bytes.size()) / 8;
   add_to_summary(record);
   if (on_commit_) on_commit_(durable_commit_sequence_);

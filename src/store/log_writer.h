@@ -1,6 +1,6 @@
 // Group commit. Entries collect in the open record, which is written with one durable write when the shard
 // becomes idle or the batch is large. One record is in flight at a time, so only the last record of the log
-// can be torn.
+// can be torn. The write of its watermark overlaps that of the next record.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -25,7 +25,7 @@ class LogWriter {
   // Continues the log after recovery.
   void start(const LogPosition& position, uint64_t tail_bytes);
   // Precondition: both superblocks have kRedundantFormatVersion.
-  void enable_redundancy() { is_redundant_ = true; }
+  void enable_redundancy();
   // Whether a record that starts with this many entries gets a copy of them, which must fit in its zone.
   bool can_copy_entries(uint64_t entry_count) const;
 
@@ -98,7 +98,9 @@ class LogWriter {
   void request_commit(Record& record);
   void start_commits();
   Task<> write_records();
-  void complete_record(Duration latency);
+  Task<> write_watermarks();
+  Task<Status> write_bytes(uint64_t offset_bytes, ByteSpan bytes);
+  void complete_record();
   void add_to_summary(const Record& record);
   Task<> write_summary();
 
@@ -117,6 +119,7 @@ class LogWriter {
   Record* open_record_ = nullptr;
   uint64_t appended_sequence_ = 0;
   uint64_t requested_sequence_ = 0;
+  uint64_t written_sequence_ = 0;  // Above durable_sequence_ until the watermark has it.
   uint64_t durable_sequence_ = 0;
   uint64_t durable_commit_sequence_ = 0;
   // The last commit with an entry of each volume, which need not be durable yet, and a bound for all others.
@@ -135,6 +138,7 @@ class LogWriter {
   std::function<void(uint64_t)> on_commit_;
   Callback commit_callback_{[this] { start_commits(); }};
   TaskScope summary_writes_;
+  TaskScope watermark_writes_;
   TaskScope commits_;
 };
 

@@ -6,6 +6,7 @@
 #include "store/block_hashes.h"
 #include "store/checkpoint_stream.h"
 #include "store/log_reader.h"
+#include "store/log_watermark.h"
 #include "store/partial_read.h"
 
 namespace twinblock::store {
@@ -183,7 +184,12 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
   // The other copy may be older, and refer to space that is about to be reused. A superblock fits in one
   // sector, so rewriting the intact copy cannot tear it.
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await state.write_superblocks());
-  co_return co_await truncate_log(drive, state.geometry, *end);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await truncate_log(drive, state.geometry, *end));
+  if (!state.superblock.is_redundant()) co_return Status();
+  const Buffer watermark =
+      encode_watermark(state.geometry, state.superblock.salt,
+                       {end->position.record_sequence - 1, end->position.commit_sequence});
+  co_return co_await drive.write_durably(kWatermarkOffset, watermark);
 }
 
 }  // namespace twinblock::store

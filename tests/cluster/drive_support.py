@@ -12,6 +12,7 @@ from harness.media import attach_loop_device, create_sparse_file
 from recovery_support import BLOCK_SIZE, MIB
 
 SECTOR_SIZE = 512
+WATERMARK_OFFSET = 4 * BLOCK_SIZE
 
 
 def list_drive_states(cluster, target_id):

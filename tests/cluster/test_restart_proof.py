@@ -9,6 +9,7 @@ import signal
 import nbd
 import pytest
 
+from drive_support import WATERMARK_OFFSET
 from frontend_support import connect_nbd, run_program
 from harness.machine import TWINBLOCK, wait_until
 from recovery_support import (
@@ -58,13 +59,14 @@ class MirroredBlock:
         temporary_path.rename(image_path)
 
     def zero_last_commit_header(self, target_id):
-        """Also zeroes the empty record that may have followed it."""
+        """Also zeroes its copy, the watermark, and the empty record that may have followed it."""
         with open(self.cluster.get_drive_path(target_id), "r+b") as file:
             content = file.read()
             data_offset = content.index(NEW_BLOCK)
             salt = content[24:32]
             os.pwrite(file.fileno(), bytes(512), content.rindex(salt, 0, data_offset) // 512 * 512)
             os.pwrite(file.fileno(), bytes(2 * BLOCK_SIZE), data_offset + BLOCK_SIZE)
+            os.pwrite(file.fileno(), bytes(512), WATERMARK_OFFSET)
 
     def wait_for_problem(self, text):
         def find_problem():

@@ -3,13 +3,13 @@
 import errno
 import json
 import mmap
+import os
 
 import nbd
 import pytest
 
-from drive_support import find_offset, read_block, read_header_salts
+from drive_support import WATERMARK_OFFSET, find_offset, read_block, read_bytes, read_header_salts
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from recovery_support import (
     BLOCK_SIZE,
@@ -83,7 +83,6 @@ def test_block_torn_on_both_mirrors_fails_reads_and_is_listed(start_cluster, rem
     cluster.verify_volume("data")
 
 
-@known_issue("a write that a power loss tears on every copy leaves its block unreadable")
 def test_unacknowledged_write_torn_on_both_mirrors_leaves_a_readable_block(start_cluster):
     cluster = start_cluster(targets=2)
     server = cluster.serve(cluster.create_volume("data"), source_host="127.5.0.1")
@@ -91,20 +90,23 @@ def test_unacknowledged_write_torn_on_both_mirrors_leaves_a_readable_block(start
     handle.pwrite(make_block("old", 0), 0)
     cluster.kill("manager-1")
     cluster.network.cut(list(map(cluster.get_host, MIRRORS)), one_way=True)
-    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block("new", 0))), 0)
     paths = list(map(cluster.get_drive_path, MIRRORS))
+    watermarks = [read_bytes(path, WATERMARK_OFFSET, SECTOR_SIZE) for path in paths]
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block("new", 0))), 0)
     wait_until(lambda: all(find_offset(path, b"new:0;") for path in paths), "the write on both mirrors")
     server.kill()
     cluster.kill(*MIRRORS)
     cluster.erase_commit_counters()
-    for path in paths:
+    for path, watermark in zip(paths, watermarks):
+        # A power loss that tears a record precedes the write of its watermark.
+        with open(path, "r+b") as drive:
+            os.pwrite(drive.fileno(), watermark, WATERMARK_OFFSET)
         erase_records_after(path, b"new:0;")
         assert corrupt_pattern(path, b"new:0;") == 1
     cluster.network.heal()
     cluster.start()
     block = read_block(connect_nbd(cluster.serve("data", preempt=True).get_uri()), 0)
-    with expect_defect():
-        assert block == make_block("old", 0)
+    assert block == make_block("old", 0)
 
 
 def test_late_mirror_repairs_a_torn_block_after_the_rebuild(start_cluster):

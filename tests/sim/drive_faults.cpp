@@ -1,4 +1,5 @@
 #include "sim/fault_injector.h"
+#include "store/log_watermark.h"
 
 namespace twinblock::sim {
 namespace {
@@ -8,6 +9,24 @@ std::vector<uint64_t> list_changed_pages(const Disk& disk, const Disk& snapshot)
   std::ranges::set_difference(disk.list_written_pages(), disk.list_unchanged_pages(snapshot),
                               std::back_inserter(page_offsets));
   return page_offsets;
+}
+
+// Damage to a log header has an effect only together with its copy. Without the watermark it can look
+// unwritten.
+std::vector<uint64_t> draw_related_sectors(Random& random, const Disk& disk, uint64_t sector_offset) {
+  store::Superblock superblock;
+  store::RecordHeader header;
+  disk.read_bytes(0, std::as_writable_bytes(std::span(&superblock, 1)));
+  disk.read_bytes(sector_offset, std::as_writable_bytes(std::span(&header, 1)));
+  std::vector<uint64_t> offsets{sector_offset};
+  if (!store::decode_superblock(get_object_bytes(superblock)).is_ok() || header.salt != superblock.salt ||
+      draw_boolean(random, 0.25))
+    return offsets;
+  const uint64_t copy_offset = sector_offset + store::get_copy_offset(superblock.geometry, header);
+  if (superblock.geometry.is_valid_zone(copy_offset / superblock.geometry.zone_size_bytes))
+    offsets.push_back(copy_offset);
+  if (draw_boolean(random, 0.3)) offsets.push_back(store::kWatermarkOffset);
+  return offsets;
 }
 
 }  // namespace
@@ -101,18 +120,21 @@ void FaultInjector::corrupt_pages(Disk& disk, const std::vector<uint64_t>& page_
           // Headers are at the start of a sector.
           const uint64_t sector_index =
               draw_boolean(random_, 0.3) ? 0 : random_.draw_below(kBlockSize / kSectorSize);
-          const uint64_t sector_offset = choose_element(random_, page_offsets) + sector_index * kSectorSize;
-          if (corruption == Corruption::kFlippedBit) {
-            const uint64_t offset_bytes =
-                sector_offset + random_.draw_below(draw_boolean(random_) ? 128 : kSectorSize);
-            spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
-            disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
-          } else if (corruption == Corruption::kZeroedSector) {
-            spdlog::info("FAULT the sector at offset {} of {} is zeroed", sector_offset, disk.get_path());
-            disk.write_bytes(sector_offset, std::array<std::byte, kSectorSize>{});
-          } else {
-            spdlog::info("FAULT the sector at offset {} of {} is unreadable", sector_offset, disk.get_path());
-            disk.make_unreadable(sector_offset);
+          const uint64_t first_offset = choose_element(random_, page_offsets) + sector_index * kSectorSize;
+          for (const uint64_t sector_offset : draw_related_sectors(random_, disk, first_offset)) {
+            if (corruption == Corruption::kFlippedBit) {
+              const uint64_t offset_bytes =
+                  sector_offset + random_.draw_below(draw_boolean(random_) ? 128 : kSectorSize);
+              spdlog::info("FAULT a bit flips at offset {} of {}", offset_bytes, disk.get_path());
+              disk.flip_bit(offset_bytes, static_cast<int>(random_.draw_below(8)));
+            } else if (corruption == Corruption::kZeroedSector) {
+              spdlog::info("FAULT the sector at offset {} of {} is zeroed", sector_offset, disk.get_path());
+              disk.write_bytes(sector_offset, std::array<std::byte, kSectorSize>{});
+            } else {
+              spdlog::info("FAULT the sector at offset {} of {} is unreadable", sector_offset,
+                           disk.get_path());
+              disk.make_unreadable(sector_offset);
+            }
           }
         }
       });

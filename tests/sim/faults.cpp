@@ -229,6 +229,8 @@ bool FaultInjector::provoke_trigger(Trigger trigger) {
   }
   focus_on_process(context_.trigger_links.at(index).first);
   focus_on_process(context_.trigger_links.at(index).second);
+  // The sender need not be a client machine.
+  if (focused_client_ == nullptr) focused_client_ = &choose_client();
   if (context_.scenario.damage_scope == DamageScope::kOneTarget) focused_target_ = &choose_target();
   return true;
 }

@@ -168,7 +168,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     if (!is_in_sync(replica) || is_missing(group_id, replica)) continue;
     const Disk* disk = find_disk(replica);
     const bool is_damaged = damage_.has_damage(replica.drive_uuid());
-    if (!is_damaged && disk->statistics.torn_write_count == 0) {
+    if (!is_damaged) {
       if (!may_have_omitted_blocks(group_id, replica)) return;
       has_faultless_drive = true;
     }

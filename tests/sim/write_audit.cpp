@@ -173,7 +173,6 @@ void WriteAudit::add_sample(SampleSet& set, const SentWrite& write, const pb::Gr
   }
   sample.was_block_corrupted = damage_.was_corrupted(write.range);
   for (const TargetNode& target : cluster_.targets) {
-    sample.was_power_lost |= damage_.has_lost_power(target);
     for (const std::shared_ptr<Disk>& disk : target.disks)
       sample.disks.emplace(target.get_name(), disk->clone());
     if (target.extra_disk) sample.disks.emplace(target.get_name(), copy_disk(*target.extra_disk));
@@ -256,7 +255,7 @@ void WriteAudit::check_fenced_write(const Sample& sample) {
     if (run.version < sample.write.version) lacking_replica = replica;
   }
   // All replicas then agree that the block is unreadable, whatever its previous content.
-  if (is_torn_everywhere && (sample.was_block_corrupted || sample.was_power_lost)) return;
+  if (is_torn_everywhere && sample.was_block_corrupted) return;
   if (holder == nullptr || lacking_replica == nullptr) return;
   context_.report_violation(
       "G3", fmt::format("at the report of its fence, at {} ns, write {:x} was on {} but not on {}",

@@ -48,7 +48,6 @@ class WriteAudit {
     std::set<std::string>
         reverted_targets;              // Those of them from which it may have taken a version of the block.
     bool was_block_corrupted = false;  // On any drive.
-    bool was_power_lost = false;       // By any target.
   };
   // A uniform selection, because recovering a disk costs as much as many requests.
   struct SampleSet {

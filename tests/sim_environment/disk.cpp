@@ -101,7 +101,6 @@ void Disk::make_writes_durable(const std::function<bool(uint64_t write_sequence)
 
 void Disk::lose_power(PowerLoss mode) {
   ++change_count_;
-  if (!undo_records_.empty()) ++statistics.torn_write_count;
   const uint64_t unit_bytes = mode == PowerLoss::kRandomSectors ? kSectorSize : kPageSize;
   for (const auto& [page_index, records] : std::exchange(undo_records_, {})) {
     for (uint64_t offset = 0; offset < kPageSize && mode != PowerLoss::kKeepAll; offset += unit_bytes) {

@@ -39,7 +39,6 @@ struct DiskStatistics {
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
   uint64_t last_read_offset_bytes = 0;
-  uint64_t torn_write_count = 0;  // Failed writes, and power losses that found unsynced data.
 };
 
 // The sparse medium behind a Drive, with a volatile write cache. It outlives crashes. Memory use follows the

@@ -122,7 +122,6 @@ class SimulatedDrive final : public Drive {
     ++disk_->statistics.write_count;
     const bool has_failed =
         consume_failure(failure_count) || consume_failure(disk_->faults.failing_write_count);
-    if (has_failed) ++disk_->statistics.torn_write_count;
     const uint64_t sequence = ++disk_->write_sequence_;
     for (const DriveWrite& write : writes) {
       if (!disk_->reserve_space(write.offset_bytes, write.data.size())) co_return make_no_space_error();

@@ -55,7 +55,7 @@ TEST_F(BlockStoreTest, ConcurrentWritesShareOneDurableWriteAndReadNothing) {
   for (uint32_t index = 0; index < 4; ++index)
     tasks.spawn(write_ignoring_result(*store, {index * 200, 1, version + 10 - index}));
   simulation.run_task(tasks.wait_for_all());
-  EXPECT_EQ(disk->statistics.write_count, before.write_count + 1);
+  EXPECT_EQ(disk->statistics.write_count, before.write_count + 2);  // The record and its watermark.
   EXPECT_EQ(disk->statistics.read_count, before.read_count);
   EXPECT_EQ(disk->statistics.sync_count, before.sync_count);
 }

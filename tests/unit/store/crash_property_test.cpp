@@ -112,6 +112,7 @@ class Scenario {
     const std::unique_ptr<Drive> drive = disk->open(process);
     auto store = recovery_.run_task(open_block_store(process, *drive, harness_.options));
     RC_ASSERT(std::string(store.get_status().get_message()) == get_error_name(ErrorCode::kOk));
+    RC_ASSERT((*store)->get_statistics().discarded_record_count == 0U);
     const std::optional<Reference> torn_state = recovery_.run_task(read_everything(**store));
     RC_ASSERT(recovery_.run_task((*store)->roll_back_commits_after(image.commit_sequence)).is_ok());
     const std::optional<Reference> state = recovery_.run_task(read_everything(**store));
@@ -119,7 +120,7 @@ class Scenario {
     for (size_t index = 0; index < state->size(); ++index) {
       const BlockRun& actual = (*state)[index];
       const BlockRun& torn = (*torn_state)[index];
-      RC_ASSERT((torn.has_flag(kRunTorn) ? is_newer(torn, actual) : is_same_content(torn, actual)));
+      RC_ASSERT(is_same_content(torn, actual));
       const auto is_match = [&](const Reference& expected) {
         return is_same_content(actual, expected[index]) &&
                actual.has_flag(kRunUnsettled) >= expected[index].has_flag(kRunUnsettled);
