@@ -15,10 +15,15 @@ Before its store opens, a drive receives a random number in an unused block, und
 share. A drive that shows the number of an open one is closed unwritten. Refusing every second drive with one UUID was
 rejected: an outdated clone that opens first would lock out the original.
 
+Between processes, the number is a lease, much like ext4's multi-mount protection. A target that finds another target's number
+writes a takeover request and waits 3 s. The owner erases such a request within 0.5 s, and writes only within 2 s of a
+check. On one host the owner also holds a lock, which protects it while it is paused. A restart on the same host does not wait.
+
 ## Tests
 
-`test_second_path_of_a_drive_is_not_opened`.
+`test_drive_aliases.py`.
 
 ## Cost and limits
 
-One durable write for each opening. Two target processes that reach one medium through different nodes are not detected.
+One durable write for each opening, four reads per second, and 3 s to open a moved drive. Between hosts, a write can still land
+after a takeover if its process or its path stalls for over a second after the check. Earlier releases hold no lease.

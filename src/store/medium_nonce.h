@@ -6,10 +6,11 @@
 namespace twinblock {
 
 // The index of a 4 KiB block in zone 0 that no store uses.
-enum class NonceSlot : uint8_t { kTarget = 2, kFormatCommand };
+enum class NonceSlot : uint8_t { kTarget = 2, kFormatCommand, kTakeoverRequest = 5 };
 
 // Precondition: the drive is formatted.
 Task<Status> write_nonce(Drive& drive, NonceSlot slot, uint64_t nonce);
+// Returns 0 if the slot is unused or corrupt.
 Task<Result<uint64_t>> read_nonce(Drive& drive, NonceSlot slot);
 
 }  // namespace twinblock

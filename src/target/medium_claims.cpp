@@ -4,6 +4,7 @@
 
 #include "io/synchronization.h"
 #include "store/medium_nonce.h"
+#include "target/leased_drive.h"
 
 namespace twinblock {
 namespace {
@@ -32,19 +33,22 @@ std::vector<MediumClaims::Claim> MediumClaims::list_claims(const std::string& dr
   return claims;
 }
 
-Task<Status> MediumClaims::claim_medium(Environment& environment, Drive& drive, std::string drive_uuid) {
+Task<Status> MediumClaims::claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,
+                                        std::string drive_uuid, std::string target_name) {
   const UuidLock uuid_lock = co_await lock_uuid(environment, drive_uuid);
   const std::vector<Claim> claims = list_claims(drive_uuid);
   for (const Claim& claim : claims) {
-    const Result<uint64_t> nonce = co_await read_nonce(drive, NonceSlot::kTarget);
+    const Result<uint64_t> nonce = co_await read_nonce(*drive, NonceSlot::kTarget);
     if (nonce.is_ok() && claim.nonce && *nonce != *claim.nonce) continue;
     co_return make_error(ErrorCode::kAlreadyExists,
                          "it {} a second path to {}, which is in use; list only one of them in `drives`, and "
                          "format neither",
                          nonce.is_ok() && claim.nonce ? "is" : "may be", claim.path);
   }
-  Claim claim{&drive, drive.get_path(), drive_uuid, environment.get_random()()};
-  if (!(co_await write_nonce(drive, NonceSlot::kTarget, *claim.nonce)).is_ok()) claim.nonce.reset();
+  drive = std::make_unique<LeasedDrive>(environment, std::move(drive), host_locks_, target_name);
+  auto& leased_drive = static_cast<LeasedDrive&>(*drive);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await leased_drive.acquire_lease());
+  Claim claim{drive.get(), drive->get_path(), drive_uuid, leased_drive.get_stored_nonce()};
   const std::scoped_lock lock(mutex_);
   claimed_uuids_.insert(drive_uuid);
   claims_.push_back(std::move(claim));

@@ -14,6 +14,7 @@
 
 #include "io/drive.h"
 #include "io/environment.h"
+#include "io/host_locks.h"
 
 namespace twinblock {
 
@@ -23,10 +24,14 @@ class MediumClaims {
   // Excludes other openings of drives with one UUID. It must not outlive its MediumClaims.
   using UuidLock = std::shared_ptr<void>;
 
+  explicit MediumClaims(HostLocks& host_locks) : host_locks_(host_locks) {}
+
   // The empty UUID stands for all blank drives.
   Task<UuidLock> lock_uuid(Environment& environment, std::string drive_uuid);
-  // Fails with kAlreadyExists, and writes nothing, if the medium of `drive` is claimed.
-  Task<Status> claim_medium(Environment& environment, Drive& drive, std::string drive_uuid);
+  // Fails with kAlreadyExists if this or another process has claimed the medium of `drive`. Wraps `drive` in
+  // a LeasedDrive.
+  Task<Status> claim_medium(Environment& environment, std::unique_ptr<Drive>& drive, std::string drive_uuid,
+                            std::string target_name);
   void release_medium(const Drive& drive);
   bool was_uuid_claimed(const std::string& drive_uuid);
 
@@ -41,6 +46,7 @@ class MediumClaims {
   std::vector<Claim> list_claims(const std::string& drive_uuid);
   bool try_lock_uuid(const std::string& drive_uuid);
 
+  HostLocks& host_locks_;
   std::mutex mutex_;
   std::set<std::string> locked_uuids_;
   std::set<std::string> claimed_uuids_;  // Released ones included.

@@ -85,7 +85,8 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   bool is_uuid_used = used_uuids_ && used_uuids_->contains(drive_uuid_);
   if (MediumClaims* claims = options.medium_claims) {
     is_uuid_used |= used_uuids_ && claims->was_uuid_claimed(drive_uuid_);
-    if (Status status = co_await claims->claim_medium(shard_.environment, *drive_, drive_uuid_);
+    if (Status status =
+            co_await claims->claim_medium(shard_.environment, drive_, drive_uuid_, options.target_name);
         !status.is_ok()) {
       drive_uuid_.clear();
       co_return status;

@@ -1,9 +1,10 @@
 """Two loop devices on one file stand for the two paths of a multipath drive."""
 
+import shutil
+
 import pytest
 
 from drive_support import list_drive_states, read_bytes
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from harness.media import attach_loop_device, erase_cluster
 from operations_support import assert_refused, edit_config
@@ -52,17 +53,61 @@ def test_format_refuses_a_second_path_and_accepts_a_copy(start_cluster, work_dir
     cluster.verify_volume("data")
 
 
-@known_issue("a target writes to a drive that another target has open through another path")
+def start_with_second_path(cluster, exit_stack):
+    """Restarts target-2 with a path to the drive of TARGET."""
+    device_path = exit_stack.enter_context(attach_loop_device(cluster.get_drive_path(TARGET)))
+    cluster.kill("target-2")
+    edit_config(cluster.directory / "target-2/config.toml", drives=["drive-1.img", str(device_path)])
+    cluster.start(only="target-2")
+
+
+def hide_host_locks(cluster):
+    """Targets that start afterwards behave as on another host."""
+    shutil.rmtree(cluster.list_commit_counters()[0].parent)
+
+
+def wait_for_refusal(cluster):
+    message = "another target process has open"
+    wait_until(lambda: message in str(cluster.get_target_status("target-2")["drives"]), "the refusal")
+
+
 def test_second_path_on_another_target_is_not_written(start_cluster, exit_stack):
     cluster = start_cluster(targets=3, drive_size="512M")
     path = cluster.get_drive_path(TARGET)
-    device_path = exit_stack.enter_context(attach_loop_device(path))
     cluster.pause(TARGET)
-    cluster.kill("target-2")
     log_zones = read_bytes(path, MIB, 4 * MIB)
-    edit_config(cluster.directory / "target-2/config.toml", drives=["drive-1.img", str(device_path)])
-    cluster.start(only="target-2")
-    wait_until(lambda: len(list_drive_states(cluster, "target-2")) == 2, "the report of the second path")
+    start_with_second_path(cluster, exit_stack)
+    wait_for_refusal(cluster)
     is_unchanged = read_bytes(path, MIB, 4 * MIB) == log_zones
-    with expect_defect():
-        assert is_unchanged
+    assert is_unchanged
+
+
+def test_running_target_keeps_its_drive_from_another_host(start_cluster, exit_stack):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    hide_host_locks(cluster)
+    start_with_second_path(cluster, exit_stack)
+    wait_for_refusal(cluster)
+    cluster.wait_until_healthy()
+    fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
+    assert list_drive_states(cluster, TARGET) == ["up"]
+    cluster.verify_volume("data")
+
+
+def test_paused_target_stops_writing_after_a_takeover_from_another_host(start_cluster, exit_stack):
+    cluster = start_cluster(targets=3, drive_size="256M")
+    fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
+    cluster.pause(TARGET)
+    hide_host_locks(cluster)
+    start_with_second_path(cluster, exit_stack)
+    wait_until(
+        lambda: sum(state != "failed" for state in list_drive_states(cluster, "target-2")) == 2,
+        "the takeover",
+    )
+    cluster.pause("target-2")
+    content = read_bytes(cluster.get_drive_path(TARGET), MIB // 2, 16 * MIB)
+    cluster.resume(TARGET)
+    wait_until(
+        lambda: "another target has taken over" in cluster.read_log(TARGET), "the failure of the drive"
+    )
+    is_unchanged = read_bytes(cluster.get_drive_path(TARGET), MIB // 2, 16 * MIB) == content
+    assert is_unchanged

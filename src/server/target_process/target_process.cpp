@@ -16,6 +16,7 @@
 #include "server/process/process_support.h"
 #include "server/process/server_process.h"
 #include "server/target_process/counter_files.h"
+#include "server/target_process/directory_locks.h"
 #include "server/transport/cluster_transport.h"
 #include "target/medium_claims.h"
 #include "target/target_shard.h"
@@ -48,6 +49,7 @@ class TargetProcess {
         take_value_or_exit(retry_while_busy([&] { return start_metrics_server(config_.metrics_address); }));
     if (auto counters = open_counter_files(get_counter_directory()); counters.is_ok()) {
       commit_counters_ = std::move(*counters);
+      host_locks_.open_directory(get_counter_directory());
     } else {
       spdlog::warn("there are no commit counters, so after a crash the drives need their mirrors: {}",
                    counters.get_status());
@@ -244,7 +246,8 @@ class TargetProcess {
   const uint64_t incarnation_ = draw_incarnation();
   std::unique_ptr<MetricsServer> metrics_;
   std::unique_ptr<CommitCounters> commit_counters_;
-  MediumClaims medium_claims_;
+  DirectoryLocks host_locks_;
+  MediumClaims medium_claims_{host_locks_};
   // By drive path. A path keeps its shard, which knows the UUIDs that have been at that path.
   std::map<std::string, size_t> shard_indexes_;
   std::mutex requests_mutex_;

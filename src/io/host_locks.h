@@ -1,0 +1,17 @@
+// Numbered locks that the target processes of one host can see, and that end with their process.
+#pragma once
+
+#include <cstdint>
+
+namespace twinblock {
+
+// Thread-safe. Several processes can hold one lock.
+class HostLocks {
+ public:
+  virtual ~HostLocks() = default;
+
+  virtual void set_lock(uint64_t lock_id, bool is_held) = 0;
+  virtual bool is_held_by_other_process(uint64_t lock_id) = 0;
+};
+
+}  // namespace twinblock
