@@ -45,7 +45,7 @@ TEST_F(BlockStoreTest, ConcurrentWritesShareOneDurableWriteAndReadNothing) {
   // A record ends at the end of its zone, so this starts a new zone: until a write takes a second commit.
   for (uint64_t commit_count = 0; commit_count < 2;) {
     commit_count = store->get_statistics().commit_count;
-    write({2000, 2, ++version});
+    write({2000, 7, ++version});
     commit_count = store->get_statistics().commit_count - commit_count;
   }
   simulation.run_for(10ms);
