@@ -16,5 +16,6 @@ The comparison made a repeated discard of 1 GiB take seconds. The whole blocks o
 only after the manager has answered. Data has too many chunks to wait for a query in each.
 
 **Test.** `test_resend_does_not_replace_the_write_of_a_node_that_attaches_after_its_check` in `tests/cluster/test_resend_checks.py`.
+The simulator fails within 80 seeds with `--disable-rule f5_shared_resend --faults resend_attach`.
 
 **Cost.** A resend of data on a lone shared export takes a lock for each block, as it did beside other nodes.

@@ -11,7 +11,8 @@ the socket. If it is open, every write that begins after the close orders later.
 
 A check at the read of the request was rejected: the other node can write between it and the token. So were the cached poll events, which a pause outdates.
 
-**Test.** `tests/cluster/test_closed_connections.py`. The simulator does not find it, because a request of its hosts begins only when the daemon reads it.
+**Test.** `tests/cluster/test_closed_connections.py`. The simulator missed it, because a failed request ended only once the daemon had closed its
+connection. It now ends with the close of a Unix socket, and `--disable-rule f4_open_connection --faults paused_disconnect` fails within 40 seeds.
 
 **Cost.** One `poll` for each chunk of an NBD or NVMe write, except on the only session of an exclusive export. A TCP close that is still in the network cannot
 be seen.
