@@ -263,6 +263,9 @@ class ResendingAttachment:
     def detach(self):
         for queue in self.queues:
             queue.close()
+            # Frees the socket, which the daemon could take for a proxy's. Threads may still use its number.
+            with open(os.devnull) as null_file:
+                os.dup2(null_file.fileno(), queue.connection.fileno(), inheritable=False)
         return False
 
 

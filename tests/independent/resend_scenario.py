@@ -27,6 +27,10 @@ VOLUME_CLIENTS = {
 }
 
 
+def contains_range(event, other):
+    return 0 <= other["sector"] - event["sector"] <= len(event["tags"]) - len(other["tags"])
+
+
 class ResendScenario(RecordedCluster):
     volume_names = list(VOLUME_CLIENTS)
     cluster_options = {"targets": 3}
@@ -130,19 +134,33 @@ class ResendScenario(RecordedCluster):
         active_seconds = sum(min(later - earlier, 1) for earlier, later in zip(times, times[1:]))
         return len(times) <= WINDOW_REQUEST_COUNT or active_seconds <= seconds
 
+    def list_unconfirmed_discards(self, events):
+        """Returns (time, discard) for those among the last requests before each possible disconnection."""
+        discards = []
+        for loss_time, _ in self.resend_windows:
+            earlier = [event for event in events if event["end"] < loss_time][-WINDOW_REQUEST_COUNT:]
+            concurrent = [event for event in events if event["start"] - 1 <= loss_time <= event["end"]]
+            discards += [(loss_time, event) for event in earlier + concurrent if event["kind"] == "discard"]
+        return discards
+
     def check_disjoint_clients(self):
-        """A repeated discard looks like a resend. It may fail in a resend window, or once per original."""
+        """A repeated discard looks like a resend. For QEMU it fails in a window, or once per original."""
         for node_name in (name for name in self.hosts if name.startswith("disjoint")):
             balances, error_count = collections.Counter(), 0
             events = [
                 event for event in self.read_complete_events(node_name) if event["kind"] in REQUEST_KINDS
             ]
+            originals = self.list_unconfirmed_discards(events)
             for event in events:
                 key = event["kind"], event["sector"], len(event["tags"])
                 if event["status"] == "ok":
                     balances[key] += 1
                 else:
-                    balances[key] -= not self.is_in_resend_window(event, events)
+                    balances[key] -= "qemu" in node_name and not self.is_in_resend_window(event, events)
+                    assert any(
+                        loss_time < event["end"] and contains_range(event, original)
+                        for loss_time, original in originals
+                    ), f"failed without an original: {event}"
                     assert event["kind"] == "discard" and balances[key] >= 0, f"failed: {event}"
                     error_count += 1
             print(
